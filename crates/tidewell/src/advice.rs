@@ -3,9 +3,9 @@
 use std::fmt;
 use std::io::ErrorKind;
 
-use tidewell_access::KeyError;
+use tidewell_auth::KeyError;
+use tidewell_index::{Failure, IndexError, ReadError};
 use tidewell_local::LaunchError;
-use tidewell_remote::{Failure, IndexError, ReadError};
 use tidewell_types::{Error, ErrorCode};
 
 /// Marks the failure of a command's first call, when `tidewell status` would be no help.

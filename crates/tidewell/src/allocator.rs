@@ -6,7 +6,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::null_mut;
 
-use tidewell_memory::PROCESS_MEMORY;
+use tidewell_resources::PROCESS_MEMORY;
 use tikv_jemallocator::Jemalloc;
 
 #[global_allocator]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tidewell_access::{Credentials, read_token, trusting};
+use tidewell_auth::{Credentials, read_token, trusting};
 use tidewell_net::Network;
 
 #[derive(clap::Args)]

@@ -9,7 +9,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
-use tidewell_remote::{Bucket, S3Bucket, keys, summarize_chunk, summarize_root};
+use tidewell_index::{Bucket, S3Bucket, keys, summarize_chunk, summarize_root};
 use tokio::time::timeout;
 
 use crate::output::{Format, doing};

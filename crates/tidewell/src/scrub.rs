@@ -1,7 +1,7 @@
 //! `tidewell scrub`: audits a bucket. It only reads, and needs no cluster.
 
 use anyhow::{Context, Result, ensure};
-use tidewell_remote::{ScrubOptions, ScrubReport, Store, StoreOptions, read_label, scrub};
+use tidewell_index::{ScrubOptions, ScrubReport, Store, StoreOptions, read_label, scrub};
 use tidewell_types::TenantName;
 
 use crate::output::{Format, bar, fields, size, table};

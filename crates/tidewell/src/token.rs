@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use tidewell_access::{Claims, Keyring, Scope};
+use tidewell_auth::{Claims, Keyring, Scope};
 use tidewell_types::TenantName;
 
 use crate::output::Format;

@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewell_access::Keyring;
+use tidewell_auth::Keyring;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_local::{Cluster, Node, Options};
 use tidewell_protocol::http::Migrate;

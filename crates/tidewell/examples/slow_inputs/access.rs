@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use reqwest::RequestBuilder;
-use tidewell_access::Credentials;
+use tidewell_auth::Credentials;
 use tidewell_client::Connection;
 use tidewell_net::{Http, HttpOptions, Network};
 use tidewell_protocol::http::Route;

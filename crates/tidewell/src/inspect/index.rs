@@ -3,8 +3,8 @@
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
+use tidewell_index::{IndexError, NamedObject, RootSummary, Store, StoreOptions, read_index};
 use tidewell_layer::{Stratum, StratumKind};
-use tidewell_remote::{IndexError, NamedObject, RootSummary, Store, StoreOptions, read_index};
 use tidewell_types::{Generation, Lsn, PageNo, TenantName};
 
 use crate::output::{Format, fields, page_range, size, table};

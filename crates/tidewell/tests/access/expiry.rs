@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use reqwest::Method;
-use tidewell_access::{Claims, Credentials, Scope, Token, system_clock};
+use tidewell_auth::{Claims, Credentials, Scope, Token, system_clock};
 use tidewell_client::WriterOptions;
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;

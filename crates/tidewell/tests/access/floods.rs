@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use reqwest::Method;
-use tidewell_access::{Credentials, Scope, Token};
+use tidewell_auth::{Credentials, Scope, Token};
 use tidewell_client::WriterOptions;
 use tidewell_emulator::{Control, Hold};
 use tidewell_local::Node;

@@ -1,6 +1,6 @@
 //! Every frame, with every token that it must refuse.
 
-use tidewell_access::Scope;
+use tidewell_auth::Scope;
 use tidewell_protocol::wire::{Frame, Operation, Request, Response};
 use tidewell_types::{ErrorCode, Lsn, Mark, PageNo, scan_log};
 

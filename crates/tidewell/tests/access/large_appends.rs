@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use reqwest::Method;
-use tidewell_access::{Scope, Token};
+use tidewell_auth::{Scope, Token};
 use tidewell_protocol::http::{CreateTenant, MAX_LOG_BODY_BYTES};
 use tidewell_protocol::wire::{MAX_APPEND_BYTES, Operation, Request};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};

@@ -4,8 +4,8 @@
 
 use futures::future::join_all;
 use reqwest::Method;
-use tidewell_access::Scope;
-use tidewell_access::serving::HTTP_CONNECTION_BYTES;
+use tidewell_auth::Scope;
+use tidewell_auth::serving::HTTP_CONNECTION_BYTES;
 use tidewell_emulator::{Control, Hold};
 use tidewell_local::Node;
 use tidewell_protocol::http::LayerInfo;

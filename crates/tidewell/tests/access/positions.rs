@@ -2,7 +2,7 @@
 
 use reqwest::Method;
 use serde_json::json;
-use tidewell_access::{Credentials, Scope};
+use tidewell_auth::{Credentials, Scope};
 use tidewell_protocol::wire::Operation;
 use tidewell_types::{ErrorCode, Lsn, Mark};
 

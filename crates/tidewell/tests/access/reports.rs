@@ -1,7 +1,7 @@
 //! Any token may say that its tenant's owner is out of reach, and may be lying.
 
 use reqwest::Method;
-use tidewell_access::Scope;
+use tidewell_auth::Scope;
 use tidewell_local::Node;
 use tidewell_protocol::http::{CreateTenant, Health};
 use tidewell_types::{Lsn, PageNo, ServerId};

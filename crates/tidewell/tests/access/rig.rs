@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use reqwest::{Method, Response};
 use tempfile::TempDir;
-use tidewell_access::{Claims, Credentials, Keyring, Scope, Token, system_clock};
+use tidewell_auth::{Claims, Credentials, Keyring, Scope, Token, system_clock};
 use tidewell_client::{Client, ClientOptions, Tenant, WriterOptions};
 use tidewell_local::{Cluster, Node, Options};
 use tidewell_net::{Http, HttpOptions};

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use futures::future::join_all;
 use reqwest::Method;
-use tidewell_access::Scope;
+use tidewell_auth::Scope;
 use tidewell_local::Node;
 use tidewell_protocol::http::ErrorBody;
 use tidewell_types::ErrorCode;
@@ -47,8 +47,8 @@ fn sources(path: &Path) -> String {
 /// The path of every route of either role, with `tenant` and 1 in its gaps.
 fn paths(tenant: &str) -> BTreeSet<String> {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
-    let source =
-        ["server", "controller", "protocol"].map(|it| sources(&crates.join(it).join("src")));
+    let source = ["cluster/server", "cluster/controller", "base/protocol"]
+        .map(|it| sources(&crates.join(it).join("src")));
     let source = source.concat();
     for unseen in [".nest(", ".nest_service(", ".route_service(", "axum::serve("] {
         assert!(!source.contains(unseen), "this test cannot see the routes behind {unseen}");

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use reqwest::Method;
-use tidewell_access::{Credentials, Scope, Token};
+use tidewell_auth::{Credentials, Scope, Token};
 use tidewell_client::ClientOptions;
 use tidewell_local::Node;
 use tidewell_protocol::wire::Request;

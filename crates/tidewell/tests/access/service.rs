@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_access::{Credentials, Keyring, Scope, trusting};
+use tidewell_auth::{Credentials, Keyring, Scope, trusting};
 use tidewell_client::{Client, ClientOptions, WriterOptions};
 use tidewell_local::{Etcd, Node};
 use tidewell_net::{HttpOptions, Network};

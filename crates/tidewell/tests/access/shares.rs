@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use reqwest::Method;
-use tidewell_access::Scope;
+use tidewell_auth::Scope;
 use tidewell_local::Node;
 use tidewell_net::Network;
 use tidewell_protocol::wire::{Operation, Request, Response};

@@ -1,7 +1,7 @@
 //! A connection of the binary protocol that does only what a test says.
 
 use bytes::BytesMut;
-use tidewell_access::Token;
+use tidewell_auth::Token;
 use tidewell_net::Stream;
 use tidewell_protocol::wire::{Frame, GREETING, Request, Response};
 use tidewell_types::ErrorCode;

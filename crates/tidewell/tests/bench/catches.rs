@@ -98,7 +98,7 @@ fn one_durable_report_that_comes_too_early_is_caught() {
 async fn delete_live_objects(store_url: &Path, put_back: bool) {
     let store = Control::new(std::fs::read_to_string(store_url).unwrap().trim()).unwrap();
     let index = store.get(&store.list("indexes/").await.unwrap()[0].key).await.unwrap().unwrap();
-    for layer in tidewell_remote::summarize_root(&index).unwrap().layers {
+    for layer in tidewell_index::summarize_root(&index).unwrap().layers {
         let Some(body) = store.get(&layer.key).await.unwrap() else { continue };
         store.delete(&layer.key).await.unwrap();
         if put_back {

@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewell_access::Scope;
+use tidewell_auth::Scope;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
 use tidewell_local::{Cluster, Etcd, Node, Options};

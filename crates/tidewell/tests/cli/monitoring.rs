@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use serde_json::{Value, json};
-use tidewell_access::Scope;
+use tidewell_auth::Scope;
 use tidewell_emulator::{Control, Faults};
 use tidewell_local::{Node, Port};
 use tokio::process::{Child, Command};

@@ -116,7 +116,7 @@ async fn every_operation_takes_and_answers_what_the_document_says() {
 async fn every_public_path_of_a_router_is_in_the_document() {
     let document = document(&Site::new(0).await).await;
     for file in ["controller/src/api.rs", "controller/src/console.rs", "server/src/http/mod.rs"] {
-        let source = fs::read_to_string(root().join("crates").join(file)).unwrap();
+        let source = fs::read_to_string(root().join("crates/cluster").join(file)).unwrap();
         let paths = source.split(".route(\"").skip(1).map(|it| it.split('"').next().unwrap());
         let others = ["/", "/console/{file}", "/v1/tenants/{tenant}/{*rest}"];
         let paths: Vec<_> = paths.filter(|path| !others.contains(path)).collect();

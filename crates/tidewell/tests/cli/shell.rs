@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewell_access::{Claims, Scope};
+use tidewell_auth::{Claims, Scope};
 use tidewell_local::{Cluster, Keys, Options};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, Command};

@@ -3,8 +3,8 @@
 use std::fs;
 use std::sync::Arc;
 
+use tidewell_index::{Label, S3Bucket, StoreOptions, revise_label};
 use tidewell_local::{Cluster, LaunchError, Node, Options, Store};
-use tidewell_remote::{Label, S3Bucket, StoreOptions, revise_label};
 use tokio::time::timeout;
 
 use crate::rig::{PATIENCE, Rig, Subject, TIDEWELL, await_note, eventually, scratch};
@@ -192,7 +192,7 @@ async fn start_a_second_cluster_with_equal_urls(keeps_directory: bool) {
 
     // One machine cannot give two controllers one URL, so the label is made to say that it had.
     let bucket = S3Bucket::open(&url, rig.cluster.store_env("test"), 1).unwrap();
-    let store = tidewell_remote::Store::new(Arc::new(bucket), StoreOptions::new(1));
+    let store = tidewell_index::Store::new(Arc::new(bucket), StoreOptions::new(1));
     let controllers = || vec![second.url()];
     revise_label(&store, |label| Label { controllers: controllers(), ..label.unwrap() }).await;
     second.start_on(Node::Server(0), &url).await.unwrap();

@@ -7,9 +7,9 @@ use reqwest::redirect::Policy;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tidewell_client::WriterOptions;
 use tidewell_emulator::{Hold, Method};
+use tidewell_index::keys;
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
-use tidewell_remote::keys;
 use tidewell_types::{Error, ErrorCode, Lsn, dated_origin};
 
 use crate::rig::{Rig, Subject, await_note, durable, eventually, refusal};

@@ -10,10 +10,10 @@ use futures::{StreamExt, stream};
 use tempfile::TempDir;
 use tidewell_client::{Client, ClientOptions, Tenant, WriterOptions};
 use tidewell_emulator::{Control, LoggedRequest, Method};
+use tidewell_index::keys::{CHUNK_SUFFIX, OBJECTS};
 use tidewell_local::{Cluster, Node, Options};
 use tidewell_protocol::http::{Compaction, CreateTenant, Route};
 use tidewell_protocol::wire::{Operation, Request, Target};
-use tidewell_remote::keys::{CHUNK_SUFFIX, OBJECTS};
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, TenantSettings};
 use tokio::time::{Instant, sleep};
 

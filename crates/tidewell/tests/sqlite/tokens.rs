@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use tidewell_access::{Claims, Scope};
+use tidewell_auth::{Claims, Scope};
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::TenantName;
 use tokio::io::{AsyncBufReadExt, BufReader};

@@ -1,0 +1,252 @@
+//! Serves HTTP. Every request passes here before any router sees it, so no route can be left open.
+//!
+//! A request without the token that it needs has none of its body kept, and is the last of its
+//! connection. A request that is let in claims its connection's permit, is charged for its body and for
+//! a large answer, and ends when its token does.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::extract::Request;
+use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use futures::{FutureExt, StreamExt, stream};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use tidewell_net::{Listener, Stream, WriteTimeout};
+use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, check_host, check_same_origin};
+use tidewell_resources::PROCESS_MEMORY;
+use tidewell_types::Error;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+use super::budget::{Budget, Lease};
+use super::connection_limiter::{ConnectionLimiter, ConnectionPermit};
+use super::pace::{STALL_LIMIT, patience};
+use super::rules::{Need, need};
+use super::server_keys::ServerKeys;
+use crate::scope::Scope;
+
+/// Bounds a request's head, and with it what a connection holds that no budget counts.
+const BUFFER_BYTES: usize = 64 << 10;
+/// About the most that one connection keeps without being charged for it, as measured. The buffer of
+/// a head and that of a small body each double until they hold 64 KiB, and TLS has its own.
+pub const HTTP_CONNECTION_BYTES: u64 = 320 << 10;
+/// A longer answer is charged only this much, so that it can be had at all.
+const MOST_CHARGED_ANSWER_BYTES: u64 = 64 << 20;
+/// A client that is answered while it still sends may see a broken pipe, and not the answer.
+const DISCARD_LIMIT: Duration = Duration::from_secs(2);
+
+/// A router, and all that protects it.
+pub struct AuthMiddleware {
+    /// Its handlers find the caller's [`Scope`] among the request's extensions.
+    pub router: Router,
+    /// The keys.
+    pub keys: ServerKeys,
+    /// The bound on connections.
+    pub limiter: ConnectionLimiter,
+    /// The bound on bodies.
+    pub arriving: Budget,
+    /// If not, the router discards what a tenant sends beyond [`SMALL_BODY_BYTES`], which is then
+    /// not charged.
+    pub keeps_large_bodies_of_tenants: bool,
+}
+
+/// Refuses a caller whose token is sound, but for something else.
+pub fn forbidden(error: Error) -> Response {
+    (StatusCode::FORBIDDEN, Refusal::from(error)).into_response()
+}
+
+fn unauthenticated(error: Error) -> Response {
+    ([(WWW_AUTHENTICATE, "Bearer")], Refusal::from(error)).into_response()
+}
+
+impl AuthMiddleware {
+    /// Serves until `stop`, and then until the requests that have begun are answered.
+    pub async fn serve(self, mut listener: Listener, stop: CancellationToken) {
+        let (middleware, mut connections) = (Arc::new(self), JoinSet::new());
+        let accept = async {
+            loop {
+                let (stream, peer) = listener.accept().await;
+                let permit = middleware.limiter.acquire(peer.ip()).await;
+                let eviction = permit.eviction();
+                let conversation = middleware.clone().converse(stream, permit, stop.clone());
+                connections.spawn(eviction.run_until_cancelled_owned(conversation));
+                while connections.try_join_next().is_some() {}
+            }
+        };
+        stop.run_until_cancelled(accept).await;
+        drop(listener);
+        while connections.join_next().await.is_some() {}
+    }
+
+    async fn converse(
+        self: Arc<Self>,
+        mut stream: Stream,
+        permit: ConnectionPermit,
+        stop: CancellationToken,
+    ) -> io::Result<()> {
+        permit.turn_to_shake_hands(stream.readable()).await;
+        let (stream, permit) = (self.keys.secure(stream).await?, Mutex::new(permit));
+        let stream = WriteTimeout::new(stream, STALL_LIMIT);
+        let service = service_fn(|request: Request<_>| {
+            self.answer(request.map(Body::new), &permit).map(Ok::<_, Infallible>)
+        });
+        let mut http = http1::Builder::new();
+        let http = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service);
+        let mut http = pin!(http);
+        if stop.run_until_cancelled(http.as_mut()).await.is_none() {
+            http.as_mut().graceful_shutdown();
+            _ = http.await;
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, request: Request, permit: &Mutex<ConnectionPermit>) -> Response {
+        // No limit on connections would bound the work of strangers who could pipeline requests.
+        let mut may_stay_open = false;
+        let mut response = match self.admit(&request, permit) {
+            Ok(None) => self.route(request.map(|_| Body::empty())).await,
+            Ok(Some((scope, time_left))) => {
+                let eviction = permit.lock().eviction();
+                let response = self.route_for(scope, time_left, eviction, request).await;
+                may_stay_open = permit.lock().release();
+                response
+            }
+            Err(refusal) => {
+                let body = request.into_body().into_data_stream().all(async |part| part.is_ok());
+                _ = timeout(DISCARD_LIMIT, body).await;
+                *refusal
+            }
+        };
+        if !may_stay_open {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    /// Claims the permit, and tells the caller's scope and how long it lasts. `None` is a stranger
+    /// who asks for what anybody may have.
+    fn admit(
+        &self,
+        request: &Request,
+        permit: &Mutex<ConnectionPermit>,
+    ) -> Result<Option<(Scope, Duration)>, Box<Response>> {
+        let need = need(request.method(), request.uri().path());
+        // A browser adds no token by itself, so only a process without keys can be misled by one.
+        // What needs no token tells nothing, and a link from another site may lead to the console.
+        if self.keys.verifier.is_none() && need != Need::Nothing {
+            check_host(request.headers(), &self.keys.allowed_hosts).map_err(forbidden)?;
+            check_same_origin(request.headers()).map_err(forbidden)?;
+        }
+        let (scope, time_left) = match (self.identify(request.headers(), &need), &need) {
+            (Ok(identity), _) => identity,
+            (Err(_), Need::Nothing) => return Ok(None),
+            (Err(error), _) => return Err(unauthenticated(error).into()),
+        };
+        if let Need::Token(needed) = &need {
+            scope.allows(needed).map_err(forbidden)?;
+        }
+        permit
+            .lock()
+            .claim(&scope, time_left)
+            .map_err(|full| Refusal::from(full).into_response())?;
+        Ok(Some((scope, time_left)))
+    }
+
+    fn identify(&self, headers: &HeaderMap, need: &Need) -> Result<(Scope, Duration), Error> {
+        let Some(verifier) = &self.keys.verifier else { return Ok((Scope::Admin, Duration::MAX)) };
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let bearer = header.and_then(|header| header.split_once(' '));
+        let Some((_, token)) = bearer.filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"))
+        else {
+            return Err(Error::unauthorized(match need {
+                Need::Token(needed) => format!("this takes a token for {needed}"),
+                Need::AnyToken | Need::Nothing => "this takes a token for its tenants".into(),
+            }));
+        };
+        let claims = verifier.verify(&token.trim().parse()?)?;
+        claims.time_left((verifier.clock)()).map(|time_left| (claims.scope, time_left))
+    }
+
+    async fn route_for(
+        &self,
+        scope: Scope,
+        time_left: Duration,
+        eviction: CancellationToken,
+        request: Request,
+    ) -> Response {
+        let is_admin = scope == Scope::Admin;
+        // It outlasts the body, since the handler keeps what it has made of that.
+        let lease = (is_admin || self.keeps_large_bodies_of_tenants)
+            .then(|| Arc::new(Mutex::new(self.arriving.lease(&scope, eviction.clone()))));
+        let mut request = request.map(|body| metered(body, lease.clone()));
+        request.extensions_mut().insert(scope.clone());
+        let expired = |_| unauthenticated(Error::unauthorized("the token expired meanwhile"));
+        let response = timeout(time_left, self.route(request)).await.unwrap_or_else(expired);
+        match response.body().size_hint().exact() {
+            Some(bytes) if bytes > SMALL_BODY_BYTES as u64 && !is_admin => {
+                let charged = charged(response, bytes, self.arriving.lease(&scope, eviction)).await;
+                charged.unwrap_or_else(|error| Refusal::from(error).into_response())
+            }
+            _ => response,
+        }
+    }
+
+    async fn route(&self, request: Request) -> Response {
+        let Ok(response) = self.router.clone().oneshot(request).await;
+        response
+    }
+}
+
+/// The same answer of so many `bytes`, which `lease` pays for until it has been sent.
+async fn charged(response: Response, bytes: u64, mut lease: Lease) -> Result<Response, Error> {
+    struct Charged {
+        bytes: Bytes,
+        _lease: Lease,
+    }
+    impl AsRef<[u8]> for Charged {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    lease.grow(bytes.min(MOST_CHARGED_ANSWER_BYTES))?;
+    lease.mark_filled();
+    let (head, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.map_err(Error::unavailable)?;
+    Ok(Response::from_parts(head, Bytes::from_owner(Charged { bytes, _lease: lease }).into()))
+}
+
+/// The same body, which fails with an [`Error`] if it is too slow or if `lease` cannot grow to cover it.
+fn metered(body: Body, lease: Option<Arc<Mutex<Lease>>>) -> Body {
+    if body.is_end_stream() {
+        return body;
+    }
+    let start = (body.into_data_stream(), lease, 0, Duration::ZERO);
+    Body::from_stream(stream::try_unfold(start, |(mut parts, lease, bytes, waited)| async move {
+        let stalled = |_| Error::unavailable("the rest of the body has not come");
+        let began = Instant::now();
+        let next = timeout(patience(bytes, waited), parts.next()).await.map_err(stalled)?;
+        let Some(part) = next.transpose().map_err(Error::invalid)? else {
+            return Ok::<_, Error>(None);
+        };
+        let (bytes, waited) = (bytes + part.len(), waited + began.elapsed());
+        // A heartbeat must get through whatever the floods have left.
+        if let Some(lease) = lease.as_ref().filter(|_| bytes > SMALL_BODY_BYTES) {
+            lease.lock().grow(part.len() as u64)?;
+            lease.lock().note_arrival(part.len() as u64);
+            PROCESS_MEMORY.wait_for_room().await;
+        }
+        Ok(Some((part, (parts, lease, bytes, waited))))
+    }))
+}

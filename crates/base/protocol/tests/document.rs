@@ -1,0 +1,206 @@
+//! The examples in `docs/protocol.md` are what the code sends and accepts.
+
+use bytes::{Bytes, BytesMut};
+use serde::de::DeserializeOwned;
+use tidewell_protocol::checksums::{Checksummer, Verifier};
+use tidewell_protocol::http::{AppendLog, ErrorBody, LayerInfo, Route, ServerInfo, TenantState};
+use tidewell_protocol::wire::{
+    Frame, GREETING, Marks, Operation, Pages, Request, Response, Target,
+};
+use tidewell_types::{
+    Change, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo, Redo,
+    SyntheticRedo, scan_log,
+};
+
+const DOCUMENT: &str = include_str!("../../../../docs/protocol.md");
+
+fn block(label: &str) -> &'static str {
+    let (_, rest) = DOCUMENT.split_once(&format!("```{label}\n")).expect(label);
+    rest.split_once("```").unwrap().0
+}
+
+fn hex(name: &str) -> Vec<u8> {
+    let code = block(&format!("hex {name}")).lines().map(|line| line.split('#').next().unwrap());
+    let run = |word: &str| {
+        let (byte, count) = word.split_once('*').unwrap_or((word, "1"));
+        vec![u8::from_str_radix(byte, 16).unwrap(); count.parse().unwrap()]
+    };
+    code.flat_map(str::split_whitespace).flat_map(run).collect()
+}
+
+/// Parses an example, and checks that it shows every field that the type has, and no other.
+fn json<T: DeserializeOwned + serde::Serialize>(name: &str) -> T {
+    let shown: serde_json::Value = serde_json::from_str(block(&format!("json {name}"))).unwrap();
+    let parsed = serde_json::from_value(shown.clone()).unwrap();
+    assert_eq!(serde_json::to_value(&parsed).unwrap(), shown, "{name}");
+    parsed
+}
+
+fn frame(name: &str) -> Frame {
+    Frame::split_from(&mut hex(name)[..].into()).unwrap().unwrap()
+}
+
+fn entries() -> [Entry; 2] {
+    let patch = Change::Patch { offset: 0, data: "hello".into() };
+    let shift = Change::Shift { offset: 0, data: "> ".into() };
+    let add = Change::Add { offset: 16, value: 1 };
+    [
+        Entry { lsn: Lsn(10), changes: vec![(PageNo(7), patch)] },
+        Entry { lsn: Lsn(20), changes: vec![(PageNo(7), shift), (PageNo(8), add)] },
+    ]
+}
+
+/// The marks after the first entry and after the second.
+fn ends() -> (Mark, Mark) {
+    let first = scan_log(Mark::default(), &hex("first-entry"), |_| Ok(())).unwrap();
+    (first, scan_log(first, &hex("second-entry"), |_| Ok(())).unwrap())
+}
+
+#[test]
+fn the_entries_and_their_digests_are_as_shown() {
+    for (entry, name) in entries().iter().zip(["first-entry", "second-entry"]) {
+        let mut encoded = Vec::new();
+        entry.encode(&mut encoded).unwrap();
+        assert_eq!(encoded, hex(name));
+    }
+    let (first, second) = ends();
+    assert!(DOCUMENT.contains(&format!("digest is `{}`", first.digest)));
+    assert!(DOCUMENT.contains(&format!("second one it is `{}`", second.digest)));
+    let third = scan_log(second, &hex("third-entry"), |_| Ok(())).unwrap();
+    assert!(DOCUMENT.contains(&format!("has, it is `{}`", third.digest)));
+}
+
+#[test]
+fn the_requests_are_as_shown() {
+    assert_eq!(hex("greeting"), GREETING);
+    let tenant = "shop".parse().unwrap();
+    let target = Target { tenant, incarnation: Incarnation(1), generation: Generation(2) };
+    let ask = |wait_ms, operation| Request::Tenant { target: target.clone(), wait_ms, operation };
+    let append = |end_digest| {
+        let (previous, entries) = (Mark::default(), hex("first-entry").into());
+        ask(2000, Operation::Append { previous, end_digest, entries })
+    };
+    for (name, id, request) in [
+        ("ping", 1, Request::Ping),
+        ("ping-run", 1, Request::PingRun(5)),
+        ("token", 6, Request::Token("ey.J9.x".parse().unwrap())),
+        ("accept-packed-pages", 7, Request::AcceptPackedPages),
+        ("accept-checksums", 8, Request::AcceptChecksums),
+        ("announce-append", 9, Request::AnnounceAppend(target.clone())),
+        ("append", 2, append(None)),
+        ("checked-append", 2, append(Some(ends().0.digest))),
+        ("read", 3, ask(5000, Operation::Read { lsn: Lsn(20), pages: vec![PageNo(7), PageNo(9)] })),
+        ("flush", 4, ask(10_000, Operation::Flush { through: ends().1 })),
+        ("watch", 5, ask(10_000, Operation::Watch { durable_above: Lsn(10) })),
+    ] {
+        let mut encoded = BytesMut::new();
+        request.encode(id, &mut encoded);
+        assert_eq!(encoded, hex(name), "{name}");
+        assert_eq!(Request::decode(&frame(name)), Ok(request), "{name}");
+    }
+}
+
+#[test]
+fn the_responses_are_as_shown() {
+    let (durable, ingested) = ends();
+    let marks = Marks { generation: Generation(2), ingested, durable, horizon: Lsn(0) };
+    let mut page = [0; PAGE_BYTES];
+    let log = [hex("first-entry"), hex("second-entry")].concat();
+    scan_log(Mark::default(), &log, |change| match change.page {
+        PageNo(7) => SyntheticRedo.apply(change.record, &mut page).map_err(Error::invalid),
+        _ => Ok(()),
+    })
+    .unwrap();
+    let slots = [&[0], &page[..], &[Pages::WAITED_ON_STORE], &[0; PAGE_BYTES]].concat();
+    for (name, id, response) in [
+        ("pong", 1, Response::Pong),
+        ("marks", 2, Response::Marks(marks)),
+        ("pages", 3, Response::Pages(Pages::new(Generation(2), slots.into()).unwrap())),
+        ("moved", 5, Response::Refused { error: Error::moved("not here"), marks: None }),
+        ("conflict", 2, Response::Refused { error: Error::conflict("a gap"), marks: Some(marks) }),
+    ] {
+        let mut start = BytesMut::new();
+        let rest: Bytes = response.clone().encode(id, &mut start);
+        assert_eq!([&start[..], &rest].concat(), hex(name), "{name}");
+        assert_eq!(Response::decode(&frame(name)), Ok(response), "{name}");
+    }
+}
+
+#[test]
+fn the_packed_pages_are_as_shown_and_unpack_to_the_plain_ones() {
+    let [Ok(Response::Pages(packed)), Ok(Response::Pages(plain))] =
+        ["packed-pages", "pages"].map(|name| Response::decode(&frame(name)))
+    else {
+        panic!("they are not both pages");
+    };
+    assert!(packed.iter().eq(plain.iter()));
+    assert_eq!(packed.frame_bytes(), hex("packed-pages").len());
+}
+
+#[test]
+fn the_checksum_is_as_shown_and_its_response_is_taken_in_any_pieces() {
+    let (mut checksummer, mut verifier) = (Checksummer::default(), Verifier::asked());
+    let mut sent = BytesMut::new();
+    for name in ["read", "flush", "watch"] {
+        checksummer.note_request(&frame(name));
+        verifier.note_requests(&hex(name));
+    }
+    checksummer.encode(&hex("pong"), &mut sent);
+    assert_eq!(sent, hex("checksum"));
+    sent.extend(hex("pong"));
+    let mut received = BytesMut::new();
+    for (count, byte) in (1..).zip(&sent) {
+        received.extend([byte]);
+        assert_eq!(verifier.split_from(&mut received).unwrap().is_some(), count == sent.len());
+    }
+}
+
+#[test]
+fn the_refusal_of_a_request_is_believed_only_if_its_kind_arrived_as_it_was_sent() {
+    for (name, kind) in ["read", "watch"].into_iter().flat_map(|it| (0..=255).map(move |k| (it, k)))
+    {
+        let (mut checksummer, mut verifier) = (Checksummer::default(), Verifier::asked());
+        verifier.note_requests(&hex(name));
+        let mut arrived = BytesMut::from(&hex(name)[..]);
+        let is_sound = std::mem::replace(&mut arrived[4], kind) == kind;
+        let request = Frame::split_from(&mut arrived).unwrap().unwrap();
+        checksummer.note_request(&request);
+        let (mut response, mut received) = (BytesMut::new(), BytesMut::new());
+        let refusal = Response::Refused { error: Error::invalid("no"), marks: None };
+        assert!(refusal.encode(request.id, &mut response).is_empty());
+        checksummer.encode(&response, &mut received);
+        received.extend(response);
+        assert_eq!(verifier.split_from(&mut received).is_ok(), is_sound, "{name} as {kind}");
+    }
+}
+
+#[test]
+fn every_error_code_has_its_row() {
+    for (number, code) in (0..=u8::MAX).filter_map(|n| Some((n, ErrorCode::from_wire(n)?))) {
+        let start = format!("| `{code}` | {number} | {}", code.http_status());
+        let row = DOCUMENT.lines().find(|line| line.starts_with(&start)).expect(&start);
+        assert_eq!(row.contains("| yes"), code.is_retryable(), "{code}");
+    }
+}
+
+#[test]
+fn the_json_bodies_are_as_shown() {
+    let append = json::<AppendLog>("append").entries.into_iter().map(Entry::try_from);
+    assert_eq!(append.collect::<Result<Vec<_>, _>>().unwrap(), entries());
+    let state: TenantState = json("state");
+    assert_eq!((state.durable_digest, state.digest), (ends().0.digest, ends().1.digest));
+    assert_eq!(state.settings, Default::default());
+    assert!(json::<ErrorBody>("error").state.is_none());
+    json::<LayerInfo>("layer");
+    json::<Route>("route");
+    json::<ServerInfo>("server");
+}
+
+#[test]
+fn a_conflict_carries_the_state_beside_its_own_fields() {
+    let state: TenantState = json("state");
+    let conflict = ErrorBody { state: Some(state.clone()), ..Error::conflict("a gap").into() };
+    let sent = serde_json::to_value(conflict).unwrap();
+    assert_eq!((&sent["code"], &sent["ingested_lsn"]), (&"conflict".into(), &20.into()));
+    assert_eq!(serde_json::from_value::<ErrorBody>(sent).unwrap().state, Some(state));
+}

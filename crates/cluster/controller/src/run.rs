@@ -1,0 +1,133 @@
+//! Starts a controller and stops it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+use tidewell_auth::serving::{
+    AccessError, AuthMiddleware, Budget, ConnectionLimiter, HTTP_CONNECTION_BYTES, ServerKeys,
+};
+use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::candidate::Candidate;
+use crate::config::{Config, Policy};
+use crate::embedded::Embedded;
+use crate::etcd::Etcd;
+use crate::front::{Front, Role, router};
+use crate::metrics::Metrics;
+use crate::servers::Servers;
+use crate::storage::{Storage, StorageError};
+
+/// How long a stopping controller waits for its last answers to be taken.
+const FAREWELL: Duration = Duration::from_secs(1);
+/// A controller has 1 GB, of which its records need little.
+const MOST_CONNECTIONS: u64 = (800 << 20) / HTTP_CONNECTION_BYTES;
+/// Memory for bodies. Half of it passes the largest append, which is read before it is redirected.
+const ARRIVING_BYTES: u64 = 256 << 20;
+
+/// Why the controller could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// Its keys are wrong, or too few.
+    #[error(transparent)]
+    Access(#[from] AccessError),
+    /// Its records cannot be kept.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// It was given no place for its records, or two.
+    #[error("give the controller either --dir or --etcd")]
+    NoStorage,
+    /// Its address cannot be had.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// It cannot call servers.
+    #[error("cannot make an HTTP client: {0}")]
+    Http(HttpError),
+}
+
+/// Runs a controller until `shutdown`. `on_ready` gets its base URL.
+pub async fn run(
+    config: Config,
+    on_ready: impl FnOnce(&str),
+    shutdown: CancellationToken,
+) -> Result<(), RunError> {
+    let (keys, network) =
+        ServerKeys::open(&config.access, &[config.listen], config.advertise_url.as_deref())?;
+    keys.check_urls(&config.advertise_url)?;
+    let storage: Box<dyn Storage> = match (config.etcd, &config.dir) {
+        (Some(members), None) => {
+            // Its certificates, if it has any, are not the cluster's.
+            let etcd =
+                Etcd::new(&Network::default(), members, &config.etcd_prefix, config.lease_seconds);
+            Box::new(etcd.map_err(RunError::Http)?)
+        }
+        (None, Some(dir)) => {
+            let is_in_use = |why: &_| matches!(why, StorageError::InUse(_));
+            Box::new(acquire_when_released(|| async { Embedded::open(dir) }, is_in_use).await?)
+        }
+        _ => return Err(RunError::NoStorage),
+    };
+    let listener = network.listen_when_released(config.listen, &Handle::current()).await;
+    let listener = listener.map_err(|why| RunError::Listen(config.listen, why))?;
+    let url = config.advertise_url.unwrap_or_else(|| keys.url_of(listener.address()));
+    on_ready(&url);
+    let policy =
+        Policy { timing: config.timing, store: config.store, one_endpoint: config.one_endpoint };
+    serve(storage, network, keys, listener, url, policy, shutdown).await
+}
+
+/// Runs a controller, which others reach at `url`, until `shutdown` or until the storage fails.
+pub async fn serve(
+    mut storage: Box<dyn Storage>,
+    network: Network,
+    keys: ServerKeys,
+    listener: Listener,
+    url: String,
+    Policy { timing, store, one_endpoint }: Policy,
+    shutdown: CancellationToken,
+) -> Result<(), RunError> {
+    let role = watch::Sender::new(Role::Undecided("it is starting".into()));
+    let metrics = Arc::new(Metrics { keys: keys.clone(), ..Metrics::default() });
+    let front = Front { role: role.subscribe(), metrics: Arc::clone(&metrics) };
+    let servers = Servers::new(&network, keys.credentials.clone()).map_err(RunError::Http)?;
+    let stopped = shutdown.child_token();
+    let url = url.trim_end_matches('/').to_owned();
+    let candidate = Candidate {
+        url,
+        timing,
+        store,
+        one_endpoint,
+        servers,
+        metrics,
+        role,
+        stopped: stopped.clone(),
+    };
+
+    // The other half is for its calls to servers, and for its records.
+    let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let limiter = ConnectionLimiter::new(MOST_CONNECTIONS.min(open_files / 2) as usize);
+    let _renewing = AbortOnDropHandle::new(tokio::spawn(keys.clone().keep_renewing()));
+    let middleware = AuthMiddleware {
+        router: router(front),
+        keys,
+        limiter,
+        arriving: Budget::new(ARRIVING_BYTES),
+        keeps_large_bodies_of_tenants: false,
+    };
+    let http = middleware.serve(listener, stopped.clone());
+    let answering = async {
+        tokio::select! {
+            _ = http => {}
+            () = async { stopped.cancelled().await; sleep(FAREWELL).await } => {}
+        }
+    };
+    let (standing, ()) = tokio::join!(candidate.keep_standing(&mut *storage), answering);
+    Ok(standing?)
+}

@@ -1,0 +1,347 @@
+//! The requests that the controller makes of servers. Each is made once; callers retry.
+//!
+//! A request to a run names it, since its URL may be mistyped, or another process's by now.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use reqwest::{RequestBuilder, StatusCode};
+use serde::de::DeserializeOwned;
+use tidewell_auth::Credentials;
+use tidewell_net::{Http, HttpError, HttpOptions, Network};
+use tidewell_protocol::bucket::FindChallenge;
+use tidewell_protocol::control::{
+    ATTACH_PATH, Attach, BOOT_HEADER, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete,
+    Detach, ENDED_PATH, Ended, FIND_CHALLENGE_PATH, FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH,
+    Inspect, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge, WARM_PATH,
+    Warm,
+};
+use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
+use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
+use tidewell_protocol::wire::{Frame, GREETING, Request, Response};
+use tidewell_types::{Error, ErrorCode, Floor, ServerId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::health::Probed;
+use crate::placement::{Action, Call, Sighting};
+use crate::records::Forced;
+use crate::roster::Run;
+
+/// TCP takes longer than this to make up for two lost packets, and less for one.
+const PROMPT_ANSWER: Duration = Duration::from_millis(400);
+const CALL_LIMIT: Duration = Duration::from_secs(30);
+/// A new owner that is not told of its predecessor's end opens by itself about two seconds later.
+const ENDED_LIMIT: Duration = Duration::from_millis(500);
+/// A registration waits for this, and its server gives that up after 3 s.
+const CHALLENGE_LIMIT: Duration = Duration::from_millis(1500);
+const LISTING_LIMIT: Duration = Duration::from_secs(600);
+/// Whatever listens at a wrong address may send anything.
+const MOST_PONG_BYTES: u64 = 1024;
+
+#[derive(Clone)]
+pub(crate) struct Servers {
+    http: Http,
+    /// Keeps one connection to each server. A machine that loses power closes none of the many that
+    /// `http` keeps, and each would fail a probe of the server that has come back.
+    prober: Http,
+    network: Network,
+    credentials: Credentials,
+}
+
+impl Servers {
+    pub(crate) fn new(network: &Network, credentials: Credentials) -> Result<Servers, HttpError> {
+        Ok(Servers {
+            http: network.http(&HttpOptions::default())?,
+            prober: network.http(&HttpOptions { idle_connections: 1, ..Default::default() })?,
+            network: network.clone(),
+            credentials,
+        })
+    }
+
+    /// Makes a call. A purge has no outcome, and a detach may have none. `floor` is `None` if a
+    /// rollback has been accepted.
+    pub(crate) async fn call(
+        &self,
+        call: &Call,
+        (floor, other_floors): (Option<Floor>, Vec<Floor>),
+    ) -> Result<Option<Outcome>, Error> {
+        let Call { tenant, generation, action, run: Run { server, boot, .. }, attempt } =
+            call.clone();
+        let post = |path| self.post_to(&call.run, path);
+        let request = match action {
+            Action::Attach(intent) => post(ATTACH_PATH).json(&Attach {
+                tenant,
+                generation,
+                boot,
+                attempt,
+                intent,
+                floor,
+                other_floors,
+            }),
+            Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
+            Action::Delete(incarnation) => {
+                post(DELETE_PATH).json(&Delete { tenant, incarnation, generation, boot, attempt })
+            }
+            Action::ForceDelete(forced) => {
+                let (incarnation, is_unfit) = match forced {
+                    Forced::Unreadable(latest) => (latest, false),
+                    Forced::Unfit(meant) => (Some(meant), true),
+                };
+                let floor = floor.unwrap_or_default();
+                post(FORCE_DELETE_PATH)
+                    .json(&ForceDelete {
+                        tenant,
+                        incarnation,
+                        is_unfit,
+                        generation,
+                        floor,
+                        other_floors,
+                        boot,
+                        attempt,
+                    })
+                    .timeout(LISTING_LIMIT)
+            }
+            Action::Purge { .. } => {
+                let floors = other_floors.into_iter().chain(floor).collect();
+                post(PURGE_PATH).json(&Purge { tenant, floors }).timeout(LISTING_LIMIT)
+            }
+            Action::Inspect { fence } => {
+                let (fence, is_accepted) = (fence.then_some(generation), floor.is_none());
+                let floors = other_floors.into_iter().chain(floor).collect();
+                post(INSPECT_PATH)
+                    .json(&Inspect { tenant, fence, is_accepted, floors })
+                    .timeout(LISTING_LIMIT)
+            }
+        };
+        let outcome = self.send(server, request).await?;
+        let fits = match outcome {
+            None => matches!(action, Action::Detach | Action::Purge { .. }),
+            Some(Outcome::Attached { .. }) => matches!(action, Action::Attach(_)),
+            Some(Outcome::Ended { .. }) => action == Action::Detach,
+            Some(Outcome::Superseded { .. }) => !matches!(action, Action::Inspect { .. }),
+            Some(Outcome::Deleted { .. } | Outcome::Found { .. }) => true,
+        };
+        let misfit =
+            || Error::unavailable(format!("server {server} answered {outcome:?} to {action:?}"));
+        fits.then_some(outcome).ok_or_else(misfit)
+    }
+
+    pub(crate) async fn tell_ended(&self, owner: &Run, ended: &Ended) -> Result<(), Error> {
+        let request = self.post_to(owner, ENDED_PATH).timeout(ENDED_LIMIT);
+        self.send(owner.server, request.json(ended)).await
+    }
+
+    pub(crate) async fn census(&self, run: &Run) -> Result<Census, Error> {
+        self.send(run.server, self.post_to(run, CENSUS_PATH).timeout(LISTING_LIMIT)).await
+    }
+
+    /// Has all of `witnesses` look for a challenge, until one finds it.
+    pub(crate) async fn find_challenge(&self, witnesses: &[Run], challenge: u64) -> Sighting {
+        let deadline = Instant::now() + CHALLENGE_LIMIT;
+        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(|run| async move {
+            let request = self.post_to(run, FIND_CHALLENGE_PATH).json(&FindChallenge { challenge });
+            (run.server, self.send(run.server, request).await)
+        }));
+        let mut missed = None;
+        loop {
+            match timeout_at(deadline, answers.next()).await {
+                Ok(Some((_, Ok(true)))) => return Sighting::Found,
+                Ok(Some((witness, Ok(false)))) => missed = Some(Sighting::MissedBy(witness)),
+                Ok(Some((_, Err(why)))) => tracing::info!(%why, "cannot look for a challenge"),
+                Ok(None) => return missed.unwrap_or(Sighting::Unknown),
+                Err(_) => return missed.unwrap_or(Sighting::Late),
+            }
+        }
+    }
+
+    /// A probe takes the token, as every call does, so a server that refuses it is given no tenant.
+    pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {
+        let request = self.prober.get(format!("{}{PROBE_PATH}", run.url)).timeout(patience);
+        let request = self.credentials.authorize(request.header(BOOT_HEADER, run.boot), None);
+        let answer = async {
+            let response = self.prober.send(request).await?;
+            // A server that is not upgraded yet lacks the path, and says so only to a good token.
+            if response.status() != StatusCode::BAD_REQUEST {
+                response.error_for_status_ref()?;
+            }
+            // The body is read so that the connection is kept.
+            Ok(response.bytes().await?)
+        };
+        let asked = Instant::now();
+        match answer.await {
+            Ok(_) if asked.elapsed() > PROMPT_ANSWER => Probed::Late,
+            Ok(_) => Probed::Answered,
+            Err(why) if HttpError::is_refusal(&why) => Probed::Refused,
+            Err(_) => Probed::Unanswered,
+        }
+    }
+
+    /// Connects to a server as a client does, and tells whether the server greets.
+    pub(crate) async fn probe_client_port(&self, address: &str, patience: Duration) -> bool {
+        let mut greeting = [0; GREETING.len()];
+        let read = async { self.network.connect(address).await?.read_exact(&mut greeting).await };
+        matches!(timeout(patience, read).await, Ok(Ok(_))) && greeting == GREETING
+    }
+
+    /// Whether a server answers at `address` and says that it is not `run`. Silence shows nothing.
+    pub(crate) async fn leads_to_another(
+        &self,
+        address: &str,
+        run: &Run,
+        patience: Duration,
+    ) -> bool {
+        let answer = async {
+            let mut stream = self.network.connect(address).await.ok()?;
+            let mut question = BytesMut::from(&GREETING[..]);
+            Request::PingRun(run.boot).encode(1, &mut question);
+            stream.write_all(&question).await.ok()?;
+            stream.flush().await.ok()?;
+            let (mut greeting, mut received) = ([0; GREETING.len()], BytesMut::new());
+            stream.read_exact(&mut greeting).await.ok().filter(|_| greeting == GREETING)?;
+            let mut stream = stream.take(MOST_PONG_BYTES);
+            loop {
+                if let Some(frame) = Frame::split_from(&mut received).ok()? {
+                    return Response::decode(&frame).ok();
+                }
+                stream.read_buf(&mut received).await.ok().filter(|&bytes| bytes > 0)?;
+            }
+        };
+        let answer = timeout(patience, answer).await.ok().flatten();
+        matches!(answer, Some(Response::Refused { error, .. }) if error.code == ErrorCode::Moved)
+    }
+
+    pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
+        let url = format!("{}/v1/tenants/{}", route.url, route.tenant);
+        self.send(route.server, self.http.get(url).timeout(CALL_LIMIT).query(&target(route))).await
+    }
+
+    pub(crate) async fn portrait(&self, route: &Route) -> Result<Portrait, Error> {
+        let list = |path| {
+            let url = format!("{}/v1/tenants/{}/{path}", route.url, route.tenant);
+            let request = self.http.get(url).query(&LayersQuery { newest: Some(MOST_LAYERS) });
+            self.send(route.server, request.timeout(CALL_LIMIT).query(&target(route)))
+        };
+        // The state comes last, so that no layer reaches above its marks.
+        let (layers, deleting) = (list("layers").await?, list("layers/deleting").await?);
+        Ok(Portrait { state: self.state(route).await?, layers, deleting })
+    }
+
+    pub(crate) async fn publish_heat(&self, owner: &Route) -> Result<(), Error> {
+        let request = self.post(format!("{}{PUBLISH_HEAT_PATH}", owner.url));
+        self.send(owner.server, request.json(&PublishHeat { tenant: owner.tenant.clone() })).await
+    }
+
+    pub(crate) async fn warm(&self, target: &Run, route: &Route) -> Result<(), Error> {
+        let warm = Warm { tenant: route.tenant.clone(), incarnation: route.incarnation };
+        self.send(target.server, self.post_to(target, WARM_PATH).json(&warm)).await
+    }
+
+    pub(crate) async fn flush(&self, route: &Route) -> Result<TenantState, Error> {
+        let url = format!("{}/v1/tenants/{}/flush", route.url, route.tenant);
+        self.send(route.server, self.post(url).query(&target(route))).await
+    }
+
+    fn post_to(&self, run: &Run, path: &str) -> RequestBuilder {
+        self.post(format!("{}{path}", run.url)).header(BOOT_HEADER, run.boot)
+    }
+
+    fn post(&self, url: String) -> RequestBuilder {
+        self.http.post(url).timeout(CALL_LIMIT)
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        server: ServerId,
+        request: RequestBuilder,
+    ) -> Result<T, Error> {
+        let answer = async {
+            let response = self.http.send(self.credentials.authorize(request, None)).await?;
+            Ok::<_, HttpError>(match response.status().is_success() {
+                true => Ok(response.json().await?),
+                false => Err(response.json::<ErrorBody>().await?.into()),
+            })
+        };
+        let no_answer = |why| Error::unavailable(format!("no answer from server {server}: {why}"));
+        answer.await.map_err(no_answer)?
+    }
+}
+
+fn target(route: &Route) -> TargetQuery {
+    TargetQuery { incarnation: Some(route.incarnation), generation: Some(route.generation) }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    async fn take_request(stream: &mut TcpStream) {
+        let mut request = Vec::new();
+        while !request.ends_with(b"\r\n\r\n") {
+            let Ok(byte) = stream.read_u8().await else { return };
+            request.push(byte);
+        }
+    }
+
+    async fn answer(stream: &mut TcpStream) {
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_server_that_refuses_the_controllers_token_has_not_answered_its_probe() {
+        // A server of an earlier version takes the token, and then finds no such path.
+        for (status, counts) in [(401, false), (400, true)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            tokio::spawn(async move {
+                let (mut stream, mut start) = (listener.accept().await.unwrap().0, [0; 12]);
+                stream.read_exact(&mut start).await.unwrap();
+                take_request(&mut stream).await;
+                let status = if &start == b"GET /healthz" { 200 } else { status };
+                let reply = format!("HTTP/1.1 {status} So\r\ncontent-length: 0\r\n\r\n");
+                stream.write_all(reply.as_bytes()).await.unwrap();
+            });
+            let servers = Servers::new(&Network::default(), Credentials::default()).unwrap();
+            let probed = servers.probe(&Run { server: ServerId(0), boot: 1, url }, PATIENCE).await;
+            assert_eq!(probed != Probed::Unanswered, counts, "{status}");
+        }
+    }
+
+    #[tokio::test]
+    async fn connections_that_a_power_loss_left_open_fail_one_probe_at_most() {
+        const CALLS: usize = 20;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            let mut streams = Vec::new();
+            for _ in 0..=CALLS {
+                streams.push(listener.accept().await.unwrap().0);
+            }
+            for mut stream in streams {
+                take_request(&mut stream).await;
+                answer(&mut stream).await;
+                // From here on it looks open, until something is sent on it.
+                tokio::spawn(async move { take_request(&mut stream).await });
+            }
+            let mut stream = listener.accept().await.unwrap().0;
+            take_request(&mut stream).await;
+            answer(&mut stream).await;
+        });
+        let servers = Servers::new(&Network::default(), Credentials::default()).unwrap();
+        let run = Run { server: ServerId(0), boot: 1, url };
+        let calls = join_all((0..CALLS).map(|_| servers.census(&run)));
+        let is_answer = |probed: &Probed| matches!(probed, Probed::Answered | Probed::Late);
+        assert!(is_answer(&tokio::join!(calls, servers.probe(&run, PATIENCE)).1));
+
+        let probes = [servers.probe(&run, PATIENCE).await, servers.probe(&run, PATIENCE).await];
+        assert!(probes.iter().any(is_answer), "{probes:?}");
+    }
+}

@@ -1,0 +1,171 @@
+//! What heartbeats say of this server beyond its status: its way to the store, whether clients
+//! reach it, and its tenants' load.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tidewell_engine::{Host, Tenant, Traffic};
+use tidewell_index::{Store, Trial};
+use tidewell_protocol::control::{Load, StoreReach};
+use tidewell_types::{ServerId, TenantName};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+const TRIAL_PAUSE: Duration = Duration::from_millis(500);
+const TRIAL_LIMIT: Duration = Duration::from_secs(2);
+/// A trial that has not passed by then is joined by small requests.
+const SMALL_REQUESTS_AFTER: Duration = Duration::from_millis(250);
+const LOAD_PERIOD: Duration = Duration::from_secs(3);
+
+/// Tries the store out while there is a doubt about it, here or elsewhere, and is idle otherwise.
+#[derive(Default)]
+pub struct StoreWatch {
+    asked: AtomicBool,
+    reach: watch::Sender<StoreReach>,
+}
+
+impl StoreWatch {
+    pub fn reach(&self) -> StoreReach {
+        *self.reach.borrow()
+    }
+
+    /// Starts or ends the trials that the controller wants.
+    pub fn ask(&self, asked: bool) {
+        self.asked.store(asked, Relaxed);
+    }
+
+    pub async fn keep_watching(&self, store: &Store, server: ServerId) {
+        for number in 0.. {
+            let is_doubted = store.take_struggle() || store.is_in_doubt();
+            let is_tried =
+                is_doubted || self.asked.load(Relaxed) || self.reach() == StoreReach::Lost;
+            let reach =
+                if is_tried { try_out(store, server, number).await } else { StoreReach::Untested };
+            self.reach.send_replace(reach);
+            sleep(TRIAL_PAUSE).await;
+        }
+    }
+}
+
+/// A trial that passes or fails decides. One that is late or finds no room does not, since a sound
+/// server's link may be busy and its bucket full. Small requests decide then.
+async fn try_out(store: &Store, server: ServerId, number: u64) -> StoreReach {
+    let trial = async {
+        match timeout(TRIAL_LIMIT, store.trial(server, number)).await {
+            Ok(Trial::Passed) => Err(StoreReach::Proved),
+            // Smaller requests may get through, and end the doubt.
+            Ok(Trial::Failed) => Err(StoreReach::Lost),
+            Ok(Trial::NoRoom) | Err(_) => Ok(()),
+        }
+    };
+    let small_requests = async {
+        sleep(SMALL_REQUESTS_AFTER).await;
+        Ok(timeout(TRIAL_LIMIT, store.answers()).await.unwrap_or(false))
+    };
+    match tokio::try_join!(trial, small_requests) {
+        Err(decided) => decided,
+        Ok(((), true)) => StoreReach::Proved,
+        _ if store.seems_down() || store.is_in_doubt() => StoreReach::Lost,
+        // Other requests get through, so the link is only busy.
+        _ => StoreReach::Untested,
+    }
+}
+
+/// Whether any client has been here since the last heartbeat.
+#[derive(Default)]
+pub struct Visits(AtomicBool);
+
+impl Visits {
+    /// It writes once for each heartbeat, so threads do not fight over the flag.
+    pub fn note(&self) {
+        if !self.0.load(Relaxed) {
+            self.0.store(true, Relaxed);
+        }
+    }
+
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Relaxed)
+    }
+}
+
+/// Turns the tenants' counters into rates.
+pub struct LoadMeter {
+    since: Instant,
+}
+
+impl LoadMeter {
+    pub fn start() -> LoadMeter {
+        LoadMeter { since: Instant::now() }
+    }
+
+    /// The load of each tenant that has any, if a report is due.
+    pub fn report(&mut self, host: &Host) -> Option<Vec<(TenantName, Load)>> {
+        let period = Some(self.since.elapsed()).filter(|&period| period >= LOAD_PERIOD)?;
+        self.since += period;
+        let rate = |count: u64| (count as f64 / period.as_secs_f64()) as u32;
+        let load = |tenant: Tenant| {
+            let Traffic { reads, ingested_bytes } = tenant.take_traffic();
+            let load = Load {
+                reads_per_second: rate(reads),
+                ingest_kb_per_second: rate(ingested_bytes / 1000),
+                stored_mb: (tenant.index().map().bytes() / 1_000_000)
+                    .try_into()
+                    .unwrap_or(u32::MAX),
+            };
+            (load != Load::default()).then(|| (tenant.namespace().tenant.clone(), load))
+        };
+        Some(host.tenants().into_iter().filter_map(load).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidewell_index::testing::{Faults, Logged, TestBucket};
+
+    use super::*;
+
+    async fn started() -> (std::sync::Arc<TestBucket>, Store) {
+        let bucket = TestBucket::new(1);
+        let store = bucket.store();
+        store.probe().await.unwrap();
+        bucket.take_log();
+        (bucket, store)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_whose_link_is_only_busy_proves_its_way_to_the_store() {
+        let (bucket, store) = started().await;
+        bucket.set_down(true);
+        assert_eq!(try_out(&store, ServerId(0), 0).await, StoreReach::Lost);
+        bucket.set_down(false);
+        assert!(store.is_in_doubt());
+        let _slow = bucket.hold(|request| request.bytes > 16_000);
+        assert_eq!(try_out(&store, ServerId(0), 1).await, StoreReach::Proved);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_whose_bucket_is_nearly_full_proves_its_way_to_the_store() {
+        let (bucket, store) = started().await;
+        bucket.set_faults(Faults { nearly_full: true, ..Faults::default() });
+        assert_eq!(try_out(&store, ServerId(0), 0).await, StoreReach::Proved);
+        let _full = bucket.refuse(Logged::is_write);
+        assert_eq!(try_out(&store, ServerId(0), 1).await, StoreReach::Lost);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn trials_write_no_key_twice_in_a_second() {
+        let (bucket, store) = started().await;
+        let watches = [(); 2].map(|()| StoreWatch::default());
+        watches.iter().for_each(|watch| watch.ask(true));
+        let watching = futures::future::join(
+            watches[0].keep_watching(&store, ServerId(0)),
+            watches[1].keep_watching(&store, ServerId(1)),
+        );
+        _ = timeout(Duration::from_millis(999), watching).await;
+        let writes = Vec::from_iter(bucket.take_log().into_iter().filter(Logged::is_write));
+        let keys = BTreeSet::from_iter(writes.iter().map(|write| &write.key));
+        assert_eq!((writes.len(), keys.len()), (4, 4));
+    }
+}

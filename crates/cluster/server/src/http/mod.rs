@@ -1,0 +1,148 @@
+//! A server's HTTP paths. Every refusal is a JSON error, and `moved` redirects to the controller.
+//!
+//! Connections and reads of pages run on threads of their own, so that a read never queues behind
+//! another tenant's downloads or flushes. Every other request is handed to the background threads.
+
+mod control;
+mod insight;
+mod offload;
+mod tenants;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header::LOCATION;
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use tidewell_engine::Tenant;
+use tidewell_protocol::control::{
+    ATTACH_PATH, BOOT_HEADER, CENSUS_PATH, DELETE_PATH, DETACH_PATH, ENDED_PATH,
+    FIND_CHALLENGE_PATH, FORCE_DELETE_PATH, INSPECT_PATH, PROBE_PATH, PUBLISH_HEAT_PATH,
+    PURGE_PATH, WARM_PATH,
+};
+use tidewell_protocol::http::{Compaction, ServerStatus};
+use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
+use tidewell_types::Error;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::offload::joined;
+use crate::server::Server;
+
+/// If the controller still points here, a client goes round a few times a second and not thousands.
+const REDIRECT_PAUSE: Duration = Duration::from_millis(100);
+
+type Shared = State<Arc<Server>>;
+
+pub fn router(server: Arc<Server>) -> Router {
+    let reads = Router::new()
+        .route("/v1/tenants/{tenant}/pages/{page}", get(tenants::read))
+        .layer(from_fn_with_state(server.clone(), redirect_moved));
+    Router::new()
+        .route("/v1/tenants/{tenant}", get(tenants::show))
+        .route("/v1/tenants/{tenant}/pages/{page}/explain", get(insight::explain))
+        .route("/v1/tenants/{tenant}/layers", get(insight::layers))
+        .route("/v1/tenants/{tenant}/layers/deleting", get(insight::deleting))
+        .route("/v1/tenants/{tenant}/lsn-at", get(tenants::lsn_at))
+        .route("/v1/tenants/{tenant}/mark-before", get(tenants::mark_before))
+        .route("/v1/tenants/{tenant}/log", post(tenants::append))
+        .route("/v1/tenants/{tenant}/flush", post(tenants::flush))
+        .route("/v1/tenants/{tenant}/compact", post(tenants::compact))
+        .route("/v1/tenants/{tenant}/evict", post(tenants::evict))
+        .route("/v1/tenants/{tenant}/horizon", post(tenants::raise_horizon))
+        .route("/v1/tenants/{tenant}/settings", post(tenants::configure))
+        .route("/v1/tenants/{tenant}/sweep", post(tenants::sweep))
+        .layer(from_fn_with_state(server.clone(), redirect_moved))
+        .route(ATTACH_PATH, post(control::attach))
+        .route(DETACH_PATH, post(control::detach))
+        .route(ENDED_PATH, post(control::ended))
+        .route(DELETE_PATH, post(control::delete))
+        .route(FORCE_DELETE_PATH, post(control::force_delete))
+        .route(PUBLISH_HEAT_PATH, post(control::publish_heat))
+        .route(WARM_PATH, post(control::warm))
+        .route(PURGE_PATH, post(control::purge))
+        .route(PROBE_PATH, get("ok\n"))
+        .route(INSPECT_PATH, post(control::inspect))
+        .route(CENSUS_PATH, post(control::census))
+        .route(FIND_CHALLENGE_PATH, post(control::find_challenge))
+        .route("/v1/status", get(status))
+        .route("/v1/compaction", put(set_compaction))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(ready))
+        .route("/metrics", get(metrics))
+        .route_layer(from_fn_with_state(server.boot, refuse_calls_for_others))
+        .route_layer(from_fn_with_state(server.threads.background.clone(), run_in_background))
+        .merge(reads)
+        .fallback(unknown)
+        .method_not_allowed_fallback(unknown)
+        .with_state(server)
+}
+
+/// The handler is cancelled if the connection ends, just as if it ran on the connection's task.
+async fn run_in_background(
+    State(background): State<Handle>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    Ok(joined(AbortOnDropHandle::new(background.spawn(next.run(request))).await)?)
+}
+
+/// The controller may mean a server that had this address before, or one that advertises it by mistake.
+/// That one may even have another bucket.
+async fn refuse_calls_for_others(
+    State(boot): State<u64>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    if request.headers().get(BOOT_HEADER).is_some_and(|named| *named != HeaderValue::from(boot)) {
+        return Err(Error::unavailable("that call is for another server, or another run").into());
+    }
+    Ok(next.run(request).await)
+}
+
+async fn redirect_moved(State(server): Shared, request: Request, next: Next) -> Response {
+    let uri = request.uri().clone();
+    let mut response = next.run(request).await;
+    let is_directed = response.headers().contains_key(LOCATION);
+    if response.status() == StatusCode::TEMPORARY_REDIRECT && !is_directed {
+        // The query stays whole: without its incarnation it could reach a later tenant of the name.
+        let controller = server.config.controller.current();
+        let path = uri.path_and_query().map_or("", |path| path.as_str());
+        if let Ok(location) = HeaderValue::from_str(&format!("{controller}{path}")) {
+            response.headers_mut().insert(LOCATION, location);
+        }
+        tokio::time::sleep(REDIRECT_PAUSE).await;
+    }
+    response
+}
+
+async fn status(State(server): Shared) -> Json<ServerStatus> {
+    Json(server.status())
+}
+
+async fn set_compaction(State(server): Shared, body: Body) -> Result<Json<Compaction>, Refusal> {
+    let compaction: Compaction = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.host.pause_compaction(compaction.paused);
+    Ok(Json(compaction))
+}
+
+async fn ready(State(server): Shared) -> Result<&'static str, Refusal> {
+    server.wait_until_registered(Duration::ZERO).await?;
+    if !server.host.is_settled() || !server.host.tenants().iter().all(Tenant::has_opened) {
+        return Err(Error::unavailable("tenants are still being attached").into());
+    }
+    Ok("ok\n")
+}
+
+async fn metrics(State(server): Shared) -> Result<String, Refusal> {
+    Ok(exposition(&server.metrics)?)
+}
+
+async fn unknown(method: Method, uri: Uri) -> Refusal {
+    Error::invalid(format!("a server has no {method} {}", uri.path())).into()
+}

@@ -1,0 +1,282 @@
+//! What users ask of a tenant over HTTP.
+
+use std::fmt::Display;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::header::{HOST, LOCATION};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tidewell_auth::{Scope, highest_lsn_for_writer};
+use tidewell_engine::{Progress, Tenant};
+use tidewell_protocol::http::{
+    DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery,
+    PageQuery, RaiseHorizon, SettingsQuery, TargetQuery, TenantState, ThrottledTenant,
+};
+use tidewell_protocol::json_log::EncodedAppend;
+use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
+use tidewell_types::{Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
+use tokio::time::{Instant, timeout};
+
+use super::offload::run_json_work;
+use crate::server::Server;
+
+/// How long anything but a read may wait for room or for the store, unless the request says.
+const DEFAULT_WRITE_WAIT_MS: u32 = 20_000;
+
+type Answer = Result<Json<TenantState>, Refusal>;
+
+/// The tenant that a request names. It is looked for only after the body has been read, since a
+/// client that is refused while it still sends may not see the answer.
+pub struct Asked {
+    pub server: Arc<Server>,
+    name: TenantName,
+    target: TargetQuery,
+    wait_ms: Option<u32>,
+}
+
+impl FromRequestParts<Arc<Server>> for Asked {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Refusal> {
+        #[derive(Deserialize)]
+        struct Wait {
+            wait_ms: Option<u32>,
+        }
+        let Named(name) = Named::from_request_parts(parts, server).await?;
+        let (target, Wait { wait_ms }) = (query(&parts.uri)?, query(&parts.uri)?);
+        Ok(Asked { server: server.clone(), name, target, wait_ms })
+    }
+}
+
+impl Asked {
+    fn wait(&self, default_ms: u32) -> Duration {
+        Duration::from_millis(self.wait_ms.unwrap_or(default_ms).into())
+    }
+
+    pub async fn find(&self) -> Result<Tenant, Error> {
+        let TargetQuery { incarnation, generation } = self.target;
+        let wait = self.wait(DEFAULT_WAIT_MS);
+        self.server.find(&self.name, incarnation, generation, Instant::now(), wait).await
+    }
+
+    /// The tenant, and how much of the request's wait is left once it has been found.
+    pub async fn find_with_wait(&self, default_ms: u32) -> Result<(Tenant, Duration), Error> {
+        let began = Instant::now();
+        let tenant = self.find().await?;
+        Ok((tenant, self.wait(default_ms).saturating_sub(began.elapsed())))
+    }
+
+    /// Does `work` with the tenant and the time that it may wait, and answers with its state.
+    async fn run<Work>(self, work: impl FnOnce(Tenant, Duration) -> Work) -> Answer
+    where
+        Work: Future<Output = Result<Option<Progress>, Error>>,
+    {
+        let (tenant, wait) = self.find_with_wait(DEFAULT_WRITE_WAIT_MS).await?;
+        match work(tenant.clone(), wait).await {
+            Ok(progress) => Ok(Json(self.state(&tenant, progress))),
+            Err(error) => {
+                let mut refusal = Refusal::from(error);
+                if refusal.0.code == ErrorCode::Conflict {
+                    refusal.0.state = Some(self.state(&tenant, None));
+                }
+                Err(refusal)
+            }
+        }
+    }
+
+    fn state(&self, tenant: &Tenant, progress: Option<Progress>) -> TenantState {
+        let Progress { ingested, durable, horizon } = progress.unwrap_or_else(|| tenant.progress());
+        let index = tenant.index();
+        let throttled = tenant.throttled_by().map(|it| ThrottledTenant::new(self.name.clone(), it));
+        TenantState {
+            tenant: self.name.clone(),
+            server: self.server.config.id,
+            incarnation: tenant.namespace().incarnation,
+            generation: tenant.generation(),
+            ingested_lsn: ingested.lsn,
+            digest: ingested.digest,
+            durable_lsn: durable.lsn,
+            durable_digest: durable.digest,
+            horizon_lsn: horizon,
+            undurable_bytes: tenant.undurable_bytes(),
+            throttled_by: throttled.as_ref().map(|it| it.cause),
+            held_for_indexes: throttled.is_some_and(|it| it.held_for_indexes),
+            layers: index.map().layer_count() as u64,
+            layer_bytes: index.map().bytes(),
+            settings: index.settings(),
+        }
+    }
+}
+
+pub fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Error> {
+    Query::try_from_uri(uri).map(|Query(query)| query).map_err(Error::invalid)
+}
+
+/// The page and the position that a read names.
+pub fn page_at(page: &str, uri: &Uri) -> Result<(PageNo, Lsn), Error> {
+    let page = page.parse().map_err(|_| Error::invalid("a page number is a u64"))?;
+    Ok((page, query::<PageQuery>(uri)?.lsn))
+}
+
+/// Waits for a commit, which goes on afterwards if the store is slow.
+async fn commit(
+    wait: Duration,
+    commit: impl Future<Output = Result<(), Error>>,
+) -> Result<Option<Progress>, Error> {
+    let slow = |_| Error::unavailable("the store has not confirmed the change yet");
+    timeout(wait, commit).await.map_err(slow)?.map(|()| None)
+}
+
+pub async fn show(asked: Asked) -> Answer {
+    asked.run(async |_, _| Ok(None)).await
+}
+
+pub async fn read(
+    asked: Asked,
+    Path((_, page)): Path<(String, String)>,
+    uri: Uri,
+) -> Result<Vec<u8>, Refusal> {
+    let (page, lsn) = page_at(&page, &uri)?;
+    let mut contents = Box::new([0; PAGE_BYTES]);
+    let (tenant, wait) = asked.find_with_wait(DEFAULT_WAIT_MS).await?;
+    tenant.read(lsn, &mut [(page, &mut contents, false)], wait).await?;
+    Ok(contents.to_vec())
+}
+
+pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body) -> Answer {
+    let body = read_body(body, MAX_LOG_BODY_BYTES).await?;
+    let EncodedAppend { prev_lsn, prev_digest, end_digest, entries: encoded } =
+        run_json_work(body.bytes(), move || body.parse()).await?;
+    // Or a repeat of an append that was applied would pass for garbled, and not for a conflict.
+    if end_digest.is_some() && prev_digest.is_none() {
+        return Err(Error::invalid("an append with end_digest needs prev_digest too").into());
+    }
+    let highest = match scope {
+        Scope::Admin => Lsn(u64::MAX),
+        _ => highest_lsn_for_writer(prev_lsn, encoded.len()),
+    };
+    asked
+        .run(async |tenant, wait| {
+            tenant
+                .append_up_to(highest, prev_lsn, prev_digest, end_digest, encoded.into(), wait)
+                .await
+                .map(Some)
+        })
+        .await
+}
+
+pub async fn flush(asked: Asked, body: Body) -> Answer {
+    let through = match parse_body(body, SMALL_BODY_BYTES).await? {
+        Flush { lsn: Some(lsn), digest: Some(digest) } => Some(Mark { lsn, digest }),
+        Flush { lsn: None, digest: None } => None,
+        _ => return Err(Error::invalid("a flush names both lsn and digest, or neither").into()),
+    };
+    asked.run(async |tenant, wait| tenant.flush(through, wait).await.map(Some)).await
+}
+
+pub async fn compact(asked: Asked) -> Answer {
+    asked.run(async |tenant, wait| tenant.compact(wait).await.map(|()| None)).await
+}
+
+pub async fn evict(asked: Asked) -> Answer {
+    let evict = async |tenant: Tenant, _| {
+        tenant.evict().await;
+        Ok(None)
+    };
+    asked.run(evict).await
+}
+
+pub async fn sweep(asked: Asked) -> Answer {
+    asked.run(async |tenant, _| tenant.sweep().await.map(|_| None)).await
+}
+
+/// A request that names no incarnation may have been meant for an earlier tenant of the name. It is
+/// redirected to one that names the present tenant, so it takes effect only if its sender is still waiting.
+pub async fn raise_horizon(
+    asked: Asked,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let RaiseHorizon { lsn } = parse_body(body, SMALL_BODY_BYTES).await?;
+    if asked.target.incarnation.is_none() {
+        let present = asked.find().await?.namespace().incarnation;
+        return Ok(redirect_with(&asked.server, &headers, &uri, "incarnation", present));
+    }
+    let raise = async |tenant: Tenant, wait| commit(wait, tenant.raise_horizon(lsn, wait)).await;
+    Ok(asked.run(raise).await?.into_response())
+}
+
+/// A request with an old ticket may have been delayed past a later one. It is redirected to the present
+/// ticket, so it takes effect only if its sender is still waiting. Earlier clients send no ticket, and
+/// would not follow that redirect.
+pub async fn configure(
+    asked: Asked,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let body = read_body(body, SMALL_BODY_BYTES).await?;
+    // No body would count as the defaults, whose retention may be shorter than the tenant's.
+    if !body.is_object() {
+        return Err(Error::invalid("the body must be a JSON object with the new settings").into());
+    }
+    let settings = body.parse()?;
+    let SettingsQuery { ticket } = query(&uri)?;
+    let (server, present) = (asked.server.clone(), &OnceLock::new());
+    let configure = |tenant: Tenant| async move {
+        let Some(ticket) = ticket else { return tenant.configure(settings).await };
+        if let Some(other) = tenant.configure_with_ticket(settings, ticket).await? {
+            _ = present.set(other);
+        }
+        Ok(())
+    };
+    let state = asked.run(|tenant, wait| commit(wait, configure(tenant))).await?;
+    let Some(present) = present.get() else { return Ok(state.into_response()) };
+    Ok(redirect_with(&server, &headers, &uri, "ticket", present))
+}
+
+/// Redirects a request to this server again, with `value` for the parameter `key`.
+fn redirect_with(
+    server: &Server,
+    headers: &HeaderMap,
+    uri: &Uri,
+    key: &str,
+    value: impl Display,
+) -> Response {
+    let mut location = format!("{}{}?", own_url(server, headers), uri.path());
+    let pairs = uri.query().unwrap_or("").split('&');
+    let kept = pairs.filter(|it| !it.is_empty() && it.split('=').next() != Some(key));
+    location.extend(kept.flat_map(|it| [it, "&"]));
+    location += &format!("{key}={value}");
+    let moved = Refusal::from(Error::moved(format!("follow the redirect (curl -L) to {location}")));
+    ([(LOCATION, location)], moved).into_response()
+}
+
+/// Where the sender of a request reaches this server. Empty if that is not known.
+fn own_url(server: &Server, headers: &HeaderMap) -> String {
+    if let Some(advertised) = &server.config.advertise_url {
+        return advertised.trim_end_matches('/').to_owned();
+    }
+    let scheme = if server.config.access.tls_cert.is_some() { "https" } else { "http" };
+    let host = headers.get(HOST).and_then(|host| host.to_str().ok());
+    host.map(|host| format!("{scheme}://{host}")).unwrap_or_default()
+}
+
+pub async fn lsn_at(asked: Asked, uri: Uri) -> Result<Json<LsnAt>, Refusal> {
+    let LsnAtQuery { unix_seconds } = query(&uri)?;
+    Ok(Json(LsnAt { lsn: asked.find().await?.lsn_at(unix_seconds)? }))
+}
+
+pub async fn mark_before(asked: Asked, uri: Uri) -> Result<Json<MarkBefore>, Refusal> {
+    let MarkBeforeQuery { lsn } = query(&uri)?;
+    let Mark { lsn, digest } = asked.find().await?.mark_before(lsn);
+    Ok(Json(MarkBefore { lsn, digest }))
+}

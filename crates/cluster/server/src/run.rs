@@ -1,0 +1,329 @@
+//! Starts a server and stops it.
+
+use std::fs;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use prometheus_client::registry::Registry;
+use rustix::io::fcntl_dupfd_cloexec;
+use rustix::process::{Resource, getrlimit};
+use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
+use tidewell_cache::{FileSystem, LayerCache};
+use tidewell_engine::Host;
+use tidewell_index::{OpenError, ProbeError, Store, StoreOptions};
+use tidewell_net::{HttpError, HttpOptions, Listener, Network};
+use tidewell_protocol::control::Register;
+use tidewell_types::SyntheticRedo;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+
+use crate::admission::caller::Admission;
+use crate::cache_directory::{self, Lock};
+use crate::cluster::health_report::Visits;
+use crate::cluster::leader_check::LeaderCheck;
+use crate::cluster::membership::{Membership, WrongBucket};
+use crate::config::Config;
+use crate::heartbeat::HeartbeatLoop;
+use crate::http::router;
+use crate::metrics::{Gauges, register_limits, register_refusals};
+use crate::runtime::reclaimer::{Reclaimer, StartReclaimer, resident_bytes};
+use crate::runtime::threads::Threads;
+use crate::server::Server;
+use crate::wire::connection::accept_connections;
+
+/// A stopping server tries for this long to save its log, which spares the writers a resend.
+const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
+const LAST_REPORT_LIMIT: Duration = Duration::from_millis(500);
+/// Each carries one request at a time, so this also bounds the HTTP requests that wait.
+const MOST_HTTP_CONNECTIONS: u64 = 4096;
+/// A table for this many takes half a megabyte.
+const MOST_EXPECTED_DESCRIPTORS: u64 = 1 << 16;
+
+/// Why a server could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Its keys are wrong, or too few.
+    #[error(transparent)]
+    Access(#[from] AccessError),
+    /// Its directory is taken.
+    #[error("another process is using {0}; stop it, or give this server another --dir")]
+    DirectoryInUse(PathBuf),
+    /// Its directory cannot be used.
+    #[error("cannot use {0}: {1}")]
+    Directory(PathBuf, io::Error),
+    /// One of its addresses cannot be had.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// Its threads cannot be made.
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
+    /// It cannot call the controller.
+    #[error("cannot make an HTTP client: {0}")]
+    Http(HttpError),
+    /// The bucket is named or configured wrongly.
+    #[error(transparent)]
+    Store(#[from] OpenError),
+    /// The store cannot be trusted with an index.
+    #[error(transparent)]
+    Unfit(#[from] ProbeError),
+    /// The bucket is not the cluster's.
+    #[error(transparent)]
+    WrongBucket(#[from] WrongBucket),
+}
+
+/// All that a server takes from the world around it. A simulation supplies its own.
+pub struct Environment {
+    /// Tells this run from every other, and seeds its random choices.
+    pub boot: u64,
+    /// Where it runs things.
+    pub threads: Threads,
+    /// How it is reached, and reaches the controller.
+    pub network: Network,
+    /// Its keys.
+    pub keys: ServerKeys,
+    /// What its directory is on.
+    pub files: Arc<dyn FileSystem>,
+    /// Where it leaves a note for its next run, if anywhere, once it has that lock. That file is not among `files`.
+    pub note_path: Option<(PathBuf, Lock)>,
+    /// The bucket, and with it the wall clock.
+    pub store: Store,
+    /// The limits for its tenants, which depend on the threads.
+    pub tenants: tidewell_engine::Config,
+    /// The size of each budget for requests that wait.
+    pub waiting_bytes: u64,
+    /// How many descriptors it may have.
+    pub open_files: u64,
+    /// Tells how much memory it takes.
+    pub resident_bytes: fn() -> Option<u64>,
+    /// What keeps that within its budget.
+    pub start_reclaimer: StartReclaimer,
+}
+
+/// Runs a server until `shutdown`. `on_ready` gets its base URL once it listens.
+///
+/// The global allocator must charge [`tidewell_resources::PROCESS_MEMORY`], and `trim_heap` must make it give
+/// its free memory back to the system.
+pub fn run(
+    config: Config,
+    trim_heap: fn(),
+    on_ready: impl FnOnce(&str),
+    shutdown: CancellationToken,
+) -> Result<(), StartError> {
+    // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
+    let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
+    let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
+    make_room_for_descriptors(open_files);
+    let (threads, running) =
+        Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
+    let lock = Lock::default();
+    let served = own.block_on(async {
+        let files = cache_directory::take(&config, &lock, &threads.disk).await?;
+        let environment = this_machine(&config, threads, files, &lock, open_files, trim_heap)?;
+        serve(config, environment, on_ready, shutdown).await
+    });
+    own.shutdown_background();
+    running.stop();
+    drop(lock);
+    served
+}
+
+fn this_machine(
+    config: &Config,
+    threads: Threads,
+    files: Arc<dyn FileSystem>,
+    lock: &Lock,
+    open_files: u64,
+    trim_heap: fn(),
+) -> Result<Environment, StartError> {
+    let (keys, network) = ServerKeys::open(
+        &config.access,
+        &[config.listen, config.http_listen],
+        config.advertise_url.as_deref(),
+    )?;
+    keys.check_urls(config.controller.urls().iter().chain(&config.advertise_url))?;
+    let boot = RandomState::new().hash_one(std::process::id());
+    // A connection to the store can keep 400 KB of buffer, so little memory means few of them.
+    let affordable = open_files.min(u64::from(config.memory_mb).max(512));
+    let mut options = StoreOptions::new(boot).with_open_files(affordable);
+    options.link_bytes_per_second = config.link_bytes_per_second();
+    options.drops_future_stamps = config.drop_future_stamps;
+    if let Some(file) = config.clock_skew_file.clone() {
+        let clock = options.wall_clock;
+        let skew = move || fs::read_to_string(&file).ok()?.trim().parse().ok();
+        options.wall_clock = Arc::new(move || clock().saturating_add_signed(skew().unwrap_or(0)));
+    }
+    options.timeout = Duration::from_millis(config.store_timeout_ms.into());
+    options.accept_unverified_uploads = config.accept_unverified_uploads;
+    let budget_bytes = config.memory_bytes();
+    // The cache may have whatever the reclaimer finds to be free.
+    let mut tenants = config.tenants(threads.background.metrics().num_workers(), boot);
+    tenants.cache_memory_bytes = budget_bytes;
+    Ok(Environment {
+        boot,
+        network,
+        keys,
+        files,
+        note_path: Some((config.dir.join("note"), lock.clone())),
+        store: Store::open(&config.store, options)?,
+        tenants,
+        waiting_bytes: config.waiting_bytes(),
+        threads,
+        open_files,
+        resident_bytes,
+        start_reclaimer: Box::new(move |host, arriving| {
+            Reclaimer { host, budget_bytes, arriving, trim_heap }.start()
+        }),
+    })
+}
+
+/// Runs a server in the given environment until `shutdown`.
+pub async fn serve(
+    config: Config,
+    environment: Environment,
+    on_ready: impl FnOnce(&str),
+    shutdown: CancellationToken,
+) -> Result<(), StartError> {
+    let Environment { boot, threads, network, keys, store, open_files, start_reclaimer, .. } =
+        &environment;
+    let Threads { ingest, background, .. } = threads;
+    let binary = listen(network, config.listen, ingest).await?;
+    let http = listen(network, config.http_listen, &threads.http).await?;
+    let identity = Register {
+        server: config.id,
+        boot: *boot,
+        attempt: 0,
+        address: config.advertise.clone().unwrap_or_else(|| binary.address().to_string()),
+        url: match &config.advertise_url {
+            Some(url) => url.trim_end_matches('/').to_owned(),
+            None => keys.url_of(http.address()),
+        },
+        holding: Vec::new(),
+    };
+    // The store is tried out while the directory is listed.
+    let proof = background.spawn({
+        let store = store.clone();
+        async move { store.probe().await }
+    });
+    let cache = config.cache(&environment.tenants, environment.files.clone(), *open_files);
+    let cache = cache_directory::open_cache(cache, store, background).await;
+    let server = {
+        let _inside = background.enter();
+        assemble(config, &environment, cache)
+    };
+
+    // The cache and the store have a quarter each, which leaves an eighth for HTTP.
+    let [affordable, affordable_http] = server.config.affordable_connections();
+    let connections = affordable.min(open_files / 8 * 3) as usize;
+    let http_connections = affordable_http.min(open_files / 8).min(MOST_HTTP_CONNECTIONS) as usize;
+    ingest.spawn(accept_connections(server.clone(), binary, connections));
+    let middleware = AuthMiddleware {
+        router: router(server.clone()),
+        keys: keys.clone(),
+        limiter: ConnectionLimiter::new(http_connections),
+        arriving: server.admission.arriving.clone(),
+        keeps_large_bodies_of_tenants: true,
+    };
+    threads.http.spawn(middleware.serve(http, CancellationToken::new()));
+    background.spawn(keys.clone().keep_renewing());
+    start_reclaimer(server.host.clone(), server.admission.arriving.clone())
+        .map_err(StartError::Threads)?;
+    on_ready(&identity.url);
+
+    let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;
+    let heartbeat = HeartbeatLoop { server: server.clone(), http, identity };
+    let serving = async {
+        let proof = async { Ok(proof.await.map_err(|why| StartError::Threads(why.into()))??) };
+        let membership =
+            Membership::new(server.clone(), network.clone(), environment.note_path.clone());
+        let (_, membership) = tokio::try_join!(proof, membership.map(Ok::<_, StartError>))?;
+        let store = store.clone();
+        background.spawn(async move { store.abort_abandoned_probes().await });
+        Ok(heartbeat.keep_in_touch(membership).await?)
+    };
+    let served = shutdown.run_until_cancelled(serving).await.unwrap_or(Ok(()));
+
+    let tenants = server.host.tenants();
+    join_all(tenants.iter().map(|tenant| tenant.flush(None, LAST_FLUSH_LIMIT))).await;
+    server.host.stop();
+    heartbeat.report_floors(LAST_REPORT_LIMIT).await;
+    served
+}
+
+pub(crate) fn assemble(
+    config: Config,
+    environment: &Environment,
+    cache: Arc<LayerCache>,
+) -> Arc<Server> {
+    let Environment { boot, threads, store, tenants, .. } = environment;
+    let background = &threads.background;
+    let mut metrics = Registry::with_prefix("tidewell");
+    register_limits(&config, &mut metrics);
+    store.register_metrics(&mut metrics);
+    cache.register_metrics(&mut metrics);
+    let redo = Arc::new(SyntheticRedo);
+    let host = Host::start(
+        tenants.clone(),
+        store.clone(),
+        cache,
+        redo,
+        background.clone(),
+        &threads.memory,
+    );
+    host.keep_publishing_heat();
+    host.register_metrics(&mut metrics);
+    let keys = environment.keys.clone();
+    let admission = Admission::new(keys, config.arriving_bytes(), environment.waiting_bytes);
+    register_refusals(&admission, &mut metrics);
+    metrics.register_collector(Box::new(Gauges(
+        host.clone(),
+        admission.waiting.clone(),
+        admission.arriving.clone(),
+        admission.keys.clone(),
+        environment.resident_bytes,
+    )));
+    let (registered, leader_check) = (SetOnce::new(), Arc::<LeaderCheck>::default());
+    let asked = leader_check.clone();
+    store.floors().check_acceptances_with(Arc::new(move |tenant| {
+        let asked = asked.clone();
+        Box::pin(async move { asked.is_accepting(&tenant).await })
+    }));
+    Arc::new(Server {
+        started: tokio::time::Instant::now(),
+        boot: *boot,
+        config,
+        host,
+        store: store.clone(),
+        threads: threads.clone(),
+        metrics,
+        admission,
+        visits: Visits::default(),
+        registered,
+        attempt: 0.into(),
+        leader_check,
+    })
+}
+
+/// Linux doubles a process's table of descriptors as it fills, and each time stops every thread that
+/// opens one for tens of milliseconds. That would be in the midst of a takeover, so it is done now.
+fn make_room_for_descriptors(open_files: u64) {
+    let highest = open_files.min(MOST_EXPECTED_DESCRIPTORS).saturating_sub(1);
+    let _ = fcntl_dupfd_cloexec(io::stderr(), highest as i32);
+}
+
+async fn listen(
+    network: &Network,
+    address: SocketAddr,
+    runtime: &Handle,
+) -> Result<Listener, StartError> {
+    network
+        .listen_when_released(address, runtime)
+        .await
+        .map_err(|why| StartError::Listen(address, why))
+}

@@ -1,0 +1,145 @@
+//! The thread that keeps the process within its memory budget, by making the cache give way.
+//!
+//! [`PROCESS_MEMORY`] wakes it when less than the margin is free. If the cache has little left to
+//! give, the reclaimer cuts the budgets of the log, of compaction and of requests too.
+//!
+//! It also trims the heap. Left to itself, the allocator would do that on whichever thread next frees
+//! a block. After one large request that takes tens of milliseconds, in which the thread serves nobody.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use tidewell_auth::serving::Budget;
+use tidewell_engine::{Fit, Host};
+use tidewell_resources::PROCESS_MEMORY;
+use tokio::time::Instant;
+
+use crate::config::LEAST_KEPT_MEMORY_BYTES;
+
+/// Nothing signals that memory has been freed, so the process is measured this often while any
+/// budget is cut.
+const SHORTAGE_POLL: Duration = Duration::from_millis(10);
+/// Reads and ingest must go on with what is left, however short memory is.
+const DEEPEST_CUT_PERCENT: f64 = 75.0;
+/// A cut is lifted at this rate, which is slow beside the time that it takes to have an effect.
+const LIFTED_PERCENT_PER_SECOND: f64 = 10.0;
+/// This must stay well below the time after which the allocator trims the heap by itself.
+const LONGEST_TRIM_PERIOD: Duration = Duration::from_secs(2);
+
+/// The most that the process should ever take. The rest of the budget is for the error of the kernel's
+/// counters and for bursts that no workload has shown, since a kernel's limit forgives nothing.
+fn limit_bytes(budget_bytes: u64) -> u64 {
+    budget_bytes - budget_bytes / 64
+}
+
+/// What is kept free below the limit for the time that reclaiming takes. Reads do not wait for it, and
+/// buffers that were charged earlier are still being filled. The kernel also maps memory in huge pages.
+fn margin_bytes(budget_bytes: u64) -> u64 {
+    (budget_bytes / 32 + 40_000_000).min(budget_bytes / 8)
+}
+
+/// Begins to call [`Host::fit_process`] whenever the memory of the process may have changed. It is
+/// given the host and the budget for arriving requests.
+pub type StartReclaimer = Box<dyn Fn(Arc<Host>, Budget) -> io::Result<()> + Send + Sync>;
+
+pub struct Reclaimer {
+    pub host: Arc<Host>,
+    pub budget_bytes: u64,
+    /// The buffers of requests that are arriving. Their senders decide when those become resident.
+    pub arriving: Budget,
+    /// Makes the allocator give back the free memory that it is keeping.
+    pub trim_heap: fn(),
+}
+
+impl Reclaimer {
+    /// Starts its thread, which runs until the process ends. It may use any core, and has the
+    /// priority of the calling thread, which no other thread of the server exceeds.
+    pub fn start(self) -> io::Result<()> {
+        let run = move || {
+            let (limit, margin) = (limit_bytes(self.budget_bytes), margin_bytes(self.budget_bytes));
+            if PROCESS_MEMORY.enforce(limit, margin, || resident_bytes().unwrap_or(0)) {
+                self.run();
+            }
+        };
+        thread::Builder::new().name("reclaimer".into()).spawn(run).map(drop)
+    }
+
+    fn run(&self) {
+        // Freed memory that is kept saves page faults. The cache leaves room for the heap's recent
+        // peak anyway, so keeping it costs little. The period is 1 s for each 8 GB of the budget.
+        let trim_period = Duration::from_nanos(self.budget_bytes / 8).min(LONGEST_TRIM_PERIOD);
+        let [mut cut_percent, mut shortage] = [0.0; 2];
+        let [mut trimmed_at, mut last_round_at] = [Instant::now(); 2];
+        let mut trim_every = |period| {
+            if trimmed_at.elapsed() >= period {
+                (self.trim_heap)();
+                trimmed_at = Instant::now();
+            }
+        };
+        loop {
+            let was_short = PROCESS_MEMORY.is_short();
+            // Trimming frees memory much faster than evicting does, so under pressure it comes first.
+            if was_short || shortage > 0.0 {
+                trim_every(SHORTAGE_POLL);
+            }
+            let fit = self.fit();
+            trim_every(trim_period);
+            shortage = fit.shortage;
+            let elapsed = std::mem::replace(&mut last_round_at, Instant::now()).elapsed();
+            cut_percent = next_cut(cut_percent, fit.shortage, elapsed);
+            PROCESS_MEMORY.measure(0);
+            let is_short = PROCESS_MEMORY.is_short();
+            let is_exhausted = was_short && is_short && !fit.is_shrinking;
+            PROCESS_MEMORY.report_reclaim(is_exhausted, cut_percent as u64);
+            // A smaller server may be short for ever, and would then refuse large appends for ever.
+            if self.budget_bytes >= LEAST_KEPT_MEMORY_BYTES {
+                self.arriving.cut_by(cut_percent as u64);
+            }
+            if !fit.is_shrinking && (is_exhausted || !is_short) {
+                let must_poll = is_short || cut_percent > 0.0;
+                thread::park_timeout(if must_poll { SHORTAGE_POLL } else { trim_period });
+            }
+        }
+    }
+
+    fn fit(&self) -> Fit {
+        let used_bytes = resident_bytes().unwrap_or(0) + self.arriving.unfilled();
+        let aim_bytes = limit_bytes(self.budget_bytes) - margin_bytes(self.budget_bytes);
+        self.host.fit_process(used_bytes, aim_bytes)
+    }
+}
+
+/// By how much the other budgets are cut. A cut takes effect at once, and is lifted gradually.
+fn next_cut(cut_percent: f64, shortage: f64, elapsed: Duration) -> f64 {
+    let lifted = cut_percent - LIFTED_PERCENT_PER_SECOND * elapsed.as_secs_f64();
+    lifted.max(DEEPEST_CUT_PERCENT * shortage)
+}
+
+/// The memory that the process takes, unless the system does not tell. This allocates nothing.
+pub fn resident_bytes() -> Option<u64> {
+    static SIZES: OnceLock<Option<File>> = OnceLock::new();
+    let sizes = SIZES.get_or_init(|| File::open("/proc/self/statm").ok()).as_ref()?;
+    let mut text = [0; 128];
+    let length = sizes.read_at(&mut text, 0).ok()?;
+    let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budgets_are_cut_at_once_and_restored_gradually() {
+        let second = Duration::from_secs(1);
+        assert_eq!(next_cut(0.0, 0.0, second), 0.0);
+        let cuts = [0.1, 0.3, 0.5, 1.0].map(|shortage| next_cut(0.0, shortage, Duration::ZERO));
+        assert!(cuts[0] > 0.0 && cuts.is_sorted() && cuts[3] < 100.0, "{cuts:?}");
+        assert!((1.0..cuts[3]).contains(&next_cut(cuts[3], 0.0, second)));
+        assert_eq!(next_cut(cuts[3], 0.0, 10 * second), 0.0);
+    }
+}

@@ -1,0 +1,189 @@
+//! The server's kinds of threads, which keep a read from ever queueing behind other work.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use tidewell_cache::serve_disk_reads;
+use tidewell_resources::Meter;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
+use crate::runtime::balancer::{BusyShare, ThreadLoad};
+
+/// With fewer connections than this on every thread, they are the pools of a few clients. A pool
+/// spreads its own load, and moving its connections would only keep more threads awake.
+const MANY_CONNECTIONS: u64 = 16;
+/// Changes that hang can keep 16 of them, and reads must go on beside those.
+const SHARED_DISK_THREADS: usize = 48;
+
+/// Where to run things.
+#[derive(Clone)]
+pub struct Threads {
+    /// Each is one thread with its own sockets and its own queue to the disk, so a read is served
+    /// from start to finish without waking another.
+    readers: Vec<ReadThread>,
+    /// Connections that have not asked for a page, and large appends.
+    pub ingest: Handle,
+    /// HTTP connections, and the reads of pages that arrive on them.
+    pub http: Handle,
+    /// Flushes, compaction, the store and all other HTTP requests, at a lower priority.
+    pub background: Handle,
+    /// One thread that makes the cache give way, which matters most when the others are behind.
+    pub memory: Handle,
+    /// Its blocking threads make the calls to the disk for `ingest`, `http` and `background`.
+    pub disk: Handle,
+}
+
+/// A thread that answers reads.
+#[derive(Clone)]
+pub(crate) struct ReadThread {
+    pub runtime: Handle,
+    /// Counts connections, and not bytes.
+    pub connections: Meter,
+    /// Connections that have used up a turn queue here for their next.
+    pub backlogged: Arc<Mutex<()>>,
+    load: Arc<ThreadLoad>,
+}
+
+impl ReadThread {
+    fn on(runtime: Handle) -> ReadThread {
+        let load = Arc::new(ThreadLoad::new(Instant::now()));
+        ReadThread { runtime, connections: Meter::default(), backlogged: Arc::default(), load }
+    }
+}
+
+/// Keeps the threads running.
+pub struct Running {
+    readers: DropGuard,
+    http: Runtime,
+    ingest: Runtime,
+    background: Runtime,
+    memory: Runtime,
+    disk: Runtime,
+}
+
+impl Threads {
+    pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
+        let AffinityPlan { readers, http, ingest, background, memory, disk } =
+            AffinityPlan::here(shares_cores)?;
+        let stop = CancellationToken::new();
+        let running = Running {
+            readers: stop.clone().drop_guard(),
+            memory: pool("memory", vec![memory], disk.clone())?,
+            http: pool("http", http, disk.clone())?,
+            ingest: pool("ingest", ingest, disk.clone())?,
+            background: pool("background", background, disk.clone())?,
+            disk: disk_pool(disk.clone(), SHARED_DISK_THREADS)?,
+        };
+        // Each has a few descriptors of its own.
+        let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
+        let readers = readers.map(|own| reader(own, disk.clone(), &stop).map(ReadThread::on));
+        let threads = Threads {
+            readers: readers.collect::<io::Result<_>>()?,
+            memory: running.memory.handle().clone(),
+            disk: running.disk.handle().clone(),
+            http: running.http.handle().clone(),
+            ingest: running.ingest.handle().clone(),
+            background: running.background.handle().clone(),
+        };
+        Ok((threads, running))
+    }
+
+    /// One runtime that does everything.
+    pub fn only(runtime: Handle) -> Threads {
+        let readers = vec![ReadThread::on(runtime.clone())];
+        Threads {
+            readers,
+            disk: runtime.clone(),
+            http: runtime.clone(),
+            memory: runtime.clone(),
+            ingest: runtime.clone(),
+            background: runtime,
+        }
+    }
+
+    /// The read thread with the fewest connections.
+    pub(crate) fn least_connected(&self) -> &ReadThread {
+        let least = self.readers.iter().min_by_key(|thread| thread.connections.bytes());
+        least.expect("there is at least one")
+    }
+
+    /// Counts one turn of a connection on the thread `own`. Returns the thread that the connection
+    /// should move to, if there is a better one.
+    pub(crate) fn record_turn(
+        &self,
+        own: &ReadThread,
+        connection: &mut BusyShare,
+        turn: Range<Instant>,
+    ) -> Option<ReadThread> {
+        let candidates = || {
+            let are_many = self.readers.iter().any(|it| it.connections.bytes() >= MANY_CONNECTIONS);
+            self.readers.iter().filter(move |_| are_many).map(|thread| &*thread.load)
+        };
+        own.load.record_turn(connection, turn, candidates).map(|at| self.readers[at].clone())
+    }
+}
+
+impl Running {
+    /// A request that the store never answers must not keep the process alive.
+    ///
+    /// A thread that is inside a call to a disk that hangs does keep it, and with it every descriptor
+    /// that is open at its exit. So the other threads get time to close their sockets.
+    pub fn stop(self) {
+        drop(self.readers);
+        self.http.shutdown_background();
+        self.ingest.shutdown_background();
+        self.memory.shutdown_background();
+        self.background.shutdown_timeout(Duration::from_secs(1));
+        self.disk.shutdown_timeout(Duration::from_secs(1));
+    }
+}
+
+/// A runtime whose blocking threads are for the disk alone.
+fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
+    Builder::new_current_thread()
+        .thread_name("disk")
+        .on_thread_start(move || disk.apply())
+        .max_blocking_threads(threads)
+        .enable_all()
+        .build()
+}
+
+fn reader(
+    own: ThreadAffinity,
+    disk: ThreadAffinity,
+    stop: &CancellationToken,
+) -> io::Result<Handle> {
+    let runtime = disk_pool(disk, 16)?;
+    let (handle, stop) = (runtime.handle().clone(), stop.clone());
+    runtime.spawn(async {
+        if let Err(error) = serve_disk_reads().await {
+            tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
+        }
+    });
+    let run = move || {
+        own.apply();
+        runtime.block_on(stop.cancelled());
+    };
+    thread::Builder::new().name("reader".into()).spawn(run)?;
+    Ok(handle)
+}
+
+/// The runtime starts its workers first. Later threads make blocking calls, such as lookups of names,
+/// and get the affinity `disk`.
+fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::Result<Runtime> {
+    let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
+    builder.worker_threads(workers.len()).thread_name(name);
+    builder.on_thread_start(move || {
+        workers.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).apply();
+    });
+    // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
+    builder.event_interval(7).max_blocking_threads(24).enable_all().build()
+}

@@ -1,0 +1,152 @@
+//! Turns one request of the binary protocol into its response.
+
+use std::time::Duration;
+
+use smallvec::{SmallVec, smallvec};
+use tidewell_engine::{Progress, Tenant, UnfinishedRead};
+use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
+use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
+use tokio::time::Instant;
+
+use crate::admission::budget::Reservation;
+use crate::server::{Server, ServerRef};
+use crate::wire::buffer::{Answer, Buffer, pack_slot};
+
+/// A request for pages that has not begun.
+pub struct Read {
+    pub target: Target,
+    pub lsn: Lsn,
+    pub pages: Vec<PageNo>,
+    /// A moment after it was received, by which its tenant's serving lease judges it.
+    pub arrived: Instant,
+    /// Until when it may wait for its tenant to be attached and its position to be ingested.
+    pub wait_until: Instant,
+    /// When it first had to queue for the disk, which counts towards its wait for storage.
+    pub queued_for_disk: Option<Instant>,
+    /// The memory for its answer, if that was reserved when it was admitted.
+    pub reserved: Option<Reservation>,
+    /// Whether its client has asked for packed pages.
+    pub may_pack: bool,
+}
+
+/// The pages of a read that has begun.
+pub struct Begun {
+    buffer: Buffer,
+    /// Which pages the tenant has left packed. It is empty unless the read may pack.
+    is_packed: SmallVec<[bool; 16]>,
+}
+
+impl Read {
+    /// Its tenant, if that is attached and has ingested the position, so that the read can begin.
+    pub fn tenant_if_ready(&self, server: &Server) -> Result<Option<Tenant>, Error> {
+        let Target { tenant, incarnation, generation } = &self.target;
+        let tenant =
+            server.find_attached(tenant, Some(*incarnation), Some(*generation), self.arrived)?;
+        Ok(tenant.filter(|tenant| tenant.has_ingested(self.lsn)))
+    }
+
+    /// Waits until the read can begin. It holds no page buffers meanwhile.
+    pub async fn wait_until_ready(self, server: ServerRef) -> Result<Read, Error> {
+        let Target { tenant, incarnation, generation } = &self.target;
+        let left = || self.wait_until.saturating_duration_since(Instant::now());
+        let tenant = server
+            .find(tenant, Some(*incarnation), Some(*generation), self.arrived, left())
+            .await?;
+        tenant.wait_for_log(self.lsn, left()).await?;
+        Ok(self)
+    }
+
+    /// Builds the pages that need no waiting, in the very buffer that is sent.
+    pub fn begin(&self, tenant: &Tenant) -> Result<(Begun, Option<UnfinishedRead>), Error> {
+        let mut buffer = Buffer::of_slots(self.pages.len());
+        let mut is_packed = smallvec![false; if self.may_pack { self.pages.len() } else { 0 }];
+        let unfinished =
+            tenant.begin_read(self.lsn, &mut self.pages_in(&mut buffer), &mut is_packed)?;
+        Ok((Begun { buffer, is_packed }, unfinished))
+    }
+
+    /// Builds the other pages.
+    pub async fn finish(
+        &self,
+        id: u64,
+        tenant: &Tenant,
+        mut begun: Begun,
+        unfinished: UnfinishedRead,
+    ) -> Result<Answer, Error> {
+        let mut pages = self.pages_in(&mut begun.buffer);
+        let wait = self.wait_until.saturating_duration_since(Instant::now());
+        let queued = self.queued_for_disk.map_or(Duration::ZERO, |since| since.elapsed());
+        tenant.finish_read(unfinished.after_waiting(queued), &mut pages, wait).await?;
+        let waited_on_store = SmallVec::<[_; 16]>::from_iter(pages.into_iter().map(|page| page.2));
+        Ok(self.answer(id, tenant, begun, &waited_on_store))
+    }
+
+    /// The frame that answers `id`, once all pages are built. `waited_on_store` is empty if none did.
+    pub fn answer(
+        &self,
+        id: u64,
+        tenant: &Tenant,
+        mut begun: Begun,
+        waited_on_store: &[bool],
+    ) -> Answer {
+        let flag = |is_set, flag| if is_set { flag } else { 0 };
+        let durability = flag(!tenant.is_durable(self.lsn), Pages::NOT_DURABLE);
+        for (at, slot) in begun.buffer.slots().iter_mut().enumerate() {
+            let is_packed = self.may_pack && (begun.is_packed[at] || pack_slot(slot));
+            slot[0] = durability
+                | flag(waited_on_store.get(at) == Some(&true), Pages::WAITED_ON_STORE)
+                | flag(is_packed, Pages::PACKED);
+        }
+        begun.buffer.into_frame(id, tenant.generation())
+    }
+
+    fn pages_in<'a>(&self, buffer: &'a mut Buffer) -> SmallVec<[(PageNo, &'a mut Page, bool); 8]> {
+        let slots = self.pages.iter().zip(buffer.slots());
+        slots.map(|(&page, [_flag, contents @ ..])| (page, contents, false)).collect()
+    }
+}
+
+/// Answers an append, a flush or a watch.
+pub async fn answer_log_request(
+    server: ServerRef,
+    Target { tenant, incarnation, generation }: Target,
+    wait: Duration,
+    highest_lsn: Lsn,
+    operation: Operation,
+) -> Response {
+    let began = Instant::now();
+    let tenant = match server.find(&tenant, Some(incarnation), Some(generation), began, wait).await
+    {
+        Ok(tenant) => tenant,
+        Err(error) => return refusal(error),
+    };
+    let wait = wait.saturating_sub(began.elapsed());
+    let progress = match operation {
+        Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),
+        Operation::Append { previous, end_digest, entries } => {
+            let digest = Some(previous.digest);
+            tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait).await
+        }
+        Operation::Flush { through } => Box::pin(tenant.flush(Some(through), wait)).await,
+        Operation::Watch { durable_above } => {
+            // A writer that has not heard of this attachment may have log to send again.
+            let wait = if generation < tenant.generation() { Duration::ZERO } else { wait };
+            Box::pin(tenant.watch(durable_above, wait)).await
+        }
+    };
+    match progress {
+        Ok(progress) => Response::Marks(marks(&tenant, progress)),
+        Err(error) if error.code == ErrorCode::Conflict => {
+            Response::Refused { error, marks: Some(marks(&tenant, tenant.progress())) }
+        }
+        Err(error) => refusal(error),
+    }
+}
+
+pub fn refusal(error: Error) -> Response {
+    Response::Refused { error, marks: None }
+}
+
+fn marks(tenant: &Tenant, Progress { ingested, durable, horizon }: Progress) -> Marks {
+    Marks { generation: tenant.generation(), ingested, durable, horizon }
+}

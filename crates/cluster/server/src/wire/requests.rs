@@ -1,0 +1,527 @@
+//! The requests of one connection, from their admission until their answers are ready to be sent.
+//!
+//! ```text
+//!   read ──► admit ──► queue for the processor ──► run ──► answer
+//!                       ▲  (skipped when idle)     │ │ │     ▲
+//!                       └── wait for log, attach ◄─┘ │ └► wait for the disk or the store
+//!                                                    ▼       ▲
+//!                       queue for the disk, if the tenant has a backlog there
+//! ```
+//!
+//! Both queues hold reads that have not begun. Those take little memory, expire at their deadlines
+//! and are served newest first when the queue stands.
+//!
+//! Waiting reads are futures that the connection polls itself, and not tasks of the runtime. So a
+//! connection does a bounded amount of work in each *turn*, however many of its reads wake up at
+//! once, and it begins no reads while its socket is full. Every wait is charged to a
+//! [budget](crate::admission::budget) before it begins.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tidewell_auth::serving::Lease;
+use tidewell_cache::{has_disk_backlog, wait_for_disk_backlog};
+use tidewell_protocol::wire::{Frame, Operation, Pages, Request, Response, Target};
+use tidewell_types::{Error, PageNo, TenantName};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use crate::admission::budget::{Holdings, Reservation, WaitKind};
+use crate::admission::caller::Caller;
+use crate::admission::read_queue::{Next, ReadQueue, TenantQueue};
+use crate::server::ServerRef;
+use crate::wire::buffer::Answer;
+use crate::wire::handler::{Read, answer_log_request, refusal};
+use crate::wire::outbox::{self, Outbox};
+
+/// A turn ends after this many steps, or when the outbox is full. Running, resuming or refusing a
+/// request takes one step, and one more for each [`STEP_TIME`] that it lasts.
+const STEPS_PER_TURN: u32 = 48;
+const STEP_TIME: Duration = Duration::from_micros(10);
+/// A read may queue for the processor this long, even if it asked not to wait for log.
+const SHORTEST_QUEUE_DEADLINE: Duration = Duration::from_secs(1);
+/// A tenant's queue for the disk gets a turn at least this often, in which it finds out whether
+/// reads have expired or the attachment has ended.
+const LONGEST_DISK_TURN: Duration = Duration::from_millis(250);
+/// A larger append would keep the connection's other tenants waiting for too long.
+const INLINE_APPEND_BYTES: usize = 256 << 10;
+/// The same on a thread that answers reads.
+const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
+/// What the future of a waiting request takes, and that of each page which it is building.
+const FUTURE_BYTES: usize = 2 << 10;
+
+/// A read that has not begun, with the number of its request and the memory that it takes.
+type QueuedRead = (u64, Read, Reservation);
+
+/// How a wait ends.
+enum Resumed {
+    Answered(Answer),
+    Refused(u64, Error),
+    /// Its tenant is attached and its position is ingested, so it goes back into the queue.
+    Ready(u64, Read),
+    /// One read of this tenant's queue for the disk may begin.
+    DiskTurn(TenantName),
+}
+
+/// How many more steps the present turn allows. Clones share the count, and one thread uses them.
+#[derive(Clone)]
+struct Steps(Arc<AtomicU32>);
+
+impl Steps {
+    fn are_used_up(&self) -> bool {
+        self.0.load(Relaxed) == 0
+    }
+
+    /// Counts a piece of work that has just ended.
+    fn spend_since(&self, began: Instant) {
+        let steps = 1 + began.elapsed().div_duration_f32(STEP_TIME) as u16 as u32;
+        self.0.store(self.0.load(Relaxed).saturating_sub(steps), Relaxed);
+    }
+
+    /// Makes every poll of `future` count, and wait for the next turn if this one is used up.
+    fn limit<F: Future + Unpin>(self, mut future: F) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            if self.are_used_up() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let began = Instant::now();
+            let polled = future.poll_unpin(context);
+            self.spend_since(began);
+            polled
+        })
+    }
+}
+
+pub struct Requests {
+    pub server: ServerRef,
+    pub caller: Caller,
+    pub outbox: Outbox,
+    /// Whether the connection runs on a thread that answers reads.
+    pub is_among_reads: bool,
+    /// Whether the client has asked for packed pages.
+    may_pack: bool,
+    /// The target that the client has announced for its next append.
+    announced: Option<Target>,
+    queue: ReadQueue<QueuedRead>,
+    /// None is empty. Each waits for its turn among `waiting_reads`, or else is in `disk_turns`.
+    disk_queues: HashMap<TenantName, TenantQueue<QueuedRead>>,
+    disk_turns: VecDeque<TenantName>,
+    waiting_reads: FuturesUnordered<BoxFuture<'static, Resumed>>,
+    log_tasks: JoinSet<(u64, Response, Reservation)>,
+    steps: Steps,
+}
+
+impl Requests {
+    pub fn new(server: ServerRef, caller: Caller) -> Requests {
+        Requests {
+            server,
+            caller,
+            outbox: Outbox::default(),
+            is_among_reads: false,
+            may_pack: false,
+            announced: None,
+            queue: ReadQueue::default(),
+            disk_queues: HashMap::default(),
+            disk_turns: VecDeque::new(),
+            waiting_reads: FuturesUnordered::new(),
+            log_tasks: JoinSet::new(),
+            steps: Steps(Arc::new(STEPS_PER_TURN.into())),
+        }
+    }
+
+    /// Whether every request that was admitted has its answer in the outbox.
+    pub fn are_all_answered(&self) -> bool {
+        self.queue.is_empty()
+            && self.disk_queues.is_empty()
+            && self.waiting_reads.is_empty()
+            && self.log_tasks.is_empty()
+    }
+
+    /// Whether the connection should receive more. If not, it has reads to run or answers to send.
+    pub fn has_room_for_arrivals(&self) -> bool {
+        !self.outbox.is_full() && !self.queue.is_long()
+    }
+
+    /// Whether any append, flush or watch has yet to be answered.
+    pub fn has_log_in_progress(&self) -> bool {
+        !self.log_tasks.is_empty()
+    }
+
+    pub fn begin_turn(&mut self) {
+        self.steps.0.store(STEPS_PER_TURN, Relaxed);
+    }
+
+    /// Whether the connection must send and let others run before it does any more work.
+    pub fn is_turn_over(&self) -> bool {
+        self.steps.are_used_up() || self.outbox.is_full()
+    }
+
+    /// Answers, starts, queues or refuses a request that has just arrived, perhaps under a `lease`.
+    /// `now` must have been taken after the frame was received, or a serving lease that has run out
+    /// could still cover it.
+    pub fn admit(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
+        let began = (!frame.is_read()).then(Instant::now);
+        self.admit_frame(frame, lease, now);
+        // A read counts when it is run. Queueing it must leave the turn to the reads ahead of it.
+        began.inspect(|&began| self.steps.spend_since(began));
+    }
+
+    fn admit_frame(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
+        let id = frame.id;
+        if let Some(checksummer) = &mut self.outbox.checksummer {
+            checksummer.note_request(frame);
+        }
+        let admitted = match Request::decode(frame) {
+            Ok(Request::Tenant { target, wait_ms, operation }) => {
+                let wait = Duration::from_millis(wait_ms.into());
+                self.admit_operation(id, target, wait, operation, lease, now)
+            }
+            Ok(Request::Ping) => return self.outbox.push(id, Response::Pong),
+            Ok(Request::PingRun(boot)) if boot == self.server.boot => {
+                return self.outbox.push(id, Response::Pong);
+            }
+            Ok(Request::PingRun(_)) => Err(Error::moved("this is another process")),
+            Ok(Request::AcceptPackedPages) => {
+                self.may_pack = true;
+                return self.outbox.push(id, Response::Pong);
+            }
+            Ok(Request::AcceptChecksums) => {
+                self.outbox.checksummer.get_or_insert_default();
+                return self.outbox.push(id, Response::Pong);
+            }
+            Ok(Request::AnnounceAppend(target)) => {
+                self.announced = Some(target);
+                return self.outbox.push(id, Response::Pong);
+            }
+            Ok(Request::Token(token)) => (self.caller.present(&self.server.admission, &token))
+                .map(|()| self.outbox.push(id, Response::Pong)),
+            Err(why) => Err(Error::invalid(format!("the request is malformed: {why}"))),
+        };
+        self.refuse_on_error(id, admitted);
+    }
+
+    /// Goes on with reads that have woken up and with those in the queue, in alternation, until the
+    /// turn is over. If it is not over on return, then `context` is woken when there is more to do.
+    pub fn work(&mut self, context: &mut Context, now: Instant) -> std::io::Result<()> {
+        while let Poll::Ready(Some(finished)) = self.log_tasks.poll_join_next(context) {
+            let (id, response, _reservation) = finished?;
+            self.outbox.push(id, response);
+        }
+        while !self.is_turn_over() {
+            let has_resumed = self.resume_a_read(context, now);
+            let disk_turn = self.disk_turns.pop_front();
+            let has_worked = has_resumed || disk_turn.is_some();
+            if let Some(tenant) = disk_turn {
+                self.take_disk_turn(tenant, now);
+            }
+            let Some(next) = self.queue.pop(now) else { if has_worked { continue } else { break } };
+            self.run_or_expire(next, false);
+        }
+        Ok(())
+    }
+
+    /// Goes on with reads that have begun, although the outbox is full. Their memory is reserved
+    /// already, and they may hold files and locks that other connections are waiting for.
+    pub fn finish_begun_reads(&mut self, context: &mut Context, now: Instant) {
+        self.begin_turn();
+        while self.resume_a_read(context, now) {}
+    }
+
+    fn admit_operation(
+        &mut self,
+        id: u64,
+        target: Target,
+        wait: Duration,
+        operation: Operation,
+        lease: Option<Lease>,
+        now: Instant,
+    ) -> Result<(), Error> {
+        if matches!(operation, Operation::Append { .. })
+            && self.announced.take().is_some_and(|announced| announced != target)
+        {
+            return Err(Error::unavailable(
+                "the append or its announcement was garbled in transit",
+            ));
+        }
+        let wait = self.caller.check(&self.server.admission, &target.tenant, &operation, wait)?;
+        self.server.visits.note();
+        let Operation::Read { lsn, pages } = operation else {
+            return self.start_log_request(id, target, wait, operation, lease);
+        };
+        // The outbox bounds the answers of small reads, but one large answer overshoots it by far.
+        let mut reserved = None;
+        if pages.len() * Pages::SLOT_BYTES > outbox::FULL_BYTES {
+            self.check_room(WaitKind::ActiveRead, &target.tenant)?;
+            reserved =
+                Some(self.reserve(WaitKind::ActiveRead, &target.tenant, active_bytes(&pages)));
+        }
+        let (wait_until, may_pack) = (now + wait, self.may_pack);
+        let read = Read {
+            target,
+            lsn,
+            pages,
+            arrived: now,
+            wait_until,
+            queued_for_disk: None,
+            reserved,
+            may_pack,
+        };
+        if self.queue.is_empty() && !self.is_turn_over() {
+            return self.run(id, read, false);
+        }
+        let kind = self.room_in_queue(&read)?;
+        tracing::trace!(target: "overload", "queueing a read");
+        self.enqueue(kind, id, read, now);
+        Ok(())
+    }
+
+    fn enqueue(&mut self, kind: WaitKind, id: u64, read: Read, now: Instant) {
+        let (tenant, (deadline, queued)) =
+            (read.target.tenant.clone(), self.charge_for_queue(kind, id, read, now));
+        self.queue.push(tenant, now, deadline, queued);
+    }
+
+    fn enqueue_for_disk(&mut self, id: u64, mut read: Read) -> Result<(), Error> {
+        let (tenant, now) = (read.target.tenant.clone(), Instant::now());
+        let kind = self.room_in_queue(&read)?;
+        read.queued_for_disk.get_or_insert(now);
+        self.server.admission.reads_queued_for_disk.inc();
+        if !self.disk_queues.contains_key(&tenant) {
+            self.wait_for_disk_turn(tenant.clone());
+        }
+        let (deadline, queued) = self.charge_for_queue(kind, id, read, now);
+        self.disk_queues.entry(tenant).or_default().push(now, deadline, queued);
+        Ok(())
+    }
+
+    /// Reserves the memory of a read that is about to be queued, and gives its deadline.
+    fn charge_for_queue(
+        &mut self,
+        kind: WaitKind,
+        id: u64,
+        read: Read,
+        now: Instant,
+    ) -> (Instant, QueuedRead) {
+        // A queue's storage may be twice its length.
+        let bytes = 2 * size_of::<QueuedRead>() + size_of_val::<[PageNo]>(&read.pages);
+        let reservation = self.reserve(kind, &read.target.tenant, bytes);
+        (read.wait_until.max(now + SHORTEST_QUEUE_DEADLINE), (id, read, reservation))
+    }
+
+    fn wait_for_disk_turn(&mut self, tenant: TenantName) {
+        let turn = Box::pin(async move {
+            // The queue's reads must be refused in time even if the disk never answers.
+            let _ = timeout(LONGEST_DISK_TURN, wait_for_disk_backlog(&tenant)).await;
+            Resumed::DiskTurn(tenant)
+        });
+        self.waiting_reads.push(Box::pin(self.steps.clone().limit(turn)));
+    }
+
+    fn take_disk_turn(&mut self, tenant: TenantName, now: Instant) {
+        let mut queue = self.disk_queues.remove(&tenant).expect("a queue waited for this turn");
+        let next = queue.pop(now).expect("no queue is empty");
+        // Refusing a read takes nothing of the disk, so it does not use up the turn.
+        let keeps_turn = match &next {
+            Next::Run((_, read, _)) => !matches!(read.tenant_if_ready(&self.server), Ok(Some(_))),
+            Next::Expired(_) => true,
+        };
+        self.run_or_expire(next, true);
+        if queue.is_empty() {
+            return;
+        }
+        self.disk_queues.insert(tenant.clone(), queue);
+        if keeps_turn { self.disk_turns.push_back(tenant) } else { self.wait_for_disk_turn(tenant) }
+    }
+
+    fn run_or_expire(&mut self, next: Next<QueuedRead>, has_disk_turn: bool) {
+        let (id, ran) = match next {
+            Next::Run((id, read, _)) => (id, self.run(id, read, has_disk_turn)),
+            Next::Expired((id, ..)) => {
+                self.steps.spend_since(Instant::now());
+                self.server.admission.expired_reads.inc();
+                (id, Err(Error::overloaded("the read's deadline passed while it was queued")))
+            }
+        };
+        self.refuse_on_error(id, ran);
+    }
+
+    fn run(&mut self, id: u64, read: Read, has_disk_turn: bool) -> Result<(), Error> {
+        let began = Instant::now();
+        let started = self.start_read(id, read, has_disk_turn);
+        self.steps.spend_since(began);
+        started
+    }
+
+    /// Answers a read at once if it can. One that would have to wait and has no room for that is
+    /// refused before it has asked anything of the disk or the store.
+    fn start_read(&mut self, id: u64, read: Read, has_disk_turn: bool) -> Result<(), Error> {
+        let Some(tenant) = read.tenant_if_ready(&self.server)? else {
+            return self.wait_until_ready(id, read);
+        };
+        let name = &read.target.tenant;
+        if !has_disk_turn
+            && (self.disk_queues.contains_key(name) || has_disk_backlog(name))
+            && !tenant.has_cached(read.lsn, &read.pages)
+        {
+            return self.enqueue_for_disk(id, read);
+        }
+        if read.reserved.is_none()
+            && !self.has_room(WaitKind::ActiveRead, &read.target.tenant)
+            && !tenant.has_cached(read.lsn, &read.pages)
+        {
+            return Err(self.no_room(WaitKind::ActiveRead));
+        }
+        // A frugal connection keeps only one page that no budget has admitted.
+        let is_checked = self.outbox.is_frugal && read.pages.len() > 1 && read.reserved.is_none();
+        if is_checked {
+            self.check_room(WaitKind::ActiveRead, name)?;
+        }
+        let (begun, unfinished) = read.begin(&tenant)?;
+        let Some(unfinished) = unfinished else {
+            let was_active = is_checked || read.reserved.is_some();
+            self.outbox.push_answer(read.answer(id, &tenant, begun, &[]), was_active);
+            return Ok(());
+        };
+        let bytes = if read.reserved.is_some() { 0 } else { active_bytes(&read.pages) };
+        let bytes = bytes + unfinished.extra_bytes(read.pages.len());
+        let reservation = self.reserve(WaitKind::ActiveRead, &read.target.tenant, bytes);
+        let steps = self.steps.clone();
+        self.waiting_reads.push(Box::pin(async move {
+            let _reservation = reservation;
+            let answer = steps.limit(pin!(read.finish(id, &tenant, begun, unfinished))).await;
+            answer.map_or_else(|error| Resumed::Refused(id, error), Resumed::Answered)
+        }));
+        Ok(())
+    }
+
+    fn wait_until_ready(&mut self, id: u64, read: Read) -> Result<(), Error> {
+        self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
+        let bytes = FUTURE_BYTES + size_of_val::<[PageNo]>(&read.pages);
+        let reservation = self.reserve(WaitKind::QueuedRead, &read.target.tenant, bytes);
+        let holder = self.caller.holdings(&read.target.tenant);
+        let unready = self.server.admission.waiting.mark_unready(holder, bytes);
+        let ready = self.steps.clone().limit(Box::pin(read.wait_until_ready(self.server.clone())));
+        self.waiting_reads.push(Box::pin(async move {
+            let _reserved = (reservation, unready);
+            match ready.await {
+                Ok(read) => Resumed::Ready(id, read),
+                Err(error) => Resumed::Refused(id, error),
+            }
+        }));
+        Ok(())
+    }
+
+    /// False if no waiting read has finished its wait.
+    fn resume_a_read(&mut self, context: &mut Context, now: Instant) -> bool {
+        let Poll::Ready(Some(resumed)) = self.waiting_reads.poll_next_unpin(context) else {
+            return false;
+        };
+        match resumed {
+            Resumed::Answered(answer) => self.outbox.push_answer(answer, true),
+            Resumed::Refused(id, error) => self.outbox.push(id, refusal(error)),
+            Resumed::Ready(id, read) => self.enqueue(WaitKind::QueuedRead, id, read, now),
+            Resumed::DiskTurn(tenant) => self.disk_turns.push_back(tenant),
+        }
+        true
+    }
+
+    fn start_log_request(
+        &mut self,
+        id: u64,
+        target: Target,
+        wait: Duration,
+        mut operation: Operation,
+        lease: Option<Lease>,
+    ) -> Result<(), Error> {
+        let (mut bytes, mut unleased_bytes) = (0, 0);
+        if let Operation::Append { entries, .. } = &mut operation {
+            bytes = entries.len();
+            if lease.is_none() {
+                // If it has to wait, it must not keep the whole buffer that it was received in.
+                (*entries, unleased_bytes) = (Bytes::copy_from_slice(entries), bytes);
+            }
+        }
+        let inline_bytes =
+            if self.is_among_reads { INLINE_APPEND_BYTES_AMONG_READS } else { INLINE_APPEND_BYTES };
+        let tenant = target.tenant.clone();
+        let (server, highest_lsn) = (self.server.clone(), self.caller.highest_lsn(&operation));
+        let mut answer = Box::pin(answer_log_request(server, target, wait, highest_lsn, operation));
+        if bytes <= inline_bytes
+            && let Some(response) = answer.as_mut().now_or_never()
+        {
+            self.outbox.push(id, response);
+            return Ok(());
+        }
+        self.check_room(WaitKind::Log, &tenant)?;
+        let reservation = self.reserve(WaitKind::Log, &tenant, unleased_bytes + FUTURE_BYTES);
+        let task = async move {
+            let _lease = lease;
+            (id, answer.await, reservation)
+        };
+        self.log_tasks.spawn_on(task, &self.server.threads.ingest);
+        Ok(())
+    }
+
+    fn has_room(&self, kind: WaitKind, tenant: &TenantName) -> bool {
+        let held_bytes = || self.caller.held_bytes(tenant, |holdings| holdings.bytes(kind));
+        self.server.admission.waiting.has_room(kind, held_bytes)
+    }
+
+    /// The kind as which `read` may queue. Reads that wait for log must not keep out one that is ready.
+    fn room_in_queue(&self, read: &Read) -> Result<WaitKind, Error> {
+        let (kind, tenant) = (WaitKind::QueuedRead, &read.target.tenant);
+        if self.has_room(kind, tenant) {
+            return Ok(kind);
+        }
+        let held_bytes = self.caller.held_bytes(tenant, Holdings::bytes_in_queues);
+        let has_spare_room = self.server.admission.waiting.has_spare_room_in_queues(held_bytes)
+            && matches!(read.tenant_if_ready(&self.server), Ok(Some(_)));
+        if has_spare_room { Ok(WaitKind::SpareRead) } else { Err(self.no_room(kind)) }
+    }
+
+    fn check_room(&self, kind: WaitKind, tenant: &TenantName) -> Result<(), Error> {
+        if self.has_room(kind, tenant) { Ok(()) } else { Err(self.no_room(kind)) }
+    }
+
+    fn no_room(&self, kind: WaitKind) -> Error {
+        self.server.admission.refused[kind as usize].inc();
+        Error::overloaded(match kind {
+            WaitKind::QueuedRead | WaitKind::SpareRead => {
+                "too many of this tenant's reads are queued"
+            }
+            WaitKind::ActiveRead | WaitKind::Socket => {
+                "too many of this tenant's reads wait for the disk or the store"
+            }
+            WaitKind::Log => "too many of this tenant's appends, flushes and watches are waiting",
+        })
+    }
+
+    fn reserve(&mut self, kind: WaitKind, tenant: &TenantName, bytes: usize) -> Reservation {
+        self.server.admission.waiting.reserve(kind, self.caller.holdings(tenant), bytes)
+    }
+
+    fn refuse_on_error(&mut self, id: u64, result: Result<(), Error>) {
+        if let Err(error) = result {
+            self.outbox.push(id, refusal(error));
+        }
+    }
+}
+
+/// The memory that a read of these pages takes while it is in progress.
+fn active_bytes(pages: &[PageNo]) -> usize {
+    FUTURE_BYTES + pages.len() * (Pages::SLOT_BYTES + FUTURE_BYTES)
+}

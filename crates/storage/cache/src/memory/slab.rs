@@ -1,0 +1,514 @@
+//! A cache of byte strings that owns its memory.
+//!
+//! An item lies in *cells* of one size, anywhere in its shard's chunks. So any item's room suits any
+//! other, an item can grow where it is, and the cache can hand whole chunks back by moving a few cells.
+//! Items are copied in and out under their shard's lock, and nothing else ever points to them.
+//!
+//! An item can stay for days, and a cached page can become a durable image. So each item has a
+//! checksum, which is verified whenever the item is copied out. A damaged item is dropped.
+
+mod hash_table;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
+use foldhash::quality::FixedState;
+use prometheus_client::metrics::counter::Counter;
+use smallvec::SmallVec;
+use tidewell_types::Lsn;
+
+use self::hash_table::{HashTable, Hashed, Outline};
+use crate::memory::eviction::{CacheGroup, Epoch, Hits};
+use tidewell_resources::prefetch_memory;
+use tidewell_resources::sync::{Mutex, MutexGuard, thread_local};
+use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool};
+
+pub const CELL_BYTES: usize = 512;
+/// Enough for a page that does not compress, and a few records.
+const MAX_CELLS: usize = 18;
+pub const MAX_ITEM_BYTES: usize = MAX_CELLS * CELL_BYTES;
+const CELLS_PER_CHUNK: usize = CHUNK_BYTES / CELL_BYTES;
+/// The entries for a chunk of half-sized pages take about this much.
+const ENTRY_BYTES_PER_CHUNK: usize = 2 << 10;
+const SHARD_BYTES: u64 = 8 << 20;
+/// Cells are numbered in 16 bits.
+const MAX_SHARD_CHUNKS: usize = (1 << 16) / CELLS_PER_CHUNK;
+/// How many items are drawn for each choice of what to evict.
+const SAMPLE: usize = 12;
+/// A shard tells the clock of this many uses at a time.
+const USES_PER_REPORT: u32 = 16;
+/// Items that are worth this many times what is being evicted would outlast a loss of half the memory.
+const SAFE_WORTH: f32 = 5.0;
+/// Shedding scans all of a shard's entries, so a shard gives up this share of its chunks at once.
+/// That holds its lock for about 0.1 ms.
+const SHED_SHARE: usize = 16;
+const SHARDS_ASKED: usize = 16;
+
+/// Lends the thread's buffer for copies of items.
+pub fn with_item_buffer<T>(work: impl FnOnce(&mut [u8; MAX_ITEM_BYTES]) -> T) -> T {
+    thread_local!(static BUFFER: RefCell<Box<[u8; MAX_ITEM_BYTES]>> = RefCell::new(Box::new([0; _])));
+    BUFFER.with(|buffer| work(&mut buffer.borrow_mut()))
+}
+
+/// What an item's owner says about it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Label {
+    pub lsn: Lsn,
+    /// How long it was before anything was appended.
+    pub first_bytes: u16,
+}
+
+struct Entry {
+    group: Arc<CacheGroup>,
+    /// Its own number in the group.
+    number: u64,
+    hash: u32,
+    hits: Hits,
+    lsn: Lsn,
+    first_bytes: u16,
+    bytes: u16,
+    /// The CRC-32C of its bytes, XORed with [`Entry::salt`].
+    checksum: u32,
+    cells: [u16; MAX_CELLS],
+}
+
+impl Entry {
+    fn cell_count(&self) -> usize {
+        usize::from(self.bytes).div_ceil(CELL_BYTES)
+    }
+
+    fn label(&self) -> Label {
+        Label { lsn: self.lsn, first_bytes: self.first_bytes }
+    }
+
+    /// Makes the checksum cover the label and the item's identity too.
+    fn salt(&self) -> u32 {
+        let Lsn(lsn) = self.lsn;
+        self.hash ^ (lsn >> 32) as u32 ^ lsn as u32 ^ u32::from(self.first_bytes)
+    }
+
+    /// Continues the checksum without reading the earlier bytes, so damage to those still shows.
+    fn record_appended(&mut self, lsn: Lsn, more: &[u8]) {
+        let state = !(self.checksum ^ self.salt());
+        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, state.into());
+        digest.update(more);
+        self.lsn = lsn;
+        self.checksum = digest.finalize() as u32 ^ self.salt();
+    }
+}
+
+impl Hashed for Entry {
+    fn hash(&self) -> u32 {
+        self.hash
+    }
+}
+
+struct Shard {
+    entries: HashTable<Entry>,
+    chunks: Vec<Chunk>,
+    free: Vec<u16>,
+    uses: u32,
+    /// The mean of its last victims.
+    evicted_worth: f32,
+    random: fastrand::Rng,
+}
+
+#[repr(align(128))]
+struct Guarded(Mutex<Shard>);
+
+pub struct SlabCache {
+    shards: Box<[Guarded]>,
+    outlines: Box<[Outline]>,
+    taken_chunks: AtomicUsize,
+    pool: ChunkPool,
+    limit_chunks: AtomicUsize,
+    /// The shards shed chunks in turn.
+    next_to_shed: AtomicUsize,
+    /// An epoch is about half as many uses as there is room for pages.
+    uses_per_epoch: u64,
+    clock: Clock,
+    /// Counts the items that failed their checksum.
+    pub damaged_items: Counter,
+}
+
+#[repr(align(128))]
+#[derive(Default)]
+struct Clock {
+    uses: AtomicU64,
+}
+
+impl SlabCache {
+    /// It suits limits of up to `most_bytes`, and starts with that one.
+    pub fn new(pool: ChunkPool, most_bytes: u64) -> SlabCache {
+        let shard = |number| Shard {
+            entries: HashTable::new(),
+            chunks: Vec::new(),
+            free: Vec::new(),
+            uses: 0,
+            evicted_worth: 0.0,
+            random: fastrand::Rng::with_seed(number),
+        };
+        let numbers = 0..most_bytes.div_ceil(SHARD_BYTES).max(1);
+        let cells = SlabCache {
+            shards: numbers.clone().map(|number| Guarded(Mutex::new(shard(number)))).collect(),
+            outlines: numbers.map(|_| Outline::default()).collect(),
+            taken_chunks: AtomicUsize::new(0),
+            pool,
+            limit_chunks: AtomicUsize::new(0),
+            next_to_shed: AtomicUsize::new(0),
+            uses_per_epoch: (most_bytes >> 13).max(64),
+            clock: Clock::default(),
+            damaged_items: Counter::default(),
+        };
+        cells.set_limit(most_bytes);
+        cells
+    }
+
+    /// Evicts what no longer fits, and gives its chunks back to the pool.
+    pub fn set_limit(&self, bytes: u64) {
+        let chunks = (bytes / (CHUNK_BYTES + ENTRY_BYTES_PER_CHUNK) as u64) as usize;
+        self.limit_chunks.store(chunks, Relaxed);
+        // Another caller may raise the limit meanwhile.
+        while let limit = self.limit_chunks.load(Relaxed)
+            && let excess @ 1.. = self.taken_chunks.load(Relaxed).saturating_sub(limit)
+        {
+            let shard = &self.shards[self.next_to_shed.fetch_add(1, Relaxed) % self.shards.len()].0;
+            let held = shard.lock().chunks.len();
+            if held * self.shards.len() <= limit {
+                continue;
+            }
+            let count = held.div_ceil(SHED_SHARE).min(excess);
+            // Evicting takes longest, so readers get the lock after each chunk's worth of it.
+            (1..count).for_each(|chunks| shard.lock().evict_for(chunks, self.now()));
+            let mut shard = shard.lock();
+            let shed = shard.shed(count, self.now());
+            self.taken_chunks.fetch_sub(shed.len(), Relaxed);
+            drop(shard);
+        }
+    }
+
+    /// The memory that holds items.
+    pub fn used_bytes(&self) -> u64 {
+        let used = |Guarded(shard): &Guarded| {
+            let shard = shard.lock();
+            ((shard.chunks.len() * CELLS_PER_CHUNK - shard.free.len()) * CELL_BYTES) as u64
+        };
+        self.shards.iter().map(used).sum()
+    }
+
+    /// All the memory that it has taken.
+    pub fn taken_bytes(&self) -> u64 {
+        (self.taken_chunks.load(Relaxed) * (CHUNK_BYTES + ENTRY_BYTES_PER_CHUNK)) as u64
+    }
+
+    /// Takes the item's place, whether or not there is one. Other threads wait until it is dropped.
+    pub fn place<'a>(&'a self, group: &'a Arc<CacheGroup>, number: u64) -> Place<'a> {
+        let (shard_number, hash) = self.address(group, number);
+        let shard = self.shards[shard_number].0.lock();
+        let index = shard.find(group, number, hash);
+        Place { cache: self, shard, shard_number, group, number, hash, index }
+    }
+
+    /// Hints that the item's place will be taken soon.
+    pub fn prefetch_place(&self, group: &CacheGroup, number: u64) {
+        let (shard_number, hash) = self.address(group, number);
+        prefetch_memory(&self.shards[shard_number]);
+        self.outlines[shard_number].prefetch::<Entry>(hash);
+    }
+
+    /// Hints that the item will be copied soon, a while after [`SlabCache::prefetch_place`].
+    pub fn prefetch_item(&self, group: &Arc<CacheGroup>, number: u64) {
+        let (shard_number, hash) = self.address(group, number);
+        if let Some(shard) = self.shards[shard_number].0.try_lock()
+            && let Some(index) = shard.find(group, number, hash)
+        {
+            shard.prefetch_cells(&shard.entries[index]);
+        }
+    }
+
+    /// Whether the group's items are in far more use than those that are being evicted.
+    pub fn is_safe(&self, group: &CacheGroup) -> bool {
+        let some = &self.shards[..self.shards.len().min(SHARDS_ASKED)];
+        let evicted: f32 = some.iter().map(|Guarded(shard)| shard.lock().evicted_worth).sum();
+        group.usual_worth(self.now()) >= SAFE_WORTH * evicted / some.len() as f32
+    }
+
+    /// Counts a hit for a group that has not had it yet.
+    pub fn record_promise(&self, group: &CacheGroup) {
+        group.record_hit(self.now());
+    }
+
+    /// Whether a shard that has `held` chunks is below its share, and the cache below its limit.
+    fn may_grow(&self, held: usize) -> bool {
+        let limit = self.limit_chunks.load(Relaxed);
+        held < MAX_SHARD_CHUNKS
+            && held * self.shards.len() < limit
+            && self.taken_chunks.load(Relaxed) < limit
+    }
+
+    /// Another chunk for that shard, if it may grow.
+    fn take_chunk(&self, held: usize) -> Option<Chunk> {
+        let limit = self.may_grow(held).then(|| self.limit_chunks.load(Relaxed))?;
+        let one_more = |taken| (taken < limit).then_some(taken + 1);
+        self.taken_chunks.fetch_update(Relaxed, Relaxed, one_more).ok()?;
+        let chunk = self.pool.try_take();
+        self.taken_chunks.fetch_sub(chunk.is_none().into(), Relaxed);
+        chunk
+    }
+
+    /// The item's shard, and its hash there.
+    fn address(&self, group: &CacheGroup, number: u64) -> (usize, u32) {
+        let hash = FixedState::with_seed(1).hash_one((group.serial, number));
+        ((((hash >> 32) * self.shards.len() as u64) >> 32) as usize, hash as u32)
+    }
+
+    fn now(&self) -> Epoch {
+        Epoch((self.clock.uses.load(Relaxed) / self.uses_per_epoch) as u32)
+    }
+}
+
+/// The place of one item, locked.
+pub struct Place<'a> {
+    cache: &'a SlabCache,
+    shard: MutexGuard<'a, Shard>,
+    shard_number: usize,
+    group: &'a Arc<CacheGroup>,
+    number: u64,
+    hash: u32,
+    index: Option<usize>,
+}
+
+impl Place<'_> {
+    /// The item's label and length, if it is there.
+    pub fn item(&self) -> Option<(Label, usize)> {
+        let entry = &self.shard.entries[self.index?];
+        Some((entry.label(), entry.bytes.into()))
+    }
+
+    /// One byte of the item, which must be there. It is not checked, so it can only be a hint.
+    pub fn byte(&self, at: usize) -> u8 {
+        let entry = &self.shard.entries[self.index.expect("the item is there")];
+        self.shard.cell(entry.cells[at / CELL_BYTES])[at % CELL_BYTES]
+    }
+
+    /// Copies the item, which must be there, to the start of `out`. If the copy fails its checksum,
+    /// the item is removed and there is none.
+    pub fn copy_to<'out>(&mut self, out: &'out mut [u8; MAX_ITEM_BYTES]) -> Option<&'out [u8]> {
+        let entry = &self.shard.entries[self.index.expect("the item is there")];
+        let cells = entry.cells[..entry.cell_count()].iter().map(|&cell| self.shard.cell(cell));
+        self.shard.prefetch_cells(entry);
+        out.as_chunks_mut().0.iter_mut().zip(cells).for_each(|(out, cell)| *out = *cell);
+        let copy = &out[..entry.bytes.into()];
+        if crc32_iscsi(copy) ^ entry.salt() == entry.checksum {
+            return Some(copy);
+        }
+        tracing::error!("dropping a page or a block that was damaged in memory");
+        self.cache.damaged_items.inc();
+        self.index.take().map(|index| self.shard.remove(index));
+        None
+    }
+
+    /// Counts a read of the item, which must be there.
+    pub fn record_hit(&mut self) {
+        let now = self.tick();
+        let entry = &mut self.shard.entries[self.index.expect("the item is there")];
+        entry.hits = entry.hits.and_one(now);
+        self.group.record_hit(now);
+    }
+
+    /// Makes the item `bytes`, or leaves none if there is no room. The old one never stays.
+    pub fn put(self, lsn: Lsn, bytes: &[u8]) {
+        self.put_in_two_parts(lsn, bytes, bytes.len());
+    }
+
+    /// The same for an item of which all but the `first_bytes` count as appended.
+    pub fn put_in_two_parts(mut self, lsn: Lsn, bytes: &[u8], first_bytes: usize) {
+        self.tick();
+        let hits = self.index.map(|index| self.shard.remove(index)).unwrap_or_default();
+        if bytes.len() <= MAX_ITEM_BYTES && self.make_room(bytes.len().div_ceil(CELL_BYTES)) {
+            self.group.record_arrival();
+            let (group, first_bytes) = (self.group.clone(), first_bytes as u16);
+            let (number, hash, cells) = (self.number, self.hash, [0; MAX_CELLS]);
+            let checksum = crc32_iscsi(bytes);
+            let mut entry =
+                Entry { group, number, hash, hits, lsn, first_bytes, bytes: 0, checksum, cells };
+            entry.checksum ^= entry.salt();
+            let index = self.shard.entries.insert(entry);
+            self.shard.entries.show(&self.cache.outlines[self.shard_number]);
+            self.shard.extend(index, bytes);
+        }
+    }
+
+    /// Appends `more` to the item, or leaves none if there is no room.
+    pub fn append(mut self, lsn: Lsn, more: &[u8]) {
+        let Some((_, bytes)) = self.item() else { return };
+        let cells = (bytes + more.len()).div_ceil(CELL_BYTES);
+        let fits = cells <= MAX_CELLS && self.make_room(cells - bytes.div_ceil(CELL_BYTES));
+        // Making room may have moved it, or evicted it.
+        let Some(index) = self.shard.find(self.group, self.number, self.hash) else { return };
+        if fits {
+            self.shard.extend(index, more);
+            self.shard.entries[index].record_appended(lsn, more);
+        } else {
+            self.shard.remove(index);
+        }
+    }
+
+    /// Makes room for a new item of about `bytes`, unless that would evict a far more useful one.
+    ///
+    /// Eviction takes the worst of a small sample. If every miss were admitted, a stream of misses
+    /// would wear away the useful items whenever a sample held nothing else. A newcomer's worth is only
+    /// a guess, so one that seems worse than the victim still has a chance, which falls steeply.
+    pub fn admit(mut self, bytes: usize) -> bool {
+        let (cells, now) = (bytes.div_ceil(CELL_BYTES), self.cache.now());
+        let is_full = !self.cache.may_grow(self.shard.chunks.len());
+        if self.index.is_some() || !is_full || self.shard.free.len() >= cells {
+            return true;
+        }
+        let Some(victim) = self.shard.choose_victim(now) else { return false };
+        let worth = self.group.worth(Hits::default().and_one(now), now);
+        let ratio = worth_per_cell(worth, cells) / victim.worth_per_cell;
+        let is_admitted = self.shard.random.f32() < ratio.powi(3);
+        if is_admitted {
+            self.shard.evict(victim);
+        }
+        is_admitted
+    }
+
+    pub fn remove(mut self) {
+        self.index.map(|index| self.shard.remove(index));
+    }
+
+    fn make_room(&mut self, cells: usize) -> bool {
+        while self.shard.free.len() < cells {
+            if let Some(chunk) = self.cache.take_chunk(self.shard.chunks.len()) {
+                self.shard.add_chunk(chunk);
+            } else if !self.shard.evict_one(self.cache.now()) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn tick(&mut self) -> Epoch {
+        self.shard.uses = (self.shard.uses + 1) % USES_PER_REPORT;
+        if self.shard.uses == 0 {
+            self.cache.clock.uses.fetch_add(USES_PER_REPORT.into(), Relaxed);
+        }
+        self.cache.now()
+    }
+}
+
+impl Shard {
+    fn find(&self, group: &Arc<CacheGroup>, number: u64, hash: u32) -> Option<usize> {
+        self.entries.find(hash, |it| it.number == number && Arc::ptr_eq(&it.group, group))
+    }
+
+    /// The processor fetches the rest of a cell by itself.
+    fn prefetch_cells(&self, entry: &Entry) {
+        for &cell in &entry.cells[..entry.cell_count()] {
+            prefetch_memory(&self.cell(cell)[0]);
+            prefetch_memory(&self.cell(cell)[CELL_BYTES / 2]);
+        }
+    }
+
+    fn cell(&self, cell: u16) -> &[u8; CELL_BYTES] {
+        let cell = usize::from(cell);
+        &self.chunks[cell / CELLS_PER_CHUNK].as_chunks().0[cell % CELLS_PER_CHUNK]
+    }
+
+    fn add_chunk(&mut self, chunk: Chunk) {
+        let first = self.chunks.len() * CELLS_PER_CHUNK;
+        self.free.extend((first..first + CELLS_PER_CHUNK).rev().map(|cell| cell as u16));
+        self.chunks.push(chunk);
+    }
+
+    /// There must be enough free cells.
+    fn extend(&mut self, index: usize, mut more: &[u8]) {
+        let entry = &mut self.entries[index];
+        while !more.is_empty() {
+            let (at, filled) =
+                (entry.bytes as usize / CELL_BYTES, entry.bytes as usize % CELL_BYTES);
+            if filled == 0 {
+                entry.cells[at] = self.free.pop().expect("room was made");
+            }
+            let piece = more.split_off(..more.len().min(CELL_BYTES - filled)).expect("it is there");
+            cell_mut(&mut self.chunks, entry.cells[at])[filled..][..piece.len()]
+                .copy_from_slice(piece);
+            entry.bytes += piece.len() as u16;
+        }
+    }
+
+    fn remove(&mut self, index: usize) -> Hits {
+        let entry = self.entries.remove(index);
+        // Reversed, so that cells that lay in a row are used in a row again.
+        self.free.extend(entry.cells[..entry.cell_count()].iter().rev());
+        entry.group.record_departure();
+        entry.hits
+    }
+
+    /// False if there is nothing left to evict.
+    fn evict_one(&mut self, now: Epoch) -> bool {
+        self.choose_victim(now).map(|victim| self.evict(victim)).is_some()
+    }
+
+    fn choose_victim(&mut self, now: Epoch) -> Option<Victim> {
+        let sample = self.entries.draw(self.random.u32(..)).take(SAMPLE);
+        let sample: SmallVec<[_; SAMPLE]> =
+            sample.inspect(|(_, it)| prefetch_memory(&*it.group)).collect();
+        let candidates = sample.into_iter().map(|(index, entry)| {
+            let worth = entry.group.worth(entry.hits, now);
+            Victim { index, worth, worth_per_cell: worth_per_cell(worth, entry.cell_count()) }
+        });
+        candidates.min_by(|a, b| a.worth_per_cell.total_cmp(&b.worth_per_cell))
+    }
+
+    fn evict(&mut self, victim: Victim) {
+        self.evicted_worth += (victim.worth - self.evicted_worth) / 16.0;
+        self.remove(victim.index);
+    }
+
+    /// Evicts items until as many cells are free as `chunks` have.
+    fn evict_for(&mut self, chunks: usize, now: Epoch) {
+        while self.free.len() < chunks * CELLS_PER_CHUNK && self.evict_one(now) {}
+    }
+
+    /// Gives up its last `count` chunks, and moves the cells in them that are still in use.
+    fn shed(&mut self, count: usize, now: Epoch) -> Vec<Chunk> {
+        self.evict_for(count, now);
+        let shed = self.chunks.split_off(self.chunks.len().saturating_sub(count));
+        let end = self.chunks.len() * CELLS_PER_CHUNK;
+        self.free.retain(|&cell| usize::from(cell) < end);
+        for entry in self.entries.iter_mut() {
+            let count = entry.cell_count();
+            for cell in entry.cells[..count].iter_mut().filter(|cell| usize::from(**cell) >= end) {
+                let at = usize::from(*cell) - end;
+                *cell = self.free.pop().expect("as many cells were free as the chunks have");
+                *cell_mut(&mut self.chunks, *cell) =
+                    shed[at / CELLS_PER_CHUNK].as_chunks().0[at % CELLS_PER_CHUNK];
+            }
+        }
+        shed
+    }
+}
+
+struct Victim {
+    index: usize,
+    worth: f32,
+    worth_per_cell: f32,
+}
+
+/// An item's entry takes about a fifth of a cell.
+fn worth_per_cell(worth: f32, cells: usize) -> f32 {
+    worth / (cells as f32 + 0.2)
+}
+
+fn cell_mut(chunks: &mut [Chunk], cell: u16) -> &mut [u8; CELL_BYTES] {
+    let cell = usize::from(cell);
+    &mut chunks[cell / CELLS_PER_CHUNK].as_chunks_mut().0[cell % CELLS_PER_CHUNK]
+}

@@ -1,0 +1,309 @@
+//! Carries out one plan, in as many [turns](super::turn) as it takes, and commits the result.
+//!
+//! Between turns a job holds no buffer, only the layers that it has uploaded. Those cover all the
+//! pages below some page, and the next turn opens the inputs at that page. So a turn that fails or is
+//! cut short loses two layers at most. If the store loses a layer's parts, the next turn begins there.
+//!
+//! Thousands of jobs can wait for a turn, in no budget. So the futures of their steps are boxed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tidewell_index::Edit;
+use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
+use tidewell_types::{Error, ErrorCode, PageNo};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::buffers::Buffers;
+use super::plan::Plan;
+use super::scheduler::JobPermit;
+use super::turn::{Turn, Unreadable};
+use super::{RETRY_AFTER, REVIEW_PERIOD, Requester, image, merge, refusal};
+use crate::state::attachment::Attachment;
+use crate::state::view::View;
+use crate::write::run_writer::{Destination, RunWriter, Written};
+
+/// A turn that makes no progress for this long has stalled. It is twice the store's deadline for a part.
+const STALL: Duration = Duration::from_secs(12);
+/// After this many stalls in a row, a job queues behind even those with no debt.
+const MOST_DOUBLINGS: u32 = 6;
+/// A layer that has ended this many turns, while the store gave the index, [may be damaged](refusal).
+const MOST_REFUSALS: usize = 3;
+
+struct Job<'a> {
+    attachment: &'a Attachment,
+    requester: Requester,
+    plan: &'a Plan,
+    view: &'a View,
+    output: RunWriter<'a>,
+    /// The first page that its uploaded layers do not cover.
+    next_page: PageNo,
+    began: Instant,
+    /// When `next_page` last rose.
+    advanced_at: Instant,
+    /// The layer that was unavailable in each turn since then.
+    refused: Vec<ObjectName>,
+    /// How long a turn may seem to stall. Above [`STALL`], it needs the scheduler's one place for that.
+    patience: Duration,
+    /// How many turns in a row have stalled.
+    stalls: u32,
+    /// For the first turn, if it was admitted as it was planned.
+    permit: Option<JobPermit<'a>>,
+}
+
+/// Waits for the first turn of the job that `next_plan` gives, unless it gives none. It plans again
+/// as it waits, so that one job covers the flushes that arrive meanwhile. Otherwise a long queue would
+/// fill with small jobs that each leave their tenant nearly as deep as they found it.
+pub async fn plan_first_turn(
+    attachment: &Attachment,
+    mut next_plan: impl FnMut() -> Option<Plan>,
+) -> Option<(Plan, Option<JobPermit<'_>>)> {
+    let due_at = Instant::now();
+    loop {
+        let plan = next_plan()?;
+        if plan.inputs().next().is_none() {
+            return Some((plan, None));
+        }
+        if let Some(permit) = try_admit(attachment, &plan, Requester::Server, due_at).await {
+            return Some((plan, Some(permit)));
+        }
+    }
+}
+
+/// Gives up after a short time. Asking again with the same `due_at` keeps the job's place in the
+/// queue, or moves it up if its tenant's debt has grown.
+async fn try_admit<'a>(
+    attachment: &'a Attachment,
+    plan: &Plan,
+    requester: Requester,
+    due_at: Instant,
+) -> Option<JobPermit<'a>> {
+    let bytes = Buffers::wanted_bytes(plan.input_bytes());
+    let turn = attachment.context.compactions.admit(bytes, due_at, requester.urgency(attachment));
+    timeout(REVIEW_PERIOD, turn).await.ok()
+}
+
+/// `permit` is for its first turn. Once it is `superseded`, a job that has not begun to commit ends
+/// without effect.
+pub async fn run<'a>(
+    attachment: &'a Attachment,
+    plan: &Plan,
+    requester: Requester,
+    permit: Option<JobPermit<'a>>,
+    superseded: BoxFuture<'_, ()>,
+) -> Result<(), Error> {
+    // Not the whole view, which would keep memtables in memory for as long as the job runs.
+    let view = &View::of_saved(attachment.view.load().index.clone());
+    let (Some(first), Some(last)) = (plan.inputs().next(), plan.inputs().last()) else {
+        return Box::pin(commit(attachment, plan, None, false)).await;
+    };
+    let (start, expected_bytes) = match plan {
+        Plan::Image { .. } => (last.end(), first.bytes()),
+        _ => (first.start(), plan.input_bytes()),
+    };
+    let is_past = is_under_an_image(view, plan);
+    let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
+    let mut job = Job {
+        attachment,
+        requester,
+        plan,
+        view,
+        output: RunWriter::new(attachment, destination, expected_bytes),
+        next_page: PageNo(0),
+        began: Instant::now(),
+        advanced_at: Instant::now(),
+        refused: Vec::new(),
+        patience: STALL,
+        stalls: 0,
+        permit,
+    };
+    let failure = tokio::select! {
+        biased;
+        outcome = job.write() => outcome.err(),
+        () = superseded => {
+            attachment.wake.sweeper.notify_one();
+            return Ok(());
+        }
+    };
+    let Some(failure) = failure else {
+        let written = Box::pin(job.output.finish(start, last.end())).await;
+        return Box::pin(commit(attachment, plan, Some(written), is_past)).await;
+    };
+    Err(Box::pin(job.give_up(failure)).await)
+}
+
+impl<'a> Job<'a> {
+    /// Notes what has ended the job, and says what to report.
+    async fn give_up(&mut self, Unreadable { object, error }: Unreadable) -> Error {
+        let Job { attachment, requester, plan, view, .. } = *self;
+        // No commit will say that there may be orphans.
+        attachment.wake.sweeper.notify_one();
+        let is_refused = error.unreadable().is_none() && requester == Requester::Server;
+        let error = attachment.explain(view, error).await;
+        let has_it =
+            |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == object);
+        if let Some(stratum) = plan.inputs().find(has_it)
+            && (error.code == ErrorCode::Corrupt
+                || is_refused && refusal::is_damage(attachment, stratum).await)
+        {
+            attachment.damage.note(stratum, attachment.context.jitter());
+        }
+        error
+    }
+
+    /// Returns when all the output has been uploaded.
+    async fn write(&mut self) -> Result<(), Unreadable> {
+        loop {
+            let outcome = self.take_turn().await;
+            let reached = match (self.output.stop(), &outcome) {
+                (Some(unsaved), _) => unsaved,
+                (None, Some(Ok(None))) => return Ok(()),
+                (None, Some(Ok(Some(next)))) => *next,
+                (None, _) => self.next_page,
+            };
+            self.output.rewind(reached);
+            if reached > self.next_page {
+                (self.next_page, self.advanced_at) = (reached, Instant::now());
+                self.refused.clear();
+                self.stalls = 0;
+            }
+            self.stalls = if outcome.is_none() { self.stalls + 1 } else { 0 };
+            let pause = match outcome {
+                Some(Ok(next)) if next == Some(reached) => {
+                    tracing::debug!(page = %reached, "a compaction gives way to another");
+                    continue;
+                }
+                // The store has lost the parts of a layer.
+                Some(Ok(_)) => RETRY_AFTER,
+                Some(Err(failure)) => self.pause_after(failure)?,
+                None => {
+                    let tenant = &self.attachment.namespace.tenant;
+                    tracing::warn!(%tenant, "a compaction has stalled, and gives way to others");
+                    STALL
+                }
+            };
+            sleep(pause.mul_f64(1.0 + self.attachment.context.jitter())).await;
+        }
+    }
+
+    /// Gives the page at which the turn stopped, if that is not the end. `None` if it stalled.
+    async fn take_turn(&mut self) -> Option<Result<Option<PageNo>, Unreadable>> {
+        let mut permit = self.admit().await;
+        // A slow link looks like a stall, so the patience must grow for the job to end at all.
+        let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
+        let patience = if is_patient { self.patience } else { STALL };
+        let turn = &Turn::begin(self.attachment, self.requester, &permit, self.plan.input_bytes());
+        self.output.stride = turn.stride.clone();
+        self.output.hold_at_most(turn.buffers.output_bytes);
+        let (output, from) = (&mut self.output, self.next_page);
+        let work = Box::pin(async {
+            let next = match self.plan {
+                Plan::Image { base, deltas } => {
+                    image::write_images(turn, output, base.as_ref(), deltas, from).await?
+                }
+                plan => {
+                    let deltas = Vec::from_iter(plan.inputs());
+                    merge::write_merged(turn, output, self.view, &deltas, from).await?
+                }
+            };
+            output.upload_all().await;
+            Ok(next)
+        });
+        tokio::select! {
+            biased;
+            outcome = work => Some(outcome),
+            () = Box::pin(turn.stalled(&mut permit, patience)) => {
+                self.patience = self.patience.max(2 * patience);
+                None
+            }
+        }
+    }
+
+    /// Waits for its turn. Each stall in a row doubles how far back it queues, so a job that stays
+    /// stuck yields to all that can work.
+    async fn admit(&mut self) -> JobPermit<'a> {
+        let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
+        loop {
+            if let Some(permit) = self.permit.take() {
+                return permit;
+            }
+            self.permit = try_admit(self.attachment, self.plan, self.requester, due_at).await;
+        }
+    }
+
+    /// How long to wait before the next turn, unless the job gives up. Giving up loses all its work,
+    /// so it first waits for as long as that work has taken.
+    fn pause_after(&mut self, failure: Unreadable) -> Result<Duration, Unreadable> {
+        self.refused.push(failure.object.clone());
+        let refusals = self.refused.iter().filter(|&object| *object == failure.object).count();
+        let is_hopeless = (refusals >= MOST_REFUSALS || self.requester == Requester::Operator)
+            && self.advanced_at.elapsed() >= self.advanced_at - self.began;
+        match is_hopeless || failure.error.unreadable().is_some() {
+            true => Err(failure),
+            false => Ok(RETRY_AFTER * (1 << (refusals - 1).min(4))),
+        }
+    }
+}
+
+async fn commit(
+    attachment: &Attachment,
+    plan: &Plan,
+    written: Option<Written>,
+    is_past: bool,
+) -> Result<(), Error> {
+    let context = &attachment.context;
+    let (mut edit, mut to_cool, mut new_copies) = (Edit::default(), Vec::new(), Vec::new());
+    if let Plan::Collect(strata) | Plan::Merge(strata) = plan {
+        edit.remove = strata.clone();
+    }
+    if let Some(Written { stratum, uploaded, copies, .. }) = written {
+        let uploaded: Vec<_> =
+            uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;
+        let new_bytes = uploaded.iter().map(|uploaded| uploaded.layer().bytes).sum();
+        context.metrics.compacted_bytes.inc_by(new_bytes);
+        if !is_past && stratum.kind() == StratumKind::Image {
+            to_cool = covered_layers(plan, &stratum);
+        }
+        (edit.add, edit.uploaded, new_copies) = (vec![stratum], uploaded, copies);
+    }
+    attachment.commit(edit).await?;
+    attachment.keep_copies(new_copies);
+    context.metrics.compactions.inc();
+    if !is_past {
+        attachment.traffic.forget_excess_reads();
+    }
+    to_cool.iter().for_each(|layer| context.cache.demote(layer));
+    Ok(())
+}
+
+/// Whether only reads of the past will need what `plan` makes.
+fn is_under_an_image(view: &View, plan: &Plan) -> bool {
+    let end = plan.inputs().map(Stratum::end).max();
+    let mut above = view.index.map().iter().rev().take_while(|stratum| Some(stratum.end()) >= end);
+    above.any(|stratum| stratum.kind() == StratumKind::Image)
+}
+
+/// The inputs of `images` that it does not share, and that reads at the tip no longer need.
+fn covered_layers(plan: &Plan, images: &Stratum) -> Vec<Arc<Layer>> {
+    let is_covered = |tile: &&Tile| images.layer_for(tile.first_page) != &tile.layer;
+    plan.inputs().flat_map(Stratum::tiles).filter(is_covered).map(|it| it.layer.clone()).collect()
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use super::*;
+
+    fn future_bytes<'a, F>(
+        _: fn(&'a Attachment, &'a Plan, Requester, Option<JobPermit<'a>>, BoxFuture<'a, ()>) -> F,
+    ) -> usize {
+        size_of::<F>()
+    }
+
+    /// Their memory would otherwise get the budgets cut, so that still fewer of them run.
+    #[test]
+    fn the_jobs_of_4000_tenants_take_little_memory_while_they_wait() {
+        let bytes = 4000 * future_bytes(run);
+        assert!(bytes < 8 << 20, "{bytes}");
+    }
+}

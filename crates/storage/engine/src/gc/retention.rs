@@ -1,0 +1,68 @@
+//! Moves the horizon of a tenant that makes no commits of its own to carry it along, saves the
+//! time that its owner has measured, and dates its last commit if that was slow or met wrong clocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_index::{Dating, Edit};
+use tidewell_types::Error;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::state::attachment::Attachment;
+
+/// The horizon of an idle tenant moves in about this many steps, each costing a request.
+const STEPS: u64 = 30;
+const LONGEST_STEP_SECONDS: u64 = 24 * 60 * 60;
+/// The pause between two looks at wrong clocks doubles up to this.
+const LONGEST_CLOCK_PAUSE: Duration = Duration::from_secs(60);
+
+/// A standing job. It sleeps for good once there is no history left to expire or to date.
+pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error> {
+    loop {
+        date_last_commit(&attachment).await?;
+        let committed = attachment.wake.retention.notified();
+        let progress = attachment.progress();
+        let retention = attachment.view.load().index.settings().retention;
+        if progress.horizon >= retention.highest_horizon(progress.durable.lsn) {
+            committed.await;
+            continue;
+        }
+        let step =
+            Duration::from_secs((retention.min_seconds() / STEPS).clamp(1, LONGEST_STEP_SECONDS));
+        let (next_step, save) =
+            (Instant::now() + step, attachment.view.load().index.measured_time_due());
+        let next_look = save.map_or(next_step, |save| save.min(next_step));
+        if timeout_at(next_look, committed).await.is_err() && needs_commit(&attachment) {
+            Box::pin(attachment.commit(Edit::default())).await?;
+        }
+    }
+}
+
+/// Returns once `lsn-at` finds the durable position. History that has expired goes meanwhile.
+async fn date_last_commit(attachment: &Attachment) -> Result<(), Error> {
+    let dating = || attachment.context.store.dating(&attachment.view.load().index);
+    let mut pause = Duration::from_secs(1);
+    while dating() != Dating::Done {
+        let is_idle = timeout(pause, attachment.wake.retention.notified()).await.is_err();
+        if is_idle {
+            if dating() == Dating::AwaitsAgreement {
+                // Any request brings the store's time. One that fails is repeated after the pause.
+                _ = Box::pin(attachment.check_owner()).await;
+            }
+            if dating() == Dating::Due || needs_commit(attachment) {
+                Box::pin(attachment.commit(Edit::default())).await?;
+            }
+            pause = LONGEST_CLOCK_PAUSE.min(2 * pause);
+        }
+    }
+    Ok(())
+}
+
+/// Whether history has expired, or has aged by more than a change of owner should forget.
+fn needs_commit(attachment: &Attachment) -> bool {
+    let index = &attachment.view.load().index;
+    let may_expire =
+        index.horizon() < index.settings().retention.highest_horizon(index.durable().lsn);
+    attachment.context.store.retention_horizon(index) > index.horizon()
+        || may_expire && index.measured_time_due().is_some_and(|due| due <= Instant::now())
+}

@@ -1,0 +1,435 @@
+//! Appends to a tenant's log: all of an append or none of it, held back when there is no room.
+//!
+//! An append can have five million records, so it is parsed and inserted in batches, and yields
+//! between them. Readers see none of its records until the ingested position rises after the last.
+//! An append of one batch takes effect in one step. A longer one is inserted by a task of its own,
+//! which finishes even if the caller stops waiting.
+//!
+//! A longer append is parsed twice, and only one batch is kept at a time. The first pass checks the
+//! records and works out what they will take, which is [admitted](crate::write::admission) before the
+//! second pass inserts them. An append that no memtable can take is [written through](write_through).
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::MutexGuard;
+use tidewell_resources::{Charge, PROCESS_MEMORY};
+use tidewell_types::{Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, ThrottleCause};
+use tokio::task::coop::unconstrained;
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until};
+
+use crate::memtable::{Memtable, PageCounter, ParsedBatch, most_bytes_for_record};
+use crate::shared::context::Context;
+use crate::shared::time_slice::RECORDS_PER_SLICE;
+use crate::state::attachment::{Attachment, Progress};
+use crate::state::log::{ActiveMemtable, Log, MARK_BYTES, MEMTABLE_BYTES};
+use crate::write::admission::{Admission, Need, fits_memtable, try_admit, try_write_through};
+use crate::write::backpressure::{Decision, WritePressure, decide};
+use crate::write::overdraft::Wanted;
+use crate::write::write_through::Waiter;
+use crate::write::{flush, inline_image, write_through};
+
+/// A batch ends with this many records, so that the cuts which it causes usually fit a time slice.
+const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
+/// A batch also ends with this much log, which takes about half a millisecond to compress.
+const BATCH_BYTES: usize = 256 << 10;
+/// An append that is held asks again after an eighth of the time that it has waited, within these
+/// bounds. Thousands can be held through an outage.
+const HELD_POLL: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
+/// Timers are no finer than this, so a shorter delay is not worth a sleep.
+const SHORTEST_DELAY: Duration = Duration::from_millis(1);
+
+/// Appends encoded `entries` after the position `after`, whose digest is checked if it is given.
+/// The progress that it returns has this append's end as its ingested mark.
+pub async fn append(
+    attachment: &Arc<Attachment>,
+    highest: Lsn,
+    after: Lsn,
+    digest: Option<Digest>,
+    end_digest: Option<Digest>,
+    entries: Bytes,
+    wait: Duration,
+) -> Result<Progress, Error> {
+    let progress @ Progress { ingested, .. } = attachment.progress();
+    let previous = Mark { lsn: after, digest: digest.unwrap_or(ingested.digest) };
+    let log_bytes = entries.len() as u64;
+    let mut wait = wait;
+    // This comes before the parsing, so that a writer which is held and retries costs little.
+    if previous == ingested && !entries.is_empty() {
+        let decision = decide(&WritePressure::on(attachment), log_bytes);
+        if decision != Decision::Admit && !may_go_round(attachment, decision, log_bytes) {
+            wait -= Box::pin(throttle(attachment, decision, log_bytes, wait)).await?.min(wait);
+        }
+    }
+    let Survey { reached, need, pages, mut only_batch } =
+        survey(&attachment.context, previous, &entries).await?;
+    if end_digest.is_some_and(|expected| expected != reached.digest) {
+        return Err(Error::unavailable(
+            "the entries do not lead to the digest that came with them",
+        ));
+    }
+    if reached.lsn > highest {
+        let message = format!("this caller's append may reach {highest}, and not {}", reached.lsn);
+        return Err(Error::invalid(message));
+    }
+    check_continues(attachment, previous, ingested)?;
+    if entries.is_empty() {
+        return Ok(progress);
+    }
+    // A large append has been parsed for so long that back-pressure has to be asked again.
+    let is_plain = !need.is_large && log_bytes <= attachment.context.config.max_undurable_bytes;
+    let admission = match is_plain.then(|| try_admit(attachment, need)) {
+        Some(Ok(admission)) => admission,
+        _ => {
+            only_batch = None;
+            let (marks, deadline) = ([previous, reached], Instant::now() + wait);
+            match Box::pin(wait_for_admission(attachment, marks, &entries, need, wait)).await? {
+                Route::Memtable(admission) => admission,
+                Route::Store(waiter) => {
+                    drop(entries);
+                    return Box::pin(waiter.wait(attachment, marks, deadline)).await;
+                }
+            }
+        }
+    };
+    let Admission { undurable, mut memory, loan } = admission;
+
+    // The runtime's own budget must not turn an append that can be answered at once into a task.
+    let turn = unconstrained(attachment.appending.clone().lock_owned()).await;
+    if let Some(batch) = only_batch {
+        let open = attachment.log.lock().open.as_ref().map(|open| open.layer.clone());
+        if let Some(layer) = open {
+            layer.reserve_pages(batch.len()).await;
+        }
+        let layer = begin_insert(attachment, previous, false)?;
+        let long_chains = layer.insert(&batch);
+        drop(memory);
+        inline_image::cut_within_one_slice(attachment, &layer, long_chains);
+        return Ok(finish_insert(attachment, reached, undurable));
+    }
+    let layer = begin_insert(attachment, previous, loan.is_some())?;
+    let attachment = attachment.clone();
+    let insertion = tokio::spawn(async move {
+        let _turn = turn;
+        let scanner = LogScanner::new(previous, &entries);
+        let long_chains =
+            insert_in_slices(&attachment, &layer, scanner, pages, &mut memory).await?;
+        drop((entries, memory));
+        inline_image::cut_in_slices(&attachment, &layer, long_chains).await;
+        attachment.check_live()?;
+        let progress = finish_insert(&attachment, reached, undurable);
+        if let Some(loan) = loan {
+            drop(attachment.spawn(|attachment| loan.repay(attachment, reached.lsn)));
+        }
+        Ok(progress)
+    });
+    match insertion.await {
+        Ok(progress) => progress,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(Error::unavailable("the server is stopping")),
+    }
+}
+
+/// Where an append goes that has been admitted.
+enum Route {
+    Memtable(Admission),
+    Store(Waiter),
+}
+
+/// Locks the log, if an append after `previous` may begin.
+fn lock_for_append(attachment: &Attachment, previous: Mark) -> Result<MutexGuard<'_, Log>, Error> {
+    let mut log = attachment.log.lock();
+    check_continues(attachment, previous, log.ingested)?;
+    log.written_through.take_if(|pending| pending.is_idle());
+    if log.written_through.is_some() {
+        return Err(Error::overloaded("another append to this log is being saved"));
+    }
+    Ok(log)
+}
+
+/// What the first pass over an append finds.
+struct Survey {
+    reached: Mark,
+    need: Need,
+    /// About how many pages a large append changes.
+    pages: usize,
+    /// The records of an append that is not large.
+    only_batch: Option<ParsedBatch>,
+}
+
+/// Checks every record.
+async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
+    let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
+    let (log_bytes, mut records, mut memory_bytes) = (entries.len() as u64, 0, 0);
+    let mut check = |LogRecord { lsn, page, record }: LogRecord| {
+        (records, memory_bytes) = (records + 1, memory_bytes + most_bytes_for_record(record.len()));
+        let invalid = |why| Error::invalid(format!("the change to page {page} at {lsn}: {why}"));
+        redo.check(record).map_err(invalid)
+    };
+    PROCESS_MEMORY.wait_for_room().await;
+    let mut counter = None;
+    let mut start_counter = || PageCounter::for_log(entries.len(), context.config.seed);
+    // A batch takes the record that fills it, and the longest record is shorter than this.
+    if entries.len() < BATCH_BYTES + usize::from(u16::MAX) {
+        let mut batch = ParsedBatch::for_log(entries.len());
+        scan_batch(&mut scanner, |it| {
+            check(it).map(|()| batch.push(it.page, it.lsn, it.record, redo.is_base(it.record)))
+        })?;
+        if scanner.bytes_left() == 0 {
+            let need = Need { log_bytes, memory_bytes, is_large: false };
+            return Ok(Survey { reached: scanner.mark(), need, pages: 0, only_batch: Some(batch) });
+        }
+        batch.iter().for_each(|it| counter.get_or_insert_with(&mut start_counter).add(it.page));
+    }
+    let mut counter = counter.unwrap_or_else(start_counter);
+    while scanner.bytes_left() > 0 {
+        yield_now().await;
+        scan_batch(&mut scanner, |it| check(it).map(|()| counter.add(it.page)))?;
+    }
+    // The entries are kept until they are inserted, even if their caller has gone.
+    let need = Need { log_bytes, memory_bytes: memory_bytes + log_bytes, is_large: true };
+    let pages = counter.pages().min(records);
+    Ok(Survey { reached: scanner.mark(), need, pages, only_batch: None })
+}
+
+/// Shows `visit` the records of the next batch.
+fn scan_batch<'a>(
+    scanner: &mut LogScanner<'a>,
+    mut visit: impl FnMut(LogRecord<'a>) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let (bytes_before, mut records) = (scanner.bytes_left(), 0);
+    while records < BATCH_RECORDS
+        && bytes_before - scanner.bytes_left() < BATCH_BYTES
+        && let Some(record) = scanner.try_next()?
+    {
+        visit(record)?;
+        records += 1;
+    }
+    if scanner.bytes_left() == 0 {
+        // This fails if the last entry has fewer changes than it announced.
+        scanner.try_next()?;
+    }
+    Ok(())
+}
+
+/// Returns the layer that the records go to, which stays open until [`finish_insert`]. An append
+/// whose memory `is_lent` has a layer to itself.
+fn begin_insert(
+    attachment: &Arc<Attachment>,
+    previous: Mark,
+    is_lent: bool,
+) -> Result<Arc<Memtable>, Error> {
+    let mut log = lock_for_append(attachment, previous)?;
+    if is_lent {
+        flush::freeze(attachment, &mut log);
+        (log.is_freeze_due, log.flushed_for_memory_at) = (true, Some(Instant::now()));
+    }
+    log.is_inserting = true;
+    Ok(open_stretch(attachment, &mut log, is_lent).layer.clone())
+}
+
+/// Inserts records that change about so many `pages`, and releases what is `reserved` for them as the
+/// layer takes it. Returns where chains have grown long. It stops half way only if the attachment
+/// has ended, after which nothing reads or flushes the layer.
+async fn insert_in_slices(
+    attachment: &Attachment,
+    layer: &Memtable,
+    mut scanner: LogScanner<'_>,
+    pages: usize,
+    reserved: &mut Charge,
+) -> Result<Vec<(PageNo, Lsn)>, Error> {
+    let (redo, mut layer_bytes) = (&*attachment.context.redo, layer.memory_bytes());
+    if pages as u64 > layer.page_count() {
+        layer.reserve_pages(pages + BATCH_RECORDS).await;
+    }
+    let (mut batch, mut long_chains) = (ParsedBatch::default(), Vec::new());
+    while scanner.bytes_left() > 0 {
+        PROCESS_MEMORY.wait_for_room().await;
+        attachment.check_live()?;
+        batch.clear();
+        let push = |LogRecord { lsn, page, record }| {
+            batch.push(page, lsn, record, redo.is_base(record));
+            Ok(())
+        };
+        scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
+        layer.reserve_pages(batch.len()).await;
+        long_chains.extend(layer.insert(&batch));
+        let bytes_before = std::mem::replace(&mut layer_bytes, layer.memory_bytes());
+        reserved.release(layer_bytes - bytes_before);
+        yield_now().await;
+    }
+    Ok(long_chains)
+}
+
+/// Shows readers the records that have been inserted, whose log is charged as `undurable`.
+fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge) -> Progress {
+    let (mut log, log_bytes) = (attachment.log.lock(), undurable.bytes());
+    let stretch = log.open.as_mut().expect("a layer is not frozen during an insertion");
+    stretch.undurable[0].absorb(undurable);
+    stretch.undurable[1].add(log_bytes);
+    stretch.add_bookkeeping(MARK_BYTES);
+    let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
+    (log.ingested, log.is_inserting) = (reached, false);
+    log.marks.push_back(reached);
+    attachment.publish_ingested(reached);
+    attachment.context.metrics.ingested_bytes.inc_by(log_bytes);
+    attachment.traffic.record_log(log_bytes as usize);
+    attachment.context.memory_wanted.notify_one();
+    if is_full || log.is_freeze_due {
+        flush::freeze(attachment, &mut log);
+    }
+    attachment.progress()
+}
+
+fn check_continues(attachment: &Attachment, previous: Mark, ingested: Mark) -> Result<(), Error> {
+    attachment.check_live()?;
+    if previous != ingested {
+        return Err(Error::conflict(format!("the log ends at {ingested}, not at {previous}")));
+    }
+    Ok(())
+}
+
+fn open_stretch<'a>(
+    attachment: &Attachment,
+    log: &'a mut Log,
+    is_lent: bool,
+) -> &'a mut ActiveMemtable {
+    let Log { open, carry_over, ingested, .. } = log;
+    open.get_or_insert_with(|| {
+        let context = &attachment.context;
+        let (carry_over, chunks) = (std::mem::take(carry_over), context.cache.chunks());
+        let meter = if is_lent { &context.overdraft.memory } else { &context.layer_memory };
+        let mut layer = Memtable::new(ingested.lsn, carry_over, chunks, meter);
+        layer.is_lent = is_lent;
+        let layer = Arc::new(layer);
+        attachment.view.rcu(|view| view.with_open(layer.clone()));
+        attachment.wake.flush_timer.notify_one();
+        ActiveMemtable {
+            layer,
+            opened_at: Instant::now(),
+            undurable: [context.undurable.charge(0), attachment.undurable.charge(0)],
+            bookkeeping: attachment.charge_bookkeeping(MEMTABLE_BYTES),
+        }
+    })
+}
+
+/// Always below the tenant's own limit, or a tenant could wait for a flush that never starts.
+fn flush_bytes(attachment: &Attachment) -> u64 {
+    let config = &attachment.context.config;
+    attachment.layer_bytes().min(config.open_memory_target().min(config.open_log_target()) / 2)
+}
+
+/// Carries out `decision`, asks again for as long as that is to hold the append, and returns how long
+/// it has waited.
+async fn throttle(
+    attachment: &Arc<Attachment>,
+    mut decision: Decision,
+    append_bytes: u64,
+    wait: Duration,
+) -> Result<Duration, Error> {
+    let began = Instant::now();
+    count_throttled(&attachment.context, decision);
+    while let Decision::Hold(cause) = decision {
+        hold(attachment, cause, append_bytes, began, wait).await?;
+        decision = decide(&WritePressure::on(attachment), append_bytes);
+    }
+    if let Decision::Delay(delay, _) = decision
+        && delay >= SHORTEST_DELAY
+    {
+        sleep_until(began + delay.min(wait)).await;
+    }
+    Ok(began.elapsed())
+}
+
+/// Holds an append until it is admitted, or until another copy of it has been, or for `wait`.
+async fn wait_for_admission(
+    attachment: &Arc<Attachment>,
+    marks @ [previous, reached]: [Mark; 2],
+    entries: &Bytes,
+    need: Need,
+    wait: Duration,
+) -> Result<Route, Error> {
+    let (began, mut is_counted) = (Instant::now(), false);
+    loop {
+        check_continues(attachment, previous, attachment.progress().ingested)
+            .inspect_err(|_| attachment.context.overdraft.withdraw(&attachment.namespace.tenant))?;
+        let decision = decide(&WritePressure::on(attachment), need.log_bytes);
+        let fits = !matches!(decision, Decision::Hold(_)) && fits_memtable(attachment, need);
+        let pending = attachment.log.lock().written_through.as_mut().map(|it| it.join(marks, fits));
+        let admitted = match (pending, decision) {
+            (Some(Some(waiter)), _) => return Ok(Route::Store(waiter)),
+            (_, Decision::Hold(cause)) if !may_go_round(attachment, decision, need.log_bytes) => {
+                Err(cause)
+            }
+            // An upload that nobody waits for must end now, since it has the loan.
+            (Some(None), _) if lock_for_append(attachment, previous).is_err() => {
+                Err(ThrottleCause::UndurableLog)
+            }
+            (_, Decision::Hold(cause)) => {
+                try_write_through(attachment, need, Wanted::LaterWriteThrough).ok_or(cause)
+            }
+            _ => try_admit(attachment, need),
+        };
+        let cause = match admitted {
+            Ok(admission) if admission.loan.as_ref().is_some_and(|it| it.is_written_through) => {
+                let _turn = attachment.appending.lock().await;
+                let log = &mut lock_for_append(attachment, previous)?;
+                let waiter =
+                    write_through::begin(attachment, log, reached, entries.clone(), admission);
+                return Ok(Route::Store(waiter));
+            }
+            Ok(admission) => return Ok(Route::Memtable(admission)),
+            Err(cause) => cause,
+        };
+        if !std::mem::replace(&mut is_counted, true) {
+            count_throttled(&attachment.context, Decision::Hold(cause));
+        }
+        hold(attachment, cause, need.log_bytes, began, wait).await?;
+    }
+}
+
+/// Whether an append is held only for the memory that other tenants' log takes, and may be written
+/// through instead. The arrival of a very large one can itself get that budget cut, at every attempt.
+fn may_go_round(attachment: &Attachment, decision: Decision, append_bytes: u64) -> bool {
+    decision == Decision::Hold(ThrottleCause::LogMemory)
+        && append_bytes
+            > (attachment.context.config.log_memory_bytes / 8).max(2 * BATCH_BYTES as u64)
+        && attachment.undurable.bytes() == 0
+}
+
+fn count_throttled(Context { metrics, .. }: &Context, decision: Decision) {
+    decision.cause().inspect(|&cause| _ = metrics.throttled_appends[cause as usize].inc());
+    metrics.held_appends.inc_by(matches!(decision, Decision::Hold(_)).into());
+}
+
+/// Pauses an append that has been held since `began`, or refuses it if that has lasted for `wait`.
+/// A very large one is also refused once the process runs out of memory, since that frees its entries.
+async fn hold(
+    attachment: &Arc<Attachment>,
+    cause: ThrottleCause,
+    append_bytes: u64,
+    began: Instant,
+    wait: Duration,
+) -> Result<(), Error> {
+    attachment.check_live()?;
+    flush_if_nothing_else_would(attachment, cause);
+    let is_very_large = append_bytes > attachment.context.config.log_memory_bytes / 8;
+    if began.elapsed() >= wait || is_very_large && PROCESS_MEMORY.cut_percent() > 0 {
+        return Err(Error::overloaded(format!("the tenant is held back because {cause}")));
+    }
+    let pause = (began.elapsed() / 8).clamp(*HELD_POLL.start(), *HELD_POLL.end());
+    sleep_until((Instant::now() + pause).min(began + wait)).await;
+    Ok(())
+}
+
+/// A large holder that is held for the log in its own memtable would wait for the timer to flush
+/// that. Small holders are left alone, since thousands of tiny flushes would free next to nothing.
+fn flush_if_nothing_else_would(attachment: &Arc<Attachment>, cause: ThrottleCause) {
+    let is_large = attachment.undurable.bytes() >= attachment.context.undurable.bytes() / 8;
+    if is_large && cause != ThrottleCause::Compaction && attachment.view.load().unsaved.len() == 1 {
+        flush::flush_for_memory(attachment);
+    }
+}

@@ -1,0 +1,134 @@
+//! A layer retires while other threads read, cache, refresh and evict the page that it changes.
+//!
+//! The page changes at every position. The saved layers end at [`SAVED`], the layer that retires ends at
+//! [`RETIRING`], and the memtable above it ends at [`INGESTED`]. Whatever the order, a read from the
+//! cache must be exact or miss, both during the race and after it.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use itertools::Itertools;
+use tidewell_cache::{PageCache, PageChain};
+use tidewell_index::Index;
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo};
+
+use super::{any_index, empty_layer, explore, increments, page_after, spawn};
+use crate::read::read_and_refresh;
+use crate::shared::time_slice::TimeSlice;
+use crate::state::view::View;
+use crate::sync::ArcSwap;
+use crate::write::page_cache_refresh::retire_oldest;
+
+const PAGE: PageNo = PageNo(7);
+const SAVED: u64 = 1;
+const RETIRING: u64 = 3;
+const INGESTED: u64 = 15;
+
+#[derive(Clone, Copy, Debug)]
+enum Actor {
+    /// Builds the page from its layers at this position, and offers it to the cache.
+    Miss(u64),
+    /// Reads the page from the cache at this position.
+    Hit(u64),
+    /// Reads the page at [`INGESTED`], and may refresh it only as far as this read watermark.
+    HitAbove(u64),
+    /// Drops the tenant's cached pages.
+    Evict,
+}
+
+const ACTORS: [Actor; 7] = [
+    Actor::Miss(SAVED),
+    Actor::Miss(RETIRING - 1),
+    Actor::Miss(INGESTED),
+    Actor::Hit(RETIRING - 1),
+    Actor::Hit(INGESTED),
+    Actor::HitAbove(INGESTED - 1),
+    Actor::Evict,
+];
+
+impl Actor {
+    fn act(self, current: &ArcSwap<View>) {
+        match self {
+            Actor::Miss(lsn) => {
+                let chain = PageChain::of(&SyntheticRedo, &page_after(1..=lsn));
+                current.load().page_cache.as_ref().unwrap().offer(PAGE, Lsn(lsn), Lsn(lsn), &chain);
+            }
+            Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn, lsn),
+            Actor::HitAbove(mark) => _ = is_cached_and_exact(&current.load(), INGESTED, mark),
+            Actor::Evict => current.rcu(|view| view.without_cached_pages()),
+        }
+    }
+}
+
+/// Returns false for a miss, and panics at a wrong page.
+fn is_cached_and_exact(view: &View, lsn: u64, watermark: u64) -> bool {
+    let (mut found, slice) = ([0; PAGE_BYTES], TimeSlice::default());
+    let read = read_and_refresh(
+        &SyntheticRedo,
+        view,
+        PAGE,
+        Lsn(lsn),
+        (Lsn(watermark), 0),
+        &mut found,
+        &slice,
+    );
+    let is_right = read.is_none() || found == page_after(1..=lsn);
+    assert!(is_right, "the cached page at {lsn} begins with {:?}", &found[..16]);
+    read.is_some()
+}
+
+fn view_before_the_race(index: Arc<Index>, ends_in_an_image: bool) -> View {
+    let (retiring, open) = (empty_layer(SAVED), empty_layer(RETIRING));
+    retiring.insert(&increments((SAVED + 1..=RETIRING).map(|lsn| (PAGE, lsn))));
+    if ends_in_an_image {
+        retiring.cut(PAGE, Lsn(RETIRING), &SyntheticRedo.base_of(&page_after(1..=RETIRING)));
+    }
+    retiring.freeze(Lsn(RETIRING));
+    open.insert(&increments((RETIRING + 1..=INGESTED).map(|lsn| (PAGE, lsn))));
+    let kept = Some(PageCache::with_own_cache(Lsn(SAVED)));
+    View { page_cache: kept, recent: vec![retiring, open], ..View::of_saved(index) }
+}
+
+/// Retiring adds a layer's records to a cached page, or replaces the page if they end in an image.
+fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
+    let index = any_index();
+    for actors in ACTORS.into_iter().combinations_with_replacement(2) {
+        print!("{actors:?}: ");
+        let index = index.clone();
+        let orders = explore(move || {
+            let view = view_before_the_race(index.clone(), ends_in_an_image);
+            let view = Arc::new(ArcSwap::from_pointee(view));
+            if starts_cached {
+                Actor::Miss(SAVED).act(&view);
+            }
+            let start = |&actor: &Actor| {
+                let view = view.clone();
+                spawn(move || actor.act(&view))
+            };
+            let threads = Vec::from_iter(actors.iter().map(start));
+            retire_oldest(&view, &SyntheticRedo, false, async || {}).now_or_never().unwrap();
+            threads.into_iter().for_each(|thread| thread.join().unwrap());
+
+            let is_cached = is_cached_and_exact(&view.load(), INGESTED, INGESTED);
+            // A cache that kept nothing would pass every other check.
+            let evicts = actors.iter().any(|actor| matches!(actor, Actor::Evict));
+            assert!(is_cached || evicts || !starts_cached, "the page was lost");
+        });
+        println!("{orders} orders");
+    }
+}
+
+#[test]
+fn a_page_that_is_cached_while_its_layer_retires_lacks_no_change() {
+    race_with_every_pair_of_actors(false, false);
+}
+
+#[test]
+fn a_cached_page_gets_each_record_of_a_retiring_layer_once() {
+    race_with_every_pair_of_actors(true, false);
+}
+
+#[test]
+fn a_cached_page_that_a_retiring_layer_replaces_stays_exact() {
+    race_with_every_pair_of_actors(true, true);
+}

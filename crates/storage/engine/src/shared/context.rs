@@ -1,0 +1,191 @@
+//! What all the tenants of a server share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+use tidewell_cache::LayerCache;
+use tidewell_index::{Deleter, Store};
+use tidewell_resources::{Meter, PROCESS_MEMORY};
+use tidewell_types::Redo;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::Instant;
+
+use crate::compact::scheduler::CompactionScheduler;
+use crate::shared::config::Config;
+use crate::shared::core_yield::yield_core;
+use crate::shared::index_memory::Residents;
+use crate::shared::load_memory::LoadMemory;
+use crate::shared::metrics::Metrics;
+use crate::shared::pace::DiskPressure;
+use crate::write::overdraft::Overdraft;
+
+/// A failover asks for thousands of heat maps at once, and readers need the connections more.
+const CONCURRENT_HEAT_READS: usize = 16;
+/// Reads of indexes that renew leases. At 30 ms each, these keep 4,000 tenants served without a leader.
+const CONCURRENT_LEASE_RENEWALS: usize = 128;
+/// Cuts that wait for the disk or the store. Each holds a page, and the blocks that it has read.
+const CONCURRENT_COLD_CUTS: usize = 256;
+
+pub struct Context {
+    pub config: Config,
+    pub store: Store,
+    pub cache: Arc<LayerCache>,
+    pub redo: Arc<dyn Redo>,
+    pub deleter: Deleter,
+    /// Runs everything but reads and small appends.
+    pub background: Handle,
+    pub started: Instant,
+    pub metrics: Metrics,
+    /// The server's last attempt to register that a leader has answered.
+    pub registration: AtomicU64,
+
+    /// Memory in layers that have not been flushed yet, open or frozen.
+    pub layer_memory: Meter,
+    /// The same for one append that does not fit in the budget.
+    pub overdraft: Overdraft,
+    /// Memory that appends have been admitted for, and have yet to take.
+    pub reserved_memory: Meter,
+    /// Memory in copies of the log that only save work: flushed memtables that late reads still
+    /// use. They are given up when the log needs the room.
+    pub retained_memory: Meter,
+    /// Memory that log which is not durable takes beside its bytes: its marks, and the tasks,
+    /// requests and descriptions of its flushes.
+    pub bookkeeping: Meter,
+    /// Memory in what frozen memtables leave to the next ones.
+    pub carry_over_memory: Meter,
+    /// Log that has been admitted and is not durable.
+    pub undurable: Meter,
+    /// An append waits until memtables hold less log than this. The host resets it when it looks.
+    pub wanted_open_log_bytes: AtomicU64,
+    pub load_memory: LoadMemory,
+    /// Memory in indexes: see [`index_memory`](super::index_memory).
+    pub index_memory: Meter,
+    pub residents: Residents,
+    /// Tells the host that the log has grown, or that the cache has to shrink.
+    pub memory_wanted: Notify,
+
+    // No job holds one of these while it waits for another, so none can deadlock.
+    pub flush_turns: Semaphore,
+    pub compactions: CompactionScheduler,
+    pub disk_pressure: DiskPressure,
+    pub compaction_paused: watch::Sender<bool>,
+    pub heat_read_turns: Semaphore,
+    pub lease_turns: Semaphore,
+    pub cold_cut_turns: Semaphore,
+    /// Whether the tenants' tallies of heat take all the memory that they may.
+    pub heat_is_crowded: AtomicBool,
+
+    random: Mutex<fastrand::Rng>,
+}
+
+impl Context {
+    pub fn new(
+        config: Config,
+        store: Store,
+        cache: Arc<LayerCache>,
+        redo: Arc<dyn Redo>,
+        background: Handle,
+    ) -> Context {
+        Context {
+            deleter: Deleter::new(store.clone()),
+            store,
+            cache,
+            redo,
+            background,
+            started: Instant::now(),
+            metrics: Metrics::default(),
+            registration: AtomicU64::new(0),
+            layer_memory: Meter::default(),
+            overdraft: Overdraft::default(),
+            reserved_memory: Meter::default(),
+            retained_memory: Meter::default(),
+            bookkeeping: Meter::default(),
+            carry_over_memory: Meter::default(),
+            undurable: Meter::default(),
+            wanted_open_log_bytes: AtomicU64::new(u64::MAX),
+            load_memory: LoadMemory::new(config.load_memory_bytes),
+            index_memory: Meter::default(),
+            residents: Residents::default(),
+            memory_wanted: Notify::new(),
+            flush_turns: Semaphore::new(config.concurrent_flushes),
+            compactions: CompactionScheduler::new(config.compaction_memory_bytes),
+            disk_pressure: DiskPressure::new(config.busy_disk_queue),
+            compaction_paused: watch::Sender::new(false),
+            heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
+            lease_turns: Semaphore::new(CONCURRENT_LEASE_RENEWALS),
+            cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
+            heat_is_crowded: AtomicBool::new(false),
+            random: Mutex::new(fastrand::Rng::with_seed(config.seed)),
+            config,
+        }
+    }
+
+    /// Memory for log that cannot be given up: memtables, flushed layers that wait for their upload,
+    /// and the bookkeeping of both.
+    pub fn needed_log_memory_bytes(&self) -> u64 {
+        self.layer_memory.bytes()
+            + self.overdraft.memory.bytes()
+            + self.cache.unuploaded_bytes()
+            + self.bookkeeping.bytes()
+    }
+
+    /// The part of that which counts against the limit. The overdraft has lent the rest.
+    pub fn limited_log_memory_bytes(&self) -> u64 {
+        let unlent_bytes = self.overdraft.unlent_bytes(self.cache.unuploaded_bytes());
+        self.layer_memory.bytes() + unlent_bytes + self.bookkeeping.bytes()
+    }
+
+    /// All the memory for log.
+    pub fn log_memory_bytes(&self) -> u64 {
+        self.needed_log_memory_bytes() + self.spare_log_memory_bytes()
+    }
+
+    /// The part of that which can be given up.
+    fn spare_log_memory_bytes(&self) -> u64 {
+        let write_behind = self.cache.staged_bytes().saturating_sub(self.cache.unuploaded_bytes());
+        self.retained_memory.bytes() + self.carry_over_memory.bytes() + write_behind
+    }
+
+    /// Drops the writes of uploaded layers to the disk if the log needs their memory.
+    pub fn limit_write_behind(&self) {
+        let used_bytes = self.limited_log_memory_bytes() + self.spare_log_memory_bytes();
+        let unused_bytes = self.log_limit_bytes() as i64 - used_bytes as i64;
+        self.cache.limit_write_behind(unused_bytes, self.disk_pressure.is_high());
+    }
+
+    /// The limit on that, which is lower while the process is out of memory, or indexes are large.
+    pub fn log_limit_bytes(&self) -> u64 {
+        self.allow_for_log(self.config.log_memory_bytes + self.config.retained_memory_bytes)
+    }
+
+    /// The same for the part that cannot be given up.
+    pub fn needed_log_limit_bytes(&self) -> u64 {
+        self.allow_for_log(self.config.log_memory_bytes)
+    }
+
+    /// Whether flushes in progress have used up a quarter of the room that is kept for them. This
+    /// must come before back-pressure does, or a busy tenant would be slowed for compaction's sake.
+    pub fn flushes_are_behind(&self) -> bool {
+        self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
+            || self.log_memory_bytes() > self.config.log_memory_bytes
+    }
+
+    /// Lets other tasks have the thread, and readers the core. Work that computes calls this every few
+    /// hundred microseconds, since the kernel would leave a reader waiting until its next tick.
+    /// The work also pauses here while memory is short.
+    pub async fn give_way(&self) {
+        // Yielding the core costs the background some of its share, which flushes may need.
+        if !self.flushes_are_behind() {
+            yield_core();
+        }
+        tokio::task::yield_now().await;
+        PROCESS_MEMORY.wait_for_room().await;
+    }
+
+    /// A number from 0 up to 1.
+    pub fn jitter(&self) -> f64 {
+        self.random.lock().f64()
+    }
+}

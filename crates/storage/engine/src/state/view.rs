@@ -1,0 +1,197 @@
+//! One immutable picture of a tenant's history, which is all that a read looks at.
+//!
+//! Holding a view holds its layers, so none of them is deleted under a reader. The horizon comes
+//! from the same index as the layers, so the two always agree.
+
+use std::sync::Arc;
+
+use tidewell_cache::{CachedRecords, PageCache, RecordCache};
+use tidewell_index::Index;
+use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
+use tidewell_types::{Lsn, PageNo};
+
+use crate::memtable::Memtable;
+
+/// A stretch of the log that the index does not name yet.
+#[derive(Clone)]
+pub enum Unsaved {
+    InMemory(Arc<Memtable>),
+    Flushed(Stratum),
+}
+
+impl Unsaved {
+    pub fn start(&self) -> Lsn {
+        match self {
+            Unsaved::InMemory(layer) => layer.start(),
+            Unsaved::Flushed(stratum) => stratum.start(),
+        }
+    }
+}
+
+/// Something that may hold versions of a page.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    Open(&'a Memtable),
+    File(&'a Arc<Layer>),
+}
+
+impl<'a> Source<'a> {
+    pub fn file(self) -> Option<&'a Arc<Layer>> {
+        match self {
+            Source::File(layer) => Some(layer),
+            Source::Open(_) => None,
+        }
+    }
+}
+
+// Every read writes the counts of its `Arc`, so they get a cache line of their own.
+#[repr(align(128))]
+#[derive(Clone)]
+pub struct View {
+    /// Everything up to the durable position.
+    pub index: Arc<Index>,
+    /// The horizon of that index, which is copied here because every read needs it.
+    pub horizon: Lsn,
+    /// The position of that index's newest image stratum, or 0.
+    pub newest_image: Lsn,
+    /// Everything above the durable position, oldest first and without gaps.
+    pub unsaved: Vec<Unsaved>,
+    /// The end of the log that the caches may lack, saved or not, oldest first and without gaps.
+    pub recent: Vec<Arc<Memtable>>,
+    /// Materialized pages, which [retiring](crate::write::page_cache_refresh) keeps current.
+    pub page_cache: Option<PageCache>,
+    /// The small records above the bases of pages, which retiring keeps current too.
+    pub record_cache: Option<RecordCache>,
+}
+
+impl View {
+    /// A view of what is durable, which holds no log and uses no cached page.
+    pub fn of_saved(index: Arc<Index>) -> View {
+        View {
+            horizon: index.horizon(),
+            newest_image: newest_image(&index),
+            index,
+            unsaved: Vec::new(),
+            recent: Vec::new(),
+            page_cache: None,
+            record_cache: None,
+        }
+    }
+
+    /// The same history, to be read from its layers alone.
+    pub fn uncached(&self) -> View {
+        View { page_cache: None, record_cache: None, ..self.clone() }
+    }
+
+    /// The recent memtables that may have changes at or below `lsn`, newest first.
+    pub fn recent_below(&self, lsn: Lsn) -> impl Iterator<Item = &Memtable> {
+        self.recent.iter().rev().map(|layer| &**layer).skip_while(move |layer| layer.start() >= lsn)
+    }
+
+    /// The cached records that a read of `page` at `lsn` can use. The layers of this view can give the
+    /// page at the start of their stretch, and its recent memtables have all that follows the end.
+    pub fn cached_records(&self, page: PageNo, lsn: Lsn) -> Option<CachedRecords> {
+        let cache = self.record_cache.as_ref().filter(|cache| !cache.is_empty())?;
+        (self.newest_image < lsn).then(|| cache.read(page, self.newest_image..lsn))?
+    }
+
+    /// Where `page` as of `lsn` may have versions: newest first, down to the first image.
+    pub fn sources(&self, page: PageNo, lsn: Lsn) -> impl Iterator<Item = Source<'_>> + Send {
+        fn file(stratum: &Stratum, page: PageNo) -> Option<Source<'_>> {
+            let layer = stratum.layer_for(page);
+            layer.mask.may_hold(page).then_some(Source::File(layer))
+        }
+        let unsaved = self.unsaved.iter().rev().filter(move |unsaved| unsaved.start() < lsn);
+        let unsaved = unsaved.filter_map(move |unsaved| match unsaved {
+            Unsaved::InMemory(layer) => Some(Source::Open(layer)),
+            Unsaved::Flushed(stratum) => file(stratum, page),
+        });
+        let mut saved = Some(self.index.map().downward_from(lsn));
+        let saved = std::iter::from_fn(move || {
+            let stratum = saved.as_mut()?.next()?;
+            if stratum.kind() == StratumKind::Image {
+                saved = None;
+            }
+            Some(file(stratum, page))
+        });
+        unsaved.chain(saved.flatten())
+    }
+
+    pub fn open_layers(&self) -> impl Iterator<Item = &Arc<Memtable>> {
+        self.unsaved.iter().filter_map(|unsaved| match unsaved {
+            Unsaved::InMemory(layer) => Some(layer),
+            Unsaved::Flushed(_) => None,
+        })
+    }
+
+    /// Every stratum, saved or not, oldest first.
+    pub fn strata(&self) -> impl Iterator<Item = &Stratum> {
+        let flushed = self.unsaved.iter().filter_map(|unsaved| match unsaved {
+            Unsaved::InMemory(_) => None,
+            Unsaved::Flushed(stratum) => Some(stratum),
+        });
+        self.index.map().iter().chain(flushed)
+    }
+
+    /// The layers of every stratum. One that strata share comes once for each.
+    pub fn layers(&self) -> impl Iterator<Item = &Layer> {
+        self.strata().flat_map(Stratum::tiles).map(|tile| &*tile.layer)
+    }
+
+    /// How many saved deltas lie above the newest image, counted up to `most`.
+    pub fn deltas_on_top(&self, most: usize) -> usize {
+        let newest = self.index.map().iter().rev().take(most);
+        newest.take_while(|stratum| stratum.kind() == StratumKind::Delta).count()
+    }
+
+    /// The layer in `object`, if the index names it.
+    pub fn saved(&self, object: &ObjectName) -> Option<&Layer> {
+        let tiles = self.index.map().iter().flat_map(Stratum::tiles);
+        tiles.map(|tile| &*tile.layer).find(|layer| layer.object == *object)
+    }
+
+    pub fn with_open(&self, layer: Arc<Memtable>) -> View {
+        let mut view = self.clone();
+        view.unsaved.push(Unsaved::InMemory(layer.clone()));
+        view.recent.push(layer);
+        view
+    }
+
+    pub fn without_oldest_recent(&self) -> View {
+        View { recent: self.recent[1..].to_vec(), ..self.clone() }
+    }
+
+    pub fn without_cached_pages(&self) -> View {
+        let page_cache = self.page_cache.as_ref().map(PageCache::emptied);
+        View { page_cache, ..self.without_cached_records() }
+    }
+
+    pub fn without_cached_records(&self) -> View {
+        View { record_cache: self.record_cache.as_ref().map(RecordCache::emptied), ..self.clone() }
+    }
+
+    /// With `stratum` in the place of the memtable that it was made from.
+    pub fn with_flushed(&self, stratum: &Stratum) -> View {
+        let mut view = self.clone();
+        for unsaved in view.unsaved.iter_mut().filter(|it| it.start() == stratum.start()) {
+            *unsaved = Unsaved::Flushed(stratum.clone());
+        }
+        view
+    }
+
+    pub fn with_index(&self, index: &Arc<Index>) -> View {
+        let unsaved = self.unsaved.iter().filter(|it| it.start() >= index.durable().lsn);
+        View {
+            index: index.clone(),
+            horizon: index.horizon(),
+            newest_image: newest_image(index),
+            unsaved: unsaved.cloned().collect(),
+            ..self.clone()
+        }
+    }
+}
+
+fn newest_image(index: &Index) -> Lsn {
+    let image = index.map().iter().rfind(|stratum| stratum.kind() == StratumKind::Image);
+    image.map_or(Lsn(0), Stratum::end)
+}

@@ -1,0 +1,616 @@
+//! What can be asked of an attached tenant.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use smallvec::SmallVec;
+use tidewell_cache::LayerCache;
+use tidewell_index::{Edit, Index, Swept};
+use tidewell_layer::{Namespace, Stratum};
+use tidewell_types::{
+    Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
+};
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout};
+
+use crate::compact;
+use crate::gc::retention;
+use crate::gc::sweep;
+use crate::heat;
+use crate::ingest;
+use crate::read::{
+    Depth, Trace, copy_cached, prefetch_reads, read_cached, read_from_layers, stale_view,
+    trace_page,
+};
+use crate::shared::read_metrics::with_wait;
+use crate::shared::time_slice::TimeSlice;
+use crate::state::attachment::{Attachment, Progress};
+use crate::state::layer_report::{LayerList, LayerReport};
+use crate::state::lease;
+use crate::state::traffic::Traffic;
+use crate::state::view::View;
+use crate::write::backpressure::{WritePressure, decide};
+use crate::write::flush;
+use crate::write::inline_image;
+use crate::write::page_cache_refresh;
+
+/// The processor cannot have the memory of more pages on its way.
+const PAGES_AT_ONCE: usize = 4;
+/// A read waits this long for the disk and the store, unless its caller allows longer. Its fetches
+/// go on after that, so a retry joins them or finds their bytes.
+const STORAGE_WAIT: Duration = Duration::from_secs(10);
+/// How often a read that waits for storage looks whether its attachment has ended. To be woken for
+/// that, every read of the disk would have to take a lock that all the tenant's readers share.
+const END_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The removal of each file is a task, which other tenants' tasks and disk writes queue behind.
+pub(crate) const EVICTED_AT_ONCE: usize = 64;
+
+/// Places in a read's list of pages, in order.
+type Places = SmallVec<[usize; 2]>;
+
+/// What [`Tenant::begin_read`] has left to [`Tenant::finish_read`].
+pub struct UnfinishedRead {
+    view: Arc<View>,
+    lsn: Lsn,
+    /// How many of the pages have been looked for in the page cache.
+    tried: usize,
+    /// Those of them that it could not give.
+    missing: Places,
+    /// The work that has been done in the present time slice.
+    records: usize,
+    /// How long it had queued for the disk before it began.
+    queued: Duration,
+    depth: Depth,
+}
+
+impl UnfinishedRead {
+    /// What the read of so many `pages` may keep while it waits, beyond what a shallow one does.
+    pub fn extra_bytes(&self, pages: usize) -> usize {
+        self.depth.memory_bytes(self.missing.len() + pages - self.tried)
+    }
+
+    /// Takes the time for which it has `queued` for the disk out of its wait for storage.
+    pub fn after_waiting(self, queued: Duration) -> UnfinishedRead {
+        UnfinishedRead { queued, ..self }
+    }
+}
+
+/// An attached tenant. Once the attachment has ended, every request fails with `moved`.
+///
+/// Dropping any of these futures is safe: work that has begun goes on or leaves no trace.
+#[derive(Clone)]
+pub struct Tenant(pub(crate) Arc<Attachment>);
+
+impl Tenant {
+    /// Starts the standing jobs, which sleep while the tenant is idle.
+    pub(crate) fn start(attachment: Attachment) -> Tenant {
+        let attachment = Arc::new(attachment);
+        let name = &attachment.namespace.tenant;
+        attachment.context.cache.reconcile(name, attachment.view.load().layers());
+        drop(attachment.spawn(flush::flush_by_age));
+        drop(attachment.spawn(inline_image::write_images_when_woken));
+        drop(attachment.spawn(page_cache_refresh::refresh_when_woken));
+        drop(attachment.spawn(compact::compact_when_woken));
+        drop(attachment.spawn(retention::expire_while_idle));
+        drop(attachment.spawn(sweep::sweep_now_and_then));
+        Tenant(attachment)
+    }
+
+    /// Its name and incarnation.
+    pub fn namespace(&self) -> &Namespace {
+        &self.0.namespace
+    }
+
+    /// The generation of this attachment.
+    pub fn generation(&self) -> Generation {
+        self.0.generation
+    }
+
+    /// Ends the attachment at once, so that it never again passes a check of its index. The end is
+    /// reported as a loss.
+    pub fn resign(&self) {
+        self.0.lease.close();
+        self.0.lose(self.0.generation);
+    }
+
+    /// Whether its serving lease lets it answer a request now. `arrived` must be no earlier than
+    /// the moment at which the request was received.
+    pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {
+        lease::passes(&self.0, arrived)
+    }
+
+    /// Waits until it [may answer](Tenant::may_answer): up to `wait` for the attachment to open, and
+    /// up to `wait` or a second, whichever is longer, for its lease to be renewed.
+    pub async fn wait_for_lease(&self, arrived: Instant, wait: Duration) -> Result<(), Error> {
+        lease::wait_to_pass(&self.0, arrived, wait).await
+    }
+
+    /// Whether every earlier attachment's lease is known to be over.
+    pub fn has_opened(&self) -> bool {
+        self.0.lease.has_opened_by(Instant::now())
+    }
+
+    /// Fails unless this is the tenant that a request means by `incarnation` and `generation`.
+    pub fn named_as(
+        self,
+        incarnation: Option<Incarnation>,
+        generation: Option<Generation>,
+    ) -> Result<Tenant, Error> {
+        let Namespace { tenant: name, incarnation: own } = self.namespace();
+        if generation > Some(self.generation()) || incarnation > Some(*own) {
+            self.0.suspect_replacement();
+            return Err(Error::moved(format!("{name} has generation {} here", self.generation())));
+        }
+        if incarnation.is_some_and(|incarnation| incarnation < *own) {
+            return Err(Error::no_such_tenant(format!("that {name} has been deleted")));
+        }
+        Ok(self)
+    }
+
+    /// Whether a read at `lsn` can begin without waiting for log.
+    pub fn has_ingested(&self, lsn: Lsn) -> bool {
+        self.0.has_ingested(lsn)
+    }
+
+    /// Its three marks.
+    pub fn progress(&self) -> Progress {
+        self.0.progress()
+    }
+
+    /// Whether its log is durable up to `lsn`.
+    pub fn is_durable(&self, lsn: Lsn) -> bool {
+        lsn <= self.0.view.load().index.durable().lsn
+    }
+
+    /// Its last committed index. Holding it keeps its layers from being deleted.
+    pub fn index(&self) -> Arc<Index> {
+        self.0.view.load().index.clone()
+    }
+
+    /// The newest position that is known to have been durable by the end of this Unix second.
+    pub fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
+        let index = self.index();
+        let found = self.0.context.store.lsn_at(&index, unix_seconds);
+        let kept = found.map_err(Error::unavailable)?.filter(|&lsn| lsn >= index.horizon());
+        kept.ok_or_else(|| Error::below_horizon("that time is before the history that is kept"))
+    }
+
+    /// The size of its log that is not durable.
+    pub fn undurable_bytes(&self) -> u64 {
+        self.0.undurable.bytes()
+    }
+
+    /// Why its appends are being delayed or held, if they are.
+    pub fn throttled_by(&self) -> Option<ThrottleCause> {
+        decide(&WritePressure::on(&self.0), 0).cause()
+    }
+
+    /// Its traffic since the last call.
+    pub fn take_traffic(&self) -> Traffic {
+        self.0.traffic.take()
+    }
+
+    /// Whether a read of these pages is likely to need no waiting, and so to start no other work.
+    pub fn has_cached(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
+        let view = self.0.view.load();
+        let kept = |&page| view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
+        self.0.has_ingested(lsn)
+            && pages.iter().all(|page| kept(page).is_some_and(|changed_at| changed_at <= lsn))
+    }
+
+    /// Builds each page as of `lsn` in the buffer that comes with it, and sets the flag beside that
+    /// if it had to wait for the store. It waits up to `wait` for `lsn` to be ingested, and then
+    /// for the disk and the store for up to `wait` or 10 s, whichever is longer.
+    pub async fn read(
+        &self,
+        lsn: Lsn,
+        pages: &mut [(PageNo, &mut Page, bool)],
+        wait: Duration,
+    ) -> Result<(), Error> {
+        if !self.0.has_ingested(lsn) {
+            Box::pin(self.wait_for_log(lsn, wait)).await?;
+        }
+        match self.begin_read(lsn, pages, &mut [])? {
+            None => Ok(()),
+            Some(unfinished) => Box::pin(self.finish_read(unfinished, pages, wait)).await,
+        }
+    }
+
+    /// The part of [`Tenant::read`] that never waits, which for most reads is all of it. It builds the
+    /// pages that are cached, for one time slice. `lsn` must have been [ingested](Tenant::has_ingested).
+    ///
+    /// A page that has a flag in `is_packed` may be left as a packed page, and its flag is then set.
+    pub fn begin_read(
+        &self,
+        lsn: Lsn,
+        pages: &mut [(PageNo, &mut Page, bool)],
+        is_packed: &mut [bool],
+    ) -> Result<Option<UnfinishedRead>, Error> {
+        let attachment = &*self.0;
+        assert!(attachment.has_ingested(lsn), "a read must wait for its position");
+        let view = attachment.view.load();
+        self.check_readable(&view, lsn)?;
+        attachment.traffic.record_reads(pages.len());
+        attachment.watermark.record_read(lsn);
+        heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
+        let (slice, mut missing) = (TimeSlice::default(), SmallVec::new());
+        let tried = self.read_cached_pages(&view, lsn, (pages, is_packed), 0, &mut missing, &slice);
+        if missing.is_empty() && tried == pages.len() {
+            return Ok(None);
+        }
+        let records = slice.records();
+        let (view, queued) = (Arc::clone(&view), Duration::ZERO);
+        let depth = Depth::at(&view, lsn);
+        Ok(Some(UnfinishedRead { view, lsn, tried, missing, records, queued, depth }))
+    }
+
+    /// The rest of a read, for the same pages and buffers as it began with.
+    pub async fn finish_read(
+        &self,
+        UnfinishedRead { mut view, lsn, mut tried, mut missing, records, queued, depth }: UnfinishedRead,
+        pages: &mut [(PageNo, &mut Page, bool)],
+        wait: Duration,
+    ) -> Result<(), Error> {
+        let mut slice = TimeSlice::of_request();
+        slice.deep_turns = depth.turns(pages.len());
+        let slice = &slice;
+        slice.charge(records);
+        while tried < pages.len() {
+            slice.yield_if_spent().await;
+            tried =
+                self.read_cached_pages(&view, lsn, (pages, &mut []), tried, &mut missing, slice);
+        }
+        let (limit, mut waited) = (wait.max(STORAGE_WAIT.saturating_sub(queued)), Duration::ZERO);
+        loop {
+            let read = async {
+                if let [only] = missing[..] {
+                    return self.read_missing(&view, lsn, &mut pages[only], slice).await;
+                }
+                let pages = pages.iter_mut().enumerate();
+                let pages = pages.filter(|(at, _)| missing.binary_search(at).is_ok());
+                let reads = pages.map(|(_, page)| self.read_missing(&view, lsn, page, slice));
+                try_join_all(Vec::from_iter(reads)).await.map(drop)
+            };
+            if self.wait_for_storage(&view, slice, limit, &mut waited, pin!(read)).await?.is_some()
+            {
+                return Ok(());
+            }
+            view = self.view_in_place_of(&view, lsn)?;
+        }
+    }
+
+    /// Tries the page cache for the pages from `first` on, until `slice` is spent. It adds the places of
+    /// those that it could not build to `missing`, and returns the place of the first that it left.
+    fn read_cached_pages(
+        &self,
+        view: &View,
+        lsn: Lsn,
+        (pages, is_packed): (&mut [(PageNo, &mut Page, bool)], &mut [bool]),
+        first: usize,
+        missing: &mut Places,
+        slice: &TimeSlice,
+    ) -> usize {
+        for at in first..pages.len() {
+            if slice.is_spent() {
+                return at;
+            }
+            if (at - first).is_multiple_of(PAGES_AT_ONCE) {
+                prefetch_reads(
+                    view,
+                    lsn,
+                    pages[at..].iter().take(PAGES_AT_ONCE).map(|page| page.0),
+                );
+            }
+            let (page, out, _) = &mut pages[at];
+            let copied = is_packed.get_mut(at).and_then(|is_packed| {
+                copy_cached(&self.0, view, *page, lsn, out, slice).inspect(|_| *is_packed = true)
+            });
+            match copied.or_else(|| read_cached(&self.0, view, *page, lsn, out, slice)) {
+                Some(stats) => self.0.context.metrics.reads.record_read(&stats, None),
+                None => missing.push(at),
+            }
+        }
+        pages.len()
+    }
+
+    /// Runs a read of the layers of `view`, but not for long after the attachment has ended, nor
+    /// for longer than `limit`. The store's own retries and queues can take minutes. It gives `None`
+    /// if the read must [begin again](stale_view).
+    async fn wait_for_storage<T>(
+        &self,
+        view: &View,
+        slice: &TimeSlice,
+        limit: Duration,
+        waited: &mut Duration,
+        read: Pin<&mut impl Future<Output = Result<T, tidewell_cache::Error>>>,
+    ) -> Result<Option<T>, Error> {
+        let _counted = self.0.storage_reads.token();
+        let mut read = pin!(async {
+            match read.await {
+                Ok(found) => Ok(found),
+                Err(error) => Err(Box::pin(self.0.explain(view, error)).await),
+            }
+        });
+        // Intervals are counted, so that storage is not blamed for a time when the read did not run.
+        loop {
+            let number = slice.number();
+            if let Ok(outcome) = timeout(END_CHECK_INTERVAL, &mut read).await {
+                return outcome.map(Some);
+            }
+            self.0.check_live_for_read()?;
+            // Nor is it blamed when the read is found between two of its time slices.
+            if !slice.is_spent() || slice.number() == number {
+                *waited += END_CHECK_INTERVAL;
+            }
+            if *waited >= limit {
+                let error = Error::unavailable(format!("storage did not answer within {limit:?}"));
+                self.0.context.metrics.record_failed_read(error.code);
+                return Err(error);
+            }
+            if stale_view::is_in_the_way(&self.0, view) {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn view_in_place_of(&self, stale: &View, lsn: Lsn) -> Result<Arc<View>, Error> {
+        let view = stale_view::replacement(&self.0, stale, lsn);
+        self.check_readable(&view, lsn).map(|()| view)
+    }
+
+    /// Reads one page as [`Tenant::read`] does, and tells how.
+    pub async fn trace(
+        &self,
+        lsn: Lsn,
+        page: PageNo,
+        out: &mut Page,
+        wait: Duration,
+    ) -> Result<Trace, Error> {
+        let began = Instant::now();
+        if !self.0.has_ingested(lsn) {
+            self.wait_for_log(lsn, wait).await?;
+        }
+        let (log_time, mut view) = (began.elapsed(), self.0.view.load_full());
+        self.check_readable(&view, lsn)?;
+        let (slice, limit) = (&TimeSlice::of_request(), wait.max(STORAGE_WAIT));
+        let mut waited = Duration::ZERO;
+        loop {
+            let trace = trace_page(&self.0, &view, page, lsn, out, slice);
+            let trace =
+                self.wait_for_storage(&view, slice, limit, &mut waited, pin!(trace)).await?;
+            match trace {
+                Some(trace) => return Ok(Trace { log_time, ..trace }),
+                None => view = self.view_in_place_of(&view, lsn)?,
+            }
+        }
+    }
+
+    /// `view` must have been loaded after `lsn` was ingested.
+    fn check_readable(&self, View { horizon, .. }: &View, lsn: Lsn) -> Result<(), Error> {
+        self.0.check_live_for_read()?;
+        if lsn < *horizon {
+            return Err(Error::below_horizon(format!("{lsn} is below the horizon, {horizon}")));
+        }
+        Ok(())
+    }
+
+    async fn read_missing(
+        &self,
+        view: &View,
+        lsn: Lsn,
+        (page, out, waited_on_store): &mut (PageNo, &mut Page, bool),
+        slice: &TimeSlice,
+    ) -> Result<(), tidewell_cache::Error> {
+        let (stats, wait) =
+            with_wait(pin!(read_from_layers(&self.0.context, view, *page, lsn, out, slice))).await;
+        let stats = stats?;
+        if wait.is_some() {
+            self.0
+                .traffic
+                .record_miss(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn)));
+            if lsn > view.newest_image {
+                self.0.traffic.record_depth(stats.files);
+            }
+        }
+        stats.uncut_at.inspect(|&at| compact::uncut::cut_if_inherited(&self.0, view, at));
+        self.0.context.metrics.reads.record_read(&stats, wait);
+        *waited_on_store = stats.waited_on_store;
+        Ok(())
+    }
+
+    /// Waits up to `wait` for `lsn` to be ingested.
+    pub async fn wait_for_log(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
+        let began = Instant::now();
+        let reached = self.0.wait_for_log(began + wait, lsn).await;
+        self.0.context.metrics.reads.record_wait_for_log(began.elapsed());
+        if reached?.ingested.lsn < lsn { self.0.log.lock().check_ingested(lsn) } else { Ok(()) }
+    }
+
+    /// Appends encoded entries to a log that ends at `after`, with `digest` if that is given.
+    /// If there is no room, it waits up to `wait` for some.
+    pub async fn append(
+        &self,
+        after: Lsn,
+        digest: Option<Digest>,
+        entries: &[u8],
+        wait: Duration,
+    ) -> Result<Progress, Error> {
+        let entries = Bytes::copy_from_slice(entries);
+        self.append_up_to(Lsn(u64::MAX), after, digest, None, entries, wait).await
+    }
+
+    /// As [`Tenant::append`], but an entry above `highest` makes the append invalid, and entries
+    /// that do not lead to `end_digest` are refused as `unavailable`.
+    pub async fn append_up_to(
+        &self,
+        highest: Lsn,
+        after: Lsn,
+        digest: Option<Digest>,
+        end_digest: Option<Digest>,
+        entries: Bytes,
+        wait: Duration,
+    ) -> Result<Progress, Error> {
+        ingest::append(&self.0, highest, after, digest, end_digest, entries, wait).await
+    }
+
+    /// Makes the history that ends at `through` durable, or else all that has been ingested.
+    pub async fn flush(&self, through: Option<Mark>, wait: Duration) -> Result<Progress, Error> {
+        self.0.check_live()?;
+        let through = match through {
+            None => self.progress().ingested,
+            Some(mark) if self.holds(mark) => mark,
+            Some(mark) => {
+                let message = format!("no recent append to this log ended at {mark}");
+                return Err(Error::conflict(message));
+            }
+        };
+        flush::flush_through(&self.0, through.lsn, Instant::now() + wait).await?;
+        Ok(self.progress())
+    }
+
+    /// A commit shows a mark in the view before it takes it out of the log, hence this order.
+    fn holds(&self, mark: Mark) -> bool {
+        let is_undurable = self.0.log.lock().has_mark(mark);
+        is_undurable || mark == Mark::default() || self.index().recent_marks().contains(&mark)
+    }
+
+    /// The last end of an append below `lsn` that is still remembered, or else the empty log.
+    pub fn mark_before(&self, lsn: Lsn) -> Mark {
+        let undurable = self.0.log.lock().mark_before(lsn);
+        let durable = || self.index().recent_marks().iter().copied().rfind(|mark| mark.lsn < lsn);
+        undurable.or_else(durable).unwrap_or_default()
+    }
+
+    /// Waits until the layers that have been flushed so far are in the disk cache, or have been
+    /// left out of it. Durability does not depend on that.
+    pub async fn finish_disk_writes(&self) {
+        self.0.context.cache.finish_writes().await;
+    }
+
+    /// Waits until the durable position is above `durable_above`, or at most `wait`.
+    pub async fn watch(&self, durable_above: Lsn, wait: Duration) -> Result<Progress, Error> {
+        if wait.is_zero() {
+            return self.0.check_live().map(|()| self.progress());
+        }
+        self.0.wait_for_commit(Instant::now() + wait, durable_above).await
+    }
+
+    /// Raises the horizon to `lsn`, first waiting up to `wait` for it to become durable.
+    pub async fn raise_horizon(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
+        let Progress { ingested, horizon, .. } = self.watch(Lsn(0), Duration::ZERO).await?;
+        if lsn > ingested.lsn {
+            return Err(Error::invalid(format!("the log ends at {}, before {lsn}", ingested.lsn)));
+        }
+        if lsn <= horizon {
+            return Ok(());
+        }
+        flush::flush_through(&self.0, lsn, Instant::now() + wait).await?;
+        self.commit(Edit { horizon: Some(lsn), ..Edit::default() }).await
+    }
+
+    /// Replaces its settings.
+    pub async fn configure(&self, settings: TenantSettings) -> Result<(), Error> {
+        self.commit(Edit { settings: Some(settings), ..Edit::default() }).await
+    }
+
+    /// Replaces its settings, unless they have been set or it has been attached again since `ticket`
+    /// was given out. In that case it changes nothing, and returns the present ticket.
+    pub async fn configure_with_ticket(
+        &self,
+        settings: TenantSettings,
+        ticket: u64,
+    ) -> Result<Option<u64>, Error> {
+        let configure = async move |attachment: Arc<Attachment>| {
+            let mut committer = attachment.committer.lock().await;
+            if committer.settings_ticket() != ticket {
+                return Ok(Some(committer.settings_ticket()));
+            }
+            let edit = Edit { settings: Some(settings), ..Edit::default() };
+            attachment.commit_with(&mut committer, edit, Vec::new()).await.map(|()| None)
+        };
+        self.0.spawn(configure).await
+    }
+
+    /// Flushes, waiting up to `wait` for that, then makes images at the tip and collects.
+    pub async fn compact(&self, wait: Duration) -> Result<(), Error> {
+        let tip = self.flush(None, wait).await?.durable.lsn;
+        self.0.spawn(|attachment| compact::compact_thoroughly(attachment, tip)).await
+    }
+
+    /// Removes from the store what crashes and old generations have left of it.
+    pub async fn sweep(&self) -> Result<Swept, Error> {
+        // The upload of a refused append would otherwise be kept for a copy, for up to hours.
+        self.0.log.lock().written_through.take_if(|pending| pending.is_idle());
+        self.0.spawn(|attachment| async move { sweep::sweep(&attachment).await }).await
+    }
+
+    /// Stores which of its pages are hot, for the next owner.
+    pub async fn publish_heat(&self) -> Result<(), Error> {
+        self.0.spawn(heat::publish).await
+    }
+
+    /// Begins to fetch what was hot under earlier owners, unless that has begun already, and
+    /// resolves when it is over. It goes on even if that is not waited for.
+    pub fn prefetch(&self) -> impl Future<Output = ()> + use<> {
+        heat::prefetch(&self.0)
+    }
+
+    /// Drops every copy of its uploaded layers from memory and from the disk. Only reads bring
+    /// them back, here or on a later owner.
+    pub async fn evict(&self) {
+        self.drop_copies().await;
+        heat::forget(&self.0).await;
+    }
+
+    pub(crate) async fn drop_copies(&self) {
+        self.0.heat.stop_prefetch().await;
+        self.0.view.rcu(|view| view.without_cached_pages());
+        let strata = self.0.view.load().strata().cloned().collect();
+        // The eviction goes on even if its caller stops waiting.
+        let context = &self.0.context;
+        let _ = context.background.spawn(evict_in_batches(context.cache.clone(), strata)).await;
+    }
+
+    /// Its layers, oldest first.
+    pub fn layers(&self) -> Vec<LayerReport> {
+        self.layer_list().reports(0).collect()
+    }
+
+    /// The same, for a tenant that may have millions.
+    pub fn layer_list(&self) -> LayerList {
+        LayerList::current(&self.0)
+    }
+
+    /// Resolves when this attachment has ended. Its index then counts against no budget, so whoever
+    /// keeps that for long must let go.
+    pub fn ended(&self) -> impl Future<Output = ()> + use<> {
+        self.0.ended.clone().cancelled_owned()
+    }
+
+    /// The layers that it has dropped and that have not been deleted yet.
+    pub fn leaving_layers(&self) -> LayerList {
+        LayerList::leaving(&self.0)
+    }
+
+    async fn commit(&self, edit: Edit) -> Result<(), Error> {
+        self.0.spawn(|attachment| async move { attachment.commit(edit).await }).await
+    }
+}
+
+/// A tenant can have hundreds of thousands of layers.
+async fn evict_in_batches(cache: Arc<LayerCache>, strata: Vec<Stratum>) {
+    let mut evictions = Vec::new();
+    for stratum in strata {
+        for tile in stratum.tiles() {
+            if evictions.len() == EVICTED_AT_ONCE {
+                join_all(evictions.drain(..)).await;
+                yield_now().await;
+            }
+            evictions.push(cache.evict(&tile.layer));
+        }
+    }
+    join_all(evictions).await;
+}

@@ -1,0 +1,273 @@
+//! Makes log durable: freeze the memtable, write it as a stratum, upload that, commit it.
+//!
+//! Each frozen layer goes through these steps by itself, so they overlap and finish in any order.
+//! Only the commit is ordered: it takes the gap-free run of uploaded strata that follows the
+//! durable position, so a slow or failed flush can never be passed over.
+//!
+//! A memtable that is larger than all the memory for log leaves no room for its layers beside it.
+//! Those are uploaded as they are written, and the memtable is kept until the last is in the store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_cache::Staged;
+use tidewell_index::{Edit, Upload, UploadError, Uploaded};
+use tidewell_resources::PROCESS_MEMORY;
+use tidewell_types::{Error, Lsn, PageNo};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::compact::uncut;
+use crate::memtable::Memtable;
+use crate::state::attachment::Attachment;
+use crate::state::log::{ActiveMemtable, FLUSH_BYTES, LAYER_BYTES, Log, Ready};
+use crate::write::inline_image::write_deferred_images;
+use crate::write::run_writer::{Destination, RunWriter, Written};
+
+/// Cutting chains may need the disk or the store. A disk that hangs must cost a flush under a second.
+const DEFERRED_IMAGES_LIMIT: Duration = Duration::from_millis(750);
+/// How many layers of one flush are uploaded at once. No tenant gets more connections than this.
+const CONCURRENT_UPLOADS: usize = 64;
+/// A large carry-over is dropped if no append has taken it by then.
+const CARRY_OVER_LIFE: Duration = Duration::from_secs(5);
+/// All of them together may take this share of the memory for log.
+const CARRY_OVER_SHARE: u64 = 16;
+/// How many versions are copied before the output is drained.
+const VERSIONS_PER_STEP: usize = 64;
+/// Flushes that are asked for wait while this many are unfinished, and then go together. While the
+/// memory for log is full, they wait for any unfinished one.
+const MAX_UNSAVED: usize = 8;
+
+/// Closes the memtable, if there is one, and starts to flush it. If an append is adding records
+/// to the layer, this happens when that append ends.
+pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
+    log.is_freeze_due = log.is_inserting;
+    if let Some(mut stretch) = log.open.take_if(|_| !log.is_inserting) {
+        let end = log.ingested.lsn;
+        stretch.layer.freeze(end);
+        stretch.add_bookkeeping(FLUSH_BYTES);
+        leave_carry_over(attachment, log, &stretch.layer);
+        drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
+        attachment.wake.page_cache_refresh.notify_one();
+    }
+}
+
+/// The carry-over is only a hint for cuts, so a tenant that goes idle does not keep it.
+fn leave_carry_over(attachment: &Arc<Attachment>, log: &mut Log, frozen: &Memtable) {
+    let (context, carry_over, end) = (&attachment.context, frozen.carry_over(), log.ingested);
+    if carry_over.is_small() {
+        log.carry_over = carry_over;
+        return;
+    }
+    let limit_bytes = context.log_limit_bytes() / CARRY_OVER_SHARE;
+    log.carry_over = carry_over.charged(&context.carry_over_memory, limit_bytes);
+    drop(attachment.spawn(|attachment| async move {
+        sleep(CARRY_OVER_LIFE).await;
+        let mut log = attachment.log.lock();
+        let unused = (log.ingested == end).then(|| std::mem::take(&mut log.carry_over));
+        // Readers take this lock, and freeing megabytes takes time.
+        drop((log, unused));
+        Ok(())
+    }));
+}
+
+/// Makes the log durable up to `lsn`, which has been ingested.
+pub async fn flush_through(
+    attachment: &Arc<Attachment>,
+    lsn: Lsn,
+    deadline: Instant,
+) -> Result<(), Error> {
+    loop {
+        let durable = attachment.progress().durable.lsn;
+        if durable >= lsn {
+            return Ok(());
+        }
+        let context = &attachment.context;
+        let has_room =
+            context.limited_log_memory_bytes() + FLUSH_BYTES <= context.needed_log_limit_bytes();
+        if attachment.view.load().unsaved.len() <= if has_room { MAX_UNSAVED } else { 1 } {
+            let mut log = attachment.log.lock();
+            if log.open.as_ref().is_some_and(|open| open.layer.start() < lsn) {
+                freeze(attachment, &mut log);
+            }
+        }
+        let progress = attachment.wait_for_commit(deadline, durable).await?;
+        if progress.durable.lsn == durable {
+            let message = format!("the log is durable up to {durable}, and is still being saved");
+            return Err(Error::unavailable(message));
+        }
+    }
+}
+
+/// A standing job that bounds the age of the memtable.
+///
+/// Each tenant has its own moment in the period. A timer that began with the first write would
+/// make tenants that start together flush together for ever. A flush for want of memory moves the
+/// moment to its own, or the timer would pay for a second, nearly empty flush soon after it.
+///
+/// A flush that is due waits for the tenant's earlier ones, before which it could not be committed
+/// anyway. So however long the store is down, the timer leaves a tenant with one unfinished flush.
+pub async fn flush_by_age(attachment: Arc<Attachment>) -> Result<(), Error> {
+    let context = &attachment.context;
+    let period = context.config.flush_period();
+    let mut due = context.started + period.mul_f64(1.0 - context.jitter());
+    loop {
+        attachment.wake.flush_timer.notified().await;
+        if let Some(late) = Instant::now().checked_duration_since(due) {
+            due += period * (late.div_duration_f64(period) as u32 + 1);
+        }
+        loop {
+            sleep_until(due).await;
+            Box::pin(wait_for_earlier_flushes(&attachment)).await?;
+            let mut log = attachment.log.lock();
+            match log.flushed_for_memory_at.take() {
+                Some(flushed_for_memory_at) => due = flushed_for_memory_at + period,
+                None => break freeze(&attachment, &mut log),
+            }
+        }
+    }
+}
+
+async fn wait_for_earlier_flushes(attachment: &Attachment) -> Result<(), Error> {
+    loop {
+        let durable = attachment.progress().durable.lsn;
+        if attachment.log.lock().open.as_ref().is_none_or(|open| open.layer.start() <= durable) {
+            return Ok(());
+        }
+        let deadline = Instant::now() + attachment.context.config.flush_period();
+        attachment.wait_for_commit(deadline, durable).await?;
+    }
+}
+
+/// Flushes the memtable for want of memory.
+pub fn flush_for_memory(attachment: &Arc<Attachment>) {
+    let mut log = attachment.log.lock();
+    log.flushed_for_memory_at = Some(Instant::now());
+    freeze(attachment, &mut log);
+}
+
+/// Each step is boxed, so that a flush which waits for the store keeps only the state of its uploads.
+async fn flush(
+    attachment: Arc<Attachment>,
+    stretch: ActiveMemtable,
+    end: Lsn,
+) -> Result<(), Error> {
+    let (ActiveMemtable { layer, undurable, mut bookkeeping, .. }, context) =
+        (stretch, &attachment.context);
+    // The cuts that are left need bytes from the disk, where they would queue behind the readers.
+    if !context.disk_pressure.is_high() {
+        let _ =
+            Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)))
+                .await;
+    }
+    // A cut that is made from here on may come too late for the stratum.
+    let is_uncut = layer.owes_cuts();
+    let is_huge = layer.is_lent && layer.memory_bytes() > context.config.log_memory_bytes;
+    let Written { stratum, uploaded: streamed, waiting, copies } = if is_huge {
+        Box::pin(write_to_store(&attachment, &layer, end)).await?
+    } else {
+        let _turn = context.flush_turns.acquire().await;
+        Box::pin(write(&attachment, &layer, end, Destination::Pinned)).await
+    };
+    let further_layers = (streamed.len() + waiting.len()).saturating_sub(1) as u64;
+    bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
+    attachment.view.rcu(|view| view.with_flushed(&stratum));
+    if is_uncut {
+        uncut::cut_later(&attachment, &stratum);
+    }
+    layer.charge_to(&context.retained_memory);
+    drop(layer);
+    context.metrics.flushes.inc();
+    context.metrics.flushed_bytes.inc_by(stratum.bytes());
+
+    let upload = |(staged, begun)| Box::pin(upload(&attachment, staged, begun));
+    let uploads = stream::iter(waiting.into_boxed_slice()).map(upload);
+    let mut uploaded: Vec<_> = uploads.buffer_unordered(CONCURRENT_UPLOADS).try_collect().await?;
+    uploaded.extend(streamed.into_iter().flatten());
+    attachment.keep_copies(copies);
+    let charges = undurable.into_iter().chain(bookkeeping).collect();
+    attachment.log.lock().ready.insert(stratum.start(), Ready { stratum, uploaded, charges });
+    commit_ready(&attachment).await
+}
+
+/// Returns when every layer is in the store. This takes none of the turns for flushes, which must not
+/// wait for the store. The overdraft allows only one such memtable.
+async fn write_to_store(
+    attachment: &Attachment,
+    layer: &Memtable,
+    end: Lsn,
+) -> Result<Written, Error> {
+    attachment.context.overdraft.cover_no_layers();
+    loop {
+        let written = write(attachment, layer, end, Destination::Store).await;
+        match written.uploaded.iter().find_map(|uploaded| uploaded.as_ref().err()) {
+            None => return Ok(written),
+            // Its bytes are gone, so the stratum is written again. A sweep removes the other layers.
+            Some(UploadError::PartsLost(_)) => {}
+            Some(error) => return Err(attachment.abandon(error)),
+        }
+    }
+}
+
+async fn write(
+    attachment: &Attachment,
+    layer: &Memtable,
+    end: Lsn,
+    destination: Destination,
+) -> Written {
+    PROCESS_MEMORY.wait_for_room().await;
+    let mut sorted = layer.pages().await;
+    let mut output = RunWriter::new(attachment, destination, layer.memory_bytes());
+    output.skip_the_disk_if_cached(sorted.sample.iter().copied());
+    attachment.traffic.forget_file_reads();
+    output.reach(PageNo(0)).await;
+    while let Some(pages) = sorted.next_batch() {
+        for (at, &(page, history)) in pages.iter().enumerate() {
+            layer.prefetch_after(&pages[at..]);
+            output.reach(page).await;
+            for run in layer.runs(history).into_iter().rev() {
+                for step in layer.versions(run).chunks(VERSIONS_PER_STEP) {
+                    output.add_from(layer, page, step);
+                    output.drain().await;
+                }
+            }
+        }
+    }
+    output.finish(layer.start(), end).await
+}
+
+/// Without these bytes the durable position can never move again, so failing ends the attachment.
+async fn upload(
+    attachment: &Attachment,
+    staged: Staged,
+    mut upload: Upload,
+) -> Result<Uploaded, Error> {
+    loop {
+        for piece in staged.pieces() {
+            upload.push(piece).await;
+        }
+        match upload.finish(staged.layer().clone()).await {
+            Ok(uploaded) => {
+                attachment.context.limit_write_behind();
+                return Ok(uploaded);
+            }
+            Err(UploadError::PartsLost(object)) => upload = attachment.context.store.upload(object),
+            Err(error) => return Err(attachment.abandon(&error)),
+        }
+    }
+}
+
+async fn commit_ready(attachment: &Attachment) -> Result<(), Error> {
+    let mut committer = attachment.committer.lock().await;
+    let (ready, marks) = attachment.log.lock().take_ready(committer.index().durable().lsn);
+    if ready.is_empty() {
+        return Ok(());
+    }
+    let (mut edit, mut until_committed) = (Edit { marks, ..Edit::default() }, Vec::new());
+    for Ready { stratum, uploaded, charges } in ready {
+        edit.add.push(stratum);
+        edit.uploaded.extend(uploaded);
+        until_committed.extend(charges);
+    }
+    Box::pin(attachment.commit_with(&mut committer, edit, until_committed)).await
+}

@@ -1,0 +1,286 @@
+//! Writes a stratum: versions go in, in order, and layers of about the target size come out.
+//!
+//! It holds one extent and one table in memory, however large the stratum.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tidewell_cache::{EXTENT_BYTES, Provisional, Staged, Staging};
+use tidewell_index::{Upload, UploadError, Uploaded};
+use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, Version};
+use tidewell_resources::PROCESS_MEMORY;
+use tidewell_types::{Lsn, PageNo};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::memtable::{Memtable, Slot};
+use crate::shared::context::Context;
+use crate::shared::stride::Stride;
+use crate::state::attachment::Attachment;
+use crate::write::page_cache_refresh::will_stay_cached;
+
+/// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
+const MAX_RUNS: usize = 1 << 17;
+/// A stratum is never divided among chunks of the index, and each layer costs a PUT. So once a
+/// stratum has this many layers, the rest have at least the server's own size.
+const MAX_SMALL_LAYERS: usize = 4096;
+/// Compressing this much takes a few hundred microseconds; then other tasks get the thread.
+const BYTES_PER_TURN: usize = 64 << 10;
+
+/// Where the layers go as they are written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Destination {
+    /// Pinned in the cache, to be uploaded afterwards, so that a flush waits for neither the store
+    /// nor the disk.
+    Pinned,
+    /// Uploaded, and kept on the disk too if there is room.
+    DiskAndStore,
+    /// Uploaded only, because few reads will want them.
+    Store,
+}
+
+/// A finished stratum, and its new layers according to when they are uploaded.
+pub struct Written {
+    pub stratum: Stratum,
+    pub uploaded: Vec<Result<Uploaded, UploadError>>,
+    pub waiting: Vec<(Staged, Upload)>,
+    /// The cache's copies of the new layers, for [`Attachment::keep_copies`].
+    pub copies: Vec<Provisional>,
+}
+
+struct Current {
+    first_page: PageNo,
+    writer: LayerWriter,
+    staging: Option<Staging>,
+    upload: Upload,
+}
+
+impl Current {
+    fn is_full_before(&self, page: PageNo, layer_bytes: u64) -> bool {
+        self.first_page < page
+            && (self.writer.bytes() >= layer_bytes || self.writer.runs() >= MAX_RUNS)
+    }
+}
+
+pub struct RunWriter<'a> {
+    attachment: &'a Attachment,
+    destination: Destination,
+    skips_the_disk: bool,
+    layer_bytes: u64,
+    expected_bytes: u64,
+    /// For the extents that it is filling and uploading.
+    memory_bytes: u64,
+    /// Boxed, since the thousands of jobs that can wait for a turn have none.
+    current: Option<Box<Current>>,
+    bytes_this_turn: usize,
+    pub stride: Arc<Stride>,
+    tiles: Vec<Tile>,
+    /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
+    begun: Vec<PageNo>,
+    /// The end of the last layer's upload, which goes on while the next is made.
+    finishing: Option<AbortOnDropHandle<Result<Uploaded, UploadError>>>,
+    /// What that upload held when it was left to itself.
+    finishing_bytes: u64,
+    uploaded: Vec<Result<Uploaded, UploadError>>,
+    waiting: Vec<(Staged, Upload)>,
+    copies: Vec<Provisional>,
+}
+
+impl<'a> RunWriter<'a> {
+    pub fn new(attachment: &'a Attachment, destination: Destination, expected_bytes: u64) -> Self {
+        RunWriter {
+            attachment,
+            destination,
+            skips_the_disk: false,
+            layer_bytes: attachment.layer_bytes(),
+            expected_bytes,
+            memory_bytes: u64::MAX,
+            current: None,
+            bytes_this_turn: 0,
+            stride: Arc::default(),
+            tiles: Vec::new(),
+            begun: Vec::new(),
+            finishing: None,
+            finishing_bytes: 0,
+            uploaded: Vec::new(),
+            waiting: Vec::new(),
+            copies: Vec::new(),
+        }
+    }
+
+    /// Bounds the output that it keeps in memory, from its next layer on.
+    pub fn hold_at_most(&mut self, bytes: u64) {
+        self.memory_bytes = bytes;
+    }
+
+    /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
+    pub fn skip_the_disk_if_cached(&mut self, pages: impl ExactSizeIterator<Item = PageNo>) {
+        let Context { config, disk_pressure, metrics, .. } = &*self.attachment.context;
+        self.skips_the_disk = self.expected_bytes >= config.least_skipped_bytes
+            && disk_pressure.is_high()
+            && will_stay_cached(self.attachment, pages);
+        metrics.diskless_flushes.inc_by(self.skips_the_disk.into());
+    }
+
+    /// Makes sure that a new layer covers `page`, which must be above all that were added.
+    /// This comes before the first version of each page, and before anything else for page 0.
+    pub async fn reach(&mut self, page: PageNo) {
+        if self.tiles.len() >= MAX_SMALL_LAYERS {
+            self.layer_bytes = self.layer_bytes.max(self.attachment.context.config.layer_bytes);
+        }
+        if self.current.as_ref().is_some_and(|it| it.is_full_before(page, self.layer_bytes)) {
+            self.end_layer().await;
+            // Layers may be so small that none has the bytes of a turn.
+            self.attachment.context.give_way().await;
+        }
+        self.current.get_or_insert_with(|| {
+            self.begun.push(page);
+            let Attachment { context, names, namespace, .. } = self.attachment;
+            let (object, pinned) = (names.next(), self.destination == Destination::Pinned);
+            let stage = || {
+                let mut staging =
+                    context.cache.stage(namespace.tenant.clone(), object.id(), pinned);
+                if self.skips_the_disk {
+                    staging.skip_the_disk();
+                }
+                self.copies.push(staging.provisional());
+                staging
+            };
+            let mut writer = LayerWriter::new(object.name().clone(), object.id());
+            if self.expected_bytes.min(self.layer_bytes) >= EXTENT_BYTES / 2 {
+                writer.reserve(EXTENT_BYTES as usize);
+            }
+            let sent_bytes = self.memory_bytes.saturating_sub(EXTENT_BYTES);
+            Box::new(Current {
+                first_page: page,
+                writer,
+                staging: (self.destination != Destination::Store).then(stage),
+                upload: context.store.upload(object).sending_at_most(sent_bytes),
+            })
+        });
+    }
+
+    /// Adds a version of the page that was reached last. [`RunWriter::drain`] should follow soon.
+    pub fn add(&mut self, version: Version) {
+        let is_base = version.record.is_base(&*self.attachment.context.redo);
+        self.current.as_mut().expect("its page was reached").writer.add(version, is_base);
+        self.bytes_this_turn += version.record.stored().len();
+    }
+
+    /// Adds some versions of that page from a memtable.
+    pub fn add_from(&mut self, memtable: &Memtable, page: PageNo, versions: &[Slot]) {
+        memtable.for_each(page, versions, |version| self.add(version));
+    }
+
+    /// Passes on whole extents, and lets other tasks run now and then.
+    pub async fn drain(&mut self) {
+        if self.bytes_this_turn < BYTES_PER_TURN {
+            return;
+        }
+        PROCESS_MEMORY.charge(std::mem::take(&mut self.bytes_this_turn));
+        if self.finishing_bytes + self.bytes_in_layer() > self.memory_bytes {
+            self.finish_upload().await;
+        }
+        let Current { writer, staging, upload, .. } =
+            self.current.as_deref_mut().expect("it has bytes");
+        while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
+            if self.destination != Destination::Pinned {
+                upload.push(extent.clone()).await;
+            }
+            if let Some(staging) = staging {
+                staging.add(extent).await;
+            }
+        }
+        self.stride.give_way(&self.attachment.context).await;
+    }
+
+    /// Covers the pages from `first_page` on with a layer that exists already.
+    pub async fn share(&mut self, first_page: PageNo, layer: &Arc<Layer>) {
+        self.end_layer().await;
+        self.tiles.push(Tile { first_page, layer: layer.clone() });
+    }
+
+    pub fn bytes_in_layer(&self) -> u64 {
+        self.current.as_ref().map_or(0, |current| current.writer.bytes())
+    }
+
+    /// Whether stopping before `page` would leave no small layer. A tenant that has chosen huge
+    /// layers does not get longer turns by that.
+    pub fn may_pause_at(&self, page: PageNo) -> bool {
+        let layer_bytes = self.layer_bytes.min(self.attachment.context.config.layer_bytes);
+        self.current.as_ref().is_none_or(|current| current.is_full_before(page, layer_bytes))
+    }
+
+    /// Ends the current layer, and waits for its upload. No buffer is left.
+    pub async fn upload_all(&mut self) {
+        self.end_layer().await;
+        self.finish_upload().await;
+    }
+
+    /// Ends all uploads, and returns the first page of the first new layer that is not in the store.
+    /// It may follow a call that was cancelled. Not for [`Destination::Pinned`].
+    pub fn stop(&mut self) -> Option<PageNo> {
+        self.finish_upload().now_or_never();
+        self.current = None;
+        let saved = self.uploaded.iter().take_while(|uploaded| uploaded.is_ok()).count();
+        self.begun.get(saved).copied()
+    }
+
+    /// After [`RunWriter::stop`], forgets the layers from `page` on, so that they can be written again.
+    pub fn rewind(&mut self, page: PageNo) {
+        let kept = self.begun.partition_point(|&first_page| first_page < page);
+        self.begun.truncate(kept);
+        self.uploaded.truncate(kept);
+        self.copies.truncate(kept);
+        self.tiles.retain(|tile| tile.first_page < page);
+    }
+
+    pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
+        self.upload_all().await;
+        let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
+        Written { stratum, uploaded: self.uploaded, waiting: self.waiting, copies: self.copies }
+    }
+
+    async fn end_layer(&mut self) {
+        let Some(Current { first_page, writer, staging, mut upload }) =
+            self.current.take().map(|it| *it)
+        else {
+            return;
+        };
+        self.bytes_this_turn = 0;
+        let finished = writer.finish();
+        let rest = finished.rest.clone();
+        let layer = match staging {
+            None => Arc::new(finished.layer),
+            Some(staging) => {
+                let staged = staging.finish(finished).await;
+                let layer = staged.layer().clone();
+                if self.skips_the_disk {
+                    self.attachment.context.cache.skip_admission(&layer);
+                }
+                if self.destination == Destination::Pinned {
+                    self.tiles.push(Tile { first_page, layer });
+                    return self.waiting.push((staged, upload));
+                }
+                layer
+            }
+        };
+        self.tiles.push(Tile { first_page, layer: layer.clone() });
+        self.finish_upload().await;
+        self.finishing_bytes = upload.held_bytes() + rest.len() as u64;
+        self.finishing = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            upload.push(rest).await;
+            upload.finish(layer).await
+        })));
+    }
+
+    async fn finish_upload(&mut self) {
+        if let Some(finishing) = self.finishing.take() {
+            self.uploaded.push(match finishing.await {
+                Ok(uploaded) => uploaded,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and will drop this task too.
+                Err(_) => std::future::pending().await,
+            });
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Small ranged reads, hedged when they are slow.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewell_layer::ObjectName;
+use tidewell_resources::PROCESS_MEMORY;
+
+use super::bucket::{Body, Failure};
+use super::client::{Request, Setbacks, Store, Tries};
+use super::link::Lane;
+use super::metrics::Operation;
+
+/// A larger read is given this much longer for each byte before it counts as slow: 50 MB/s.
+const NANOS_PER_BYTE: u64 = 20;
+
+/// Who goes first when the link is busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Somebody is waiting for these bytes.
+    Reader,
+    /// Nobody is.
+    Background,
+}
+
+/// Why bytes could not be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The store said that the object does not exist, or it ends before the range does.
+    #[error("{key} is missing from the store, or is too short")]
+    Missing {
+        /// The object.
+        key: String,
+    },
+    /// The store gave no answer, which says nothing about the object.
+    #[error("{key} cannot be read for now: {why}")]
+    Unavailable {
+        /// The object.
+        key: String,
+        /// The last failure.
+        why: String,
+    },
+}
+
+impl ReadError {
+    pub(crate) fn new(key: &str, failure: Failure) -> Self {
+        match failure {
+            Failure::Missing => ReadError::Missing { key: key.to_owned() },
+            other => ReadError::unavailable(key, other),
+        }
+    }
+
+    pub(crate) fn unavailable(key: &str, why: impl ToString) -> Self {
+        ReadError::Unavailable { key: key.to_owned(), why: why.to_string() }
+    }
+}
+
+impl Store {
+    /// Exactly these bytes of an object, by one GET if all goes well. The caller checks them.
+    pub async fn read(
+        &self,
+        object: &ObjectName,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes, ReadError> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        PROCESS_MEMORY.wait_for_room().await;
+        let key = object.to_string();
+        let request = Request {
+            operation: Operation::Get,
+            lane: if priority == Priority::Reader { Lane::Read } else { Lane::Background },
+            tenant: Some(&object.namespace.tenant),
+            key: &key,
+            bytes: range.end - range.start,
+            tries: Tries::Few,
+        };
+        let get = || async {
+            self.collect(
+                request,
+                self.get_range(&key, range.clone()).await?,
+                request.bytes as usize,
+            )
+            .await
+        };
+        self.0.turns.wait_to_request(request.tenant, request.bytes).await;
+        let result = match priority {
+            Priority::Reader => self.send(request, || self.hedged(request, &get)).await,
+            Priority::Background => self.send(request, &get).await,
+        };
+        result.map_err(|failure| ReadError::new(&key, failure))
+    }
+
+    /// Starts to read a range that the object must have in full.
+    pub(crate) async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Body, Failure> {
+        let body = self.bucket().get(key, Some(range.clone())).await?;
+        if body.object_bytes < range.end { Err(Failure::Missing) } else { Ok(body) }
+    }
+
+    /// Runs `get`, and if it is slow runs it a second time and takes the first answer.
+    async fn hedged<F>(&self, request: Request<'_>, get: impl Fn() -> F) -> Result<Bytes, Failure>
+    where
+        F: Future<Output = Result<Bytes, Failure>>,
+    {
+        let transfer = Duration::from_nanos(request.bytes.saturating_mul(NANOS_PER_BYTE));
+        let threshold = self.0.hedging.lock().begin() + transfer;
+        let mut first = pin!(get());
+        if let Ok(result) = tokio::time::timeout(threshold, &mut first).await {
+            if result.is_ok() {
+                self.0.hedging.lock().observe(false);
+            }
+            return result;
+        }
+        self.0.hedging.lock().observe(true);
+        let spare = self.0.link.spare_slot(request.lane, request.tenant);
+        let Some(_slot) = spare.filter(|_| self.0.hedging.lock().spend()) else {
+            return first.await;
+        };
+        self.0.metrics.hedges.inc();
+        self.0.inbound.admit(request.lane, request.bytes).await;
+        let mut second = pin!(self.attempt(request, Setbacks::default(), get()));
+        let unanswered = |result: &Result<_, Failure>| matches!(result, Err(f) if !f.is_answer());
+        tokio::select! {
+            biased;
+            result = &mut first => if unanswered(&result) { second.await } else { result },
+            result = &mut second => if unanswered(&result) { first.await } else { result },
+        }
+    }
+}

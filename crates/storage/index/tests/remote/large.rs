@@ -1,0 +1,131 @@
+//! Work that is large, or partly refused, still comes to its end.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tidewell_index::testing::{Faults, Kind, TestBucket};
+use tidewell_index::{Bucket, DeleteError, delete_tenant, delete_unreadable, purge};
+use tidewell_types::{Generation, Incarnation};
+use tokio::time::timeout;
+
+use crate::owner::{Owner, start_deleter, tenant, until_caught};
+use crate::transfer::{noise, upload};
+
+const AN_HOUR: Duration = Duration::from_secs(3600);
+
+fn plant_layers(bucket: &TestBucket, generation: u64, count: u64) {
+    (0..count).for_each(|it| bucket.plant(&format!("objects/t/1/{generation}-{it}"), "a layer"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_deletion_finds_the_last_generation_without_listing_every_layer() {
+    let bucket = TestBucket::new(1);
+    // The highest generation is neither the first nor the last in the order of keys.
+    for (generation, count) in [(1, 5000), (10, 5000), (12, 1), (2, 5000)] {
+        plant_layers(&bucket, generation, count);
+    }
+    let (store, tenant) = (bucket.store(), tenant());
+    let force = async |generation| {
+        let permission = async { Ok::<_, ()>(()) };
+        delete_unreadable(&store, &tenant, None, Generation(generation), permission).await.unwrap()
+    };
+    assert_eq!(force(12).await, Err(DeleteError::Superseded { stored: Generation(12) }));
+    let pages = bucket.take_log().iter().filter(|request| request.kind == Kind::List).count();
+    assert!(pages <= 5, "{pages} pages for 4 generations");
+    force(13).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_is_always_cut_short_still_removes_everything() {
+    let bucket = TestBucket::new(1);
+    let store = Owner::attach(bucket.store(), 1).await.store;
+    plant_layers(&bucket, 1, 5000);
+    let tombstone = delete_tenant(&store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    // The listing has 50 pages, and each purge has the time for 20 requests.
+    bucket.set_faults(Faults { latency: Duration::from_millis(200), ..Faults::default() });
+    for _ in 0..20 {
+        _ = timeout(Duration::from_secs(4), purge(&store, &tombstone)).await;
+    }
+    assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/2-0", "indexes/t"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_cannot_be_deleted_holds_up_no_later_deletion() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    owner.flush(4).await;
+    bucket.lock(&["objects/t/1/1-0"]);
+    let first = bucket.hold(|request| request.kind == Kind::Delete);
+    deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    until_caught(&first, &mut pin!(deleter.drained())).await;
+    first.release();
+    let later = deleter.enqueue(owner.merge(20, 40).await, |_| {});
+    timeout(AN_HOUR, later.done()).await.unwrap();
+    assert_eq!(bucket.orphans(), ["objects/t/1/1-0"]);
+
+    let sweeper = owner.committer.sweeper();
+    assert_eq!(timeout(AN_HOUR, sweeper.sweep()).await.unwrap().unwrap().objects, 0);
+    bucket.lock(&[]);
+    assert_eq!(sweeper.sweep().await.unwrap().objects, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_goes_past_a_key_that_cannot_be_deleted_and_ends_only_once_it_can() {
+    let bucket = TestBucket::new(1);
+    let store = Owner::attach(bucket.store(), 1).await.store;
+    plant_layers(&bucket, 1, 2500);
+    bucket.lock(&["objects/t/1/1-0"]);
+    let tombstone = delete_tenant(&store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    let mut purging = pin!(purge(&store, &tombstone));
+    assert!(timeout(AN_HOUR, &mut purging).await.is_err());
+    assert_eq!(bucket.orphans().len(), 1);
+    bucket.lock(&[]);
+    purging.await;
+    assert!(bucket.orphans().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_ends_however_slow_the_link_is() {
+    let bucket = TestBucket::new(1);
+    let (owner, body) = (Owner::attach(bucket.store(), 1).await, noise(8 << 20));
+    // As on a link of 1 MB/s that 128 uploads share.
+    bucket.set_faults(Faults { latency: Duration::from_secs(1000), ..Faults::default() });
+    let uploading = upload(&owner.store, owner.committer.names().next(), &body);
+    timeout(24 * AN_HOUR, uploading).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_cannot_be_aborted_holds_up_neither_a_sweep_nor_a_purge() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await;
+    let owner = Owner::attach(bucket.store(), 2).await;
+    bucket.begin_upload("objects/t/1/1-9").await.unwrap();
+    bucket.set_faults(Faults { deny_aborts: true, ..Faults::default() });
+    plant_layers(&bucket, 1, 5);
+    let swept = timeout(AN_HOUR, owner.committer.sweeper().sweep()).await.unwrap().unwrap();
+    assert_eq!((swept.objects, swept.uploads), (5, 0));
+
+    plant_layers(&bucket, 1, 5);
+    let tombstone = delete_tenant(&owner.store, &tenant(), Incarnation(1), Generation(3)).await;
+    let tombstone = tombstone.unwrap();
+    let mut purging = pin!(purge(&owner.store, &tombstone));
+    assert!(timeout(AN_HOUR, &mut purging).await.is_err());
+    assert_eq!(bucket.orphans(), ["objects/t/1/1-9"]);
+    bucket.set_faults(Faults::default());
+    purging.await;
+    assert!(bucket.orphans().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_denied_as_a_whole_is_left_to_the_sweep() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    owner.flush(2).await;
+    bucket.set_faults(Faults { deny_deletes: true, ..Faults::default() });
+    let deletion = deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    timeout(AN_HOUR, deletion.done()).await.unwrap();
+    bucket.set_faults(Faults::default());
+    assert_eq!(owner.committer.sweeper().sweep().await.unwrap().objects, 2);
+}

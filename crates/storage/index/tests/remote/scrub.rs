@@ -1,0 +1,189 @@
+//! The audit finds what is wrong, and nothing else.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use tidewell_index::testing::{Faults, Kind, Logged, TestBucket};
+use tidewell_index::{Edit, Finding, ScrubOptions, ScrubReport, scrub};
+use tidewell_layer::{LayerWriter, Version};
+use tidewell_types::{FloorSet, Generation, Lsn, PageNo, Record};
+
+use crate::owner::{Owner, mark, start_deleter, stratum, tenant, until_caught};
+
+/// A tenant of four real layers, `objects/t/1/1-0` to `1-3`.
+async fn real_tenant(bucket: &Arc<TestBucket>) -> Owner {
+    let (mut owner, mut edit) = (Owner::attach(bucket.store(), 1).await, Edit::default());
+    for end in [10, 20, 30, 40] {
+        let object = owner.committer.names().next();
+        let mut writer = LayerWriter::new(object.name().clone(), object.id());
+        writer.add(
+            Version { page: PageNo(1), lsn: Lsn(end), record: Record::Plain(b"a record") },
+            false,
+        );
+        let (finished, mut upload) = (writer.finish(), owner.store.upload(object));
+        let layer = Arc::new(finished.layer);
+        upload.push(finished.rest).await;
+        edit.uploaded.push(upload.finish(layer.clone()).await.unwrap());
+        edit.add.push(stratum(end - 10, end, [layer]));
+        edit.marks.push(mark(end));
+    }
+    owner.commit(edit).await.unwrap();
+    owner
+}
+
+async fn audit(bucket: &Arc<TestBucket>, deep: bool) -> ScrubReport {
+    scrub(&bucket.store(), &ScrubOptions { deep, tenant: None }, |_, _| {}).await.unwrap()
+}
+
+fn keys(findings: &[Finding]) -> Vec<&str> {
+    findings.iter().map(|finding| finding.key.as_str()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_finds_missing_short_and_rotten_layers_lost_indexes_and_orphans_and_only_reads() {
+    let bucket = TestBucket::new(1);
+    real_tenant(&bucket).await;
+    let sound = audit(&bucket, true).await;
+    assert!(sound.is_sound() && (sound.tenants, sound.layers) == (1, 4));
+
+    let mut rotten = bucket.object("objects/t/1/1-2").unwrap().to_vec();
+    rotten[3] ^= 1;
+    bucket.lose("objects/t/1/1-0");
+    bucket.plant("objects/t/1/1-1", "short");
+    bucket.plant("objects/t/1/1-2", rotten);
+    (4..250).for_each(|counter| bucket.plant(&format!("objects/t/1/1-{counter}"), "orphan"));
+    bucket.plant("objects/u/1/1-0", "its index is lost");
+    bucket.take_log();
+    let (quick, deep) = (audit(&bucket, false).await, audit(&bucket, true).await);
+    assert_eq!(keys(&quick.damaged), ["indexes/u", "objects/t/1/1-0", "objects/t/1/1-1"]);
+    assert_eq!(keys(&deep.damaged)[3..], ["objects/t/1/1-2"]);
+    assert_eq!(quick.orphans.len(), 246);
+    assert!(!bucket.take_log().iter().any(Logged::is_write));
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_finds_the_lost_index_of_a_tenant_without_layers() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await;
+    // An origin is written before the first index, so it alone shows no loss.
+    bucket.plant("floors/u/0-origin-1", "\n");
+    assert!(audit(&bucket, false).await.is_sound());
+
+    bucket.lose("indexes/t");
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_is_never_taken_for_a_missing_object() {
+    for key in ["indexes/t", "objects/t/", "objects/t/1/1-1"] {
+        let bucket = TestBucket::new(1);
+        real_tenant(&bucket).await;
+        let _unanswered = bucket.hold(move |request| request.key == key);
+        let report = audit(&bucket, true).await;
+        assert_eq!((keys(&report.damaged), keys(&report.unchecked)), (vec![], vec![key]));
+        assert!(!report.is_sound());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_damaged_on_the_way_every_time_is_unchecked_and_not_damaged() {
+    let bucket = TestBucket::new(1);
+    real_tenant(&bucket).await;
+    let listing = bucket.hold(|request| request.key == "objects/t/");
+    let mut auditing = pin!(audit(&bucket, true));
+    until_caught(&listing, &mut auditing).await;
+    bucket.set_faults(Faults { corrupt: 1.0, ..Faults::default() });
+    listing.release();
+    let report = auditing.await;
+    assert_eq!((report.damaged.len(), report.unchecked.len()), (0, 4));
+    assert!(report.unchecked.iter().all(|finding| finding.why == "it keeps arriving damaged"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn layers_that_are_compacted_away_during_the_audit_are_not_missing() {
+    let bucket = TestBucket::new(1);
+    let mut owner = real_tenant(&bucket).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let listing = bucket.hold(|request| request.kind == Kind::List && request.key == "objects/t/");
+    let mut auditing = pin!(audit(&bucket, false));
+    until_caught(&listing, &mut auditing).await;
+    deleter.enqueue(owner.merge(0, 40).await, |_| {}).done().await;
+    listing.release();
+    let report = auditing.await;
+    assert!(report.is_sound() && report.orphans.iter().all(|orphan| !orphan.garbage));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stray_keys_are_not_lost_tenants_and_hide_none() {
+    let bucket = TestBucket::new(1);
+    real_tenant(&bucket).await;
+    bucket.plant("objects/notes/todo.txt", "stray");
+    bucket.plant("indexes/old/t", "stray");
+    assert_eq!(audit(&bucket, false).await.damaged, []);
+
+    (0..250).for_each(|number| bucket.plant(&format!("objects/u/0-{number}.txt"), "stray"));
+    bucket.plant("objects/u/1/1-0", "its index is lost");
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/u"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_finds_an_index_that_has_gone_back_until_that_is_accepted() {
+    let bucket = TestBucket::new(1);
+    let mut owner = real_tenant(&bucket).await;
+    let earlier = bucket.object("indexes/t").unwrap();
+    owner.flush(1).await;
+    bucket.plant("indexes/t", earlier);
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+
+    owner.store.floors().expect(&tenant(), Generation(2), None);
+    Owner::attach(owner.store, 2).await;
+    assert!(audit(&bucket, true).await.is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_takes_no_commit_beside_it_for_a_rollback() {
+    let (bucket, options) = (TestBucket::new(1), ScrubOptions::default());
+    let (mut owner, auditor) = (real_tenant(&bucket).await, bucket.client());
+    let listing = auditor.hold(|it| it.key == "floors/t/");
+    let commit = async {
+        listing.caught(1).await;
+        owner.flush(1).await;
+        listing.release();
+    };
+    let store = auditor.store();
+    assert!(tokio::join!(scrub(&store, &options, |_, _| {}), commit).0.unwrap().is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_finds_a_tombstone_that_has_been_put_back_over_a_later_tenant() {
+    let bucket = TestBucket::new(1);
+    tidewell_index::fence_creations(
+        &bucket.store(),
+        &tenant(),
+        Generation(1),
+        &FloorSet::default(),
+    )
+    .await;
+    let tombstone = bucket.object("indexes/t").unwrap();
+    assert!(audit(&bucket, false).await.is_sound());
+    Owner::attach(bucket.store(), 2).await.flush(1).await;
+    bucket.plant("indexes/t", tombstone);
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_does_not_call_such_a_tombstone_sound_if_the_markers_cannot_be_listed() {
+    let bucket = TestBucket::new(1);
+    tidewell_index::fence_creations(
+        &bucket.store(),
+        &tenant(),
+        Generation(1),
+        &FloorSet::default(),
+    )
+    .await;
+    let tombstone = bucket.object("indexes/t").unwrap();
+    Owner::attach(bucket.store(), 2).await.flush(1).await;
+    bucket.plant("indexes/t", tombstone);
+    let _refusal = bucket.refuse(|request| request.key.starts_with("floors/"));
+    assert_eq!(keys(&audit(&bucket, false).await.unchecked), ["floors/", "floors/t/"]);
+}

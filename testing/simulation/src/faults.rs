@@ -1,0 +1,461 @@
+//! What befalls a cluster. Faults overlap freely, and each seed has only some of the kinds.
+//!
+//! With fewer kinds each comes more often, and none is always hidden by another.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tidewell_index::keys;
+use tidewell_protocol::http::Migrate;
+use tidewell_types::ServerId;
+
+use crate::clients::{User, move_tenant};
+use crate::cluster::Cluster;
+use crate::dice::{self, chance, number, one_of, scale};
+use crate::disk::{self, Health};
+use crate::plan::Build;
+use crate::store::{self, Kind, Spring, Trap, Weather, WrongBucket};
+use crate::tally::{count, trace};
+use crate::world::{self, Host};
+use crate::{etcd, model, network};
+
+/// Longer than a controller's lease, as any real restoration is.
+const RESTORATION: u64 = 4000;
+
+type Fault = fn(&mut Nemesis, &mut Cluster);
+type Undo = Box<dyn FnOnce(&mut Cluster)>;
+
+const FAULTS: &[(&str, Fault)] = &[
+    ("server: killed", |_, cluster| cluster.crash(cluster.plan.any_server(), a_while(), false)),
+    ("server: power cut", |_, cluster| cluster.crash(cluster.plan.any_server(), a_while(), true)),
+    ("server: terminated", |_, cluster| cluster.node(cluster.plan.any_server()).shutdown.cancel()),
+    ("server: paused", |it, cluster| it.pause(cluster.plan.any_server(), cluster, true)),
+    ("server: suspended with its clock", |it, cluster| {
+        // A lease is measured on that clock.
+        model::excuse_replaced_owners();
+        it.pause(cluster.plan.any_server(), cluster, false)
+    }),
+    ("server: killed as it sends a request", |it, cluster| it.trap(cluster, Spring::Kill)),
+    ("server: restarted on a wrong bucket", |_, cluster| {
+        let host = cluster.plan.any_server();
+        cluster.crash(host, scale(2000), false);
+        cluster.node(host).wrong_bucket = Some(WrongBucket::any(&cluster.plan));
+    }),
+    ("controller: killed", |_, cluster| {
+        cluster.crash(cluster.plan.any_controller(), a_while(), chance(0.5))
+    }),
+    ("controller: terminated", |_, cluster| {
+        cluster.node(cluster.plan.any_controller()).shutdown.cancel()
+    }),
+    ("controller: paused", |it, cluster| it.pause(cluster.plan.any_controller(), cluster, true)),
+    ("client: paused", |it, cluster| it.pause(cluster.plan.any_client(), cluster, true)),
+    ("etcd: down", |_, cluster| cluster.crash(Host::Etcd, a_while(), chance(0.5))),
+    ("etcd: paused", |it, cluster| it.pause(Host::Etcd, cluster, true)),
+    ("etcd: restored from a backup", |it, cluster| restore_etcd(cluster, one_of(&it.backups))),
+    ("etcd: wiped", |_, cluster| restore_etcd(cluster, etcd::Data::default())),
+    ("etcd: its records lost in the middle of a move", Nemesis::forget_a_move),
+    ("etcd: restored to the middle of a creation or deletion", |_, cluster| {
+        restore_etcd(cluster, etcd::any_timely_backup().unwrap_or_default())
+    }),
+    DELETION_RECALLED,
+    ("cluster: every power cut at once", |_, cluster| {
+        cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, scale(4000), true));
+    }),
+    ("disk: wiped", |_, cluster| {
+        replace_disk(cluster, cluster.plan.any_server(), disk::Copy::default())
+    }),
+    ("disk: an old one put back", |it, cluster| {
+        replace_disk(cluster, cluster.plan.any_server(), one_of(&it.old_disks))
+    }),
+    ("disk: erased while in use", |_, cluster| cluster.node(cluster.plan.any_server()).disk.wipe()),
+    ("disk: bit rot", |_, cluster| {
+        let disk = &cluster.node(cluster.plan.any_server()).disk;
+        (0..scale(32)).for_each(|_| disk.rot());
+    }),
+    ("disk: full", |it, cluster| it.ail(cluster, Health { is_full: true, ..Health::default() })),
+    ("disk: failing", |it, cluster| {
+        it.ail(cluster, Health { errors: one_of(&[0.05, 0.3, 1.0]), ..Health::default() })
+    }),
+    ("disk: garbling", |it, cluster| {
+        it.ail(cluster, Health { garbling: one_of(&[0.2, 1.0]), ..Health::default() })
+    }),
+    ("disk: slow", |it, cluster| {
+        it.ail(cluster, Health { extra_delay: scale(4000), ..Health::default() })
+    }),
+    ("disk: hung", |it, cluster| {
+        let host = cluster.plan.any_server();
+        cluster.node(host).disk.set_health(Health::hung(number(0..3)));
+        // It often outlasts the watchdog's patience and a failover together.
+        let mend =
+            move |cluster: &mut Cluster| cluster.node(host).disk.set_health(Health::default());
+        it.undo_after(number(1000..30_000), mend);
+    }),
+    ("disk: set to die in the middle of a change", |it, cluster| {
+        it.ail(cluster, Health { changes_left: Some(scale(12)), ..Health::default() })
+    }),
+    REUSE_CUT_SHORT,
+    ("network: a server cut off", |it, cluster| {
+        it.part(&[cluster.plan.any_server()], &everyone(cluster), true)
+    }),
+    ("network: a server cut off from the controllers", |it, cluster| {
+        it.part(&[cluster.plan.any_server()], &controllers(cluster), true)
+    }),
+    ("network: a server cut off from the store", |it, cluster| {
+        it.part(&[cluster.plan.any_server()], &[Host::Store], true)
+    }),
+    ("network: a server left alone with one client", |it, cluster| {
+        let (island, rest) =
+            ([cluster.plan.any_server(), cluster.plan.any_client()], everyone(cluster));
+        it.part(
+            &island,
+            &rest.into_iter().filter(|host| !island.contains(host)).collect::<Vec<_>>(),
+            true,
+        );
+    }),
+    ("network: a controller cut off from etcd", |it, cluster| {
+        it.part(&[cluster.plan.any_controller()], &[Host::Etcd], true)
+    }),
+    ("network: split in two", |it, cluster| it.split(cluster, true)),
+    ("network: split one way", |it, cluster| it.split(cluster, false)),
+    ("network: connections reset", |_, cluster| network::reset_all(one_of(&everyone(cluster)))),
+    ("network: some connections stalled", |_, cluster| {
+        network::stall_some(one_of(&everyone(cluster)), 20_000)
+    }),
+    ("clock: a jump", Nemesis::jump_a_clock),
+    ("store: down", |it, cluster| {
+        it.storm(cluster, Weather { refusals: 1.0, ..cluster.plan.climate })
+    }),
+    ("store: behind a gateway that has no route", |it, cluster| {
+        it.storm(cluster, Weather { foreign_404s: 1.0, ..cluster.plan.climate })
+    }),
+    ("store: throttling", |it, cluster| {
+        it.storm(cluster, Weather { refusals: 0.6, ..cluster.plan.climate })
+    }),
+    ("store: full", |it, cluster| {
+        it.storm(cluster, Weather { is_full: true, ..cluster.plan.climate })
+    }),
+    ("store: slow", |it, cluster| {
+        it.storm(
+            cluster,
+            Weather { longest_delay: 2000, bytes_a_millisecond: 100, ..cluster.plan.climate },
+        )
+    }),
+    ("store: far worse", |it, cluster| {
+        it.storm(
+            cluster,
+            Weather { errors: 0.4, stalls: 0.2, garbling: 0.2, ..cluster.plan.climate },
+        )
+    }),
+    ("store: requests held", |it, cluster| it.trap(cluster, Spring::HoldRequests)),
+    ("store: replies withheld", |it, cluster| it.trap(cluster, Spring::LoseReplies)),
+    ("store: some layers archived", Nemesis::archive_layers),
+    ("store: one tenant's uploads stuck", Nemesis::stall_a_prefix),
+    ("store: unfinished uploads lost", |_, _| store::with(|store| store.contents.uploads.clear())),
+];
+
+const REUSE_CUT_SHORT: (&str, Fault) = ("disk: set to die as it reuses a file", |it, cluster| {
+    it.ail(cluster, Health { dies_at_a_reuse: true, ..Health::default() })
+});
+
+const NO_ROOM: (&str, Fault) = ("server: restarted with no room for indexes", Nemesis::cramp);
+
+const DELETION_RECALLED: (&str, Fault) =
+    ("etcd: set back and then forward around a deletion", Nemesis::forget_and_recall_a_deletion);
+
+/// These take many steps, which other faults nearly always upset. So some runs begin with one of them
+/// alone, in addition to their plan's duration.
+const OPENINGS: &[(&str, Fault)] = &[
+    ("etcd: set back to before a move that has ended", Nemesis::forget_a_finished_move),
+    DELETION_RECALLED,
+];
+
+pub struct Nemesis {
+    /// By when they are due, and then by their order.
+    undoings: BTreeMap<(u64, usize), Undo>,
+    set: usize,
+    backups: Vec<etcd::Data>,
+    old_disks: Vec<disk::Copy>,
+}
+
+impl Nemesis {
+    /// Runs the cluster under faults for its plan's duration, and then undoes them all.
+    pub fn torment(cluster: &mut Cluster) {
+        let mut nemesis = Nemesis {
+            undoings: BTreeMap::new(),
+            set: 0,
+            backups: vec![etcd::Data::default()],
+            old_disks: vec![disk::Copy::default()],
+        };
+        if chance(0.02) {
+            count("fault: store: conditions ignored at the start");
+            store::with(|store| {
+                (store.ignores_conditions, store.ever_ignored_conditions) = (true, true)
+            });
+            cluster.run_for(2000);
+            store::with(|store| store.ignores_conditions = false);
+        }
+        if chance(0.3) {
+            nemesis.run_for(cluster, 6000);
+            nemesis.strike(cluster, one_of(OPENINGS));
+        }
+        let mut kinds: Vec<_> = (0..2 + scale(24)).map(|_| one_of(FAULTS)).collect();
+        if cluster.plan.tenants[0].build == Build::Churning {
+            kinds.extend(vec![REUSE_CUT_SHORT; kinds.len()]);
+        }
+        if cluster.plan.tenants[0].is_deleted_by_force {
+            kinds.extend(vec![NO_ROOM; kinds.len() / 2]);
+        }
+        let (longest_gap, end) =
+            (one_of(&[1000, 3000, 3000, 8000]), world::now() + cluster.plan.duration);
+        nemesis.run_for(cluster, 1000);
+        while world::now() < end {
+            nemesis.run_for(cluster, number(1..longest_gap));
+            nemesis.strike(cluster, one_of(&kinds));
+            if chance(0.3) {
+                nemesis.backups.push(etcd::backup());
+                nemesis.old_disks.push(cluster.node(cluster.plan.any_server()).disk.copy());
+            }
+        }
+        nemesis.run_for(cluster, scale(4000));
+        nemesis.undoings.into_values().for_each(|undo| undo(cluster));
+    }
+
+    fn strike(&mut self, cluster: &mut Cluster, (name, fault): (&str, Fault)) {
+        trace!("FAULT {name}");
+        count(&format!("fault: {name}"));
+        fault(self, cluster);
+    }
+
+    fn run_for(&mut self, cluster: &mut Cluster, duration: u64) {
+        let end = world::now() + duration;
+        while let Some(next) = self.undoings.first_entry().filter(|next| next.key().0 <= end) {
+            cluster.run_for(next.key().0 - world::now());
+            next.remove()(cluster);
+        }
+        cluster.run_for(end - world::now());
+    }
+
+    fn undo_later(&mut self, undo: impl FnOnce(&mut Cluster) + 'static) {
+        self.undo_after(a_while(), undo);
+    }
+
+    fn undo_after(&mut self, duration: u64, undo: impl FnOnce(&mut Cluster) + 'static) {
+        trace!("for {duration} ms");
+        self.set += 1;
+        self.undoings.insert((world::now() + duration, self.set), Box::new(undo));
+    }
+
+    fn pause(&mut self, host: Host, cluster: &mut Cluster, clock_runs: bool) {
+        trace!("{host:?} is paused");
+        if !clock_runs {
+            model::clocks::suspended();
+        }
+        cluster.machines.pause(host);
+        self.undo_later(move |cluster| cluster.machines.resume(host, clock_runs));
+    }
+
+    fn ail(&mut self, cluster: &mut Cluster, health: Health) {
+        let host = cluster.plan.any_server();
+        trace!("{host:?} has {health:?}");
+        cluster.node(host).disk.set_health(health);
+        self.undo_later(move |cluster| cluster.node(host).disk.set_health(Health::default()));
+    }
+
+    fn part(&mut self, these: &[Host], those: &[Host], both_ways: bool) {
+        self.part_for(a_while(), these, those, both_ways);
+    }
+
+    fn part_for(&mut self, duration: u64, these: &[Host], those: &[Host], both_ways: bool) {
+        trace!("{these:?} cannot reach {those:?}");
+        let pairs = these.iter().flat_map(|&from| those.iter().map(move |&to| (from, to)));
+        let back = pairs.clone().map(|(from, to)| (to, from)).filter(|_| both_ways);
+        let cuts: Vec<_> = pairs.chain(back).collect();
+        cuts.iter().for_each(|&(from, to)| network::cut(from, to));
+        self.undo_after(duration, |_| {
+            cuts.into_iter().for_each(|(from, to)| network::mend(from, to))
+        });
+    }
+
+    fn split(&mut self, cluster: &Cluster, both_ways: bool) {
+        let (these, those): (Vec<_>, Vec<_>) =
+            everyone(cluster).into_iter().partition(|_| chance(0.5));
+        self.part(&these, &those, both_ways);
+    }
+
+    /// Strikes one server, or all.
+    fn storm(&mut self, cluster: &Cluster, weather: Weather) {
+        let hosts =
+            if chance(0.5) { cluster.plan.nodes() } else { vec![cluster.plan.any_server()] };
+        trace!("for {hosts:?}");
+        store::with(|store| store.weather.extend(hosts.iter().map(|&host| (host, weather))));
+        self.undo_later(move |_| {
+            store::with(|store| store.weather.retain(|it, _| !hosts.contains(it)))
+        });
+    }
+
+    fn archive_layers(&mut self, _: &mut Cluster) {
+        let objects = store::with(|store| store.contents.copy(keys::OBJECTS));
+        let layers = objects.into_iter().map(|(key, _)| key).filter(|key| !key.ends_with(".chunk"));
+        let archived = layers.filter(|_| chance(0.3)).collect();
+        store::with(|store| store.archived = archived);
+        self.undo_after(number(5000..30_000), |_| store::with(|store| store.archived.clear()));
+    }
+
+    fn stall_a_prefix(&mut self, cluster: &mut Cluster) {
+        let prefix = format!("{}{}/", keys::OBJECTS, one_of(&cluster.plan.tenants).name);
+        store::with(|store| store.stuck_prefixes.push(prefix.clone()));
+        self.undo_after(number(5000..30_000), move |_| {
+            store::with(|store| store.stuck_prefixes.retain(|it| *it != prefix))
+        });
+    }
+
+    fn trap(&mut self, cluster: &Cluster, spring: Spring) {
+        let kind =
+            one_of(&[Kind::WriteIndex, Kind::WriteIndex, Kind::Write, Kind::Delete, Kind::Read]);
+        let host = cluster.plan.any_server();
+        trace!("each {kind:?} of {host:?}");
+        store::with(|store| store.traps.insert(host, Trap { kind, spring }));
+        self.undo_later(move |_| _ = store::with(|store| store.traps.remove(&host)));
+    }
+
+    /// The attach's commit is held until about when the next leader has had the old owner checked.
+    /// Faults that are drawn one by one hardly ever fall together like this.
+    fn forget_a_move(&mut self, cluster: &mut Cluster) {
+        let backup = etcd::backup();
+        let Some(id) = begin_a_move(cluster) else { return };
+        let (target, held) = (Host::Server(id), RESTORATION + number(3000..9000));
+        let trap = Trap { kind: Kind::WriteIndex, spring: Spring::HoldRequests };
+        store::with(|store| store.traps.insert(target, trap));
+        self.undo_after(held, move |_| _ = store::with(|store| store.traps.remove(&target)));
+        self.run_for(cluster, number(300..1500));
+
+        restore_etcd(cluster, if chance(0.5) { backup } else { etcd::Data::default() });
+        if chance(0.5) {
+            self.part_for(held + scale(4000), &[target], &controllers(cluster), true);
+        }
+    }
+
+    /// The new owner has time to answer. The next leader then has only the record of the old one,
+    /// and for a while no server can correct it.
+    fn forget_a_finished_move(&mut self, cluster: &mut Cluster) {
+        let backup = etcd::backup();
+        if begin_a_move(cluster).is_none() {
+            return;
+        }
+        self.run_for(cluster, number(3000..5000));
+        restore_etcd(cluster, backup);
+        let servers: Vec<_> = (0..cluster.plan.servers).map(Host::Server).collect();
+        let apart = RESTORATION + number(5000..8000);
+        self.part_for(apart, &servers, &controllers(cluster), true);
+        self.run_for(cluster, apart);
+    }
+
+    /// A deletion is asked for while no server can hear of it. The records are then set back, and
+    /// once the next leader may have confirmed the tenant, a backup from during the deletion is
+    /// restored.
+    fn forget_and_recall_a_deletion(&mut self, cluster: &mut Cluster) {
+        let plan = cluster.plan.clone();
+        let mortal = plan.tenants.iter().filter(|tenant| tenant.is_mortal);
+        let Some(tenant) = dice::any(Vec::from_iter(mortal)) else { return };
+        let before = if chance(0.5) { etcd::backup() } else { etcd::Data::default() };
+        let servers: Vec<_> = (0..plan.servers).map(Host::Server).collect();
+        self.part_for(RESTORATION + 500, &controllers(cluster), &servers, true);
+        model::name(&tenant.name, |name| name.requests.is_deletion_wanted = true);
+        self.run_for(cluster, number(300..1000));
+
+        let during = etcd::backup();
+        restore_etcd(cluster, before);
+        // The order is lost with its connection, or else arrives when the network is mended.
+        self.run_for(cluster, RESTORATION - 1000);
+        if chance(0.8) {
+            servers.into_iter().for_each(network::reset_all);
+        }
+        self.run_for(cluster, number(4000..10_000));
+        restore_etcd(cluster, during);
+    }
+
+    /// One server may be spared, and be failed over instead. Its tenants then have a living owner,
+    /// and fit nowhere else.
+    fn cramp(&mut self, cluster: &mut Cluster) {
+        let (plan, duration) = (cluster.plan.clone(), number(6000..20_000));
+        let spared = chance(0.6).then(|| plan.any_server());
+        self.part_for(duration, spared.as_slice(), &controllers(cluster), true);
+        for host in (0..plan.servers).map(Host::Server).filter(|&host| Some(host) != spared) {
+            let restart = move |cluster: &mut Cluster, is_cramped| {
+                if std::mem::replace(&mut cluster.node(host).is_cramped, is_cramped) != is_cramped {
+                    cluster.crash(host, 0, false);
+                }
+            };
+            restart(cluster, true);
+            self.undo_after(duration, move |cluster| restart(cluster, false));
+        }
+    }
+
+    /// Strikes one server, the store, or everything at once, as a bad source of time does.
+    fn jump_a_clock(&mut self, cluster: &mut Cluster) {
+        let skew = dice::scale(1 << 28) as i64 * one_of(&[-1, 1]);
+        let all = Vec::from_iter((0..cluster.plan.servers).map(Host::Server));
+        let (what, servers, strikes_the_store) = match number(0..3) {
+            0 => ("a server's", vec![cluster.plan.any_server()], false),
+            1 => ("the store's", Vec::new(), true),
+            _ => ("every", all.clone(), true),
+        };
+        trace!("{what} by {skew} s");
+        count(&format!("fault: {what} clock was {}", if skew < 0 { "behind" } else { "ahead" }));
+        let mut clock = |host| cluster.node(host).clock_skew.clone();
+        let clocks = Vec::from_iter(servers.into_iter().map(&mut clock));
+        let all_clocks = Vec::from_iter(all.into_iter().map(clock));
+        let set = move |skew| {
+            clocks.iter().for_each(|clock| clock.store(skew, Relaxed));
+            if strikes_the_store {
+                store::with(|store| store.contents.clock_skew = skew);
+            }
+            let least = all_clocks.iter().map(|clock| clock.load(Relaxed)).min().unwrap_or(0);
+            model::clocks::stepped(store::with(|store| store.contents.clock_skew), least);
+        };
+        set(skew);
+        self.undo_later(move |_| set(0));
+    }
+}
+
+/// Often less than a failover takes, and often more.
+fn a_while() -> u64 {
+    if chance(0.5) { scale(4000) } else { number(3000..15_000) }
+}
+
+fn everyone(cluster: &Cluster) -> Vec<Host> {
+    let clients = (0..cluster.plan.clients).map(Host::Client);
+    cluster.plan.nodes().into_iter().chain(clients).chain([Host::Store]).collect()
+}
+
+fn controllers(cluster: &Cluster) -> Vec<Host> {
+    (0..cluster.plan.controllers).map(Host::Controller).collect()
+}
+
+/// Asks that some tenant be moved, and tells to which server. Nothing is sent until the cluster runs.
+fn begin_a_move(cluster: &mut Cluster) -> Option<u8> {
+    let plan = cluster.plan.clone();
+    let name = one_of(&plan.tenants).name;
+    let owner = model::name(&name, |name| name.announced_server());
+    let others = (0..plan.servers).filter(|&id| Some(ServerId(id.into())) != owner);
+    let id = dice::any(Vec::from_iter(others))?;
+
+    let life = cluster.machines.life(plan.any_client()).expect("clients never die");
+    let user = User::new(life, &plan, Duration::from_secs(1));
+    let to = Migrate { server: ServerId(id.into()), force: chance(0.8) };
+    let moving = async move { _ = move_tenant(&user.client, &name, to).await };
+    cluster.machines.spawn(life.host, moving);
+    Some(id)
+}
+
+fn restore_etcd(cluster: &mut Cluster, data: etcd::Data) {
+    cluster.crash(Host::Etcd, RESTORATION, false);
+    etcd::restore(data);
+}
+
+/// An old disk may even be another server's.
+fn replace_disk(cluster: &mut Cluster, host: Host, files: disk::Copy) {
+    cluster.crash(host, a_while(), false);
+    cluster.node(host).disk.restore(files);
+}

@@ -1,0 +1,246 @@
+//! The simulated store in the shape that a server uses.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewell_index::{
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Receipt, UnfinishedUpload,
+    Version, keys,
+};
+use tokio::time::Instant;
+
+use super::contents::{Contents, verify};
+use super::link::{self, Direction};
+use super::{Kind, happens, injected, request, weather_of, with};
+use crate::dice;
+use crate::tally::{count, demand};
+use crate::world::{self, Life};
+
+/// Small, so that listings reach a second page.
+const PAGE: usize = 20;
+
+pub fn bucket_of(life: &Life) -> Arc<dyn Bucket> {
+    Arc::new(Client { life: life.clone(), date: Mutex::new(None) })
+}
+
+struct Client {
+    life: Life,
+    /// The store's time in its last reply, and when that came.
+    date: Mutex<Option<(u64, Instant)>>,
+}
+
+impl Client {
+    async fn ask<T: Send + 'static>(
+        &self,
+        kind: Kind,
+        bytes: usize,
+        effect: impl FnOnce(&mut Contents, &Life) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let result = request(&self.life, kind, bytes, Box::new(effect)).await;
+        if result.is_ok() {
+            *self.date.lock() = Some((
+                world::wall_seconds(with(|store| store.contents.clock_skew)),
+                Instant::now(),
+            ));
+        }
+        result
+    }
+
+    /// How many entries a page of a listing may have.
+    fn page_size(&self, least: usize) -> usize {
+        let is_short =
+            happens(weather_of(self.life.host).short_pages, "fault: store: a short page");
+        if is_short { dice::index(least..3) } else { PAGE }
+    }
+
+    /// The body of a write as it reaches the store.
+    fn transmit(&self, payload: &Payload) -> Bytes {
+        let mut body = payload.pieces.concat();
+        if happens(weather_of(self.life.host).garbling, "fault: store: an upload garbled") {
+            dice::garble(&mut body);
+        }
+        body.into()
+    }
+
+    fn deliver(
+        &self,
+        mut body: Bytes,
+    ) -> impl futures::Stream<Item = Result<Bytes, Failure>> + use<> {
+        let (host, weather, mut end) = (self.life.host, weather_of(self.life.host), None);
+        if happens(weather.garbling, "fault: store: a body garbled") {
+            let mut bytes = body.to_vec();
+            dice::garble(&mut bytes);
+            body = bytes.into();
+        }
+        if !body.is_empty() && happens(weather.errors / 2.0, "fault: store: a body cut") {
+            body.truncate(dice::index(..body.len()));
+            end = Some(injected());
+        }
+        let pieces = body.chunks(body.len() / dice::index(1..4) + 1);
+        let pieces: Vec<_> = pieces.map(|piece| Ok(body.slice_ref(piece))).chain(end).collect();
+        stream::iter(pieces).then(move |piece| async move {
+            let bytes = piece.as_ref().map_or(0, Bytes::len);
+            link::carry(host, Direction::FromStore, bytes).await;
+            match weather.transfer_time(bytes) {
+                0 => {}
+                time => world::wait(host, time).await,
+            }
+            piece
+        })
+    }
+}
+
+async fn hang_if_stuck(key: &str) {
+    if with(|store| store.stuck_prefixes.iter().any(|prefix| key.starts_with(prefix))) {
+        count("fault: store: an upload under a stuck prefix");
+        std::future::pending().await
+    }
+}
+
+#[async_trait]
+impl Bucket for Client {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
+        let (is_archived, key) = (with(|store| store.archived.contains(key)), key.to_owned());
+        let read = move |contents: &mut Contents, _: &Life| {
+            if is_archived {
+                count("fault: store: an archived layer refused");
+                return Err(Failure::Denied("the object is archived".into()));
+            }
+            contents.note_read(&key);
+            Ok((contents.get(&key)?, contents.modified.get(&key).copied()))
+        };
+        let ((version, body), modified_seconds) = self.ask(Kind::Read, 0, read).await?;
+        let object_bytes = body.len() as u64;
+        let body = match range {
+            Some(range) if range.start >= object_bytes => return Err(Failure::Missing),
+            Some(range) => body.slice(range.start as usize..range.end.min(object_bytes) as usize),
+            None => body,
+        };
+        Ok(Body { version, object_bytes, modified_seconds, pieces: self.deliver(body).boxed() })
+    }
+
+    async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
+        count("reached: the store was asked for the checksum of a suspect object");
+        let key = key.to_owned();
+        let (version, body) =
+            self.ask(Kind::Read, 0, move |contents, _| contents.get(&key)).await?;
+        let checksum = Some(crc_fast::crc32_iscsi(&body));
+        Ok(ObjectInfo { version, bytes: body.len() as u64, checksum })
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        payload: Payload,
+        condition: Condition,
+    ) -> Result<Version, Failure> {
+        let (key, body) = (key.to_owned(), self.transmit(&payload));
+        let kind = if key.starts_with(keys::INDEXES) { Kind::WriteIndex } else { Kind::Write };
+        hang_if_stuck(&key).await;
+        let is_ignored = with(|store| store.ignores_conditions);
+        demand!(
+            !is_ignored || kind == Kind::Write,
+            "Fencing",
+            "{key} was trusted to a store that ignores conditions"
+        );
+        let condition = if is_ignored { Condition::None } else { condition };
+        self.ask(kind, body.len(), move |contents, by| {
+            verify(&body, payload.checksum)?;
+            contents.put(by, key, body, &condition)
+        })
+        .await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
+        let keys = keys.to_vec();
+        let delete = move |contents: &mut Contents, by: &Life| {
+            contents.delete(by, &keys);
+            Ok(Vec::new())
+        };
+        self.ask(Kind::Delete, 0, delete).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        token: Option<&str>,
+    ) -> Result<(Vec<Listed>, Option<String>), Failure> {
+        // A token is a number that makes it new, and the last key so far.
+        let resume = token.and_then(|token| token.split_once(' '));
+        let pages = resume.map_or(0, |(pages, _)| pages.parse().unwrap_or(0)) + 1;
+        let after = resume.map(|(_, key)| key).or(after).unwrap_or_default().to_owned();
+        let (prefix, most) = (prefix.to_owned(), self.page_size(0));
+        self.ask(Kind::Read, 0, move |contents, _| {
+            let (page, more) = contents.list(&prefix, &after, most);
+            let last = page.last().map_or(&after, |object| &object.key);
+            let token = more.then(|| format!("{pages} {last}"));
+            Ok((page, token))
+        })
+        .await
+    }
+
+    async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
+        let key = key.to_owned();
+        self.ask(Kind::Write, 0, |contents, _| Ok(contents.begin_upload(key))).await
+    }
+
+    async fn put_part(
+        &self,
+        upload: &UnfinishedUpload,
+        part: usize,
+        payload: Payload,
+    ) -> Result<Receipt, Failure> {
+        let (upload, body) = (upload.clone(), self.transmit(&payload));
+        hang_if_stuck(&upload.key).await;
+        self.ask(Kind::Write, body.len(), move |contents, _| {
+            verify(&body, payload.checksum)?;
+            contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
+            Ok(Receipt { tag: part.to_string(), checksum: payload.checksum })
+        })
+        .await
+    }
+
+    async fn complete_upload(
+        &self,
+        upload: &UnfinishedUpload,
+        receipts: &[Receipt],
+        checksum: u32,
+    ) -> Result<(), Failure> {
+        let (upload, receipts) = (upload.clone(), receipts.to_vec());
+        self.ask(Kind::Write, 0, move |contents, by| {
+            contents.complete_upload(by, upload, &receipts, checksum)
+        })
+        .await
+    }
+
+    async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure> {
+        let upload = upload.clone();
+        let abort = move |contents: &mut Contents, _: &Life| {
+            contents.uploads.remove(&upload).map(drop).ok_or(Failure::Missing)
+        };
+        self.ask(Kind::Delete, 0, abort).await
+    }
+
+    async fn list_uploads(
+        &self,
+        prefix: &str,
+        after: Option<&UnfinishedUpload>,
+    ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {
+        let (prefix, after, most) = (prefix.to_owned(), after.cloned(), self.page_size(1));
+        self.ask(Kind::Read, 0, move |contents, _| {
+            let (page, more) = contents.list_uploads(&prefix, after, most);
+            let next = page.last().filter(|_| more).cloned();
+            Ok((page, next))
+        })
+        .await
+    }
+
+    fn clock_seconds(&self) -> Option<u64> {
+        self.date.lock().map(|(seconds, seen)| seconds + seen.elapsed().as_secs())
+    }
+}

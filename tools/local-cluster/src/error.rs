@@ -1,0 +1,32 @@
+//! Why a process could not be started or handled.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::options::Node;
+
+/// Why a process could not be started or handled.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum LaunchError {
+    #[error("cannot take port {port} for {node}: {why}")]
+    Port { node: Node, port: u16, why: io::Error },
+    #[error("cannot write to {}: {why}", path.display())]
+    File { path: PathBuf, why: io::Error },
+    #[error("cannot start {node}: {why}")]
+    Spawn { node: Node, why: io::Error },
+    #[error("cannot make an HTTP client: {0}")]
+    Http(tidewell_net::HttpError),
+    /// The keys of a secure cluster cannot be made or read.
+    #[error(transparent)]
+    Keys(#[from] tidewell_auth::KeyError),
+    #[error("{node} ended before it was ready: {last_words}")]
+    Ended { node: Node, last_words: String },
+    #[error("{node} was not ready after {waited:?}")]
+    NotReady { node: Node, waited: Duration },
+    #[error("{0} is running already")]
+    Running(Node),
+    #[error("{0} is not running")]
+    NotRunning(Node),
+}
