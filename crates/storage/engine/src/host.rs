@@ -38,16 +38,10 @@ use crate::state::log::ActiveMemtable;
 use crate::tenant::Tenant;
 use crate::write::flush::flush_for_memory;
 
-/// How often memory is divided anew while the log grows or shrinks, or the disk is read.
-const BALANCE_PERIOD: Duration = Duration::from_millis(20);
 /// A tenant whose index cannot be read answers `corrupt` for this long, and is then tried again.
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
 /// One that did not fit is reported as lost after this long, and the controller then orders it anew.
 const RETRY_UNFIT_AFTER: Duration = Duration::from_secs(5);
-/// A flush costs requests to the store, and gives each of its pages one more layer to be read from.
-/// The requests are taken to cost as much as this many pages.
-const PAGES_PER_FLUSH: u64 = 2500;
-
 /// Why a tenant was not attached.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum AttachFailure {
@@ -71,47 +65,6 @@ pub struct Loss {
     pub generation: Generation,
     /// The highest generation that was seen in the index.
     pub stored: Generation,
-}
-
-/// What a host holds.
-#[derive(Clone, Debug)]
-pub struct Usage {
-    /// Tenants that it is serving.
-    pub attached_tenants: u64,
-    /// Log that has been acknowledged and is not durable.
-    pub undurable_bytes: u64,
-    /// Memory that holds log.
-    pub log_memory_bytes: u64,
-    /// The part of that which is kept only for late reads and for compaction.
-    pub retained_log_bytes: u64,
-    /// Memory that caches layers.
-    pub cache_memory_bytes: u64,
-    /// The part of that which holds block indexes.
-    pub block_index_bytes: u64,
-    /// What the indexes of tenants count for. It is part of the other memory.
-    pub index_memory_bytes: u64,
-    /// The most that they may.
-    pub index_limit_bytes: u64,
-    /// Free chunks that are kept ready for the log and the cache.
-    pub spare_chunk_bytes: u64,
-    /// What the process took beside the log, the cache and those, when it was last measured.
-    pub other_memory_bytes: u64,
-    /// Flushed layers that wait to be written to the disk.
-    pub unwritten_bytes: u64,
-    /// Disk that is used or reserved.
-    pub disk_bytes: u64,
-    /// The age of the oldest log that is not durable.
-    pub durable_lag: Duration,
-    /// The pages that have been read from memory, the disk and the store.
-    pub reads: [u64; 3],
-    /// The log that has been taken.
-    pub ingested_bytes: u64,
-    /// The 99th percentile of how long recent reads waited for their bytes.
-    pub read_p99: Duration,
-    /// Compactions that wait for their turn.
-    pub waiting_compactions: u64,
-    /// The tenants whose appends are being delayed or held, most undurable log first.
-    pub throttled: Vec<(TenantName, ThrottleCause)>,
 }
 
 struct Slot {
@@ -360,71 +313,9 @@ impl Host {
         self.context.cache.started_empty()
     }
 
-    /// Gives the cache what a process that takes `resident_bytes` leaves of `aim_bytes`. One call
-    /// frees at most a few milliseconds' worth, and the host goes on by itself if more is needed.
-    pub fn fit_process(&self, resident_bytes: u64, aim_bytes: u64) -> Fit {
-        let mut split = self.memory_split.lock();
-        split.record_measurement(&self.context, resident_bytes, aim_bytes);
-        let fit = split.divide(&self.context);
-        if fit.is_shrinking {
-            self.context.memory_wanted.notify_one();
-        }
-        fit
-    }
-
     /// Stops or resumes starting compactions that nobody asked for.
     pub fn pause_compaction(&self, paused: bool) {
         self.context.compaction_paused.send_replace(paused);
-    }
-
-    /// What it holds now.
-    pub fn usage(&self) -> Usage {
-        let (tenants, metrics) = (self.tenants(), &self.context.metrics);
-        let is_in_debt =
-            |tenant: &Tenant| compact::debt_against_ingest(&tenant.0) > Debt::default();
-        let may_index_hold =
-            self.context.index_memory.bytes() > self.context.index_allowance_bytes();
-        let writing = tenants
-            .iter()
-            .filter(|it| it.undurable_bytes() > 0 || may_index_hold || is_in_debt(it));
-        let mut throttled = Vec::from_iter(writing.filter_map(|it| Some((it, it.throttled_by()?))));
-        throttled.sort_by_cached_key(|(tenant, _)| Reverse(tenant.undurable_bytes()));
-        let name = |(tenant, cause): (&Tenant, _)| (tenant.namespace().tenant.clone(), cause);
-        Usage {
-            throttled: throttled.into_iter().map(name).collect(),
-            read_p99: metrics.reads.recent_p99(Instant::now()),
-            waiting_compactions: self.context.compactions.waiting_jobs() as u64,
-            attached_tenants: tenants.len() as u64,
-            durable_lag: tenants.iter().map(|tenant| tenant.0.lag.time()).max().unwrap_or_default(),
-            reads: metrics.reads.by_source(),
-            ingested_bytes: metrics.ingested_bytes.get(),
-            undurable_bytes: self.context.undurable.bytes(),
-            log_memory_bytes: self.context.log_memory_bytes(),
-            retained_log_bytes: self.context.retained_memory.bytes(),
-            cache_memory_bytes: self.context.cache.cache_bytes(),
-            block_index_bytes: self.context.cache.index_bytes(),
-            index_memory_bytes: self.context.index_memory.bytes(),
-            index_limit_bytes: self.context.config.index_memory_bytes,
-            spare_chunk_bytes: self.context.cache.chunks().spare_bytes(),
-            other_memory_bytes: self.memory_split.lock().other_bytes(),
-            unwritten_bytes: self.context.cache.unwritten_bytes(),
-            disk_bytes: self.context.cache.disk_bytes(),
-        }
-    }
-
-    /// Whether the local disk has stopped answering.
-    pub fn is_disk_stalled(&self) -> bool {
-        self.context.cache.is_disk_stalled()
-    }
-
-    /// Whether that includes reads.
-    pub fn have_disk_reads_stalled(&self) -> bool {
-        self.context.cache.have_disk_reads_stalled()
-    }
-
-    /// Adds its counters to `registry`.
-    pub fn register_metrics(&self, registry: &mut Registry) {
-        self.context.metrics.register(registry);
     }
 
     fn slots(&self) -> ShardedLockReadGuard<'_, Slots> {
@@ -532,64 +423,6 @@ impl Host {
         }
     }
 
-    /// Keeps the cache within what the log leaves, and flushes when the log takes too much.
-    async fn balance_memory(self: Arc<Self>) {
-        let (config, mut last, mut last_seen) = (&self.context.config, Instant::now(), None);
-        loop {
-            let fit = self.memory_split.lock().divide(&self.context);
-            let disk_wait = self.context.metrics.reads.disk_wait();
-            let is_saturated = self.context.disk_pressure.update(disk_wait, last.elapsed());
-            self.context.cache.set_disk_saturated(is_saturated);
-            self.context.limit_write_behind();
-            last = Instant::now();
-            let memory_target = self.context.allow_for_log(config.open_memory_target());
-            if self.context.layer_memory.bytes() > memory_target {
-                self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
-            }
-            let wanted_bytes = self.context.wanted_open_log_bytes.swap(u64::MAX, Ordering::Relaxed);
-            let log_target = config.open_log_target().min(wanted_bytes);
-            if self.context.undurable.bytes() > log_target {
-                self.freeze_largest(log_target, |open| open.undurable[0].bytes());
-            }
-            let seen = Some((self.context.log_memory_bytes(), disk_wait));
-            if fit.is_shrinking {
-                sleep(BALANCE_PERIOD / 20).await;
-                continue;
-            }
-            if std::mem::replace(&mut last_seen, seen) == seen
-                && !self.context.disk_pressure.is_high()
-            {
-                let _ = timeout(100 * BALANCE_PERIOD, self.context.memory_wanted.notified()).await;
-            }
-            sleep(BALANCE_PERIOD).await;
-        }
-    }
-
-    /// First those that have held the most for longest, for what their flush costs.
-    ///
-    /// By size alone, thousands of slow tenants would keep all the memory, and the few fast ones would
-    /// be flushed ever smaller. Size times age gives the least total cost, as for an economic order quantity.
-    fn freeze_largest(&self, target_bytes: u64, size: fn(&ActiveMemtable) -> u64) {
-        let now = Instant::now();
-        let weigh = |tenant: Tenant| {
-            let log = tenant.0.log.lock();
-            let open = log.open.as_ref()?;
-            let (bytes, pages) = (size(open), open.layer.page_count());
-            let age = now.saturating_duration_since(open.opened_at) + BALANCE_PERIOD;
-            drop(log);
-            let worth = bytes.saturating_mul(age.as_millis() as u64) / (pages + PAGES_PER_FLUSH);
-            Some((worth, bytes, tenant))
-        };
-        let mut open: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
-        open.sort_unstable_by_key(|&(worth, bytes, _)| (worth, bytes));
-        let mut total: u64 = open.iter().map(|&(_, bytes, _)| bytes).sum();
-        while total > target_bytes / 32 * 31
-            && let Some((_, bytes, Tenant(attachment))) = open.pop()
-        {
-            flush_for_memory(&attachment);
-            total -= bytes;
-        }
-    }
 }
 
 fn called_off() -> Result<Tenant, AttachFailure> {

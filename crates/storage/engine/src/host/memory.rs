@@ -1,0 +1,92 @@
+//! Balances a host's memory between the cache and the tenants' memtables.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Host;
+use crate::shared::memory_split::Fit;
+use crate::state::log::ActiveMemtable;
+use crate::tenant::Tenant;
+use crate::write::flush::flush_for_memory;
+
+/// How often memory is divided anew while the log grows or shrinks, or the disk is read.
+const BALANCE_PERIOD: Duration = Duration::from_millis(20);
+/// A flush costs requests to the store, and gives each of its pages one more layer to be read from.
+/// The requests are taken to cost as much as this many pages.
+const PAGES_PER_FLUSH: u64 = 2500;
+
+impl Host {
+    /// Gives the cache what a process that takes `resident_bytes` leaves of `aim_bytes`. One call
+    /// frees at most a few milliseconds' worth, and the host goes on by itself if more is needed.
+    pub fn fit_process(&self, resident_bytes: u64, aim_bytes: u64) -> Fit {
+        let mut split = self.memory_split.lock();
+        split.record_measurement(&self.context, resident_bytes, aim_bytes);
+        let fit = split.divide(&self.context);
+        if fit.is_shrinking {
+            self.context.memory_wanted.notify_one();
+        }
+        fit
+    }
+
+    /// Keeps the cache within what the log leaves, and flushes when the log takes too much.
+    pub(super) async fn balance_memory(self: Arc<Self>) {
+        let (config, mut last, mut last_seen) = (&self.context.config, Instant::now(), None);
+        loop {
+            let fit = self.memory_split.lock().divide(&self.context);
+            let disk_wait = self.context.metrics.reads.disk_wait();
+            let is_saturated = self.context.disk_pressure.update(disk_wait, last.elapsed());
+            self.context.cache.set_disk_saturated(is_saturated);
+            self.context.limit_write_behind();
+            last = Instant::now();
+            let memory_target = self.context.allow_for_log(config.open_memory_target());
+            if self.context.layer_memory.bytes() > memory_target {
+                self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
+            }
+            let wanted_bytes = self.context.wanted_open_log_bytes.swap(u64::MAX, Ordering::Relaxed);
+            let log_target = config.open_log_target().min(wanted_bytes);
+            if self.context.undurable.bytes() > log_target {
+                self.freeze_largest(log_target, |open| open.undurable[0].bytes());
+            }
+            let seen = Some((self.context.log_memory_bytes(), disk_wait));
+            if fit.is_shrinking {
+                sleep(BALANCE_PERIOD / 20).await;
+                continue;
+            }
+            if std::mem::replace(&mut last_seen, seen) == seen
+                && !self.context.disk_pressure.is_high()
+            {
+                let _ = timeout(100 * BALANCE_PERIOD, self.context.memory_wanted.notified()).await;
+            }
+            sleep(BALANCE_PERIOD).await;
+        }
+    }
+
+    /// Flushes the memtables that have held the most memory for longest, relative to their cost.
+    ///
+    /// By size alone, thousands of slow tenants would keep all the memory, and the few fast ones would
+    /// be flushed ever smaller. Size times age gives the least total cost, as for an economic order quantity.
+    fn freeze_largest(&self, target_bytes: u64, size: fn(&ActiveMemtable) -> u64) {
+        let now = Instant::now();
+        let weigh = |tenant: Tenant| {
+            let log = tenant.0.log.lock();
+            let open = log.open.as_ref()?;
+            let (bytes, pages) = (size(open), open.layer.page_count());
+            let age = now.saturating_duration_since(open.opened_at) + BALANCE_PERIOD;
+            drop(log);
+            let worth = bytes.saturating_mul(age.as_millis() as u64) / (pages + PAGES_PER_FLUSH);
+            Some((worth, bytes, tenant))
+        };
+        let mut open: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
+        open.sort_unstable_by_key(|&(worth, bytes, _)| (worth, bytes));
+        let mut total: u64 = open.iter().map(|&(_, bytes, _)| bytes).sum();
+        while total > target_bytes / 32 * 31
+            && let Some((_, bytes, Tenant(attachment))) = open.pop()
+        {
+            flush_for_memory(&attachment);
+            total -= bytes;
+        }
+    }
+}
