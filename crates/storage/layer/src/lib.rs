@@ -15,7 +15,7 @@ mod writer;
 
 pub use block::{Block, Version, Versions};
 pub use name::{Layer, LayerId, Namespace, ObjectName, PageMask};
-pub use stratum::{Stratum, StratumKind, Tile};
+pub use stratum::{Stratum, StratumKind, Tile, TimeRange};
 pub use table::{Chain, Footer, Table};
 pub use verify::{checksum, verify, walk};
 pub use writer::{Finished, LayerWriter};

@@ -28,12 +28,37 @@ pub struct Tile {
     pub layer: Arc<Layer>,
 }
 
+/// The lowest and the highest time of some log entries, in Unix milliseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TimeRange {
+    /// No entry is dated earlier.
+    pub lowest_ms: u64,
+    /// No entry is dated later.
+    pub highest_ms: u64,
+}
+
+impl TimeRange {
+    /// The smallest range that contains both.
+    pub fn union(self, other: TimeRange) -> TimeRange {
+        TimeRange {
+            lowest_ms: self.lowest_ms.min(other.lowest_ms),
+            highest_ms: self.highest_ms.max(other.highest_ms),
+        }
+    }
+}
+
 /// See the module's description. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stratum {
     start: Lsn,
     end: Lsn,
     tiles: Arc<[Tile]>,
+    // An index may have a million strata, and two `Option`s would make each a quarter larger.
+    times: TimeRange,
+    logical_pages: u64,
+    has_times: bool,
+    has_logical_pages: bool,
+    is_continuation: bool,
 }
 
 impl Stratum {
@@ -47,7 +72,53 @@ impl Stratum {
         {
             return Err(Malformed("a stratum's layers do not cover every page once"));
         }
-        Ok(Stratum { start, end, tiles: tiles.into() })
+        Ok(Stratum {
+            start,
+            end,
+            tiles: tiles.into(),
+            times: TimeRange::default(),
+            logical_pages: 0,
+            has_times: false,
+            has_logical_pages: false,
+            is_continuation: false,
+        })
+    }
+
+    /// The same stratum with other handles to its layers. Fails unless `tiles` cover every page.
+    pub fn with_tiles(&self, tiles: Vec<Tile>) -> Result<Self, Malformed> {
+        Ok(Stratum { tiles: Stratum::new(self.start, self.end, tiles)?.tiles, ..*self })
+    }
+
+    /// Sets [`Stratum::times`].
+    pub fn with_times(self, times: Option<TimeRange>) -> Self {
+        Stratum { times: times.unwrap_or_default(), has_times: times.is_some(), ..self }
+    }
+
+    /// Sets [`Stratum::is_continuation`].
+    pub fn with_continuation(self, is_continuation: bool) -> Self {
+        Stratum { is_continuation, ..self }
+    }
+
+    /// Sets [`Stratum::logical_pages`].
+    pub fn with_logical_pages(self, pages: Option<u64>) -> Self {
+        Stratum { logical_pages: pages.unwrap_or(0), has_logical_pages: pages.is_some(), ..self }
+    }
+
+    /// The range of the times that its first layer lists. Images have none, and neither have deltas
+    /// whose entries were all stored before entries had times.
+    pub fn times(&self) -> Option<TimeRange> {
+        self.has_times.then_some(self.times)
+    }
+
+    /// Whether it holds a further part of the entry with which the stratum below ends. The flag is
+    /// reserved for entries that arrive in parts. This version never sets it.
+    pub fn is_continuation(&self) -> bool {
+        self.is_continuation
+    }
+
+    /// The tenant's logical size at `end`, in pages. The field is reserved. This version never sets it.
+    pub fn logical_pages(&self) -> Option<u64> {
+        self.has_logical_pages.then_some(self.logical_pages)
     }
 
     /// Whether it holds deltas or images.

@@ -100,7 +100,7 @@ impl LayerMap {
                     }
                     tiles.push(Tile { first_page: *first_page, layer: first.clone() });
                 }
-                *stratum = Stratum::new(stratum.start(), stratum.end(), tiles)?;
+                *stratum = stratum.with_tiles(tiles)?;
             }
         }
         let chunks = chunks.into_iter().map(Arc::new).collect();
