@@ -1,92 +1,268 @@
-//! The bucket's label, which says which bucket this is and whose. `docs/formats.md` has its bytes.
+//! The bucket's label, which says which cluster the bucket belongs to and how it may be reached.
+//!
+//! Labels are numbered and only ever created, like indexes, and the one with the highest number is
+//! in force. A stale backup that is copied over the bucket therefore cannot set the label back.
+//! Only the operator's commands write a label. Servers check it, and never write one.
 
-use bytes::Bytes;
-use tidewell_layer::checksum;
-use tidewell_types::Malformed;
+mod endpoint;
+mod error;
+mod format;
 
-use crate::keys::LABEL;
-use crate::store::{Condition, Found, Lane, Operation, Payload, Request, Store, Tries};
+use tidewell_types::{ClusterId, Malformed};
 
-const MOST_BYTES: u64 = 64 << 10;
+pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
+pub use self::error::LabelError;
+use crate::keys;
+use crate::store::{
+    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+};
 
-/// What the object `cluster` holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// What the key of every label starts with.
+const LABELS: &str = "label/";
+/// The one label of a bucket in the old format.
+pub(crate) const OLD_LABEL: &str = "cluster";
+const MOST_BYTES: u64 = 1 << 20;
+
+/// The contents of a label.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Label {
-    /// Tells this bucket from others. It is random, and never changes.
-    pub id: String,
-    /// The URL under which the bucket was labelled. A copy of the bucket has another.
+    /// The cluster that owns the bucket.
+    #[serde(rename = "cluster_id")]
+    pub id: ClusterId,
+    /// The bucket, as `s3://BUCKET[/PREFIX]`. A copy of the bucket has another URL.
+    #[serde(rename = "store")]
     pub url: String,
     /// The cluster's name, if its operator has given it one.
     pub name: Option<String>,
-    /// The URLs by which the cluster's servers have reached its controllers, oldest first.
-    pub controllers: Vec<String>,
+    /// The endpoints that are known to lead to this bucket, and not to a replica of it.
+    pub endpoints: Vec<String>,
+}
+
+/// What a process has been told about its cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Membership<'a> {
+    /// Its `--cluster-id`.
+    pub cluster_id: ClusterId,
+    /// Its `--store`.
+    pub url: &'a str,
+    /// Its `--cluster`, if it has one.
+    pub name: Option<&'a str>,
 }
 
 impl Label {
-    /// A label with a new id.
-    pub fn new(store: &Store, url: String) -> Label {
-        Label { id: format!("{:032x}", store.nonce()), url, ..Label::default() }
+    /// A label with a new id, which permits only the endpoint of `store`.
+    fn new(store: &Store, url: &str, name: Option<&str>) -> Label {
+        Label {
+            id: ClusterId(store.nonce()),
+            url: normal_url(url).to_owned(),
+            name: name.map(str::to_owned),
+            endpoints: store.endpoint().into_iter().map(str::to_owned).collect(),
+        }
     }
 
-    fn encode(&self) -> Bytes {
-        let mut text = format!("id {}\nstore {}\n", self.id, self.url);
-        text.extend(self.name.iter().map(|name| format!("name {name}\n")));
-        text.extend(self.controllers.iter().map(|url| format!("controller {url}\n")));
-        format!("{text}crc32c {:08x}\n", checksum(text.as_bytes())).into()
+    /// Fails if the label was written for another bucket than `url`, which is then a copy.
+    pub fn check_url(&self, url: &str) -> Result<(), LabelError> {
+        if self.url == normal_url(url) {
+            return Ok(());
+        }
+        Err(LabelError::Copy { url: url.to_owned(), original: self.url.clone() })
     }
 
-    fn decode(body: &[u8]) -> Result<Label, Malformed> {
-        let sealed = str::from_utf8(body).ok().and_then(|text| text.rsplit_once("crc32c "));
-        let (text, _) = sealed
-            .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))
-            .ok_or(Malformed("its checksum is wrong"))?;
-        let mut label = Label::default();
-        for (field, value) in text.lines().filter_map(|line| line.split_once(' ')) {
-            match field {
-                "id" => label.id = value.into(),
-                "store" => label.url = value.into(),
-                "name" => label.name = Some(value.into()),
-                "controller" => label.controllers.push(value.into()),
-                _ => {}
+    /// Fails unless the label permits the endpoint of `store`. A bucket in memory has none.
+    pub fn check_endpoint(&self, store: &Store) -> Result<(), LabelError> {
+        match store.endpoint() {
+            Some(endpoint) if !self.endpoints.iter().any(|it| it == endpoint) => {
+                Err(LabelError::UnknownEndpoint {
+                    url: self.url.clone(),
+                    endpoint: endpoint.to_owned(),
+                    permitted: self.endpoints.clone(),
+                })
             }
+            _ => Ok(()),
         }
-        Ok(label)
+    }
+
+    fn check_membership(&self, membership: &Membership<'_>) -> Result<(), LabelError> {
+        let url = membership.url.to_owned();
+        if self.id != membership.cluster_id {
+            let given = membership.cluster_id;
+            return Err(LabelError::OtherCluster { url, owner: self.id, given });
+        }
+        self.check_url(&url)?;
+        match (&self.name, membership.name) {
+            (Some(name), Some(given)) if name != given => {
+                Err(LabelError::OtherName { url, name: name.clone(), given: given.to_owned() })
+            }
+            _ => Ok(()),
+        }
     }
 }
 
-/// Reads the label, however long that takes. A damaged one counts as none.
-pub async fn read_label(store: &Store) -> Option<Label> {
-    read(store).await.1
+/// Checks that the bucket is this cluster's, that it is no copy, and that the endpoint is permitted.
+/// A server calls this before it touches any index. It waits out an outage of the store.
+pub async fn check_label(store: &Store, membership: &Membership<'_>) -> Result<Label, LabelError> {
+    let label = loop {
+        match read_label(store, membership.url).await {
+            Err(LabelError::Unavailable(why)) => tracing::warn!(%why, "cannot read the label"),
+            outcome => break outcome?,
+        }
+        store.pause(u32::MAX).await;
+    };
+    label.check_membership(membership)?;
+    label.check_endpoint(store)?;
+    Ok(label)
 }
 
-/// Stores what `revise` makes of the present label, however long that takes, and returns that.
-pub async fn revise_label(store: &Store, revise: impl Fn(Option<Label>) -> Label) -> Label {
+/// Reads the label that is in force in the bucket at `url`. If there is none, the error says which
+/// command makes one.
+pub async fn read_label(store: &Store, url: &str) -> Result<Label, LabelError> {
+    match read_newest(store).await? {
+        Some(newest) => newest.into_label(url),
+        None => Err(why_unlabelled(store, url).await?),
+    }
+}
+
+/// Labels an empty bucket for a new cluster, or returns the label that the bucket has. The flag says
+/// whether the cluster is new. If `name` is given, it becomes the cluster's name.
+pub async fn init_label(
+    store: &Store,
+    url: &str,
+    name: Option<&str>,
+) -> Result<(Label, bool), LabelError> {
+    match read_label(store, url).await {
+        Ok(_) | Err(LabelError::Empty { .. }) => ensure_label(store, url, name).await,
+        Err(error) => Err(error),
+    }
+}
+
+/// As [`init_label`], whatever else the bucket holds. This is the last step of an upgrade.
+pub(crate) async fn ensure_label(
+    store: &Store,
+    url: &str,
+    name: Option<&str>,
+) -> Result<(Label, bool), LabelError> {
+    let new = Label::new(store, url, name);
+    let label = revise(store, |newest| {
+        let Some(newest) = newest else { return Ok(new.clone()) };
+        let label = newest.into_label(url)?;
+        label.check_url(url)?;
+        Ok(Label { name: new.name.clone().or(label.name), ..label })
+    })
+    .await?;
+    let is_new = label.id == new.id;
+    Ok((label, is_new))
+}
+
+/// Gives the bucket to a new cluster: a new id, this URL, and only this endpoint. It also replaces a
+/// label that is damaged or lost. The cluster that used this bucket before must have stopped.
+pub async fn adopt_label(
+    store: &Store,
+    url: &str,
+    name: Option<&str>,
+) -> Result<Label, LabelError> {
+    let former_name = match read_label(store, url).await {
+        Ok(label) => label.name,
+        Err(LabelError::Damaged { .. } | LabelError::Unlabelled { .. }) => None,
+        Err(error) => return Err(error),
+    };
+    let new = Label::new(store, url, name.or(former_name.as_deref()));
+    revise(store, |_| Ok(new.clone())).await
+}
+
+/// The label with the highest number. An unreadable one is never passed over.
+struct Newest {
+    number: u64,
+    label: Result<Label, Malformed>,
+}
+
+impl Newest {
+    fn into_label(self, url: &str) -> Result<Label, LabelError> {
+        let url = url.to_owned();
+        self.label.map_err(|why| match why == Malformed::LATER_FORMAT {
+            true => LabelError::LaterFormat { url },
+            false => LabelError::Damaged { url, key: key_of(self.number), why },
+        })
+    }
+}
+
+async fn read_newest(store: &Store) -> Result<Option<Newest>, ReadError> {
+    let listed = store.list(None, LABELS, Tries::Many).await;
+    let listed = listed.map_err(|why| ReadError::unavailable(LABELS, why))?;
+    let Some(number) = listed.iter().filter_map(|object| number_in(&object.key)).max() else {
+        return Ok(None);
+    };
+    let key = key_of(number);
+    let decode = |body: &[u8]| format::decode(body, number);
+    let label = match store.get_decoded(request(Operation::Get, &key), MOST_BYTES, decode).await? {
+        Found::Whole(_, label) => Ok(label),
+        Found::Unreadable(_, why) => Err(why),
+        Found::Missing => return Err(ReadError::unavailable(&key, "it is listed, but not found")),
+    };
+    Ok(Some(Newest { number, label }))
+}
+
+/// Creates the next label from the newest one, until `change` has nothing more to change.
+///
+/// A PUT whose key is taken may have lost to a rival, or to its own earlier attempt. Either way
+/// `change` is applied to what is there now, so it must be idempotent.
+async fn revise(
+    store: &Store,
+    change: impl Fn(Option<Newest>) -> Result<Label, LabelError>,
+) -> Result<Label, LabelError> {
     loop {
-        let (condition, stored) = read(store).await;
-        let label = revise(stored.clone());
-        if stored.as_ref() == Some(&label) {
-            return label;
+        let newest = read_newest(store).await?;
+        let number = newest.as_ref().map_or(1, |newest| newest.number + 1);
+        let present = newest.as_ref().and_then(|newest| newest.label.clone().ok());
+        let label = change(newest)?;
+        if present.as_ref() == Some(&label) {
+            return Ok(label);
         }
-        let payload = Payload::from(label.encode());
-        let put = || store.bucket().put(LABEL, payload.clone(), condition.clone());
-        if store.send(request(Operation::Put), put).await.is_ok() {
-            return label;
-        }
-        store.pause(1).await;
-    }
-}
-
-async fn read(store: &Store) -> (Condition, Option<Label>) {
-    loop {
-        match store.get_decoded(request(Operation::Get), MOST_BYTES, Label::decode).await {
-            Ok(Found::Whole(version, label)) => return (Condition::Matches(version), Some(label)),
-            Ok(absent) => return (absent.condition(), None),
-            Err(_) => store.pause(u32::MAX).await,
+        let key = key_of(number);
+        if create(store, &key, format::encode(&label, number).into()).await? {
+            return Ok(label);
         }
     }
 }
 
-fn request(operation: Operation) -> Request<'static> {
-    let tries = Tries::ForEver;
-    Request { operation, lane: Lane::Index, tenant: None, key: LABEL, bytes: 1024, tries }
+/// Writes an object if its key is free. False means that the store found the key taken.
+async fn create(store: &Store, key: &str, payload: Payload) -> Result<bool, LabelError> {
+    let put = || store.bucket().put(key, payload.clone(), Condition::Absent);
+    match store.send(request(Operation::Put, key), put).await {
+        Ok(_) => Ok(true),
+        Err(Failure::ConditionFailed) => Ok(false),
+        Err(why) => Err(LabelError::NotWritten { key: key.to_owned(), why }),
+    }
+}
+
+/// Tells a bucket that nobody has used from one that has tenants, or a label of the old format.
+async fn why_unlabelled(store: &Store, url: &str) -> Result<LabelError, ReadError> {
+    let url = url.to_owned();
+    let (names, old_label) = tokio::join!(
+        store.list_page(None, keys::INDEXES, None, Tries::Many),
+        store.get(request(Operation::Get, OLD_LABEL), 0),
+    );
+    let (names, _) = names.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
+    match old_label {
+        Err(Failure::Missing) if names.is_empty() => Ok(LabelError::Empty { url }),
+        Ok(_) | Err(Failure::Missing) => Ok(LabelError::Unlabelled { url }),
+        Err(why) => Err(ReadError::unavailable(OLD_LABEL, why)),
+    }
+}
+
+/// The number is inverted, so that a listing shows the newest label first.
+fn key_of(number: u64) -> String {
+    format!("{LABELS}{:016x}", u64::MAX - number)
+}
+
+fn number_in(key: &str) -> Option<u64> {
+    let number = u64::MAX - u64::from_str_radix(key.strip_prefix(LABELS)?, 16).ok()?;
+    (key_of(number) == key && number < u64::MAX).then_some(number)
+}
+
+fn normal_url(url: &str) -> &str {
+    url.trim_end_matches('/')
+}
+
+fn request(operation: Operation, key: &str) -> Request<'_> {
+    Request { operation, lane: Lane::Index, tenant: None, key, bytes: 1024, tries: Tries::Many }
 }

@@ -12,7 +12,6 @@
 
 mod attach;
 mod census;
-mod challenge;
 mod clock;
 mod commit;
 mod creation;
@@ -37,7 +36,6 @@ mod upload;
 
 pub use attach::{AttachError, Expect, attach, attach_within};
 pub use census::{Identity, NameState, census, identify, identify_with_objects};
-pub use challenge::{forget_challenge, has_challenge, write_challenge};
 pub use clock::{Dating, TimeInDoubt};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use creation::{announce_creation, fence_announced_creations, forget_creation};
@@ -48,7 +46,10 @@ pub use index::{
     Index, IndexBudget, LayerMap, NamedObject, NoRoom, Rejection, RootSummary, summarize_chunk,
     summarize_root,
 };
-pub use label::{Label, read_label, revise_label};
+pub use label::{
+    Label, LabelError, Membership, add_endpoint, adopt_label, check_label, init_label, read_label,
+    remove_endpoint, reset_endpoints,
+};
 pub use ledger::{Names, NewObject};
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub};
 pub use store::{

@@ -110,8 +110,8 @@ pub struct UnfinishedUpload {
 /// A bucket, or the part of one under a prefix. Prefixes of listings end in `/`.
 #[async_trait]
 pub trait Bucket: Send + Sync + 'static {
-    /// A checksum of the settings that say where the store is, if it is reached by any.
-    fn endpoint(&self) -> Option<u32> {
+    /// The store's URL and region, as a label lists them. A bucket in memory has none.
+    fn endpoint(&self) -> Option<&str> {
         None
     }
 

@@ -148,7 +148,7 @@ impl Store {
     }
 
     /// As [`Bucket::endpoint`].
-    pub fn endpoint(&self) -> Option<u32> {
+    pub fn endpoint(&self) -> Option<&str> {
         self.0.bucket.endpoint()
     }
 

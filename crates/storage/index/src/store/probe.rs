@@ -11,12 +11,16 @@
 //! payload is signed from then on, and the store must refuse a wrong signed payload instead. Reading
 //! a write back would not do: by then a garbled root has replaced the only copy of an index.
 //!
+//! **Listings** decide which index is a tenant's head, so they must be sorted and show a new key at
+//! once. A few new keys are written and then listed. They are deleted a minute later.
+//!
 //! **Everything else that serving needs** is tried beside those: a multipart upload from its
 //! beginning to its completion, and a ranged read.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use tidewell_types::ServerId;
 
 use super::bucket::{Condition, Failure, UnfinishedUpload, Version};
@@ -31,6 +35,10 @@ const PARTS_KEY: &str = "probes/parts";
 /// Some broken paths carry small messages only, so a trial moves more than a few packets.
 static TRIAL_BODY: [u8; 64 << 10] = [0; _];
 const PARTS_PREFIX: &str = "probes/";
+const LISTING_PREFIX: &str = "probes/listing/";
+/// A store that lists in the order of a hash gets this many right by chance once in 720 starts.
+const LISTING_KEYS: usize = 6;
+const LISTING_TRIALS: u32 = 3;
 /// An upload is begun again if the reply to its completion was lost, which is never this often.
 const UPLOAD_TRIALS: u32 = 64;
 /// An upload that is unfinished for this long is probably not that of a server which is starting.
@@ -53,6 +61,12 @@ pub enum ProbeError {
          that verifies x-amz-checksum-crc32c, or risk losing data with --accept-unverified-uploads"
     )]
     KeepsGarbled(&'static str),
+    /// A listing was not in the order of its keys.
+    #[error("the store does not sort its listings; use one that does")]
+    UnsortedListing,
+    /// A listing lacked a key whose write had been confirmed.
+    #[error("the store's listings lag behind its writes; use one that is strongly consistent")]
+    StaleListing,
     /// It does not do what is named here.
     #[error("the store must allow {0}: {1}")]
     Lacks(&'static str, Failure),
@@ -121,7 +135,7 @@ impl Store {
     }
 
     /// Tries the store out. It fails as [`Store::prove_conditions`] does, or if the store would keep
-    /// a garbled upload or refuses a kind of request. It waits out any other fault.
+    /// a garbled upload, lists wrongly or refuses a kind of request. It waits out any other fault.
     pub async fn probe(&self) -> Result<Checksums, ProbeError> {
         self.list_page(None, PARTS_PREFIX, None, Tries::UntilDenied).await?;
         let put = || self.bucket().put(KEY, wrong_payload(), Condition::None);
@@ -131,13 +145,15 @@ impl Store {
             let read = self.send(probe(Operation::Get, Tries::UntilDenied), read).await;
             read.map(drop).map_err(|why| ProbeError::Lacks("ranged reads", why))
         };
-        let (conditions, puts, parts) = tokio::join!(
+        let (conditions, puts, parts, listings) = tokio::join!(
             conditions_and_range,
             self.prove_verification("a PUT", put),
             self.prove_multipart(),
+            self.prove_listings(),
         );
         // In this order, wrong credentials are not reported as something that the store lacks.
         conditions?;
+        listings?;
         let checksums = [puts?, parts?];
         if !checksums.contains(&Checksums::Ignored) {
             return Ok(Checksums::Verified);
@@ -147,16 +163,48 @@ impl Store {
         Ok(Checksums::Ignored)
     }
 
-    /// Aborts the uploads that earlier probes have left unfinished. No sweep looks for those. If
-    /// another server is still using one, its probe begins another.
+    /// Removes the keys and unfinished uploads that earlier probes have left. No sweep looks for
+    /// those. If another server is still using one, its probe begins again.
     pub async fn abort_abandoned_probes(&self) {
         let uploads = self.list_uploads(None, PARTS_PREFIX, Tries::Many).await;
         let uploads = uploads.inspect_err(|why| tracing::warn!(%why, "cannot list uploads"));
+        let listed = self.list_page(None, LISTING_PREFIX, None, Tries::Many).await;
+        let keys: Vec<_> = listed.unwrap_or_default().0.into_iter().map(|it| it.key).collect();
         tokio::time::sleep(ABANDONED_AFTER).await;
+        if !keys.is_empty() {
+            let delete = || self.bucket().delete(&keys);
+            _ = self.send(probe(Operation::Delete, Tries::Many), delete).await;
+        }
         for upload in uploads.iter().flatten().filter(|upload| upload.key == PARTS_KEY) {
             let abort = || self.bucket().abort_upload(upload);
             _ = self.send(probe(Operation::Delete, Tries::Many), abort).await;
         }
+    }
+
+    async fn prove_listings(&self) -> Result<(), ProbeError> {
+        let request = |operation| probe(operation, Tries::UntilDenied);
+        for _ in 0..LISTING_TRIALS {
+            let prefix = format!("{LISTING_PREFIX}{:032x}/", self.nonce());
+            let keys = [(); LISTING_KEYS].map(|()| format!("{prefix}{:032x}", self.nonce()));
+            try_join_all(keys.iter().map(|key| {
+                let put = move || self.bucket().put(key, BODY.into(), Condition::None);
+                self.send(request(Operation::Put), put)
+            }))
+            .await?;
+            let listed = self.list(None, &prefix, Tries::UntilDenied).await?;
+            if !listed.is_sorted() {
+                return Err(ProbeError::UnsortedListing);
+            }
+            let is_listed = |key: &String| listed.iter().any(|object| object.key == *key);
+            let Some(key) = keys.iter().find(|key| !is_listed(key)) else { return Ok(()) };
+            match self.get(Request { key, ..request(Operation::Get) }, 0).await {
+                Ok(_) => return Err(ProbeError::StaleListing),
+                // This probe has stalled, and another server has taken its keys for abandoned.
+                Err(Failure::Missing) => self.pause(u32::MAX).await,
+                Err(failure) => return Err(failure.into()),
+            }
+        }
+        Err(ProbeError::StaleListing)
     }
 
     /// `write` sends a wrong payload. The store must refuse it, if need be once it is signed.

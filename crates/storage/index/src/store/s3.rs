@@ -56,13 +56,22 @@ pub struct S3Bucket {
     /// Empty, or ends in `/`.
     prefix: String,
     region: Arc<str>,
-    /// A checksum, since the URL may hold a password.
-    endpoint: u32,
+    endpoint: String,
     connector: Connector,
     signs_payloads: AtomicBool,
     /// S3's reply to a write repeats its checksum. A store may do so for PUTs and not for parts.
     put_echo: ExpectedHeader,
     part_echo: ExpectedHeader,
+}
+
+/// The one spelling of an endpoint. It leaves out any user and password, since it is stored and shown.
+fn endpoint_name(url: Option<&str>, region: &str) -> String {
+    let Some(url) = url else { return format!("AWS ({region})") };
+    let address = match reqwest::Url::parse(url) {
+        Ok(url) if url.has_host() => url.origin().ascii_serialization() + url.path(),
+        _ => url.rsplit('@').next().unwrap_or_default().escape_default().to_string(),
+    };
+    format!("{} ({region})", address.trim_end_matches('/'))
 }
 
 impl S3Bucket {
@@ -98,7 +107,7 @@ impl S3Bucket {
         }
         let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
         let region: Arc<str> = region.as_deref().unwrap_or("us-east-1").into();
-        let endpoint = format!("{region} {}", endpoint.unwrap_or_default());
+        let endpoint = endpoint_name(endpoint.as_deref(), &region);
         let s3 = builder
             .with_region(&*region)
             .with_bucket_name(bucket)
@@ -110,7 +119,7 @@ impl S3Bucket {
             s3,
             prefix,
             region,
-            endpoint: tidewell_layer::checksum(endpoint.as_bytes()),
+            endpoint,
             connector,
             signs_payloads: false.into(),
             put_echo: ExpectedHeader::default(),
@@ -205,8 +214,8 @@ fn split_url(url: &str) -> Option<(&str, String)> {
 
 #[async_trait]
 impl Bucket for S3Bucket {
-    fn endpoint(&self) -> Option<u32> {
-        Some(self.endpoint)
+    fn endpoint(&self) -> Option<&str> {
+        Some(&self.endpoint)
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {

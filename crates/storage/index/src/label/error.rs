@@ -1,0 +1,62 @@
+//! Why a bucket is refused. Each message says what the operator should run.
+
+use tidewell_types::{ClusterId, Malformed};
+
+use crate::store::{Failure, ReadError};
+
+/// Why a label could not be read or written, or does not admit this process.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum LabelError {
+    #[error(
+        "no cluster has used {url}; check the bucket, the prefix and the endpoint, or make a new \
+         cluster with `tidewell init --store {url}`"
+    )]
+    Empty { url: String },
+    #[error(
+        "{url} is in use, but has no label of this version; stop every server and controller, and \
+         run `tidewell init --upgrade --store {url}` with the controller's --dir or --etcd"
+    )]
+    Unlabelled { url: String },
+    #[error("{url} was labelled by a later version of Tidewell; run that version")]
+    LaterFormat { url: String },
+    #[error(
+        "the label {key} of {url} is damaged: {why}; put it back from a backup, or stop every \
+         server and controller and run `tidewell init --adopt --store {url}`"
+    )]
+    Damaged { url: String, key: String, why: Malformed },
+    #[error(
+        "{url} belongs to the cluster {owner}, and not to {given}; check --store and --cluster-id"
+    )]
+    OtherCluster { url: String, owner: ClusterId, given: ClusterId },
+    #[error(
+        "{url} belongs to the cluster named {name}, and not to {given}; correct --cluster, or \
+         rename the cluster with `tidewell init --store {url} --cluster {given}`"
+    )]
+    OtherName { url: String, name: String, given: String },
+    #[error(
+        "{url} is a copy of {original}; correct --store, or make the copy a cluster of its own \
+         with `tidewell init --adopt --store {url}`"
+    )]
+    Copy { url: String, original: String },
+    #[error(
+        "the label of {url} permits only {}, and {endpoint} might lead to a replica; prove that it \
+         does not with `tidewell endpoint add`, or if the store's address has changed, run \
+         `tidewell endpoint reset`",
+        permitted.join(" and ")
+    )]
+    UnknownEndpoint { url: String, endpoint: String, permitted: Vec<String> },
+    #[error(
+        "{endpoint} does not lead to the same store as {permitted}: they disagree on which of two \
+         conditional writes won, as a replica would"
+    )]
+    Replica { endpoint: String, permitted: String },
+    #[error("the label has no endpoint {endpoint}; see `tidewell endpoint list`")]
+    NoSuchEndpoint { endpoint: String },
+    #[error("{endpoint} can be removed only through another endpoint that the label permits")]
+    EndpointInUse { endpoint: String },
+    #[error("{key} cannot be written for now: {why}")]
+    NotWritten { key: String, why: Failure },
+    #[error(transparent)]
+    Unavailable(#[from] ReadError),
+}

@@ -1,0 +1,55 @@
+//! The text of a label, which `docs/formats.md` describes.
+
+use bytes::Bytes;
+use tidewell_layer::checksum;
+use tidewell_types::Malformed;
+
+use super::Label;
+
+/// The format of the whole bucket. Format 1 had one mutable root for each name, and no such line.
+const FORMAT: u64 = 2;
+
+pub(super) fn encode(label: &Label, number: u64) -> Bytes {
+    let Label { id, url, name, endpoints } = label;
+    let mut text = format!("format {FORMAT}\nnumber {number}\nid {id}\nstore {url}\n");
+    text.extend(name.iter().map(|name| format!("name {name}\n")));
+    text.extend(endpoints.iter().map(|endpoint| format!("endpoint {endpoint}\n")));
+    format!("{text}crc32c {:08x}\n", checksum(text.as_bytes())).into()
+}
+
+/// Decodes the label that was found under `number`.
+pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
+    let fields = Fields::verify(body)?;
+    let required = |name| fields.values(name).next().ok_or(Malformed("a line is missing"));
+    match required("format")?.parse::<u64>() {
+        Ok(FORMAT) => {}
+        Ok(format) if format > FORMAT => return Err(Malformed::LATER_FORMAT),
+        _ => return Err(Malformed("its format is not valid")),
+    }
+    if required("number")?.parse() != Ok(number) {
+        return Err(Malformed("its number is not that of its key"));
+    }
+    Ok(Label {
+        id: required("id")?.parse().map_err(|_| Malformed("its id is not valid"))?,
+        url: required("store")?.to_owned(),
+        name: fields.values("name").next().map(str::to_owned),
+        endpoints: fields.values("endpoint").map(str::to_owned).collect(),
+    })
+}
+
+/// Lines of the form `FIELD VALUE`, whose checksum has been verified. The old label had them too.
+pub(crate) struct Fields<'a>(&'a str);
+
+impl<'a> Fields<'a> {
+    pub(crate) fn verify(body: &'a [u8]) -> Result<Self, Malformed> {
+        let sealed = str::from_utf8(body).ok().and_then(|text| text.rsplit_once("crc32c "));
+        sealed
+            .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))
+            .map(|(text, _)| Fields(text))
+            .ok_or(Malformed("its checksum is wrong"))
+    }
+
+    pub(crate) fn values(&self, field: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.0.lines().filter_map(move |line| line.strip_prefix(field)?.strip_prefix(' '))
+    }
+}
