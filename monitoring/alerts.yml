@@ -103,12 +103,13 @@ groups:
           summary: "The store accepted a write from {{ $labels.instance }} with a wrong checksum"
           description: "Uploads are hashed instead, and unless the store verifies that, it would keep a garbled one. See Checksums in docs/operations.md."
 
-      - alert: TidewellCommitsAreUndated
-        expr: increase(tidewell_store_undated_commits_total[15m]) > 0
+      - alert: TidewellClocksDisagree
+        expr: tidewell_store_clock_skew_seconds > 10
+        for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Commits on {{ $labels.instance }} get no time stamp"
-          description: "A clock is wrong, or was, so retention and lsn-at stand still. See Clocks in docs/operations.md."
+          summary: "The clock of {{ $labels.instance }} is over 10 s from the store's"
+          description: "History is kept longer, and entries that the server dates may get wrong times. See Clocks in docs/operations.md."
 
   - name: tidewell-caches
     rules:

@@ -197,7 +197,7 @@ async fn server(
     };
     let boot = dice::number(..);
     let options = StoreOptions {
-        wall_clock: Arc::new(move || world::wall_seconds(clock_skew.load(Relaxed))),
+        wall_clock: Arc::new(move || world::wall_time(clock_skew.load(Relaxed))),
         part_bytes: one_of(&[16 << 10, 8 << 20, 8 << 20]),
         ..StoreOptions::new(boot)
     };
@@ -262,7 +262,7 @@ async fn limited_server(
     let (config, boot) =
         (tidewell_server::Config { memory_mb, link_mb_s, ..config }, dice::number(..));
     let options = StoreOptions {
-        wall_clock: Arc::new(|| world::wall_seconds(0)),
+        wall_clock: Arc::new(|| world::wall_time(0)),
         link_bytes_per_second: u64::from(link_mb_s) * 1_000_000,
         ..StoreOptions::new(boot)
     };

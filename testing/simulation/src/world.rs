@@ -89,6 +89,11 @@ pub fn wall_seconds(skew: i64) -> u64 {
     (START_SECONDS + now() / 1000).saturating_add_signed(skew)
 }
 
+/// The same, with the fraction of the second.
+pub fn wall_time(skew: i64) -> std::time::Duration {
+    std::time::Duration::from_millis(1000 * wall_seconds(skew) + now() % 1000)
+}
+
 /// Has `event` happen later, and then lets the host's process see what it did.
 pub fn after(host: Host, delay: u64, event: impl FnOnce() + 'static) {
     let order = EVENTS_SET.replace(EVENTS_SET.get() + 1);

@@ -26,7 +26,7 @@ pub use packing::{PACKABLE_BYTES, Record, pack, pack_quickly, was_slow_to_pack, 
 pub use redo::{InvalidRecord, Redo};
 pub use settings::{Retention, TenantSettings};
 pub use throttle::ThrottleCause;
-pub use time::unix_seconds;
+pub use time::{TimeRun, unix_seconds};
 
 /// The size of every page, in bytes.
 pub const PAGE_BYTES: usize = 8192;

@@ -1,6 +1,17 @@
-//! Times as people write them.
+//! The times of log entries, and times as people write them.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use crate::Lsn;
+
+/// Consecutive log entries that have the same time. The run begins after the end of the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TimeRun {
+    /// The position of the last of them.
+    pub end: Lsn,
+    /// Their time, in milliseconds since 1970.
+    pub unix_ms: u64,
+}
 
 /// Reads `now`, `10m ago`, `2030-01-31T12:00:00Z`, the same with an offset, or seconds since 1970, as the last of those.
 pub fn unix_seconds(text: &str, now: SystemTime) -> Option<u64> {

@@ -83,14 +83,6 @@ pub struct Config {
     /// Runs even on a store that verifies no upload, where one that is garbled loses durable data
     #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
     pub accept_unverified_uploads: bool,
-    // This makes retention and `lsn-at` go on at once, where they would stand still until the time
-    // that an earlier owner's clocks had reached. The gain is that wait, and was not measured. It
-    // is off because a server cannot tell that case from its own clocks being behind. Turn it on
-    // for one start, after checking both clocks. See journal/bug-wrong-clock-erased-history.md.
-    /// Vouch for the clocks, and date anew the commits whose time stamps are later than now. With
-    /// clocks that are behind, lsn-at then gives positions that are too new
-    #[arg(long)]
-    pub drop_future_stamps: bool,
     /// For tests: a file that says how many seconds ahead the clock is that retention goes by
     #[arg(long, hide = true)]
     pub clock_skew_file: Option<PathBuf>,

@@ -153,11 +153,14 @@ fn this_machine(
     let affordable = open_files.min(u64::from(config.memory_mb).max(512));
     let mut options = StoreOptions::new(boot).with_open_files(affordable);
     options.link_bytes_per_second = config.link_bytes_per_second();
-    options.drops_future_stamps = config.drop_future_stamps;
     if let Some(file) = config.clock_skew_file.clone() {
         let clock = options.wall_clock;
         let skew = move || fs::read_to_string(&file).ok()?.trim().parse().ok();
-        options.wall_clock = Arc::new(move || clock().saturating_add_signed(skew().unwrap_or(0)));
+        options.wall_clock = Arc::new(move || {
+            let now = clock();
+            let seconds = now.as_secs().saturating_add_signed(skew().unwrap_or(0));
+            Duration::new(seconds, now.subsec_nanos())
+        });
     }
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     options.accept_unverified_uploads = config.accept_unverified_uploads;

@@ -38,7 +38,6 @@ mod upload;
 pub use attach::{AttachError, Expect, attach, attach_within};
 pub use census::{Identity, NameState, census, identify, identify_with_objects};
 pub use challenge::{forget_challenge, has_challenge, write_challenge};
-pub use clock::{Dating, TimeInDoubt};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use creation::{announce_creation, fence_announced_creations, forget_creation};
 pub use deleter::{Deleter, Deletion};

@@ -223,7 +223,11 @@ impl Server {
         let (options, skew) = (bucket.options(), clock_skew.clone());
         let clock = options.wall_clock.clone();
         let options = StoreOptions {
-            wall_clock: Arc::new(move || clock().strict_add_signed(skew.load(Ordering::SeqCst))),
+            wall_clock: Arc::new(move || {
+                let now = clock();
+                let seconds = now.as_secs().strict_add_signed(skew.load(Ordering::SeqCst));
+                Duration::new(seconds, now.subsec_nanos())
+            }),
             part_bytes: setup.part_bytes,
             ..if setup.one_at_a_time { options.one_at_a_time() } else { options }
         };

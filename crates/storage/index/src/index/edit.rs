@@ -163,7 +163,7 @@ fn next_head(head: &Head, change: &Change<'_>) -> Result<Head, Rejection> {
     next.sequence = head.sequence.wrapping_add(1);
     next.horizon = head.horizon.max(change.horizon.unwrap_or_default());
     next.settings = change.settings.unwrap_or(head.settings);
-    next.timeline.propose(change.now, next.durable().lsn, next.horizon);
+    next.timeline.propose(change.now, next.horizon, change.remove, change.add);
     Ok(next)
 }
 

@@ -18,4 +18,4 @@ pub(crate) use map::{Chunk, ChunkRef};
 pub(crate) use snapshot::Head;
 pub use snapshot::Index;
 pub use summary::{NamedObject, RootSummary, summarize_chunk, summarize_root};
-pub(crate) use timeline::{Timeline, UNDATED};
+pub(crate) use timeline::{Stamp, Timeline};

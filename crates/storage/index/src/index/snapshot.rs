@@ -146,26 +146,12 @@ impl Index {
         self.memory_bytes
     }
 
-    /// A position that was durable by the end of this Unix second: the newest one on record.
-    ///
-    /// `None` if that is before the tenant was made, or before the history that it keeps. Older
-    /// times are recorded more coarsely. The answer may be just below the horizon.
-    pub fn lsn_at(&self, unix_seconds: u64) -> Option<Lsn> {
-        self.head.timeline.lsn_at(unix_seconds)
-    }
-
     /// Where retention lets the horizon go: past what is old both by the wall clocks and by measured time.
     pub(crate) fn retention_horizon(&self, now: Option<Moment>) -> Lsn {
         let (retention, durable) = (self.head.settings.retention, self.durable().lsn);
-        let (period_seconds, timeline) = (retention.min_seconds(), &self.head.timeline);
         let by_time = match retention {
             Retention::Positions { min_seconds: 0, .. } => Some(durable),
-            _ => now.and_then(|now| {
-                // One more second, because only whole seconds are recorded.
-                let seconds = now.earliest_seconds.checked_sub(period_seconds)?.checked_sub(1)?;
-                let measured_ms = now.measured_ms.checked_sub(period_seconds.checked_mul(1000)?)?;
-                timeline.lsn_at(seconds).min(timeline.lsn_before_measured(measured_ms))
-            }),
+            _ => now.and_then(|now| self.head.timeline.older_than(retention.min_seconds(), now)),
         };
         by_time.unwrap_or_default().min(retention.highest_horizon(durable)).max(self.horizon())
     }

@@ -21,7 +21,6 @@ use super::pace::Pace;
 use super::pins::Pins;
 use super::s3::{OpenError, S3Bucket};
 use super::turns::Turns;
-use crate::clock::Clock;
 use crate::floors::Floors;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -48,7 +47,6 @@ pub(super) struct Shared {
     pub(super) hedging: Mutex<Hedging>,
     pub(super) metrics: Metrics,
     pins: Pins,
-    clock: Clock,
     floors: Floors,
     random: Mutex<fastrand::Rng>,
 }
@@ -108,7 +106,6 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
-            clock: Clock::new(),
             floors: Floors::default(),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
@@ -163,14 +160,6 @@ impl Store {
 
     pub(crate) fn pins(&self) -> &Pins {
         &self.0.pins
-    }
-
-    pub(crate) fn clock(&self) -> &Clock {
-        &self.0.clock
-    }
-
-    pub(crate) fn note_undated_commit(&self) {
-        self.0.metrics.undated_commits.inc();
     }
 
     pub(crate) fn nonce(&self) -> u128 {
@@ -248,8 +237,8 @@ impl Store {
         }
         if result.is_ok() && request.operation == Operation::Put {
             self.0.metrics.written_bytes.inc_by(request.bytes);
-            // From the probe on, so that a step is seen even by a server that has no tenant yet.
-            self.read_clocks();
+            let skew = self.bucket().clock_seconds().map(|it| it.abs_diff(self.unix_ms() / 1000));
+            self.0.metrics.clock_skew_seconds.set(skew.unwrap_or(0) as i64);
         }
         result
     }

@@ -40,7 +40,7 @@ pub(super) struct Metrics {
     pub(super) read_bytes: Counter,
     pub(super) written_bytes: Counter,
     pub(super) hedges: Counter,
-    pub(super) undated_commits: Counter,
+    pub(super) clock_skew_seconds: Gauge,
     pub(super) ignores_checksums: Gauge,
 }
 
@@ -54,7 +54,7 @@ impl Metrics {
             read_bytes: Counter::default(),
             written_bytes: Counter::default(),
             hedges: Counter::default(),
-            undated_commits: Counter::default(),
+            clock_skew_seconds: Gauge::default(),
             ignores_checksums: Gauge::default(),
         }
     }
@@ -82,8 +82,8 @@ impl Metrics {
         registry.register("read_bytes", "Bytes read from the store", self.read_bytes.clone());
         registry.register("written_bytes", "Bytes written to it", self.written_bytes.clone());
         registry.register("hedges", "Second requests for slow reads", self.hedges.clone());
-        let help = "Commits that got no time stamp because a clock is wrong, or was";
-        registry.register("undated_commits", help, self.undated_commits.clone());
+        let help = "How far the server's clock was from the store's at the last write";
+        registry.register("clock_skew_seconds", help, self.clock_skew_seconds.clone());
         let help = "1 if the store accepted a write with a wrong checksum at start-up";
         registry.register("ignores_checksums", help, self.ignores_checksums.clone());
     }

@@ -3,19 +3,16 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-/// Tells the local time in Unix seconds.
-pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+/// Tells the local time, as the time since 1970.
+pub type WallClock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// The limits of a [`Store`](crate::Store). Any of the counts may be as low as 1.
 #[derive(Clone)]
 pub struct StoreOptions {
     /// Seeds nonces and jitter. Give each run of a process a new one.
     pub seed: u64,
-    /// The local clock. Only retention and `lsn-at` use it.
+    /// The local clock. Retention uses it, and it dates the entries that have no time of their own.
     pub wall_clock: WallClock,
-    // The server's `--drop-future-stamps` sets this, and says what it gains and why it is off.
-    /// Whether an earlier owner's clocks are taken to have been wrong if they had reached a later time than now.
-    pub drops_future_stamps: bool,
     /// What the link carries each way. Bulk transfers leave a tenth of it to small requests.
     pub link_bytes_per_second: u64,
     /// Requests in flight in all, and so open sockets.
@@ -53,8 +50,7 @@ impl StoreOptions {
     pub fn new(seed: u64) -> Self {
         StoreOptions {
             seed,
-            wall_clock: Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().map_or(0, |t| t.as_secs())),
-            drops_future_stamps: false,
+            wall_clock: Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
             link_bytes_per_second: 1_250_000_000,
             connections: 256,
             uploads: 64,

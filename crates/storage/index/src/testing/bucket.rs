@@ -71,7 +71,7 @@ impl TestBucket {
     /// The default options, with a new seed and a local clock that agrees with the store's.
     pub fn options(&self) -> StoreOptions {
         let (shared, seed) = (self.shared.clone(), self.shared.random.lock().u64(..));
-        let wall_clock: WallClock = Arc::new(move || shared.seconds());
+        let wall_clock: WallClock = Arc::new(move || shared.time());
         StoreOptions { wall_clock, ..StoreOptions::new(seed) }
     }
 
@@ -354,8 +354,12 @@ impl TestBucket {
 
 impl Shared {
     fn seconds(&self) -> u64 {
+        self.time().as_secs()
+    }
+
+    fn time(&self) -> Duration {
         let (seconds, set_at) = *self.clock.lock();
-        seconds + set_at.elapsed().as_secs()
+        Duration::from_secs(seconds) + set_at.elapsed()
     }
 
     fn land_later(&self, rest: Rest) {
