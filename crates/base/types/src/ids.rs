@@ -48,12 +48,70 @@ number! {
     Generation(u64)
 }
 number! {
-    /// Tells apart tenants that had the same name: the generation that created this one.
+    /// Tells apart the histories that a name has had: the generation that created, restored or
+    /// undeleted this one.
     Incarnation(u64)
 }
 number! {
     /// A page server's number within its cluster.
     ServerId(u32)
+}
+
+macro_rules! random_id {
+    ($(#[$doc:meta])* $name:ident, $what:literal) => {
+        $(#[$doc])*
+        ///
+        /// It is random. As text it is 32 hexadecimal digits.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize, ToSchema)]
+        #[serde(into = "String", try_from = "String")]
+        #[schema(value_type = String, pattern = "^[0-9a-f]{32}$")]
+        pub struct $name(pub u128);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{:032x}", self.0)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = Error;
+
+            fn from_str(text: &str) -> Result<Self, Error> {
+                match u128::from_str_radix(text, 16) {
+                    Ok(id) if text.len() == 32 && !text.starts_with('+') => Ok(Self(id)),
+                    _ => Err(Error::invalid(concat!($what, " is 32 hexadecimal digits"))),
+                }
+            }
+        }
+
+        impl From<$name> for String {
+            fn from(id: $name) -> String {
+                id.to_string()
+            }
+        }
+
+        impl TryFrom<String> for $name {
+            type Error = Error;
+
+            fn try_from(text: String) -> Result<Self, Error> {
+                text.parse()
+            }
+        }
+    };
+}
+
+random_id! {
+    /// Identifies a cluster. `tidewell init` makes it and writes it to the bucket's label.
+    ClusterId, "a cluster id"
+}
+random_id! {
+    /// Identifies one attachment, even if two were wrongly given the same generation.
+    Nonce, "a nonce"
+}
+random_id! {
+    /// Identifies a [`Revocation`](crate::Revocation), in the records and in the bucket.
+    RevocationId, "a revocation's id"
 }
 
 /// A running hash of a log, which tells apart two histories that reach the same position.

@@ -110,13 +110,17 @@ pub async fn attach_within(
     let attach = Attach { key, generation, nonce: store.nonce(), expect };
     let Won { version, root, replaced, markers: first } = attach.fence(budget, &mut memory).await?;
     let markers = attach.check_inheritance(&root.head, &replaced).await?;
-    let is_creation = root.head.namespace.incarnation.0 == generation.0;
+    let is_creation = root.head.namespace.created.0 == generation.0;
     let listed = if is_creation { &first } else { &markers };
     let (origins, marking) = (listed.origins(), mark(store, tenant, root.head.floor()));
     let (marked, ()) = tokio::join!(biased; marking, listed.mark_sole_origin(store, tenant));
     marked.map_err(|stored| AttachError::Superseded { stored })?;
     store.floors().raise(tenant, root.head.floor(), &origins);
-    store.floors().drop_those_of_other_tenants(tenant, root.head.namespace.incarnation, &origins);
+    store.floors().drop_those_of_other_tenants(
+        tenant,
+        tidewell_types::Incarnation(root.head.namespace.created.0),
+        &origins,
+    );
     let tenure = Tenure::begin(store, &root.head.timeline).after_unsaved(markers.bare_attaches());
     loop {
         match key.load(root.clone(), Tries::ForEver).await {
@@ -226,7 +230,7 @@ impl Attach<'_> {
                     root
                 }
             };
-            let is_creation = root.head.namespace.incarnation.0 == self.generation.0;
+            let is_creation = root.head.namespace.created.0 == self.generation.0;
             if is_creation && let Err(refusal) = self.check_name_is_free(replaced, floor).await {
                 // The objects may be those of a rival's tenant, which has only just been created.
                 if self.key.read().await.condition() == condition {
@@ -303,7 +307,7 @@ impl Attach<'_> {
         head: &Head,
         replaced: &[Floor],
     ) -> Result<Markers, AttachError> {
-        if head.namespace.incarnation.0 == self.generation.0 {
+        if head.namespace.created.0 == self.generation.0 {
             return Ok(Markers::default());
         }
         for &last in replaced {
@@ -355,7 +359,12 @@ impl Attach<'_> {
         let create = |settings| {
             let (tenant, incarnation) = (key.tenant.clone(), Incarnation(generation.0));
             let now = Tenure::begin(key.store, &Timeline::default()).now(key.store);
-            let head = Head::first(Namespace { tenant, incarnation }, nonce, settings, now);
+            let head = Head::first(
+                Namespace { tenant, created: Generation(incarnation.0) },
+                nonce,
+                settings,
+                now,
+            );
             Ok(Step::Propose(Root {
                 head,
                 chunks: Vec::new(),
@@ -387,7 +396,7 @@ impl Attach<'_> {
                 Err(AttachError::Deleted { stored })
             }
             (Decoded::Live(root), Expect::Existing(wanted))
-                if root.head.namespace.incarnation != wanted =>
+                if tidewell_types::Incarnation(root.head.namespace.created.0) != wanted =>
             {
                 Err(AttachError::Deleted { stored })
             }

@@ -101,7 +101,7 @@ fn identity_in(found: Found<Decoded>, tenant: &TenantName) -> Result<Identity, C
     }
     let (_, decoded) = found.required(|| keys::index(tenant))?;
     let incarnation = match &decoded {
-        Decoded::Live(root) => Some(root.head.namespace.incarnation),
+        Decoded::Live(root) => Some(tidewell_types::Incarnation(root.head.namespace.created.0)),
         Decoded::Tombstone { .. } => None,
     };
     Ok(Identity { incarnation, generation: decoded.generation() })

@@ -53,15 +53,15 @@ pub fn heat_of(tenant: &TenantName) -> String {
 }
 
 /// The key of a tenant's heat map.
-pub fn heat(Namespace { tenant, incarnation }: &Namespace) -> String {
+pub fn heat(Namespace { tenant, created: incarnation }: &Namespace) -> String {
     format!("{HEAT}{tenant}/{incarnation}")
 }
 
 /// The incarnation in the key of a heat map. `None` for any other key.
 pub fn parse_heat(key: &str) -> Option<Incarnation> {
     let (tenant, rest) = key.strip_prefix(HEAT)?.split_once('/')?;
-    let namespace = Namespace { tenant: tenant.parse().ok()?, incarnation: rest.parse().ok()? };
-    (heat(&namespace) == key).then_some(namespace.incarnation)
+    let namespace = Namespace { tenant: tenant.parse().ok()?, created: rest.parse().ok()? };
+    (heat(&namespace) == key).then_some(tidewell_types::Incarnation(namespace.created.0))
 }
 
 /// What the keys of all floor markers of a name start with.
@@ -123,7 +123,7 @@ pub fn parse_object(key: &str) -> Option<ObjectName> {
     let (generation, counter) = rest.split_once('-')?;
     let (tenant, incarnation) = (tenant.parse().ok()?, incarnation.parse().ok()?);
     let name = ObjectName {
-        namespace: Arc::new(Namespace { tenant, incarnation }),
+        namespace: Arc::new(Namespace { tenant, created: incarnation }),
         generation: generation.parse().ok()?,
         counter: counter.parse().ok()?,
     };

@@ -37,8 +37,11 @@ pub(crate) struct Needs {
 impl Needs {
     /// Whether the object, or an upload of it, belongs to work that may still end in a commit.
     pub(crate) fn may_be_added(&self, name: &ObjectName) -> bool {
-        let ours = (self.index.namespace().incarnation, self.index.generation());
-        let its = (name.namespace.incarnation, name.generation);
+        let ours = (
+            tidewell_types::Incarnation(self.index.namespace().created.0),
+            self.index.generation(),
+        );
+        let its = (tidewell_types::Incarnation(name.namespace.created.0), name.generation);
         its > ours
             || name.generation > ours.1
             || its == ours

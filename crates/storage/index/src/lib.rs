@@ -53,7 +53,7 @@ pub use ledger::{Names, NewObject};
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub};
 pub use store::{
     Body, Bucket, Checksums, Condition, Download, Failure, Listed, ObjectInfo, OpenError, Payload,
-    Priority, ProbeError, ReadError, Receipt, S3Bucket, Store, StoreOptions, Trial,
+    Priority, ProbeError, ReadError, S3Bucket, Store, StoreOptions, StoredPart, Trial,
     UnfinishedUpload, Version, WallClock,
 };
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index, reserve_for_index};

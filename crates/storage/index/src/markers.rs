@@ -210,7 +210,7 @@ impl Markers {
     pub(crate) fn left_open_by(&self, stored: &Head) -> Option<Floor> {
         let newest = self.marked.iter().copied().max()?;
         let is_open = newest.generation != stored.generation || newest.sequence > stored.sequence;
-        (is_open && newest.generation.0 >= stored.namespace.incarnation.0).then_some(newest)
+        (is_open && newest.generation.0 >= stored.namespace.created.0).then_some(newest)
     }
 
     /// The keys of those that the marker of `head` makes needless, and of the seals in whose place a late
@@ -230,7 +230,7 @@ fn is_seal(bytes: u64) -> bool {
 /// Within an incarnation every write raises the sequence number. So a lower generation is not enough:
 /// an attach may have been made on a root that had been put back.
 fn precedes(marker: Floor, head: &Head) -> bool {
-    marker.generation.0 < head.namespace.incarnation.0
+    marker.generation.0 < head.namespace.created.0
         || marker.generation <= head.generation && marker.sequence < head.sequence
 }
 

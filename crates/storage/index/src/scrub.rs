@@ -249,7 +249,7 @@ impl Audit<'_> {
                 Err(error) => report.note(error),
             }
         }
-        let unnamed = unnamed.into_iter().map(|(key, bytes)| Listed { key, bytes });
+        let unnamed = unnamed.into_iter().map(|(key, bytes)| Listed { key, bytes, version: crate::Version(String::new()) });
         report.orphans = unnamed.map(|object| orphan(object, index.generation())).collect();
         if !report.damaged.is_empty() {
             self.forgive_dropped(&mut report).await;
@@ -272,7 +272,7 @@ impl Audit<'_> {
             // A borrowed layer is under another prefix, so ask for it by name.
             None => {
                 let last_byte = bytes.saturating_sub(1)..*bytes;
-                self.store.read(object, last_byte, Priority::Background).await?;
+                self.store.read(layer, last_byte, Priority::Background).await?;
             }
         }
         if self.deep { self.verify(layer).await } else { Ok(None) }
@@ -282,7 +282,7 @@ impl Audit<'_> {
     async fn verify(self, layer: &Layer) -> Result<Option<Finding>, ReadError> {
         let Layer { object, bytes, .. } = layer;
         let download = || async {
-            self.store.download(object, 0..*bytes, Priority::Background).next(*bytes as usize).await
+            self.store.download(layer, 0..*bytes, Priority::Background).next(*bytes as usize).await
         };
         let verify = |file: &Bytes| tidewell_layer::verify(layer, file);
         let checked = self
@@ -314,7 +314,7 @@ fn layers_of(index: &Index) -> HashMap<String, &Layer> {
     layers.map(|layer| (layer.object.to_string(), layer)).collect()
 }
 
-fn orphan(Listed { key, bytes }: Listed, stored: Generation) -> Orphan {
+fn orphan(Listed { key, bytes, .. }: Listed, stored: Generation) -> Orphan {
     let of_heat = keys::parse_heat(&key).map(|incarnation| Generation(incarnation.0));
     let generation = keys::parse_object(&key).map(|name| name.generation).or(of_heat);
     let garbage = generation.is_some_and(|generation| generation < stored);

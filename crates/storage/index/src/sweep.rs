@@ -90,7 +90,7 @@ impl Sweeper {
             store.list_uploads(Some(tenant), &prefix, Tries::Many),
         )
         .map_err(|failure| ReadError::unavailable(&prefix, failure))?;
-        if self.ledger.namespace().incarnation.0 > 1 {
+        if self.ledger.namespace().created.0 > 1 {
             let prefix = keys::heat_of(tenant);
             let maps = store.list(Some(tenant), &prefix, Tries::Many).await;
             objects.extend(maps.map_err(|failure| ReadError::unavailable(&prefix, failure))?);
@@ -187,7 +187,9 @@ async fn orphans(needs: &Needs, pins: &Pins, objects: Vec<Listed>) -> Vec<Listed
         }
     }
     let is_orphan = |key: &str| match keys::parse_heat(key) {
-        Some(incarnation) => incarnation < needs.index.namespace().incarnation,
+        Some(incarnation) => {
+            incarnation < tidewell_types::Incarnation(needs.index.namespace().created.0)
+        }
         None => keys::parse_object(key).is_some_and(|name| {
             !named.contains(&name) && !needs.may_be_added(&name) && !pins.is_held(&name)
         }),

@@ -51,7 +51,7 @@ impl Tombstone {
             Found::Whole(_, index) if traces.refute(&index) => false,
             Found::Whole(_, Decoded::Tombstone { generation, .. }) => generation >= self.generation,
             Found::Whole(_, Decoded::Live(root)) => {
-                root.head.namespace.incarnation.0 >= self.generation.0
+                root.head.namespace.created.0 >= self.generation.0
             }
             Found::Missing | Found::Unreadable(..) => false,
         }
@@ -134,7 +134,7 @@ async fn replace_root(
         let Decoded::Live(root) = decoded else {
             return Ok(Deletion::Found(Tombstone { tenant: tenant.clone(), generation: stored }));
         };
-        let incarnation = root.head.namespace.incarnation;
+        let incarnation = tidewell_types::Incarnation(root.head.namespace.created.0);
         if incarnation != meant {
             return Err(DeleteError::Spared { incarnation, stored });
         }
@@ -193,13 +193,15 @@ pub async fn delete_unreadable<E>(
             later
         }
         Found::Whole(_, Decoded::Live(root)) if has_gone_back => {
-            let indexed = (root.head.namespace.incarnation, root.head.generation);
+            let indexed =
+                (tidewell_types::Incarnation(root.head.namespace.created.0), root.head.generation);
             // An accepted rollback to an earlier tenant leaves a later one's objects, of lower generations.
             let newer = newest_object(key).await.filter(|&(_, newest)| newest > indexed.1);
             newer.max(Some(indexed))
         }
         Found::Whole(_, Decoded::Live(root)) => {
-            let (incarnation, stored) = (root.head.namespace.incarnation, root.head.generation);
+            let (incarnation, stored) =
+                (tidewell_types::Incarnation(root.head.namespace.created.0), root.head.generation);
             // If a chunk is missing because a commit dropped it, the condition no longer holds.
             let loaded = key.load(root, Tries::ForEver).await;
             if !matches!(loaded, Err(IndexError::Corrupt(why)) if why.is_damage()) {
@@ -411,7 +413,7 @@ pub async fn purge_dead(store: &Store, tenant: &TenantName, floors: &FloorSet) {
                 return tracing::warn!(%tenant, "the index has gone back, so nothing is purged");
             }
             Found::Whole(_, Decoded::Tombstone { generation, .. }) => generation,
-            Found::Whole(_, Decoded::Live(root)) => Generation(root.head.namespace.incarnation.0),
+            Found::Whole(_, Decoded::Live(root)) => Generation(root.head.namespace.created.0),
             Found::Missing | Found::Unreadable(..) => return,
         };
         if purge_once(store, &Tombstone { tenant: tenant.clone(), generation }, floors).await {
@@ -428,7 +430,7 @@ pub(crate) async fn newest_object(key: IndexKey<'_>) -> Option<(Incarnation, Gen
     let writer_of = |key: &str| {
         let name = keys::parse_object(key)?;
         let common = key[..=key.rfind('-')?].to_owned();
-        Some(((name.namespace.incarnation, name.generation), common))
+        Some(((tidewell_types::Incarnation(name.namespace.created.0), name.generation), common))
     };
     let list = || store.list_groups(Some(tenant), &prefix, Tries::ForEver, writer_of);
     let writers = insist(store, list).await;

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::ledger::NewObject;
 use crate::store::{
-    Failure, Lane, Operation, Payload, Receipt, Request, Store, Tries, UnfinishedUpload,
+    Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries, UnfinishedUpload,
 };
 
 /// The proof that a layer is in the store. Only a commit can make it part of the tenant.
@@ -56,9 +56,9 @@ pub struct Upload {
     unsent_bytes: usize,
     multipart: Option<Arc<UnfinishedUpload>>,
     most_in_flight: usize,
-    /// Each gives its part's number, and its receipt unless the store has lost the upload.
-    in_flight: JoinSet<(usize, Option<Receipt>)>,
-    receipts: Vec<Option<Receipt>>,
+    /// Each gives its part's number, and its acknowledgement unless the store has lost the upload.
+    in_flight: JoinSet<(usize, Option<StoredPart>)>,
+    parts: Vec<Option<StoredPart>>,
 }
 
 impl Store {
@@ -74,7 +74,7 @@ impl Store {
             multipart: None,
             most_in_flight: self.options().parts_in_flight,
             in_flight: JoinSet::new(),
-            receipts: Vec::new(),
+            parts: Vec::new(),
         }
     }
 }
@@ -147,8 +147,8 @@ impl Upload {
             }
         };
         self.wait_for_parts(self.most_in_flight.saturating_sub(1)).await;
-        let part = self.receipts.len();
-        self.receipts.push(None);
+        let part = self.parts.len();
+        self.parts.push(None);
         self.in_flight.spawn(async move {
             let put = || store.bucket().put_part(&upload, part, payload.clone());
             (part, store.send(request(&tenant, &upload.key, payload.bytes()), put).await.ok())
@@ -170,8 +170,8 @@ impl Upload {
 
     async fn wait_for_parts(&mut self, most_in_flight: usize) {
         while self.in_flight.len() > most_in_flight {
-            if let Some(Ok((part, receipt))) = self.in_flight.join_next().await {
-                self.receipts[part] = receipt;
+            if let Some(Ok((part, stored_part))) = self.in_flight.join_next().await {
+                self.parts[part] = stored_part;
             }
         }
     }
@@ -187,14 +187,14 @@ impl Upload {
             self.send_part(last_part).await;
         }
         self.wait_for_parts(0).await;
-        let Some(receipts) = self.receipts.iter().cloned().collect::<Option<Vec<_>>>() else {
+        let Some(parts) = self.parts.iter().cloned().collect::<Option<Vec<_>>>() else {
             return false;
         };
         let (store, end) = (&self.store, self.pushed_bytes);
         // The store does a piece of work for each part, so this is given time like a transfer.
-        let request = request(tenant, &upload.key, (receipts.len() as u64) << 16);
+        let request = request(tenant, &upload.key, (parts.len() as u64) << 16);
         let complete = || async {
-            match store.bucket().complete_upload(upload, &receipts, self.taken_checksum).await {
+            match store.bucket().complete_upload(upload, &parts, self.taken_checksum).await {
                 // The store holds other parts than it was sent, so asking again cannot succeed.
                 Err(Failure::ChecksumMismatch) => Err(Failure::Missing),
                 outcome => outcome,

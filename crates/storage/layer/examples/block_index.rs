@@ -18,7 +18,7 @@ use std::time::Instant;
 
 use fastrand::Rng;
 use tidewell_layer::{Finished, LayerId, LayerWriter, Namespace, ObjectName, Table, Version};
-use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo, Record};
+use tidewell_types::{Generation, Lsn, PAGE_BYTES, PageNo, Record};
 
 /// The runs in all copies of a table together.
 const TOTAL_RUNS: usize = 30_000_000;
@@ -78,7 +78,7 @@ fn log(rng: &mut Rng, records: usize, images: f64, page: fn(&mut Rng) -> u64) ->
 
 /// Writes a layer whose page images compress to between 3,500 and 5,500 bytes.
 fn write_layer(writes: &[Write]) -> Finished {
-    let namespace = Namespace { tenant: "t".parse().unwrap(), incarnation: Incarnation(1) };
+    let namespace = Namespace { tenant: "t".parse().unwrap(), created: Generation(1) };
     let name = ObjectName { namespace: Arc::new(namespace), generation: Generation(1), counter: 0 };
     let (mut writer, mut rng) = (LayerWriter::new(name, LayerId([1; 16])), Rng::with_seed(2));
     let mut bytes = [0; 2 * PAGE_BYTES];

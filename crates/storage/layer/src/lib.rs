@@ -14,7 +14,7 @@ mod verify;
 mod writer;
 
 pub use block::{Block, Version, Versions};
-pub use name::{Layer, LayerId, Namespace, ObjectName, PageMask};
+pub use name::{Layer, LayerId, LayerPlace, Namespace, ObjectName, PageMask, index_key};
 pub use stratum::{Stratum, StratumKind, Tile, TimeRange};
 pub use table::{Chain, Footer, Table};
 pub use verify::{checksum, verify, walk};

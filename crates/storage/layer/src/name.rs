@@ -3,19 +3,23 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidewell_types::{Generation, Incarnation, PageNo, TenantName};
+use tidewell_types::{Generation, PageNo, TenantName};
 
-/// The part of the bucket that holds the objects of one incarnation of a tenant.
+/// The directory of a tenant's objects. It lasts through restores and undeletes, each of which
+/// gives the tenant a new incarnation, so it does not tell which incarnation is current.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Namespace {
     /// The tenant's name.
     pub tenant: TenantName,
-    /// Which tenant of that name.
-    pub incarnation: Incarnation,
+    /// The generation that created the tenant, which tells it from others that had the name.
+    pub created: Generation,
 }
 
-/// The name of an immutable object. It is never used twice; `Display` gives its key in the bucket.
+/// The name of an immutable object. It is never used twice.
+///
+/// `Display` gives its key under `objects/`. An inline layer is not stored there: see [`Layer::key`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ObjectName {
     /// Whose object it is. A whole name leaves room for branches, which read their parent's.
@@ -28,8 +32,8 @@ pub struct ObjectName {
 
 impl fmt::Display for ObjectName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Namespace { tenant, incarnation } = &*self.namespace;
-        write!(f, "objects/{tenant}/{incarnation}/{}-{}", self.generation, self.counter)
+        let Namespace { tenant, created } = &*self.namespace;
+        write!(f, "objects/{tenant}/{created}/{}-{}", self.generation, self.counter)
     }
 }
 
@@ -59,14 +63,61 @@ impl PageMask {
     }
 }
 
+/// The key of a tenant's index with this number. Higher numbers sort first.
+pub fn index_key(tenant: &TenantName, number: u64) -> String {
+    format!("index/{tenant}/{:016x}", u64::MAX - number)
+}
+
+/// Where a layer's bytes are: in an object of its own, which is the default, or *inline* at the
+/// start of an index object.
+///
+/// Readers share a layer before it is committed, and only the commit knows its index's number. So
+/// the committer sets the place through the shared reference.
+#[derive(Debug, Default)]
+pub struct LayerPlace(AtomicU64);
+
+impl LayerPlace {
+    /// The number of the index that holds the layer, if it is inline. Numbers start at 1.
+    pub fn index_number(&self) -> Option<u64> {
+        Some(self.0.load(Ordering::Acquire)).filter(|&number| number != 0)
+    }
+
+    /// Records that the layer is inline in this index. Only the committer may call this.
+    pub fn set_index_number(&self, number: u64) {
+        self.0.store(number, Ordering::Release);
+    }
+}
+
+impl From<Option<u64>> for LayerPlace {
+    fn from(index_number: Option<u64>) -> LayerPlace {
+        LayerPlace(AtomicU64::new(index_number.unwrap_or(0)))
+    }
+}
+
+impl Clone for LayerPlace {
+    fn clone(&self) -> LayerPlace {
+        self.index_number().into()
+    }
+}
+
+impl PartialEq for LayerPlace {
+    fn eq(&self, other: &LayerPlace) -> bool {
+        self.index_number() == other.index_number()
+    }
+}
+
+impl Eq for LayerPlace {}
+
 /// A finished layer file, as the remote index describes it.
 ///
 /// A process has one `Arc<Layer>` for each layer of an attachment. Holding it keeps the object
 /// from being deleted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layer {
-    /// Its object.
+    /// Its name.
     pub object: ObjectName,
+    /// Where its bytes are.
+    pub place: LayerPlace,
     /// The identity of its bytes.
     pub id: LayerId,
     /// The size of the file.
@@ -80,6 +131,19 @@ pub struct Layer {
 }
 
 impl Layer {
+    /// The key of the object that begins with the layer's bytes.
+    pub fn key(&self) -> String {
+        match self.place.index_number() {
+            Some(number) => index_key(&self.object.namespace.tenant, number),
+            None => self.object.to_string(),
+        }
+    }
+
+    /// Whether it is stored at the start of an index object.
+    pub fn is_inline(&self) -> bool {
+        self.place.index_number().is_some()
+    }
+
     /// Where the table and the footer are.
     pub fn tail(&self) -> Range<u64> {
         self.bytes.saturating_sub(self.tail_bytes.into())..self.bytes

@@ -127,6 +127,7 @@ impl LayerWriter {
         let layer = Layer {
             bytes: self.bytes(),
             object: self.object,
+            place: Default::default(),
             id: self.id,
             tail_bytes: tail.len() as u32,
             checksum: self.checksum.finalize() as u32,

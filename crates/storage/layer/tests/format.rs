@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use tidewell_layer::*;
-use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo, Record, SyntheticRedo};
+use tidewell_types::{Generation, Lsn, PAGE_BYTES, PageNo, Record, SyntheticRedo};
 
 /// A page, a position, the length of a record, and whether it is a base.
 type Shape = (u64, u64, usize, bool);
@@ -17,7 +17,7 @@ fn record(number: usize, length: usize) -> Vec<u8> {
 }
 
 fn write(id: u8, shapes: &[Shape]) -> (Layer, Table, Vec<u8>) {
-    let namespace = Namespace { tenant: "t".parse().unwrap(), incarnation: Incarnation(1) };
+    let namespace = Namespace { tenant: "t".parse().unwrap(), created: Generation(1) };
     let name = ObjectName { namespace: Arc::new(namespace), generation: Generation(1), counter: 0 };
     let (mut writer, mut file) = (LayerWriter::new(name, LayerId([id; 16])), Vec::new());
     for (number, &(page, lsn, length, is_base)) in shapes.iter().enumerate() {

@@ -189,7 +189,7 @@ impl Fetcher {
         self.metrics.ranged_fetches.inc();
         let (store, layer) = (self.store.clone(), layer.clone());
         async move {
-            let read = store.read(&layer.object, range, priority).await;
+            let read = store.read(&layer, range, priority).await;
             read.map_err(|error| Error::from_store(&layer.object, error))
         }
     }
@@ -299,7 +299,7 @@ impl Fetcher {
     ) {
         let range = claims[0].extent.range.start..claims[claims.len() - 1].extent.range.end;
         let small = claims.len() == 1 && claims[0].extent.bytes() <= SMALL_BYTES;
-        let mut stream = self.store.download(&layer.object, range.clone(), priority);
+        let mut stream = self.store.download(&layer, range.clone(), priority);
         let mut claims = claims.into_iter();
         while let Some(claim) = claims.next() {
             let bytes = claim.extent.bytes();
@@ -308,7 +308,7 @@ impl Fetcher {
                 None => self.buffers.clone().acquire_many_owned(bytes as u32).await.ok(),
             };
             let data = match small {
-                true => self.store.read(&layer.object, range.clone(), priority).await,
+                true => self.store.read(&layer, range.clone(), priority).await,
                 false => stream.next(bytes as usize).await,
             };
             match data {

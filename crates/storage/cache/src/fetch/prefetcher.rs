@@ -138,7 +138,7 @@ impl Prefetcher {
             }
             allowance.left -= footprint(bytes) as f64;
         }
-        let mut stream = self.store.download(&layer.object, extent.range, Priority::Background);
+        let mut stream = self.store.download(&layer, extent.range, Priority::Background);
         let data = match called_off.run_until_cancelled(stream.next(bytes as usize)).await {
             Some(data) => data.map_err(|error| Error::from_store(&layer.object, error)),
             None => Err(Error::interrupted()),

@@ -15,7 +15,7 @@ use tidewell_cache::{Config, Error, LayerCache, LocalFiles, Staged};
 use tidewell_index::testing::{Faults, TestBucket};
 use tidewell_index::{Store, StoreOptions};
 use tidewell_layer::{Finished, Layer, LayerId, LayerWriter, Namespace, ObjectName, Version};
-use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo, Record};
+use tidewell_types::{Generation, Lsn, PAGE_BYTES, PageNo, Record};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -203,7 +203,7 @@ fn contents(layer: u8, page: u64) -> Bytes {
 
 /// Each page is a block of its own.
 pub fn build(number: u8, pages: u64) -> Finished {
-    let namespace = Namespace { tenant: "shop".parse().unwrap(), incarnation: Incarnation(1) };
+    let namespace = Namespace { tenant: "shop".parse().unwrap(), created: Generation(1) };
     let (namespace, counter) = (Arc::new(namespace), number.into());
     let object = ObjectName { namespace, generation: Generation(1), counter };
     let mut writer = LayerWriter::new(object, LayerId([number; 16]));

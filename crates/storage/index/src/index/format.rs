@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_layer::{Layer, LayerId, Namespace, ObjectName, PageMask, Stratum, Tile};
 use tidewell_types::{
-    Cursor, Digest, Floor, Generation, Incarnation, Lsn, Malformed, Mark, PageNo, Retention,
-    TenantName, TenantSettings, put_varint,
+    Cursor, Digest, Floor, Generation, Lsn, Malformed, Mark, PageNo, Retention, TenantName,
+    TenantSettings, put_varint,
 };
 
 use super::footprint;
@@ -144,11 +144,11 @@ fn tenant(fields: &mut Cursor<'_>) -> Result<TenantName, Malformed> {
 
 fn put_namespace(out: &mut Vec<u8>, namespace: &Namespace) {
     put_tenant(out, &namespace.tenant);
-    put_varint(out, namespace.incarnation.0);
+    put_varint(out, namespace.created.0);
 }
 
 fn namespace(fields: &mut Cursor<'_>) -> Result<Arc<Namespace>, Malformed> {
-    Ok(Arc::new(Namespace { tenant: tenant(fields)?, incarnation: Incarnation(fields.varint()?) }))
+    Ok(Arc::new(Namespace { tenant: tenant(fields)?, created: Generation(fields.varint()?) }))
 }
 
 /// Writes a run in which each stratum starts where the one before it ends.
@@ -197,6 +197,7 @@ fn layer(fields: &mut Cursor<'_>, namespaces: &[Arc<Namespace>]) -> Result<Layer
     let owner = usize::try_from(fields.varint()?).ok().and_then(|at| namespaces.get(at));
     Ok(Layer {
         object: object_name(fields, owner.ok_or(Malformed("a layer has no namespace"))?)?,
+        place: Default::default(),
         id: LayerId(fields.u128()?.to_le_bytes()),
         bytes: fields.varint()?,
         tail_bytes: fields.varint()?.try_into().map_err(|_| TOO_LARGE)?,

@@ -37,7 +37,7 @@ impl Head {
         now: Moment,
     ) -> Head {
         Head {
-            generation: Generation(namespace.incarnation.0),
+            generation: Generation(namespace.created.0),
             namespace: Arc::new(namespace),
             nonce,
             sequence: 0,

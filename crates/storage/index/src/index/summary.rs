@@ -46,7 +46,7 @@ pub fn summarize_root(body: &[u8]) -> Result<RootSummary, Malformed> {
     Ok(match decode_root(body)? {
         Decoded::Live(Root { head, chunks, top, .. }) => RootSummary {
             tenant: head.namespace.tenant.clone(),
-            incarnation: Some(head.namespace.incarnation),
+            incarnation: Some(tidewell_types::Incarnation(head.namespace.created.0)),
             generation: head.generation,
             sequence: head.sequence,
             durable: head.durable(),

@@ -46,6 +46,14 @@ impl Failure {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version(pub String);
 
+impl Version {
+    /// The ETag in a form that can be compared between a listing and a reply's header. Stores
+    /// differ in whether they quote an ETag, and a proxy that compresses makes it weak.
+    pub fn bare(&self) -> &str {
+        self.0.trim_start_matches("W/").trim_matches('"')
+    }
+}
+
 /// What must hold for a write to happen.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
@@ -82,7 +90,7 @@ pub struct ObjectInfo {
 
 /// The store's acknowledgement of one part of a multipart upload.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Receipt {
+pub struct StoredPart {
     /// The part's ETag.
     pub tag: String,
     /// The CRC-32C that the part was sent with.
@@ -90,12 +98,14 @@ pub struct Receipt {
 }
 
 /// One object of a listing.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
     /// Its key.
     pub key: String,
     /// Its size.
     pub bytes: u64,
+    /// Its ETag.
+    pub version: Version,
 }
 
 /// A multipart upload that was begun, and neither completed nor aborted.
@@ -141,12 +151,13 @@ pub trait Bucket: Send + Sync + 'static {
         token: Option<&str>,
     ) -> Result<(Vec<String>, Option<String>), Failure> {
         // This is for buckets in memory. S3 is asked with a delimiter, and skips a folder's keys.
-        let (page, next) = self.list(prefix, None, token).await?;
+        let (page, next) = self.list(prefix, None, token, None).await?;
         let folder = |key: &str| Some(key.strip_prefix(prefix)?.split_once('/')?.0.to_owned());
         Ok((page.iter().filter_map(|object| folder(&object.key)).collect(), next))
     }
 
     /// One page of the objects under `prefix` that follow `after`, from where `token` says.
+    /// It has at most `most_keys` objects, if that is given.
     ///
     /// A page may be short or empty. Unless it is the last, it comes with the token for the next.
     async fn list(
@@ -154,6 +165,7 @@ pub trait Bucket: Send + Sync + 'static {
         prefix: &str,
         after: Option<&str>,
         token: Option<&str>,
+        most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure>;
 
     /// Begins a multipart upload.
@@ -165,13 +177,13 @@ pub trait Bucket: Send + Sync + 'static {
         upload: &UnfinishedUpload,
         part: usize,
         payload: Payload,
-    ) -> Result<Receipt, Failure>;
+    ) -> Result<StoredPart, Failure>;
 
-    /// Makes the object out of the parts with these receipts, if the whole has `checksum`.
+    /// Makes the object out of these parts, if the whole has `checksum`.
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         checksum: u32,
     ) -> Result<(), Failure>;
 

@@ -21,6 +21,8 @@ use super::read::{Priority, ReadError};
 const EQUAL_BAD_REPLIES: u32 = 3;
 /// How many bad replies a read takes before it fails as unavailable.
 const MOST_BAD_REPLIES: u32 = 4 * EQUAL_BAD_REPLIES;
+/// Bounds what a stray object can make a reader hold. No commit writes a larger index object.
+pub(crate) const MOST_INDEX_BYTES: u64 = 64 << 20;
 
 /// What a key was found to hold.
 pub(crate) enum Found<T> {
@@ -60,7 +62,8 @@ impl Store {
         check: impl Fn(&Bytes) -> Result<T, Malformed>,
         store_error: impl Fn(ReadError) -> E,
     ) -> Result<Result<T, Malformed>, E> {
-        let (key, mut bad) = (layer.object.to_string(), BadReplies::default());
+        let key = layer.key();
+        let mut bad = BadReplies::default();
         let request = Request {
             operation: Operation::Get,
             lane: if priority == Priority::Reader { Lane::Read } else { Lane::Background },
@@ -76,20 +79,39 @@ impl Store {
                 Err(why) => why,
             };
             if bad.note(&reply) {
-                let stored = self.head(request).await;
+                let stored = self.stored_checksum(request, layer).await;
                 let stored = stored.map_err(|why| store_error(ReadError::new(&key, why)))?;
                 if why == Malformed::LATER_FORMAT {
-                    return match stored.checksum.is_none_or(|it| it == layer.checksum) {
+                    return match stored.is_none_or(|it| it == layer.checksum) {
                         true => Err(store_error(ReadError::unavailable(&key, why))),
                         false => Ok(Err(Malformed("its footer is damaged"))),
                     };
                 }
-                if stored.checksum != Some(layer.checksum) {
+                if stored != Some(layer.checksum) {
                     return Ok(Err(why));
                 }
             }
         }
         Err(store_error(garbled(&key)))
+    }
+
+    /// The checksum of the bytes that the store holds in a layer's place, if it can be known.
+    async fn stored_checksum(
+        &self,
+        request: Request<'_>,
+        layer: &Layer,
+    ) -> Result<Option<u32>, Failure> {
+        let stored = self.head(request).await?;
+        if !layer.is_inline() || stored.checksum.is_none() || stored.bytes > MOST_INDEX_BYTES {
+            return Ok(stored.checksum);
+        }
+        // The store's checksum also covers the root that follows the layer.
+        let (_, body, _) =
+            self.get(Request { bytes: stored.bytes, ..request }, stored.bytes).await?;
+        if stored.checksum != Some(checksum(&body)) {
+            return Err(Failure::Unsettled("it keeps arriving damaged".into()));
+        }
+        Ok(Some(checksum(body.get(..layer.bytes as usize).ok_or(Failure::Missing)?)))
     }
 
     /// Reads and decodes a whole object. One of more than `most_bytes` is unreadable.

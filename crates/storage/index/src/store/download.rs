@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use tidewell_layer::ObjectName;
+use tidewell_layer::Layer;
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::TenantName;
 use tokio::sync::{mpsc, oneshot};
@@ -48,13 +48,14 @@ struct Ask {
 }
 
 impl Store {
-    /// Prepares to read a range of an object. Nothing is sent before [`Download::next`].
-    pub fn download(&self, object: &ObjectName, range: Range<u64>, priority: Priority) -> Download {
+    /// Prepares to read a range of a layer. Nothing is sent before [`Download::next`].
+    pub fn download(&self, layer: &Layer, range: Range<u64>, priority: Priority) -> Download {
         let (asks, asked) = mpsc::channel(1);
-        let (key, unread_bytes) = (object.to_string(), range.end.saturating_sub(range.start));
+        let key = layer.key();
+        let unread_bytes = range.end.saturating_sub(range.start);
         let stream = Stream {
             store: self.clone(),
-            tenant: object.namespace.tenant.clone(),
+            tenant: layer.object.namespace.tenant.clone(),
             key: key.clone(),
             lane: if priority == Priority::Reader { Lane::Download } else { Lane::Background },
             unreceived: range,

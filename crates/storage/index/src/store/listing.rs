@@ -76,13 +76,9 @@ fn decode_objects(body: &[u8]) -> Result<ObjectsPage, Failure> {
 }
 
 /// Whether a page shows `key` in this version.
-pub(super) fn shows(body: &[u8], key: &str, Version(tag): &Version) -> Result<bool, Failure> {
-    // Stores differ in whether they quote an ETag, and a proxy that compresses makes it weak.
-    let bare = |tag: &str| tag.trim_start_matches("W/").trim_matches('"').to_owned();
-    Ok(decode_objects(body)?
-        .contents
-        .iter()
-        .any(|it| it.key == key && bare(&it.e_tag) == bare(tag)))
+pub(super) fn shows(body: &[u8], key: &str, version: &Version) -> Result<bool, Failure> {
+    let (page, _) = objects(body, "")?;
+    Ok(page.iter().any(|it| it.key == key && it.version.bare() == version.bare()))
 }
 
 /// A page of the folders under `prefix`, and the token for the next page.
@@ -97,8 +93,12 @@ pub(super) fn folders(body: &[u8], prefix: &str) -> Result<(Vec<String>, Option<
 /// A page of objects, with `prefix` taken off their keys, and the token for the next page.
 pub(super) fn objects(body: &[u8], prefix: &str) -> Result<(Vec<Listed>, Option<String>), Failure> {
     let page = decode_objects(body)?;
-    let objects = page.contents.into_iter().filter_map(|ObjectEntry { key, size, .. }| {
-        Some(Listed { key: key.strip_prefix(prefix)?.to_owned(), bytes: size })
+    let objects = page.contents.into_iter().filter_map(|ObjectEntry { key, size, e_tag }| {
+        Some(Listed {
+            key: key.strip_prefix(prefix)?.to_owned(),
+            bytes: size,
+            version: Version(e_tag),
+        })
     });
     Ok((objects.collect(), page.is_truncated.then_some(page.next_continuation_token)))
 }

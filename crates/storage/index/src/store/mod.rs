@@ -26,7 +26,7 @@ mod turns;
 mod upload_queue;
 
 pub use bucket::{
-    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
 pub use client::Store;
 pub(crate) use client::{Request, Tries};

@@ -212,16 +212,16 @@ impl Store {
         checksums: &mut Checksums,
     ) -> Result<(), ProbeError> {
         let (request, bucket) = (probe(Operation::Put, Tries::UntilDenied), self.bucket());
-        let (receipt, verification) = tokio::join!(
+        let (stored_part, verification) = tokio::join!(
             self.send(request, || bucket.put_part(upload, 0, BODY.into())),
             self.prove_verification("a part", || bucket.put_part(upload, 1, wrong_payload())),
         );
         if verification? == Checksums::Ignored {
             *checksums = Checksums::Ignored;
         }
-        let receipts = [receipt?];
+        let parts = [stored_part?];
         let complete = || async {
-            match bucket.complete_upload(upload, &receipts, receipts[0].checksum).await {
+            match bucket.complete_upload(upload, &parts, parts[0].checksum).await {
                 Err(Failure::ChecksumMismatch) => Err(Failure::Missing),
                 outcome => outcome,
             }

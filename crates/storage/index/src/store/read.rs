@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_layer::ObjectName;
+use tidewell_layer::Layer;
 use tidewell_resources::PROCESS_MEMORY;
 
 use super::bucket::{Body, Failure};
@@ -58,10 +58,10 @@ impl ReadError {
 }
 
 impl Store {
-    /// Exactly these bytes of an object, by one GET if all goes well. The caller checks them.
+    /// Exactly these bytes of a layer, by one GET if all goes well. The caller checks them.
     pub async fn read(
         &self,
-        object: &ObjectName,
+        layer: &Layer,
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Bytes, ReadError> {
@@ -69,11 +69,11 @@ impl Store {
             return Ok(Bytes::new());
         }
         PROCESS_MEMORY.wait_for_room().await;
-        let key = object.to_string();
+        let key = layer.key();
         let request = Request {
             operation: Operation::Get,
             lane: if priority == Priority::Reader { Lane::Read } else { Lane::Background },
-            tenant: Some(&object.namespace.tenant),
+            tenant: Some(&layer.object.namespace.tenant),
             key: &key,
             bytes: range.end - range.start,
             tries: Tries::Few,

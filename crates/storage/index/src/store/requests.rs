@@ -149,7 +149,7 @@ impl Store {
         let mut all: Vec<Listed> = Vec::new();
         loop {
             let after = all.last().map(|object| object.key.as_str());
-            let (page, more) = self.list_page_as(request, after).await?;
+            let (page, more) = self.list_page_as(request, after, None).await?;
             all.extend(page);
             if !more {
                 return Ok(all);
@@ -187,19 +187,21 @@ impl Store {
         after: Option<&str>,
         tries: Tries,
     ) -> Result<(Vec<Listed>, bool), Failure> {
-        self.list_page_as(Request::chore(Operation::List, tenant, prefix, tries), after).await
+        self.list_page_as(Request::chore(Operation::List, tenant, prefix, tries), after, None).await
     }
 
-    async fn list_page_as(
+    /// As [`Store::list_page`], in any lane and with a limit. The request's key is the prefix.
+    pub(crate) async fn list_page_as(
         &self,
         request: Request<'_>,
         after: Option<&str>,
+        most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, bool), Failure> {
         let (prefix, mut token) = (request.key, None);
         loop {
             let list = || async {
                 let (page, next) =
-                    self.bucket().list(prefix, after, Option::as_deref(&token)).await?;
+                    self.bucket().list(prefix, after, Option::as_deref(&token), most_keys).await?;
                 let is_stuck = match page.last() {
                     Some(last) => Some(last.key.as_str()) <= after,
                     None => next == token,

@@ -25,7 +25,7 @@ use tokio::time::Instant;
 
 use super::answer::{ExpectedHeader, classify, status_of, unsettled, was_redirected};
 use super::bucket::{
-    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
 use super::date::StoreClock;
 use super::http_client;
@@ -307,10 +307,12 @@ impl Bucket for S3Bucket {
         prefix: &str,
         after: Option<&str>,
         token: Option<&str>,
+        most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
         let options = PaginatedListOptions {
             offset: after.map(|key| format!("{}{key}", self.prefix)),
             page_token: token.map(str::to_owned),
+            max_keys: most_keys,
             ..PaginatedListOptions::default()
         };
         let page = self.list_page(&format!("{}{prefix}", self.prefix), options).await?;
@@ -329,23 +331,23 @@ impl Bucket for S3Bucket {
         upload: &UnfinishedUpload,
         part: usize,
         payload: Payload,
-    ) -> Result<Receipt, Failure> {
+    ) -> Result<StoredPart, Failure> {
         let (path, body) = (self.path(&upload.key)?, payload.pieces.iter().cloned().collect());
         let put = self.s3.put_part(&path, &upload.id, part, body).map_err(classify);
         let tag = self.write(&payload, &self.part_echo, put).await?.content_id;
-        Ok(Receipt { tag, checksum: payload.checksum })
+        Ok(StoredPart { tag, checksum: payload.checksum })
     }
 
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         checksum: u32,
     ) -> Result<(), Failure> {
         let adding =
             self.adding(&[(CHECKSUM_HEADER, &encode_checksum(checksum)), FULL_OBJECT]).await?;
-        let amendment = Amendment { body: Some(completion(receipts)), ..adding };
-        let parts = receipts.iter().map(|it| PartId { content_id: it.tag.clone() }).collect();
+        let amendment = Amendment { body: Some(completion(parts)), ..adding };
+        let parts = parts.iter().map(|it| PartId { content_id: it.tag.clone() }).collect();
         let path = self.path(&upload.key)?;
         let reply = amendment.during(self.s3.complete_multipart(&path, &upload.id, parts)).await;
         reply.map(drop).map_err(classify)
@@ -420,8 +422,8 @@ impl S3Bucket {
 }
 
 /// The body that completes an upload. The library's own would leave out the parts' checksums.
-fn completion(receipts: &[Receipt]) -> String {
-    let parts = receipts.iter().zip(1..).map(|(Receipt { tag, checksum }, number)| {
+fn completion(parts: &[StoredPart]) -> String {
+    let parts = parts.iter().zip(1..).map(|(StoredPart { tag, checksum }, number)| {
         let (tag, checksum) = (quick_xml::escape::escape(tag), encode_checksum(*checksum));
         format!(
             "<Part><PartNumber>{number}</PartNumber><ETag>{tag}</ETag>\

@@ -15,7 +15,7 @@ use super::contents::{Contents, verify};
 use super::faults::{Catch, Faults, Hold, Kind, Logged, Rest, Trap};
 use crate::keys;
 use crate::store::{
-    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Receipt, Store, StoreOptions,
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Store, StoreOptions, StoredPart,
     UnfinishedUpload, Version, WallClock,
 };
 
@@ -437,9 +437,11 @@ impl Bucket for TestBucket {
         prefix: &str,
         after: Option<&str>,
         token: Option<&str>,
+        most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
         let (prefix, after) = (prefix.to_owned(), token.or(after).map(str::to_owned));
-        self.serve(logged(Kind::List, &prefix, 0), move |c| Ok(c.list(&prefix, after))).await
+        self.serve(logged(Kind::List, &prefix, 0), move |c| Ok(c.list(&prefix, after, most_keys)))
+            .await
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
@@ -452,13 +454,13 @@ impl Bucket for TestBucket {
         upload: &UnfinishedUpload,
         part: usize,
         payload: Payload,
-    ) -> Result<Receipt, Failure> {
-        let receipt = Receipt { tag: part.to_string(), checksum: payload.checksum };
+    ) -> Result<StoredPart, Failure> {
+        let stored_part = StoredPart { tag: part.to_string(), checksum: payload.checksum };
         let (upload, (body, checksum)) = (upload.clone(), self.receive(Kind::PutPart, payload));
         self.serve(logged(Kind::PutPart, &upload.key, body.len()), move |contents| {
             verify(&body, checksum)?;
             contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
-            Ok(receipt)
+            Ok(stored_part)
         })
         .await
     }
@@ -466,13 +468,13 @@ impl Bucket for TestBucket {
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         checksum: u32,
     ) -> Result<(), Failure> {
-        let (upload, receipts) = (upload.clone(), receipts.to_vec());
+        let (upload, parts) = (upload.clone(), parts.to_vec());
         let checksum = self.unless_ignored(Kind::CompleteUpload, checksum);
         let request = logged(Kind::CompleteUpload, &upload.key, 0);
-        self.serve(request, move |contents| contents.complete_upload(upload, &receipts, checksum))
+        self.serve(request, move |contents| contents.complete_upload(upload, &parts, checksum))
             .await
     }
 

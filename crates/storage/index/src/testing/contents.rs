@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::index::{NamedObject, summarize_chunk, summarize_root};
 use crate::keys;
-use crate::store::{Condition, Failure, Listed, Receipt, UnfinishedUpload, Version};
+use crate::store::{Condition, Failure, Listed, StoredPart, UnfinishedUpload, Version};
 
 /// Small, so that tests reach a second page.
 const PAGE: usize = 100;
@@ -61,13 +61,17 @@ impl Contents {
         &self,
         prefix: &str,
         after: Option<String>,
+        most_keys: Option<usize>,
     ) -> (Vec<Listed>, Option<String>) {
         let objects = self.objects.range(after.clone().unwrap_or_else(|| prefix.to_owned())..);
         let objects = objects.filter(|(key, _)| Some(*key) != after.as_ref());
         let objects = objects.take_while(|(key, _)| key.starts_with(prefix));
-        let objects =
-            objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 });
-        let (objects, last) = page(objects);
+        let objects = objects.map(|(key, (version, body))| Listed {
+            key: key.clone(),
+            bytes: body.len() as u64,
+            version: version.clone(),
+        });
+        let (objects, last) = page(objects, most_keys.unwrap_or(PAGE).min(PAGE));
         (objects, last.map(|object| object.key))
     }
 
@@ -76,7 +80,10 @@ impl Contents {
         prefix: &str,
         after: Option<&UnfinishedUpload>,
     ) -> (Vec<UnfinishedUpload>, Option<UnfinishedUpload>) {
-        page(self.uploads.keys().filter(|u| u.key.starts_with(prefix) && Some(*u) > after).cloned())
+        page(
+            self.uploads.keys().filter(|u| u.key.starts_with(prefix) && Some(*u) > after).cloned(),
+            PAGE,
+        )
     }
 
     pub(super) fn begin_upload(&mut self, key: String) -> UnfinishedUpload {
@@ -89,12 +96,12 @@ impl Contents {
     pub(super) fn complete_upload(
         &mut self,
         upload: UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         expected: Option<u32>,
     ) -> Result<(), Failure> {
-        let parts = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
-        let part = |it: &Receipt| it.tag.parse().ok().and_then(|at| parts.get(&at)).cloned();
-        let pieces = receipts.iter().map(part).collect::<Option<Vec<_>>>();
+        let held = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
+        let part = |it: &StoredPart| it.tag.parse().ok().and_then(|at| held.get(&at)).cloned();
+        let pieces = parts.iter().map(part).collect::<Option<Vec<_>>>();
         let body = pieces.ok_or_else(|| Failure::Denied("no such part".into()))?.concat();
         verify(&body, expected)?;
         self.put(upload.key, body.into(), &Condition::None).map(drop)
@@ -138,8 +145,8 @@ pub(super) fn verify(body: &[u8], expected: Option<u32>) -> Result<(), Failure> 
 }
 
 /// A page, and its last item if more follow.
-fn page<T: Clone>(mut items: impl Iterator<Item = T>) -> (Vec<T>, Option<T>) {
-    let page: Vec<_> = items.by_ref().take(PAGE).collect();
+fn page<T: Clone>(mut items: impl Iterator<Item = T>, most: usize) -> (Vec<T>, Option<T>) {
+    let page: Vec<_> = items.by_ref().take(most).collect();
     let last = items.next().and(page.last().cloned());
     (page, last)
 }

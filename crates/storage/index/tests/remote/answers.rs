@@ -52,7 +52,7 @@ async fn assert_nothing_is_settled(gateway: Faults) {
     let (bucket, body) = (s3.bucket(BUCKET), || Payload::from(noise(100)));
     let version = bucket.put("key", body(), Condition::None).await.unwrap();
     let upload = bucket.begin_upload("large").await.unwrap();
-    let receipts = [bucket.put_part(&upload, 0, body()).await.unwrap()];
+    let parts = [bucket.put_part(&upload, 0, body()).await.unwrap()];
     let owner = Owner::attach(s3.store(BUCKET), 1).await;
 
     s3.control.set_faults(&gateway).await.unwrap();
@@ -64,7 +64,7 @@ async fn assert_nothing_is_settled(gateway: Faults) {
     assert_unsettled(bucket.head("key").await);
     assert_unsettled(bucket.begin_upload("large").await);
     assert_unsettled(bucket.put_part(&upload, 1, body()).await);
-    assert_unsettled(bucket.complete_upload(&upload, &receipts, body().checksum).await);
+    assert_unsettled(bucket.complete_upload(&upload, &parts, body().checksum).await);
     assert_unsettled(bucket.abort_upload(&upload).await);
     assert_unsettled(bucket.delete(&["key".into()]).await);
     let index = read_index(&owner.store, &tenant()).await;

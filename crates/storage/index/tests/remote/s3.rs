@@ -7,8 +7,8 @@ use std::time::SystemTime;
 
 use tidewell_emulator::{Config, Control, Emulator, Faults, aws_variables};
 use tidewell_index::{
-    Bucket, Checksums, Condition, Failure, Payload, Priority, ProbeError, ReadError, Receipt,
-    S3Bucket, Store, StoreOptions, read_index,
+    Bucket, Checksums, Condition, Failure, Payload, Priority, ProbeError, ReadError, S3Bucket,
+    Store, StoreOptions, StoredPart, read_index,
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -143,13 +143,13 @@ async fn the_store_holds_each_part_and_the_completion_to_their_checksums() {
     let wrong_part = Payload { checksum: !right, ..part.clone() };
     assert_eq!(bucket.put_part(&upload, 0, wrong_part).await, Err(Failure::ChecksumMismatch));
 
-    let receipts = [bucket.put_part(&upload, 0, part).await.unwrap()];
-    let wrong_receipts = [Receipt { checksum: !right, ..receipts[0].clone() }];
-    let complete = |receipts, checksum| bucket.complete_upload(&upload, receipts, checksum);
+    let parts = [bucket.put_part(&upload, 0, part).await.unwrap()];
+    let wrong_receipts = [StoredPart { checksum: !right, ..parts[0].clone() }];
+    let complete = |parts, checksum| bucket.complete_upload(&upload, parts, checksum);
     assert_eq!(complete(&wrong_receipts, right).await, Err(Failure::Missing));
-    assert_eq!(complete(&receipts, !right).await, Err(Failure::ChecksumMismatch));
+    assert_eq!(complete(&parts, !right).await, Err(Failure::ChecksumMismatch));
     assert_eq!(bucket.head("key").await, Err(Failure::Missing));
-    complete(&receipts, right).await.unwrap();
+    complete(&parts, right).await.unwrap();
     assert_eq!(bucket.head("key").await.unwrap().checksum, Some(right));
 }
 
