@@ -36,7 +36,6 @@ mod upload;
 
 pub use attach::{AttachError, Expect, attach, attach_within};
 pub use census::{Identity, NameState, census, identify, identify_with_objects};
-pub use clock::{Dating, TimeInDoubt};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use creation::{announce_creation, fence_announced_creations, forget_creation};
 pub use deleter::{Deleter, Deletion};
@@ -54,7 +53,7 @@ pub use ledger::{Names, NewObject};
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub};
 pub use store::{
     Body, Bucket, Checksums, Condition, Download, Failure, Listed, ObjectInfo, OpenError, Payload,
-    Priority, ProbeError, ReadError, Receipt, S3Bucket, Store, StoreOptions, Trial,
+    Priority, ProbeError, ReadError, S3Bucket, Store, StoreOptions, StoredPart, Trial,
     UnfinishedUpload, Version, WallClock,
 };
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index, reserve_for_index};
