@@ -4,7 +4,7 @@ use std::fmt;
 use std::io::ErrorKind;
 
 use tidewell_auth::KeyError;
-use tidewell_index::{Failure, IndexError, ReadError};
+use tidewell_index::{Failure, IndexError, LabelError, ReadError};
 use tidewell_local::LaunchError;
 use tidewell_types::{Error, ErrorCode};
 
@@ -45,7 +45,11 @@ fn advice(error: &anyhow::Error) -> Option<&'static str> {
         return is_missing
             .then_some("check the path; `tidewell token --help` says how to make keys");
     }
-    let unreachable = matches!(error.downcast_ref(), Some(IndexError::Unavailable(_)));
+    let unreachable = matches!(error.downcast_ref(), Some(IndexError::Unavailable(_)))
+        || matches!(
+            error.downcast_ref(),
+            Some(LabelError::Unavailable(_) | LabelError::NotWritten { .. })
+        );
     if unreachable || error.is::<ReadError>() || error.is::<Failure>() {
         return Some(
             "check the names and the AWS_* variables, which `tidewell up` leaves in DIR/env",

@@ -5,9 +5,12 @@
 mod advice;
 mod allocator;
 mod bench;
+mod bucket_args;
 mod credentials;
 mod demo;
+mod endpoint;
 mod help;
+mod init;
 mod inspect;
 mod logging;
 mod operator;
@@ -49,6 +52,10 @@ enum Command {
     Inspect(inspect::Args),
     /// Audits a bucket: missing or damaged objects, and orphans
     Scrub(scrub::Args),
+    /// Makes a bucket a new cluster's, or upgrades or adopts it, and prints the cluster's id
+    Init(init::Args),
+    /// Lists and changes the endpoints through which servers may reach the bucket
+    Endpoint(endpoint::Args),
     /// Makes keys, certificates and tokens
     Token(token::Args),
     /// Runs a page server
@@ -93,6 +100,8 @@ fn execute(command: Command) -> Result<()> {
         Command::Bench(args) => bench::run(args),
         Command::Inspect(args) => block_on(inspect::run(args)),
         Command::Scrub(args) => block_on(scrub::run(args)),
+        Command::Init(args) => block_on(init::run(args)),
+        Command::Endpoint(args) => block_on(endpoint::run(args)),
         Command::Token(args) => token::run(args),
         Command::Server(config) => roles::server(config),
         Command::Controller(config) => block_on(roles::controller(config)),

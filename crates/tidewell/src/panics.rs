@@ -60,8 +60,10 @@ mod tests {
             return run_a_role_and_panic_when_input_ends(&line);
         }
         let nowhere = "http://127.0.0.1:1";
-        let server = format!("server --id 0 --store s3://b --controller {nowhere} --shared-cores");
-        for role in [&server, "controller", "emulator"] {
+        let id = format!("--cluster-id {}", tidewell_types::ClusterId(1));
+        let server =
+            format!("server {id} --id 0 --store s3://b --controller {nowhere} --shared-cores");
+        for role in [&server, &format!("controller {id}"), "emulator"] {
             let dir = tempfile::tempdir().unwrap();
             let line = format!("tidewell {role} --listen 127.0.0.1:0 --dir {:?}", dir.path());
             let mut child = process::Command::new(env::current_exe().unwrap())

@@ -1,7 +1,9 @@
 //! `tidewell scrub`: audits a bucket. It only reads, and needs no cluster.
 
 use anyhow::{Context, Result, ensure};
-use tidewell_index::{ScrubOptions, ScrubReport, Store, StoreOptions, read_label, scrub};
+use tidewell_index::{
+    LabelError, ScrubOptions, ScrubReport, Store, StoreOptions, read_label, scrub,
+};
 use tidewell_types::TenantName;
 
 use crate::output::{Format, bar, fields, size, table};
@@ -36,7 +38,8 @@ pub async fn run(Args { store, deep, tenant, format }: Args) -> Result<()> {
     };
     let report = scrub(&bucket, &ScrubOptions { deep, tenant }, progress).await;
     let report = report.with_context(|| format!("cannot list {store}"))?;
-    let is_unused = report == ScrubReport::default() && read_label(&bucket).await.is_none();
+    let is_unused = report == ScrubReport::default()
+        && matches!(read_label(&bucket, &store).await, Err(LabelError::Empty { .. }));
     ensure!(!is_unused, "no cluster has used {store}; check the bucket and the prefix");
 
     // Whether anyone reads the report to its end must not change the verdict.

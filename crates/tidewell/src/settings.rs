@@ -7,7 +7,8 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Arg, ArgMatches, Command, value_parser};
 use toml::Value;
 
@@ -15,6 +16,9 @@ use crate::logging;
 
 const ROLES: [&str; 3] = ["server", "controller", "emulator"];
 const CONFIG: &str = "config";
+const NO_CLUSTER_ID: &str = "give --cluster-id, or set TIDEWELL_CLUSTER_ID; \
+    `tidewell init --store s3://BUCKET` prints the id, and makes one for a new cluster, and \
+    `tidewell init --upgrade` does that for a bucket of an earlier version";
 
 /// Gives each role the flags that all roles have, and a variable for every flag.
 pub fn for_roles(command: Command) -> Command {
@@ -27,7 +31,8 @@ pub fn for_roles(command: Command) -> Command {
     })
 }
 
-/// Fails if the file is wrong. The inner error is a misuse of the command line, or a call for help.
+/// Fails if the file is wrong or a role has no cluster id. The inner error is any other misuse of
+/// the command line, or a call for help.
 pub fn parse(mut command: Command, args: Vec<OsString>) -> Result<clap::error::Result<ArgMatches>> {
     // A first pass that demands nothing finds the file, which may supply what the second demands.
     let lenient = command.clone().ignore_errors(true).try_get_matches_from(&args);
@@ -37,7 +42,17 @@ pub fn parse(mut command: Command, args: Vec<OsString>) -> Result<clap::error::R
     {
         *role = with_file(role.clone(), path).with_context(|| path.display().to_string())?;
     }
-    Ok(command.try_get_matches_from(args))
+    let parsed = command.try_get_matches_from(args);
+    ensure!(!parsed.as_ref().is_err_and(lacks_only_the_cluster_id), NO_CLUSTER_ID);
+    Ok(parsed)
+}
+
+fn lacks_only_the_cluster_id(misuse: &clap::Error) -> bool {
+    let Some(ContextValue::Strings(flags)) = misuse.get(ContextKind::InvalidArg) else {
+        return false;
+    };
+    misuse.kind() == ErrorKind::MissingRequiredArgument
+        && flags.iter().all(|flag| flag.starts_with("--cluster-id"))
 }
 
 fn with_environment(role: Command) -> Command {

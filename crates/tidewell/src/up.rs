@@ -10,6 +10,7 @@ use futures::future::join_all;
 use rustix::process::geteuid;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_local::{Cluster, Keys, Node, Options, Store};
+use tidewell_types::ClusterId;
 use tokio::time::sleep;
 
 use crate::output::announce_ready;
@@ -39,6 +40,9 @@ pub struct Args {
     /// Use this bucket, configured by the AWS_* variables, and start no emulator
     #[arg(long, value_name = "s3://BUCKET")]
     store: Option<String>,
+    /// Continue the stopped cluster that has this id [default: that in DIR, or a new cluster]
+    #[arg(long)]
+    cluster_id: Option<ClusterId>,
     /// Keep the controller's records in this etcd, and not in DIR
     #[arg(long, value_name = "URL")]
     etcd: Option<String>,
@@ -57,14 +61,14 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { dir, servers, port, store, etcd, secure, memory_mb, disk_mb } = args;
+    let Args { dir, servers, port, store, cluster_id, etcd, secure, memory_mb, disk_mb } = args;
     let shutdown = shutdown_token()?;
-    let mut options = Options::new(std::env::current_exe()?, &dir, servers);
-    (options.port, options.memory_mb, options.disk_mb) = (port, memory_mb, disk_mb);
-    (options.etcd, options.secure) = (etcd, secure);
+    let defaults = Options::new(std::env::current_exe()?, &dir, servers);
+    let mut options = Options { port, cluster_id, etcd, secure, memory_mb, disk_mb, ..defaults };
     // People keep real data here, unlike in the clusters of tests and benchmarks.
     options.emulator.args.push("--sync".into());
     if let Some(url) = store {
+        options.owns_bucket = has_run_on(&url, &dir.join("env"));
         options.store = Store::Bucket { url, env: Vec::new() };
     } else if secure {
         options.emulator.args.push(format!("--only-user={}", geteuid().as_raw()));
@@ -74,6 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     };
     let cluster = cluster?;
+    cluster.remarks().lines().for_each(|line| report!("{line}"));
     for node in cluster.nodes() {
         let pid = note_pid(&cluster, node);
         report!("{:<10}  {:<22}  pid {pid}", node.to_string(), cluster.url_of(node));
@@ -91,11 +96,19 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Whether the variables that an earlier run has left in `file` name the bucket `url`.
+fn has_run_on(url: &str, file: &Path) -> bool {
+    let words = fs::read_to_string(file).ok().and_then(|text| shlex::split(&text));
+    let mut stores = words.iter().flatten().filter_map(|word| word.strip_prefix("TIDEWELL_STORE="));
+    stores.any(|store| store.trim_end_matches('/') == url.trim_end_matches('/'))
+}
+
 /// Leaves a file that points a shell at this cluster and its store.
 fn write_variables(cluster: &Cluster, file: &Path) -> Result<()> {
     let mut variables = vec![
         ("TIDEWELL_URL".to_owned(), cluster.url()),
         ("TIDEWELL_STORE".to_owned(), cluster.store_url()),
+        ("TIDEWELL_CLUSTER_ID".to_owned(), cluster.id().to_string()),
     ];
     variables.extend(cluster.store_env("operator"));
     if let Some(Keys { keyring, admin_token }) = cluster.keys() {

@@ -3,6 +3,8 @@
 //! Each node keeps its addresses and its directory for the cluster's whole life, and has at most
 //! one process at a time. No child outlives the [`Cluster`], nor the process that made it.
 
+mod init;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
@@ -17,6 +19,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tidewell_auth::{Credentials, read_token, trusting};
 use tidewell_emulator::{DEFAULT_BUCKET, aws_variables};
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
+use tidewell_types::ClusterId;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -34,6 +37,9 @@ const READY_POLL: Duration = Duration::from_millis(10);
 /// Methods may run concurrently, and panic if given a node that the cluster does not have.
 pub struct Cluster {
     options: Options,
+    id: ClusterId,
+    /// What the commands that prepared the bucket wrote to standard error.
+    remarks: Mutex<String>,
     slots: BTreeMap<Node, Slot>,
     keys: Option<Keys>,
     network: Network,
@@ -52,7 +58,7 @@ struct Slot {
 }
 
 impl Cluster {
-    /// Starts every process, and returns once all are ready.
+    /// Labels or upgrades the bucket, starts every process, and returns once all are ready.
     pub async fn launch(options: Options) -> Result<Cluster, LaunchError> {
         // A login's usual 1,024 descriptors do not go far in a test with clusters side by side.
         let maximum = getrlimit(Resource::Nofile).maximum;
@@ -88,14 +94,44 @@ impl Cluster {
         let client =
             |network: &Network| network.http(&HttpOptions::default()).map_err(LaunchError::Http);
         let (http, plain_http) = (client(&network)?, client(&Network::default())?);
-        let cluster = Cluster { options, slots, keys, network, credentials, http, plain_http };
-
-        let (servers, others) = cluster.servers_and_others();
-        for nodes in [others, servers] {
-            try_join_all(nodes.iter().map(|&node| cluster.start(node))).await?;
-            try_join_all(nodes.iter().map(|&node| cluster.wait_ready(node))).await?;
+        let mut cluster = Cluster {
+            options,
+            // The real id is known only once the store runs, and the emulator needs none.
+            id: ClusterId(0),
+            remarks: Mutex::default(),
+            slots,
+            keys,
+            network,
+            credentials,
+            http,
+            plain_http,
+        };
+        cluster.start_all(|node| node == Node::Emulator).await?;
+        cluster.id = cluster.prepare_bucket().await?;
+        cluster.start_all(Node::is_controller).await?;
+        cluster.start_all(|node| matches!(node, Node::Server(_))).await?;
+        // An id that was given is remembered only now that the servers have found it right.
+        if let Some(id) = cluster.options.cluster_id {
+            cluster.save_id(id)?;
         }
         Ok(cluster)
+    }
+
+    async fn start_all(&self, is_wanted: fn(Node) -> bool) -> Result<(), LaunchError> {
+        let nodes: Vec<_> = self.nodes().filter(|&node| is_wanted(node)).collect();
+        try_join_all(nodes.iter().map(|&node| self.start(node))).await?;
+        try_join_all(nodes.iter().map(|&node| self.wait_ready(node))).await?;
+        Ok(())
+    }
+
+    /// The id that every server and controller is given.
+    pub fn id(&self) -> ClusterId {
+        self.id
+    }
+
+    /// What an operator should be told of the bucket, such as that it has been upgraded.
+    pub fn remarks(&self) -> String {
+        self.remarks.lock().clone()
     }
 
     /// Asks every process to stop, the servers first, while they can still reach the store.
@@ -284,9 +320,7 @@ impl Cluster {
             Node::Emulator => _ = command.args(["emulator", "--listen", &listen]),
             Node::Controller | Node::OtherController(_) => {
                 command.args(["controller", "--listen", &listen]);
-                command
-                    .env("TIDEWELL_STORE", self.store_url())
-                    .env("TIDEWELL_ONE_ENDPOINT", "true");
+                command.env("TIDEWELL_STORE", self.store_url());
             }
             Node::Server(id) => self.add_server_arguments(id, store, &mut command),
         }
@@ -305,6 +339,7 @@ impl Cluster {
         }
         // What the user's own commands take from the environment is not meant for these.
         command.env_remove("TIDEWELL_TOKEN_FILE").env_remove("TIDEWELL_TLS_CA");
+        command.env("TIDEWELL_CLUSTER_ID", self.id.to_string());
         command.args(&slot.launch.args);
         command.env(PARENT_VARIABLE, std::process::id().to_string());
         command.envs(slot.launch.open_files.map(|limit| (OPEN_FILES_VARIABLE, limit.to_string())));
@@ -333,6 +368,10 @@ impl Cluster {
         for (flag, value) in flags {
             command.args(value.iter().flat_map(|value| [flag, value]));
         }
+        self.add_store_variables(&node.to_string(), command);
+    }
+
+    fn add_store_variables(&self, caller: &str, command: &mut Command) {
         if let Store::Emulator { .. } = self.options.store {
             // The user's own settings must neither reach the emulator nor lead a server past it.
             let inherited = std::env::vars_os().map(|(name, _)| name);
@@ -340,7 +379,7 @@ impl Cluster {
                 command.env_remove(name);
             }
         }
-        command.envs(self.store_env(&node.to_string()));
+        command.envs(self.store_env(caller));
     }
 
     fn ended_early(&self, node: Node, how: String) -> LaunchError {

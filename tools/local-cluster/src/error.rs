@@ -4,6 +4,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidewell_types::ClusterId;
+
 use crate::options::Node;
 
 /// Why a process could not be started or handled.
@@ -21,6 +23,14 @@ pub enum LaunchError {
     /// The keys of a secure cluster cannot be made or read.
     #[error(transparent)]
     Keys(#[from] tidewell_auth::KeyError),
+    /// `tidewell init` or `tidewell endpoint` failed, with this message.
+    #[error("{0}")]
+    Bucket(String),
+    #[error(
+        "{url} belongs to the cluster {owner}, which this directory does not know; if that cluster \
+         has stopped, continue it here with --cluster-id {owner}"
+    )]
+    BucketTaken { url: String, owner: ClusterId },
     #[error("{node} ended before it was ready: {last_words}")]
     Ended { node: Node, last_words: String },
     #[error("{node} was not ready after {waited:?}")]

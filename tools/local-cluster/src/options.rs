@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_types::ServerId;
+use tidewell_types::{ClusterId, ServerId};
 
 /// One process of a cluster. As text it is `emulator`, `controller`, `controller-N` or `server-N`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -102,6 +102,11 @@ pub struct Options {
     pub port: u16,
     /// Where objects go.
     pub store: Store,
+    /// The id of a cluster to continue. `None`: the one that `dir` remembers, or else a new one.
+    pub cluster_id: Option<ClusterId>,
+    /// Whether a [`Store::Bucket`] is known to be this cluster's, so that it may be upgraded, and
+    /// its id taken from its label. An emulator's bucket always is.
+    pub owns_bucket: bool,
     /// The URLs of the etcd that keeps the controllers' records. `None`: a database in `dir`.
     pub etcd: Option<String>,
     /// How many controllers there are. More than one need `etcd`.
@@ -134,6 +139,8 @@ impl Options {
             dir: dir.into(),
             port: 0,
             store: Store::Emulator { dir: None },
+            cluster_id: None,
+            owns_bucket: false,
             etcd: None,
             controllers: 1,
             detour: None,
