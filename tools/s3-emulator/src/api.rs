@@ -155,10 +155,13 @@ pub struct HoldId(pub(crate) u64);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FeedFilter {
-    /// Such as `indexes/`.
+    /// Such as `index/`.
     pub body_prefixes: Vec<String>,
     /// Such as `.chunk`.
     pub body_suffixes: Vec<String>,
+    /// Keeps only the last so many bytes of each body. An index has its root at its end, after an
+    /// inline layer of up to 1 MiB that would soon fill the feed.
+    pub body_tail_bytes: Option<u64>,
 }
 
 /// What a change did to its key.
@@ -186,7 +189,7 @@ pub struct Change {
     pub size: u64,
     /// Who sent it; none for direct access.
     pub access_key: Option<String>,
-    /// What was put, if the [`FeedFilter`] asks for it. Base64 in JSON.
+    /// What was put, or its end, if the [`FeedFilter`] asks for it. Base64 in JSON.
     #[serde(with = "base64_body")]
     pub body: Option<Bytes>,
 }

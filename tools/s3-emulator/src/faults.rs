@@ -63,6 +63,12 @@ pub struct Faults {
     /// The chance that a page of a listing ends early; half of such pages of objects are empty.
     #[arg(long, default_value_t = 0.0)]
     pub short_page: f64,
+    /// The chance that a conditional write gets 409 and has no effect, as if it had raced another.
+    #[arg(long, default_value_t = 0.0)]
+    pub conflict: f64,
+    /// A page of a listing leaves out the keys that were created or deleted while it ran.
+    #[arg(long)]
+    pub non_atomic_listings: bool,
     /// Every request fails and has no effect.
     #[arg(long)]
     pub down: bool,
@@ -107,6 +113,8 @@ impl Default for Faults {
             foreign_200: 0.0,
             redirect: 0.0,
             short_page: 0.0,
+            conflict: 0.0,
+            non_atomic_listings: false,
             down: false,
             ignore_conditions: false,
             ignore_checksums: false,
@@ -140,6 +148,8 @@ pub(crate) struct Fate {
     pub corrupt_upload_at: Option<f64>,
     /// If the request is a listing whose page ends early, any number that is new each time.
     pub short_page: Option<u32>,
+    /// Whether the request gets 409, if it is a conditional write.
+    pub conflicts: bool,
 }
 
 /// The ways in which a request goes wrong. A fraction is a place in the reply's body.
@@ -189,6 +199,7 @@ impl Faults {
             ("foreign_200", self.foreign_200),
             ("redirect", self.redirect),
             ("short_page", self.short_page),
+            ("conflict", self.conflict),
         ];
         let amounts = [
             ("latency_ms", self.latency_ms),
@@ -218,6 +229,7 @@ impl Faults {
             mishap: self.draw_mishap(is_write, rng),
             corrupt_upload_at: (is_write && happens(self.corrupt_upload, rng)).then(|| rng.f64()),
             short_page: happens(self.short_page, rng).then(|| rng.u32(..)),
+            conflicts: is_write && happens(self.conflict, rng),
         }
     }
 

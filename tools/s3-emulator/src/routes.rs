@@ -201,7 +201,7 @@ async fn list_objects(
     Query(query): Query<PageQuery>,
 ) -> Json<Vec<ObjectInfo>> {
     let PageQuery { prefix, after } = &query;
-    let query = ListQuery { prefix, after, delimiter: "", limit: DIRECT_LIST_PAGE };
+    let query = ListQuery { after, limit: DIRECT_LIST_PAGE, ..ListQuery::all_under(prefix) };
     let objects = parts.store.objects.list(&query).into_objects();
     Json(Vec::from_iter(objects.map(|meta| ObjectInfo {
         key: meta.key.to_string(),

@@ -38,7 +38,7 @@ impl Indexes {
     /// Starts following a store that holds no tenant yet.
     pub async fn watch(control: Control) -> Result<Indexes, Error> {
         let (body_prefixes, body_suffixes) = (vec![INDEXES.into()], vec![CHUNK_SUFFIX.into()]);
-        control.start_feed(&FeedFilter { body_prefixes, body_suffixes }).await?;
+        control.start_feed(&FeedFilter { body_prefixes, body_suffixes, body_tail_bytes: None }).await?;
         let follower = Arc::new(Follower { control, bucket: Mutex::default() });
         let shared = follower.clone();
         let follow = async move {

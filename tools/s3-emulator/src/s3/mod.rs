@@ -290,6 +290,7 @@ impl S3 for Backend {
         let input = &request.input;
         let prefix = input.prefix.as_deref().unwrap_or_default();
         let call = self.arrive(&request, Method::List, &input.bucket, [prefix])?;
+        let keys_at_arrival = self.store.objects.keys_created();
         call.await_turn().await?;
         let resume = input.continuation_token.as_deref().map(decode_token).transpose()?;
         let limit = page_limit(input.max_keys)?;
@@ -300,6 +301,7 @@ impl S3 for Backend {
             delimiter: input.delimiter.as_deref().unwrap_or_default(),
             after,
             limit: short.as_ref().map_or(limit, |short| short.entries),
+            max_ordinal: if call.faults.non_atomic_listings { keys_at_arrival } else { u64::MAX },
         });
         let last = TOKEN_ENCODING.encode(page.entries.last().map_or(after, Listed::name));
         let token = match short {

@@ -26,6 +26,9 @@ pub fn put_rules(
             return Err(s3_error!(NotImplemented, "a write takes If-Match or `If-None-Match: *`"));
         }
     };
+    if call.conflicts() && !matches!(condition, Condition::Always) {
+        return Err(s3_error!(ConditionalRequestConflict, "another write of the key is under way"));
+    }
     let max_mb = call.faults.max_mb;
     Ok(PutRules {
         condition,

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::durability::{Durability, sync_path};
 use super::feed::Feed;
 use super::file::{DRAFT_EXTENSION, Draft, FileError, Meta, Object};
-use super::listing::{KeyMap, ListQuery, Listing, list};
+use super::listing::{KeyEntry, KeyMap, ListQuery, Listing, list};
 
 const SHARDS: usize = 256;
 /// Removing a file larger than this takes long enough to do it outside the key's lock.
@@ -65,6 +65,8 @@ pub struct Bucket {
     bytes: AtomicU64,
     outgrew_limit: AtomicBool,
     drafts_made: AtomicU64,
+    /// Rises only while the map is locked for writing.
+    keys_created: AtomicU64,
     feed: Arc<Feed>,
     durability: Arc<dyn Durability>,
 }
@@ -93,13 +95,15 @@ impl Bucket {
                 }
             }
         }
+        let entry = |meta: Arc<Meta>| (meta.key.clone(), KeyEntry { meta, ordinal: 0 });
         let bucket = Self {
             dir,
             key_locks: [const { Mutex::new(Shard { owes_sync: false }) }; SHARDS],
             bytes: AtomicU64::new(metas.iter().map(|meta| meta.size).sum()),
-            map: RwLock::new(metas.into_iter().map(|meta| (meta.key.clone(), meta)).collect()),
+            map: RwLock::new(metas.into_iter().map(entry).collect()),
             outgrew_limit: AtomicBool::new(false),
             drafts_made: AtomicU64::new(0),
+            keys_created: AtomicU64::new(0),
             feed,
             durability,
         };
@@ -121,12 +125,17 @@ impl Bucket {
         self.outgrew_limit.load(Relaxed)
     }
 
+    /// How many keys have been created since the bucket was opened.
+    pub fn keys_created(&self) -> u64 {
+        self.keys_created.load(Relaxed)
+    }
+
     pub fn list(&self, query: &ListQuery) -> Listing {
         list(&self.map.read(), query)
     }
 
     pub fn head(&self, key: &str) -> Option<Arc<Meta>> {
-        self.map.read().get(key).cloned()
+        self.map.read().get(key).map(|entry| entry.meta.clone())
     }
 
     pub fn get(&self, key: &str) -> Result<Option<Object>, FileError> {
@@ -159,7 +168,11 @@ impl Bucket {
 
         let mut map = self.map.write();
         self.feed.record_put(&object, rules.access_key.as_deref());
-        map.insert(meta.key.clone(), meta.clone());
+        let ordinal = match map.get(&meta.key) {
+            Some(overwritten) => overwritten.ordinal,
+            None => self.keys_created.fetch_add(1, Relaxed) + 1,
+        };
+        map.insert(meta.key.clone(), KeyEntry { meta: meta.clone(), ordinal });
         self.bytes.fetch_add(meta.size.wrapping_sub(old_size), Relaxed);
         drop((map, key_lock));
         synced?;

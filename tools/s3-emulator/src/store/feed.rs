@@ -63,10 +63,11 @@ impl Feed {
     pub fn record_put(&self, object: &Object, access_key: Option<&str>) {
         self.record(|unread| {
             let Meta { key, size, .. } = &*object.meta;
-            let FeedFilter { body_prefixes, body_suffixes } = &unread.filter;
+            let FeedFilter { body_prefixes, body_suffixes, body_tail_bytes } = &unread.filter;
             let wanted = body_prefixes.iter().any(|prefix| key.starts_with(prefix))
                 || body_suffixes.iter().any(|suffix| key.ends_with(suffix));
-            let body = wanted.then(|| object.read(0..*size)).transpose();
+            let start = body_tail_bytes.map_or(0, |tail| size.saturating_sub(tail));
+            let body = wanted.then(|| object.read(start..*size)).transpose();
             let body = body.map_err(|error| FeedError::Unreadable(error.to_string()))?;
             unread.push(ChangeKind::Put, &object.meta, access_key, body)
         });

@@ -6,7 +6,14 @@ use std::sync::Arc;
 
 use super::file::Meta;
 
-pub type KeyMap = BTreeMap<Arc<str>, Arc<Meta>>;
+pub type KeyMap = BTreeMap<Arc<str>, KeyEntry>;
+
+pub struct KeyEntry {
+    pub meta: Arc<Meta>,
+    /// The key's place in the order of creation, from 1. Overwriting its object does not change it,
+    /// and the keys that were loaded at the start all have 0.
+    pub ordinal: u64,
+}
 
 pub struct ListQuery<'a> {
     pub prefix: &'a str,
@@ -15,11 +22,13 @@ pub struct ListQuery<'a> {
     /// Only entries whose name sorts after this.
     pub after: &'a str,
     pub limit: usize,
+    /// Keys with a higher [`KeyEntry::ordinal`] are left out.
+    pub max_ordinal: u64,
 }
 
 impl<'a> ListQuery<'a> {
     pub fn all_under(prefix: &'a str) -> Self {
-        Self { prefix, delimiter: "", after: "", limit: usize::MAX }
+        Self { prefix, delimiter: "", after: "", limit: usize::MAX, max_ordinal: u64::MAX }
     }
 }
 
@@ -52,11 +61,14 @@ impl Listing {
 }
 
 pub fn list(map: &KeyMap, query: &ListQuery) -> Listing {
-    let &ListQuery { prefix, delimiter, after, limit } = query;
+    let &ListQuery { prefix, delimiter, after, limit, max_ordinal } = query;
     let mut entries: Vec<Listed> = Vec::new();
     let mut keys = map.range::<str, _>((Included(prefix.max(after)), Unbounded));
-    while let Some((key, meta)) = keys.next() {
+    while let Some((key, KeyEntry { meta, ordinal })) = keys.next() {
         let Some(rest) = key.strip_prefix(prefix) else { break };
+        if *ordinal > max_ordinal {
+            continue;
+        }
         let entry = match rest.find(delimiter).filter(|_| !delimiter.is_empty()) {
             None => Listed::Object(meta.clone()),
             Some(at) => {
@@ -95,7 +107,7 @@ mod tests {
             };
             let map: KeyMap = (0..40)
                 .map(|_| Arc::<str>::from(word(1..6)))
-                .map(|key| (key.clone(), meta(key)))
+                .map(|key| (key.clone(), KeyEntry { meta: meta(key), ordinal: 0 }))
                 .collect();
             let (prefix, delimiter, start) = (&word(0..3), &word(0..3), word(0..3));
             let expected: BTreeSet<String> = (map.keys())
@@ -110,8 +122,9 @@ mod tests {
             let mut names: Vec<String> = Vec::new();
             loop {
                 let after = names.last().unwrap_or(&start);
+                let limit = 1 + round % 5;
                 let page =
-                    list(&map, &ListQuery { prefix, delimiter, after, limit: 1 + round % 5 });
+                    list(&map, &ListQuery { prefix, delimiter, after, limit, max_ordinal: 0 });
                 names.extend(page.entries.iter().map(|entry| entry.name().to_owned()));
                 if !page.truncated {
                     break;

@@ -102,6 +102,11 @@ impl Call {
         Some(ShortPage { entries: entries.min(limit), nonce })
     }
 
+    /// Whether a conditional write is to be refused as if it had raced another write of its key.
+    pub fn conflicts(&self) -> bool {
+        self.fate.conflicts
+    }
+
     /// Hands the request's body of `length` bytes to `keep`, at the pace of the link.
     pub async fn receive(
         &self,

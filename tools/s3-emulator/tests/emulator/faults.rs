@@ -218,3 +218,50 @@ async fn a_garbled_upload_is_stored_unless_a_checksum_that_the_store_verifies_ex
         assert_eq!(stored.iter().zip(&body).filter(|(stored, sent)| stored != sent).count(), 1);
     }
 }
+
+#[tokio::test]
+async fn a_conflict_refuses_only_conditional_writes_and_they_have_no_effect() {
+    let Running { store, control, .. } =
+        &start_with(Faults { conflict: 1.0, ..Faults::default() }).await;
+    let version = put(store, "taken", "old").await.unwrap();
+    control.start_log().await.unwrap();
+    put_if(store, "free", "new", PutMode::Create).await.unwrap_err();
+    put_if(store, "taken", "new", PutMode::Create).await.unwrap_err();
+    put_if(store, "taken", "new", PutMode::Update(version.into())).await.unwrap_err();
+
+    let statuses = Vec::from_iter(control.log().await.unwrap().iter().map(|line| line.status));
+    assert_eq!(statuses, [Some(409); 3]);
+    assert_eq!(control.get("free").await.unwrap(), None);
+    assert_eq!(get(store, "taken").await.unwrap(), "old");
+}
+
+/// Lists `index/` while one key is created, one is overwritten and one is deleted.
+async fn list_during_changes(faults: Faults) -> Vec<String> {
+    let Running { store, control, .. } = &start_with(faults).await;
+    for key in ["index/deleted", "index/overwritten", "index/untouched"] {
+        control.put(key, "old").await.unwrap();
+    }
+    let list = async || -> Vec<String> {
+        let objects = store.list(Some(&"index".into()));
+        objects.map_ok(|object| object.location.to_string()).try_collect().await.unwrap()
+    };
+    let hold = control.hold(Hold::before(Method::List, "index/")).await.unwrap();
+    let change = async {
+        control.wait_until_held(hold, 1).await.unwrap();
+        control.put("index/created", "new").await.unwrap();
+        control.put("index/overwritten", "new").await.unwrap();
+        control.delete("index/deleted").await.unwrap();
+        control.release(hold).await.unwrap();
+    };
+    let (during, ()) = tokio::join!(list(), change);
+    assert_eq!(list().await, ["index/created", "index/overwritten", "index/untouched"]);
+    during
+}
+
+#[tokio::test]
+async fn a_listing_that_is_not_atomic_misses_keys_created_or_deleted_while_it_runs() {
+    let atomic = list_during_changes(Faults::default()).await;
+    assert_eq!(atomic, ["index/created", "index/overwritten", "index/untouched"]);
+    let faults = Faults { non_atomic_listings: true, ..Faults::default() };
+    assert_eq!(list_during_changes(faults).await, ["index/overwritten", "index/untouched"]);
+}

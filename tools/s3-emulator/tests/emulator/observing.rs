@@ -73,8 +73,11 @@ async fn the_log_shows_each_request_since_it_was_started_open_ones_too() {
 #[tokio::test]
 async fn the_feed_has_only_what_took_effect_timed_between_arrival_and_visibility() {
     let Running { store, control, .. } = &Running::start().await;
-    let filter =
-        FeedFilter { body_prefixes: vec!["indexes/".into()], body_suffixes: vec![".chunk".into()] };
+    let filter = FeedFilter {
+        body_prefixes: vec!["indexes/".into()],
+        body_suffixes: vec![".chunk".into()],
+        body_tail_bytes: None,
+    };
     control.start_feed(&filter).await.unwrap();
     let hold = control.hold(Hold::before(Method::Put, "indexes/")).await.unwrap();
     let overtake = async {
@@ -175,4 +178,20 @@ async fn the_feed_replays_to_the_store_while_writers_race_and_fail() {
     for (key, body) in replayed {
         assert!(control.get(&key).await.unwrap() == Some(body));
     }
+}
+
+#[tokio::test]
+async fn the_feed_can_keep_only_the_end_of_each_body() {
+    let Running { store, control, .. } = &Running::start().await;
+    let whole = FeedFilter { body_prefixes: vec!["index/".into()], ..FeedFilter::default() };
+    control.start_feed(&FeedFilter { body_tail_bytes: Some(1000), ..whole }).await.unwrap();
+    let large = random_bytes((1 << 20) + 1000);
+    put(store, "index/a/large", large.clone()).await.unwrap();
+    put(store, "index/a/small", "root").await.unwrap();
+
+    let changes = control.read_feed(0).await.unwrap().changes;
+    let bodies = Vec::from_iter(changes.into_iter().map(|change| (change.size, change.body)));
+    let expected = [(large.len() as u64, Some(large.slice(1 << 20..))), (4, Some("root".into()))];
+    assert_eq!(bodies, expected);
+    assert_eq!(control.stats().await.unwrap().total().put_bytes, large.len() as u64 + 4);
 }
