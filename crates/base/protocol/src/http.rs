@@ -1,5 +1,7 @@
 //! The JSON bodies and query strings of the public HTTP API.
 
+mod changes;
+
 use std::collections::BTreeSet;
 
 use base64::Engine;
@@ -11,6 +13,8 @@ use tidewell_types::{
     TenantName, TenantSettings, ThrottleCause,
 };
 use utoipa::{IntoParams, ToSchema};
+
+pub use self::changes::*;
 
 /// How long a read waits for its position unless the request says otherwise.
 pub const DEFAULT_WAIT_MS: u32 = 5000;
@@ -53,33 +57,6 @@ pub struct TargetQuery {
     pub generation: Option<Generation>,
 }
 
-/// The query of `POST /v1/tenants/T/settings`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
-pub struct SettingsQuery {
-    /// Keeps a delayed request from undoing a later one. A request with 0, which the controller's redirect
-    /// adds, or with an old ticket changes nothing, and is redirected to one with the present ticket.
-    pub ticket: Option<u64>,
-}
-
-/// The query of `POST /v1/tenants/T/accept-rollback`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
-pub struct AcceptQuery {
-    /// Added by a redirect, so that a delayed request accepts no later rollback. It is good once, for 10 s.
-    pub ticket: Option<u64>,
-}
-
-/// The query of `DELETE /v1/tenants/T`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
-pub struct DeleteQuery {
-    /// Which tenant of that name (0 if it has no route), so that a delayed request spares the next.
-    /// A request without it deletes nothing, and is redirected to one that names the present tenant.
-    pub incarnation: Option<Incarnation>,
-    /// Deletes the tenant even if its index cannot be read, which is otherwise refused as `corrupt`.
-    pub force: Option<bool>,
-    /// Added by a redirect, so that a delayed request deletes nothing. It is good for at most 10 s.
-    pub ticket: Option<u64>,
-}
-
 /// A tenant as its owner sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantState {
@@ -91,6 +68,8 @@ pub struct TenantState {
     pub incarnation: Incarnation,
     /// The generation of this attachment.
     pub generation: Generation,
+    /// Rises with each change of settings, and each creation, deletion or restore of the name.
+    pub version: u64,
     /// The end of what can be read.
     pub ingested_lsn: Lsn,
     /// The digest of the log up to `ingested_lsn`.
@@ -106,9 +85,6 @@ pub struct TenantState {
     /// Why its appends are being delayed or held, if they are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub throttled_by: Option<ThrottleCause>,
-    /// The memory that is lacking is for indexes. `throttled_by` then says `log_memory`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub held_for_indexes: bool,
     /// How many layers its index names.
     pub layers: u64,
     /// Their total size.
@@ -125,15 +101,6 @@ pub struct CreateTenant {
     pub server: Option<ServerId>,
     /// Its first settings. If it exists with others, that is a `conflict`. `POST /v1/tenants/T/settings` replaces them.
     pub settings: TenantSettings,
-}
-
-/// The answer to `DELETE /v1/tenants/T`, and to accepting a rollback to a tombstone.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Deleted {
-    /// Its name.
-    pub tenant: TenantName,
-    /// Always true.
-    pub deleted: bool,
 }
 
 /// The body of `POST /v1/tenants/T/migrate`.
@@ -541,9 +508,8 @@ pub enum Health {
     Clientless,
 }
 
-/// A server's answer to `GET /v1/status`, also sent with each heartbeat.
+/// A server's answer to `GET /v1/status`, which it also reports to the leader.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
 pub struct ServerStatus {
     /// Tenants that it is serving.
     pub attached_tenants: u64,
@@ -595,30 +561,6 @@ pub struct ThrottledTenant {
     pub tenant: TenantName,
     /// Why.
     pub cause: ThrottleCause,
-    /// The memory that is lacking is for indexes. `cause` then says `log_memory`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub held_for_indexes: bool,
-}
-
-impl ThrottledTenant {
-    /// An earlier client ignores a new field, but cannot parse an answer that has a new cause.
-    pub fn new(tenant: TenantName, cause: ThrottleCause) -> ThrottledTenant {
-        let held_for_indexes = cause == ThrottleCause::IndexMemory;
-        let cause = if held_for_indexes { ThrottleCause::LogMemory } else { cause };
-        ThrottledTenant { tenant, cause, held_for_indexes }
-    }
-
-    /// The cause that [`ThrottledTenant::new`] was given.
-    pub fn true_cause(&self) -> ThrottleCause {
-        if self.held_for_indexes { ThrottleCause::IndexMemory } else { self.cause }
-    }
-}
-
-impl TenantState {
-    /// Why its appends are being delayed or held, by both fields that tell.
-    pub fn throttle_cause(&self) -> Option<ThrottleCause> {
-        self.held_for_indexes.then_some(ThrottleCause::IndexMemory).or(self.throttled_by)
-    }
 }
 
 /// The body of a server's `PUT /v1/compaction`. A restart resumes compaction.

@@ -1,6 +1,5 @@
 //! What clients, servers and the controller say to each other. `docs/protocol.md` is the reference.
 
-pub mod bucket;
 pub mod checksums;
 mod compact_lists;
 pub mod control;

@@ -8,16 +8,16 @@ use utoipa::openapi::path::{Operation, OperationBuilder, ParameterBuilder, Param
 use utoipa::openapi::request_body::RequestBodyBuilder;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{
-    Array, Components, Content, HttpMethod, Info, OneOfBuilder, OpenApi, Paths, Ref, RefOr,
-    Required, ResponseBuilder, Schema,
+    Array, Components, Content, HttpMethod, Info, OpenApi, Paths, Ref, RefOr, Required,
+    ResponseBuilder, Schema,
 };
 use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
-    AcceptQuery, AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, ErrorBody, Explanation,
-    Flush, LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
-    Migrate, PageQuery, RaiseHorizon, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo,
-    ServerStatus, SettingsQuery, TenantState,
+    AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, DeletedTenant, ErrorBody,
+    Explanation, Flush, LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore,
+    MarkBeforeQuery, Migrate, PageQuery, RaiseHorizon, Removed, Restore, RestoreQuery, Route,
+    RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, Undelete, VersionQuery,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -52,15 +52,18 @@ fn tenants(api: &mut Api) {
         .may_take::<CreateTenant>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}", "showTenant", "A tenant as its owner sees it")
         .answers::<TenantState>();
-    api.add(Delete, "/v1/tenants/{tenant}", "deleteTenant", "Deletes a tenant, for good")
+    api.add(Delete, "/v1/tenants/{tenant}", "deleteTenant", "Deletes a tenant, with a grace period")
         .query::<DeleteQuery>().answers::<Deleted>();
     api.add(Post, "/v1/tenants/{tenant}/settings", "configure", "Replaces its settings")
-        .query::<SettingsQuery>().takes::<TenantSettings>().answers::<TenantState>();
+        .query::<VersionQuery>().takes::<TenantSettings>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/migrate", "migrate", "Moves it, and pins it there")
         .takes::<Migrate>().answers::<TenantState>();
-    let path = "/v1/tenants/{tenant}/accept-rollback";
-    api.add(Post, path, "accept_rollback", "Attaches it even if its index has gone back")
-        .query::<AcceptQuery>().answers_either::<TenantState, Deleted>();
+    api.add(Get, "/v1/deleted-tenants", "listDeleted", "The tenants that can be undeleted")
+        .lists::<DeletedTenant>();
+    api.add(Post, "/v1/tenants/{tenant}/undelete", "undelete", "Brings a deleted tenant back")
+        .query::<VersionQuery>().may_take::<Undelete>().answers::<TenantState>();
+    api.add(Post, "/v1/tenants/{tenant}/restore", "restore", "Replaces it with a backup's copy")
+        .query::<RestoreQuery>().takes::<Restore>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")
         .answers::<RouteAnswer>();
     let name = api.refer::<TenantName>();
@@ -194,11 +197,6 @@ impl Draft<'_> {
     fn answers<T: ToSchema>(self) {
         let schema = self.api.refer::<T>();
         self.with_answer(JSON, Some(schema));
-    }
-
-    fn answers_either<T: ToSchema, U: ToSchema>(self) {
-        let either = OneOfBuilder::new().item(self.api.refer::<T>()).item(self.api.refer::<U>());
-        self.with_answer(JSON, Some(either.into()));
     }
 
     fn lists<T: ToSchema>(self) {

@@ -1,0 +1,205 @@
+//! What a server sends to the leader: a registration, and then heartbeats.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewell_types::{ClusterId, Generation, Incarnation, Receipt, ServerId, TenantName};
+
+use super::Attach;
+use crate::http::ServerStatus;
+
+/// On the leader: takes [`Register`], and answers [`Admission`].
+pub const REGISTER_PATH: &str = "/v1/internal/register";
+/// On the leader: takes [`Heartbeat`], and answers [`HeartbeatReply`].
+pub const HEARTBEAT_PATH: &str = "/v1/internal/heartbeat";
+
+/// The time between a server's heartbeats.
+pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
+/// The time between them while a confirmed attachment of a live tenant waits for its first lease.
+/// The leader has no other way to open it, and clients are waiting.
+pub const EAGER_HEARTBEAT_PERIOD: Duration = Duration::from_millis(5);
+/// The time between the heartbeats that carry a [`HealthReport`].
+pub const HEALTH_PERIOD: Duration = Duration::from_secs(1);
+
+/// Names one registration of one run with one leader, which chooses the number at random.
+///
+/// A server leaves its session before it sends another [`Register`]. From then on it refuses the
+/// calls that name the session, and ignores the replies to that session's heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Session(pub u64);
+
+/// Sent by a server that has started, or has been told [`HeartbeatReply::Unregistered`].
+///
+/// The server first ends every attachment that has not opened (S2).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Register {
+    /// The id that the server was given, and has found in its bucket's label (rule 17).
+    pub cluster: ClusterId,
+    /// Its `--store`.
+    pub store: String,
+    /// The server.
+    pub server: ServerId,
+    /// Tells this run of the server from every other.
+    pub boot: u64,
+    /// Counts the registrations that this run has sent, so that the leader can ignore a late one.
+    pub attempt: u64,
+    /// Its `host:port` for the binary protocol.
+    pub address: String,
+    /// Its base URL for HTTP.
+    pub url: String,
+    /// Every attachment that has opened and not ended, whether or not its lease is running.
+    pub holding: Vec<Held>,
+    /// Every receipt that it has, in memory or in its directory (rule 13).
+    pub receipts: Vec<(TenantName, Receipt)>,
+}
+
+/// An attachment that a server has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
+    /// The attachment's generation.
+    pub generation: Generation,
+}
+
+/// Answers a [`Register`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Admission {
+    /// The server is registered.
+    Admitted {
+        /// The new session. Its lease list is empty, and has the serial number 0.
+        session: Session,
+        /// The tenants that the server is to attach, the busiest first. It begins all of them at
+        /// once, and the leader repeats each as a call to learn the outcome.
+        attach: Vec<Attach>,
+    },
+    /// The server belongs to another cluster. A server that has never been admitted exits.
+    Refused {
+        /// Explains that to an operator.
+        why: String,
+    },
+}
+
+/// Asks the leader to renew all of a server's leases, and tells it what has changed.
+///
+/// Each element of the lists is repeated until a heartbeat that carried it has been answered with
+/// [`HeartbeatReply::Renewed`]. Heartbeats may overlap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The server.
+    pub server: ServerId,
+    /// Its session.
+    pub session: Session,
+    /// The highest [`Renewal::serial`] that it has applied in this session.
+    pub serial: u64,
+    /// Attachments of [`Register::holding`] that are now checked (S2): the lease was still running
+    /// when the [`Admission`] arrived, or a check by S4 began after that and has passed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub checked: Vec<(TenantName, Generation)>,
+    /// Attachments that have ended, for any reason.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ended: Vec<Ended>,
+    /// The latest receipt of each attachment that has committed since its last was reported.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub receipts: Vec<(TenantName, Receipt)>,
+    /// Present in a session's first heartbeat, and then once in each [`HEALTH_PERIOD`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub health: Option<Box<HealthReport>>,
+}
+
+/// An attachment that has ended, and will never answer again.
+///
+/// If the leader still wants the tenant there in that generation, it attaches it again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ended {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+    /// Whether it had opened. Only then may the next generation open without a revocation (S6).
+    pub had_opened: bool,
+}
+
+/// How a server is doing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HealthReport {
+    /// Its figures.
+    pub status: ServerStatus,
+    /// What it knows of its way to the store.
+    pub store: StoreReach,
+    /// Whether any client has asked it about a tenant since the report before.
+    pub has_clients: bool,
+    /// Every few seconds, the load of each of its tenants that has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loads: Option<Vec<(TenantName, Load)>>,
+}
+
+/// What a server knows of its way to the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreReach {
+    /// It has noticed nothing wrong, which an idle server would not.
+    #[default]
+    Untested,
+    /// It has just read and written there.
+    Proved,
+    /// Its reads or its writes keep failing.
+    Lost,
+}
+
+/// What a tenant costs its server. In JSON it is an array of the three numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "[u32; 3]", into = "[u32; 3]")]
+pub struct Load {
+    /// Pages read each second.
+    pub reads_per_second: u32,
+    /// Log taken each second, in KB.
+    pub ingest_kb_per_second: u32,
+    /// The size of its layers, which compete for the disk, in MB.
+    pub stored_mb: u32,
+}
+
+impl From<[u32; 3]> for Load {
+    fn from([reads_per_second, ingest_kb_per_second, stored_mb]: [u32; 3]) -> Load {
+        Load { reads_per_second, ingest_kb_per_second, stored_mb }
+    }
+}
+
+impl From<Load> for [u32; 3] {
+    fn from(load: Load) -> [u32; 3] {
+        [load.reads_per_second, load.ingest_kb_per_second, load.stored_mb]
+    }
+}
+
+/// Answers a [`Heartbeat`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HeartbeatReply {
+    /// This leader does not have that session. It has taken nothing in, and the server registers again.
+    Unregistered,
+    /// The leader has taken the heartbeat in.
+    Renewed(Renewal),
+}
+
+/// Brings a server's copy of its *lease list* up to date, and renews every attachment in the list.
+///
+/// The list has at most one generation for each name. The server ignores a renewal whose `serial`
+/// is below the highest that it has applied. Otherwise it applies `changes`, and then every listed
+/// attachment has a lease that runs from the sending of the heartbeat (S1). A listed attachment
+/// that had not opened opens (S6). One that is no longer listed keeps what is left of its lease,
+/// and may still extend or restart it by S3 and S4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    /// Rises with each change of the list.
+    pub serial: u64,
+    /// The present entry of each name whose entry has changed since [`Heartbeat::serial`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<(TenantName, Option<Generation>)>,
+    /// Whether to try the store before the next [`HealthReport`], because another server has lost it.
+    pub try_store: bool,
+    /// The leader's clock. An owner expires a retired index only when both clocks agree (R4).
+    pub unix_ms: u64,
+}

@@ -1,0 +1,310 @@
+//! The calls that the leader makes to servers.
+//!
+//! An HTTP error settles nothing, and the leader repeats the call. Whatever the leader must act on
+//! is an [`Outcome`]. A call that is repeated joins the work of the first, or gets the same answer.
+//! The work goes on if the connection closes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewell_types::{
+    ErrorCode, Generation, Incarnation, Lsn, Receipt, TenantName, TenantSettings,
+};
+
+use super::Session;
+
+/// Takes [`Attach`], and answers [`Outcome`].
+pub const ATTACH_PATH: &str = "/v1/internal/attach";
+/// Takes [`Detach`], and answers [`Outcome::Ended`].
+pub const DETACH_PATH: &str = "/v1/internal/detach";
+/// Takes [`Stop`], and answers [`Outcome::Ended`] or [`Outcome::Refused`].
+pub const STOP_PATH: &str = "/v1/internal/stop";
+/// Takes [`Commit`], and answers [`Outcome`].
+pub const COMMIT_PATH: &str = "/v1/internal/commit";
+/// Takes [`Purge`], and answers [`Outcome::Purged`] or [`Outcome::Ended`].
+pub const PURGE_PATH: &str = "/v1/internal/purge";
+/// Takes [`Inspect`], and answers [`Outcome::Read`] or [`Outcome::Blocked`].
+pub const INSPECT_PATH: &str = "/v1/internal/inspect";
+/// Takes nothing, lists the bucket's name keys, and answers an array of [`TenantName`].
+pub const SCAN_PATH: &str = "/v1/internal/scan";
+/// By GET: answers at once, to show that the server takes the leader's calls.
+pub const PROBE_PATH: &str = "/v1/internal/probe";
+/// Takes [`PublishHeat`], and answers `null`.
+pub const PUBLISH_HEAT_PATH: &str = "/v1/internal/publish-heat";
+/// Takes [`Warm`], and answers `null` within [`WARM_LIMIT`], or an [`Obstacle`].
+pub const WARM_PATH: &str = "/v1/internal/warm";
+/// Takes [`HandOver`], and answers `null` once the flush is confirmed.
+pub const HAND_OVER_PATH: &str = "/v1/internal/hand-over";
+
+/// A server answers a [`Warm`] by this time, with as much as it has got by then.
+pub const WARM_LIMIT: Duration = Duration::from_secs(20);
+/// A [`Stop`] whose flush takes longer than this is refused, and a [`Commit`] is answered with
+/// [`Outcome::Running`].
+pub const ORDER_LIMIT: Duration = Duration::from_secs(10);
+/// For how long an owner begins no commit after a [`HandOver`].
+pub const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
+
+/// Tells a server to attach a name (rule 5), whatever its head holds. On an unused name the attach
+/// writes a tombstone. The attachment then makes no commit until it gets a lease or a [`Commit`].
+///
+/// The answer is [`Outcome::Attached`], [`Outcome::Superseded`], [`Outcome::Contended`] or
+/// [`Outcome::Blocked`], and with `force` it may be [`Outcome::Refused`].
+///
+/// The leader also repeats this call to an owner when a receipt comes late (rule 14). A server that
+/// already has the attachment tests `receipts` against its last confirmed index. If one fails, it
+/// ends the attachment and answers [`Outcome::Superseded`], and the next attach gives the verdict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attach {
+    /// The name.
+    pub tenant: TenantName,
+    /// The generation to attach with. An attachment of a lower one on this server ends.
+    pub generation: Generation,
+    /// A server that is not in this session refuses the call.
+    pub session: Session,
+    /// What the attachment is for.
+    pub purpose: Purpose,
+    /// The head must descend from these, and from those that the server has itself (rule 14).
+    pub receipts: Vec<Receipt>,
+    /// Makes this a forced attach (rule 15), provided that the head still has this
+    /// [`Obstacle::Corrupt::etag`]. It tests no receipt, and writes a damaged attach index.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub force: Option<String>,
+}
+
+/// What the leader means to do with an attachment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// To give it a lease if the tenant is live, and to order [`Change::Release`] otherwise.
+    Serve,
+    /// To order a change that leaves a live tenant, so the server needs room for one. If a creation
+    /// or undelete finds the tenant live already, the leader gives the attachment a lease instead.
+    Replace,
+    /// To order a change that leaves a tombstone. It never gets a lease, and needs no room.
+    Remove,
+}
+
+/// Tells a server to end its attachment of a name, unless that has a higher generation than this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detach {
+    /// The name.
+    pub tenant: TenantName,
+    /// The highest generation to end.
+    pub generation: Generation,
+}
+
+/// Tells an owner to stop taking log, to flush, and to end only if that worked (rule 11).
+/// Otherwise it takes log again, and answers [`Outcome::Refused`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+    /// As in [`Attach`].
+    pub session: Session,
+}
+
+/// Orders the first commit of an attachment that has not opened, and has met S6 (rule 11).
+///
+/// The answer is [`Outcome::Committed`], [`Outcome::Running`] or [`Outcome::Refused`]. It is
+/// [`Outcome::Ended`] if the attachment is gone or was fenced, and the result is then unknown.
+/// The leader has already compared [`Head::version`] with the user's. An attachment is given at
+/// most one change. Afterwards a live tenant waits for its lease, and a tombstone for [`Purge`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The name.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+    /// As in [`Attach`].
+    pub session: Session,
+    /// What to commit.
+    pub change: Change,
+    /// The leader's clock. A grace counts from the later of this and the server's clock, and a
+    /// retired index expires by the earlier (R4).
+    pub unix_ms: u64,
+}
+
+/// A change to a name. All but `Release` raise its version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// Replaces a tombstone with an empty tenant.
+    Create(TenantSettings),
+    /// Commits a released tombstone (R1).
+    Delete {
+        /// For how long the replaced index is retired. With `None` nothing is retired, and the
+        /// retired indexes of the tenant's own namespace are dropped. Over a tombstone all are.
+        grace_ms: Option<u64>,
+    },
+    /// Replaces a tombstone with the tenant in one of its retired indexes (R3).
+    Undelete {
+        /// The [`RetiredIndex::index`].
+        index: u64,
+    },
+    /// Replaces the head with a new incarnation, whose layers are copied to new keys (R6).
+    Restore {
+        /// What to copy.
+        source: RestoreSource,
+        /// For how long the replaced index is retired, if it is live.
+        grace_ms: u64,
+    },
+    /// Commits the tombstone again, released (S7) and without the retired indexes that have expired.
+    Release,
+}
+
+/// Where a restore finds the tenant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RestoreSource {
+    /// In the backup at this `s3://BUCKET[/PREFIX]`, under the same name.
+    Backup(String),
+    /// In the name's index with this number, in the live bucket.
+    Index(u64),
+    /// In the name's newest index that can be read and is not damaged, in the live bucket.
+    Newest,
+}
+
+/// Tells the attachment that has committed a tombstone to sweep the name once (A9).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    /// The name.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+}
+
+/// Asks any server to read a name's head (rules 2, 10 and 14). The read begins after the call has
+/// arrived, so calls never share one. It writes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inspect {
+    /// The name.
+    pub tenant: TenantName,
+    /// As in [`Attach`].
+    pub receipts: Vec<Receipt>,
+}
+
+/// Tells a tenant's owner to publish now which of its data is hot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublishHeat {
+    /// The tenant.
+    pub tenant: TenantName,
+}
+
+/// Tells a server to bring a tenant's hot data onto its disk, without attaching the tenant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Warm {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
+}
+
+/// Tells an owner to flush, and then to begin no commit for [`HAND_OVER_PAUSE`], so that its
+/// successor's attach has no race to lose (rule 6). It goes on serving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOver {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+}
+
+/// How a call was settled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The attach is confirmed, and every receipt in the call has passed.
+    Attached {
+        /// The attachment's last confirmed index.
+        head: Head,
+        /// Whether the attach replaced a released index, or none, and so meets S6.
+        replaced_released: bool,
+    },
+    /// The head, or an attachment on this server, has a generation that is not below the call's.
+    Superseded {
+        /// That generation.
+        stored: Generation,
+    },
+    /// The attach has lost the race for the next number three times. The leader revokes the owner
+    /// that keeps committing, and repeats the call.
+    Contended,
+    /// The name cannot be attached or read. An attach finds that out before it writes anything, so
+    /// it has fenced nobody, and the leader may repeat it with the same generation.
+    Blocked(Obstacle),
+    /// The server has no such attachment, or no longer.
+    Ended {
+        /// The highest generation of the name that has opened and ended in this run, if it knows one.
+        opened: Option<Generation>,
+    },
+    /// The change is confirmed, and this is its index.
+    Committed(Head),
+    /// The change is still being made. The leader repeats the call.
+    Running,
+    /// The order has not been carried out, and never will be. The user is given this error.
+    Refused {
+        /// The error's code.
+        code: ErrorCode,
+        /// The error's message.
+        message: String,
+    },
+    /// The sweep has run to its end.
+    Purged {
+        /// Whether it left nothing to rule 9.
+        is_complete: bool,
+    },
+    /// The name's head, if it has any. Every receipt in the call has passed.
+    Read(Option<Head>),
+}
+
+/// Why a name cannot be attached, however often that is tried.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    /// This server has no memory left for the tenant's index.
+    NoRoom {
+        /// Explains that to an operator.
+        why: String,
+    },
+    /// The index has a later format than this server reads, or has yet to be upgraded.
+    Format {
+        /// Explains that to an operator.
+        why: String,
+    },
+    /// The head is unreadable, damaged or rolled back (rules 10 and 14).
+    Corrupt {
+        /// Explains that to an operator.
+        why: String,
+        /// The head's ETag, or the empty string if the name has no index.
+        etag: String,
+    },
+}
+
+/// What the leader needs to know of an index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The index's receipt, which has its generation.
+    pub receipt: Receipt,
+    /// The live tenant, or `None` for a tombstone and for a damaged attach index.
+    pub incarnation: Option<Incarnation>,
+    /// The name's version (rule 16).
+    pub version: u64,
+    /// Whether it has the flag `released` (S7).
+    pub is_released: bool,
+    /// The live tenant's durable position, or else 0.
+    pub durable_lsn: Lsn,
+    /// Its retired indexes.
+    pub retired: Vec<RetiredIndex>,
+    /// Whether it lists any borrower.
+    pub has_borrowers: bool,
+}
+
+/// An earlier index of a name, which is kept with its layers so that it can be brought back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct RetiredIndex {
+    /// Its number.
+    pub index: u64,
+    /// When its grace ends, in milliseconds since 1970 began in UTC.
+    pub expires_unix_ms: u64,
+}

@@ -1,0 +1,110 @@
+//! The requests that reconfigure, delete, undelete and restore a tenant.
+//!
+//! Each names the version that it expects, so that a delayed request cannot undo a later one. A
+//! request that names none changes nothing, and is redirected to one that names the present version.
+
+use serde::{Deserialize, Serialize};
+use tidewell_types::{Error, Incarnation, Lsn, TenantName};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::control::{RestoreSource, RetiredIndex};
+
+/// The query of `POST /v1/tenants/T/settings` and `POST /v1/tenants/T/undelete`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct VersionQuery {
+    /// The version that the name must have, or the answer is `conflict`. A request without it is
+    /// redirected to one that names the present version.
+    pub version: Option<u64>,
+}
+
+/// The query of `DELETE /v1/tenants/T`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct DeleteQuery {
+    /// The version that the name must have, or the answer is `conflict`. A request without it is
+    /// redirected to one that names the present version.
+    pub version: Option<u64>,
+    /// The incarnation that the tenant must have, or the answer is `conflict`.
+    pub incarnation: Option<Incarnation>,
+    /// Removes the data now, with no grace period. It also ends the grace of a deleted tenant.
+    pub purge: Option<bool>,
+    /// Deletes the tenant even if its index is `corrupt`. Such a deletion cannot be undone.
+    pub force: Option<bool>,
+    /// Takes the place of `version` when the index is `corrupt`. The redirect adds it.
+    pub etag: Option<String>,
+}
+
+/// The answer to `DELETE /v1/tenants/T`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Deleted {
+    /// Its name.
+    pub tenant: TenantName,
+    /// Always true.
+    pub deleted: bool,
+    /// The position up to which an undelete would bring the log back. Absent if nothing was kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retired_lsn: Option<Lsn>,
+    /// When the grace period ends, in milliseconds since 1970. Absent if nothing was kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_unix_ms: Option<u64>,
+}
+
+/// One element of the answer to `GET /v1/deleted-tenants`: a name that can be undeleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeletedTenant {
+    /// The name.
+    pub tenant: TenantName,
+    /// The states that can be brought back, oldest first. Each deletion or restore has left one.
+    pub retired: Vec<RetiredIndex>,
+}
+
+/// The optional body of `POST /v1/tenants/T/undelete`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Undelete {
+    /// Which retired index to bring back. Absent: the newest.
+    pub index: Option<u64>,
+}
+
+/// The query of `POST /v1/tenants/T/restore`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct RestoreQuery {
+    /// The version that the name must have, or the answer is `conflict`. A request without it is
+    /// redirected to one that names the present version. Repeat that one to wait for a long restore.
+    pub version: Option<u64>,
+    /// Takes the place of `version` when the index is `corrupt`. The redirect adds it.
+    pub etag: Option<String>,
+}
+
+/// The body of `POST /v1/tenants/T/restore`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    /// A backup's `s3://BUCKET[/PREFIX]`. With `force` it may be one of the name's indexes in the
+    /// live bucket: `index:NUMBER`, or `index:newest` for the newest that can be read.
+    pub from: String,
+    /// Restores the tenant even if its index is `corrupt`, and allows a source in the live bucket.
+    #[serde(default)]
+    pub force: bool,
+}
+
+impl Restore {
+    /// Parses `from`.
+    pub fn source(&self) -> Result<RestoreSource, Error> {
+        let from = &self.from;
+        if from.strip_prefix("s3://").is_some_and(|rest| !rest.is_empty()) {
+            return Ok(RestoreSource::Backup(from.trim_end_matches('/').to_owned()));
+        }
+        let source = match from.strip_prefix("index:") {
+            Some("newest") => Some(RestoreSource::Newest),
+            Some(number) => number.parse().ok().map(RestoreSource::Index),
+            None => None,
+        };
+        match source {
+            Some(source) if self.force => Ok(source),
+            Some(_) => Err(Error::invalid("a restore from the live bucket needs force")),
+            None => Err(Error::invalid(format!(
+                "{from:?} is not s3://BUCKET[/PREFIX], index:NUMBER or index:newest"
+            ))),
+        }
+    }
+}
