@@ -15,9 +15,6 @@ pub const LIST_REVOCATIONS_PATH: &str = "/v1/internal/list-revocations";
 /// On any server: takes an array of [`RevocationId`], deletes those keys, and answers `null`.
 pub const REMOVE_REVOCATIONS_PATH: &str = "/v1/internal/remove-revocations";
 
-/// The most names in one [`Revocation`].
-pub const MOST_REVOKED_NAMES: usize = 4000;
-
 /// Asks which revocations the records hold (S3).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRevocations {
