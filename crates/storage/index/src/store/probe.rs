@@ -192,7 +192,7 @@ impl Store {
             }))
             .await?;
             let listed = self.list(None, &prefix, Tries::UntilDenied).await?;
-            if !listed.is_sorted() {
+            if !listed.is_sorted_by_key(|object| &object.key) {
                 return Err(ProbeError::UnsortedListing);
             }
             let is_listed = |key: &String| listed.iter().any(|object| object.key == *key);
