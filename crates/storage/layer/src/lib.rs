@@ -14,8 +14,8 @@ mod verify;
 mod writer;
 
 pub use block::{Block, Version, Versions};
-pub use name::{Layer, LayerId, Namespace, ObjectName, PageMask};
-pub use stratum::{Stratum, StratumKind, Tile};
+pub use name::{Layer, LayerId, LayerPlace, Namespace, ObjectName, PageMask, index_key};
+pub use stratum::{Stratum, StratumKind, Tile, TimeRange};
 pub use table::{Chain, Footer, Table};
 pub use verify::{checksum, verify, walk};
 pub use writer::{Finished, LayerWriter};
