@@ -395,7 +395,11 @@ impl Host {
             read_p99: metrics.reads.recent_p99(Instant::now()),
             waiting_compactions: self.context.compactions.waiting_jobs() as u64,
             attached_tenants: tenants.len() as u64,
-            durable_lag: tenants.iter().map(|tenant| tenant.0.lag.time()).max().unwrap_or_default(),
+            durable_lag: tenants
+                .iter()
+                .map(|tenant| tenant.0.writer.lag.time())
+                .max()
+                .unwrap_or_default(),
             reads: metrics.reads.by_source(),
             ingested_bytes: metrics.ingested_bytes.get(),
             undurable_bytes: self.context.undurable.bytes(),
@@ -572,7 +576,7 @@ impl Host {
     fn freeze_largest(&self, target_bytes: u64, size: fn(&ActiveMemtable) -> u64) {
         let now = Instant::now();
         let weigh = |tenant: Tenant| {
-            let log = tenant.0.log.lock();
+            let log = tenant.0.writer.log.lock();
             let open = log.open.as_ref()?;
             let (bytes, pages) = (size(open), open.layer.page_count());
             let age = now.saturating_duration_since(open.opened_at) + BALANCE_PERIOD;

@@ -23,13 +23,16 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::memtable::{Memtable, PageCounter, ParsedBatch, most_bytes_for_record};
 use crate::shared::context::Context;
+use crate::shared::overdraft::Wanted;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
-use crate::state::attachment::{Attachment, Progress};
+use crate::state::attachment::Attachment;
 use crate::state::log::{ActiveMemtable, Log, MARK_BYTES, MEMTABLE_BYTES};
-use crate::write::admission::{Admission, Need, fits_memtable, try_admit, try_write_through};
+use crate::state::pending_append::Waiter;
+use crate::state::reader::Progress;
+use crate::write::admission::{
+    Admission, Need, fits_memtable, repay, try_admit, try_write_through,
+};
 use crate::write::backpressure::{Decision, WritePressure, decide};
-use crate::write::overdraft::Wanted;
-use crate::write::write_through::Waiter;
 use crate::write::{flush, inline_image, write_through};
 
 /// A batch ends with this many records, so that the cuts which it causes usually fit a time slice.
@@ -98,9 +101,9 @@ pub async fn append(
     let Admission { undurable, mut memory, loan } = admission;
 
     // The runtime's own budget must not turn an append that can be answered at once into a task.
-    let turn = unconstrained(attachment.appending.clone().lock_owned()).await;
+    let turn = unconstrained(attachment.writer.appending.clone().lock_owned()).await;
     if let Some(batch) = only_batch {
-        let open = attachment.log.lock().open.as_ref().map(|open| open.layer.clone());
+        let open = attachment.writer.log.lock().open.as_ref().map(|open| open.layer.clone());
         if let Some(layer) = open {
             layer.reserve_pages(batch.len()).await;
         }
@@ -122,7 +125,7 @@ pub async fn append(
         attachment.check_live()?;
         let progress = finish_insert(&attachment, reached, undurable);
         if let Some(loan) = loan {
-            drop(attachment.spawn(|attachment| loan.repay(attachment, reached.lsn)));
+            drop(attachment.spawn(|attachment| repay(loan, attachment, reached.lsn)));
         }
         Ok(progress)
     });
@@ -141,7 +144,7 @@ enum Route {
 
 /// Locks the log, if an append after `previous` may begin.
 fn lock_for_append(attachment: &Attachment, previous: Mark) -> Result<MutexGuard<'_, Log>, Error> {
-    let mut log = attachment.log.lock();
+    let mut log = attachment.writer.log.lock();
     check_continues(attachment, previous, log.ingested)?;
     log.written_through.take_if(|pending| pending.is_idle());
     if log.written_through.is_some() {
@@ -266,7 +269,7 @@ async fn insert_in_slices(
 
 /// Shows readers the records that have been inserted, whose log is charged as `undurable`.
 fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge) -> Progress {
-    let (mut log, log_bytes) = (attachment.log.lock(), undurable.bytes());
+    let (mut log, log_bytes) = (attachment.writer.log.lock(), undurable.bytes());
     let stretch = log.open.as_mut().expect("a layer is not frozen during an insertion");
     stretch.undurable[0].absorb(undurable);
     stretch.undurable[1].add(log_bytes);
@@ -276,7 +279,7 @@ fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge)
     log.marks.push_back(reached);
     attachment.publish_ingested(reached);
     attachment.context.metrics.ingested_bytes.inc_by(log_bytes);
-    attachment.traffic.record_log(log_bytes as usize);
+    attachment.reader.traffic.record_log(log_bytes as usize);
     attachment.context.memory_wanted.notify_one();
     if is_full || log.is_freeze_due {
         flush::freeze(attachment, &mut log);
@@ -305,12 +308,12 @@ fn open_stretch<'a>(
         let mut layer = Memtable::new(ingested.lsn, carry_over, chunks, meter);
         layer.is_lent = is_lent;
         let layer = Arc::new(layer);
-        attachment.view.rcu(|view| view.with_open(layer.clone()));
+        attachment.reader.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
         ActiveMemtable {
             layer,
             opened_at: Instant::now(),
-            undurable: [context.undurable.charge(0), attachment.undurable.charge(0)],
+            undurable: [context.undurable.charge(0), attachment.writer.undurable.charge(0)],
             bookkeeping: attachment.charge_bookkeeping(MEMTABLE_BYTES),
         }
     })
@@ -358,7 +361,8 @@ async fn wait_for_admission(
             .inspect_err(|_| attachment.context.overdraft.withdraw(&attachment.namespace.tenant))?;
         let decision = decide(&WritePressure::on(attachment), need.log_bytes);
         let fits = !matches!(decision, Decision::Hold(_)) && fits_memtable(attachment, need);
-        let pending = attachment.log.lock().written_through.as_mut().map(|it| it.join(marks, fits));
+        let pending =
+            attachment.writer.log.lock().written_through.as_mut().map(|it| it.join(marks, fits));
         let admitted = match (pending, decision) {
             (Some(Some(waiter)), _) => return Ok(Route::Store(waiter)),
             (_, Decision::Hold(cause)) if !may_go_round(attachment, decision, need.log_bytes) => {
@@ -375,7 +379,7 @@ async fn wait_for_admission(
         };
         let cause = match admitted {
             Ok(admission) if admission.loan.as_ref().is_some_and(|it| it.is_written_through) => {
-                let _turn = attachment.appending.lock().await;
+                let _turn = attachment.writer.appending.lock().await;
                 let log = &mut lock_for_append(attachment, previous)?;
                 let waiter =
                     write_through::begin(attachment, log, reached, entries.clone(), admission);
@@ -397,7 +401,7 @@ fn may_go_round(attachment: &Attachment, decision: Decision, append_bytes: u64) 
     decision == Decision::Hold(ThrottleCause::LogMemory)
         && append_bytes
             > (attachment.context.config.log_memory_bytes / 8).max(2 * BATCH_BYTES as u64)
-        && attachment.undurable.bytes() == 0
+        && attachment.writer.undurable.bytes() == 0
 }
 
 fn count_throttled(Context { metrics, .. }: &Context, decision: Decision) {
@@ -428,8 +432,11 @@ async fn hold(
 /// A large holder that is held for the log in its own memtable would wait for the timer to flush
 /// that. Small holders are left alone, since thousands of tiny flushes would free next to nothing.
 fn flush_if_nothing_else_would(attachment: &Arc<Attachment>, cause: ThrottleCause) {
-    let is_large = attachment.undurable.bytes() >= attachment.context.undurable.bytes() / 8;
-    if is_large && cause != ThrottleCause::Compaction && attachment.view.load().unsaved.len() == 1 {
+    let is_large = attachment.writer.undurable.bytes() >= attachment.context.undurable.bytes() / 8;
+    if is_large
+        && cause != ThrottleCause::Compaction
+        && attachment.reader.view.load().unsaved.len() == 1
+    {
         flush::flush_for_memory(attachment);
     }
 }

@@ -25,7 +25,7 @@ pub use host::{AttachFailure, Host, Loss, Usage};
 pub use read::{Contribution, Trace};
 pub use shared::config::Config;
 pub use shared::memory_split::Fit;
-pub use state::attachment::Progress;
 pub use state::layer_report::{LayerList, LayerReport};
+pub use state::reader::Progress;
 pub use state::traffic::Traffic;
 pub use tenant::{Tenant, UnfinishedRead};

@@ -32,16 +32,17 @@ use tidewell_cache::{CachedPage, CachedRecords, Error, LayerGuard, PageCache, Pa
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record, Redo};
 
+pub use self::deep::Depth;
 use self::deep::SHALLOW_STEPS;
-pub use self::deep::{DeepTurns, Depth};
 use self::file_step::{FileStep, first_blocks};
 pub use self::packed::copy_cached;
 pub use self::trace::{Contribution, Trace, trace_page};
 use crate::memtable::{LongChain, Memtable, MemtableChain, PrefetchStep};
 use crate::shared::context::Context;
 use crate::shared::load_memory::Loan;
+use crate::shared::read_metrics::ReadStats;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
-use crate::state::attachment::Attachment;
+use crate::state::reader::Reader;
 use crate::state::view::{Source, View};
 
 /// How many tables one read loads at once.
@@ -73,7 +74,7 @@ pub struct Read<'a> {
     context: &'a Context,
     slice: &'a TimeSlice,
     page: PageNo,
-    /// The position at which it reads the layers that it has yet to consult, and all files.
+    /// The position at which it reads the layers that it has yet to consult.
     lsn: Lsn,
     /// Newest first.
     steps: Vec<Step<'a>>,
@@ -85,17 +86,6 @@ pub struct Read<'a> {
     waited_on_store: bool,
     /// The records that it has applied, if the page is to be cached.
     to_cache: Option<PageChain>,
-}
-
-/// What a read took.
-pub struct ReadStats {
-    pub layers: usize,
-    /// How many of those are files.
-    pub files: usize,
-    pub records: u32,
-    pub waited_on_store: bool,
-    /// A position within a chain in one file that is far longer than a cut would have left it.
-    pub uncut_at: Option<Lsn>,
 }
 
 /// Asks for the memory that [`read_cached`] will need for a few pages, so that their waits overlap.
@@ -118,14 +108,14 @@ pub fn prefetch_reads(view: &View, lsn: Lsn, pages: impl Iterator<Item = PageNo>
 /// Builds `page` in `out` as of `lsn`, which `view` must cover, if it is cached and has no later
 /// change. It gives up on a page whose changes in memory do not fit a time slice.
 pub fn read_cached(
-    attachment: &Attachment,
+    reader: &Reader,
     view: &View,
     page: PageNo,
     lsn: Lsn,
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
-    let (context, watermark) = (&*attachment.context, attachment.watermark.get());
+    let (context, watermark) = (&*reader.context, reader.watermark.get());
     let lot = refresh_lot(page, lsn);
     let stats = read_and_refresh(&*context.redo, view, page, lsn, (watermark, lot), out, slice)?;
     sample_hit(context, view, page, lsn, slice);
@@ -289,7 +279,7 @@ pub async fn read_from_layers(
     slice: &TimeSlice,
 ) -> Result<ReadStats, Error> {
     let turn = match &slice.deep_turns {
-        Some(turns) => Box::pin(turns.take(view, page, lsn)).await,
+        Some(turns) => Box::pin(deep::take_turn(turns, view, page, lsn)).await,
         None => None,
     };
     let mut read = Read::locate(context, view, page, lsn, slice).await?;
@@ -414,9 +404,9 @@ impl<'a> Read<'a> {
                     self.steps.push(Step::Open(layer, chain));
                 }
             }
-            Source::File(layer) => {
+            Source::File(layer, end) => {
                 let Some(table) = self.context.cache.table_cached(layer) else { return false };
-                self.note_file(FileStep::new(layer, &table, self.page, self.lsn));
+                self.note_file(FileStep::new(layer, &table, self.page, self.lsn.min(end)));
             }
         }
         true
@@ -468,8 +458,9 @@ impl<'a> Read<'a> {
         let load = |source: Source<'a>| async move {
             match source {
                 Source::Open(_) => Ok((source, None)),
-                Source::File(layer) => {
-                    FileStep::load(cache, layer, page, lsn).await.map(|it| (source, Some(it)))
+                Source::File(layer, end) => {
+                    let step = FileStep::load(cache, layer, page, lsn.min(end)).await;
+                    step.map(|step| (source, Some(step)))
                 }
             }
         };
@@ -504,7 +495,7 @@ impl<'a> Read<'a> {
         slice.yield_if_spent().await;
         let (mut loads, mut room) = (Vec::new(), self.most_blocks());
         for step in &mut self.steps {
-            let Step::File(FileStep { layer, excerpt, chain, blocks }) = step else { continue };
+            let Step::File(FileStep { layer, excerpt, chain, blocks, .. }) = step else { continue };
             let at_hand = |number| cache.block_cached(layer, excerpt, number);
             let wanted = first_blocks(excerpt.numbers(), room);
             room -= wanted.len();
@@ -536,7 +527,7 @@ impl<'a> Read<'a> {
         if !self.found_base {
             *out = [0; PAGE_BYTES];
         }
-        let Read { context, slice, page, lsn, .. } = *self;
+        let Read { context, slice, page, .. } = *self;
         let (redo, mut records, mut changed_at) = (&*context.redo, 0, None);
         let mut uncut_at = None;
         let mut apply = |Version { lsn, record, .. }: Version| {
@@ -580,7 +571,7 @@ impl<'a> Read<'a> {
                         }
                         for block in std::mem::take(&mut step.blocks) {
                             slice.yield_if_spent().await;
-                            let applied = step.visit(&block, page, lsn, &mut apply);
+                            let applied = step.visit(&block, page, &mut apply);
                             let corrupt = |why| Error::Corrupt(step.layer.object.clone(), why);
                             applied.map_err(corrupt)?;
                             unapplied.start += 1;

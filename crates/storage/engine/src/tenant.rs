@@ -27,9 +27,10 @@ use crate::read::{
 };
 use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
-use crate::state::attachment::{Attachment, Progress};
+use crate::state::attachment::Attachment;
 use crate::state::layer_report::{LayerList, LayerReport};
-use crate::state::lease;
+use crate::state::ownership;
+use crate::state::reader::Progress;
 use crate::state::traffic::Traffic;
 use crate::state::view::View;
 use crate::write::backpressure::{WritePressure, decide};
@@ -89,7 +90,7 @@ impl Tenant {
     pub(crate) fn start(attachment: Attachment) -> Tenant {
         let attachment = Arc::new(attachment);
         let name = &attachment.namespace.tenant;
-        attachment.context.cache.reconcile(name, attachment.view.load().layers());
+        attachment.context.cache.reconcile(name, attachment.reader.view.load().layers());
         drop(attachment.spawn(flush::flush_by_age));
         drop(attachment.spawn(inline_image::write_images_when_woken));
         drop(attachment.spawn(page_cache_refresh::refresh_when_woken));
@@ -112,25 +113,25 @@ impl Tenant {
     /// Ends the attachment at once, so that it never again passes a check of its index. The end is
     /// reported as a loss.
     pub fn resign(&self) {
-        self.0.lease.close();
+        self.0.writer.lease.close();
         self.0.lose(self.0.generation);
     }
 
     /// Whether its serving lease lets it answer a request now. `arrived` must be no earlier than
     /// the moment at which the request was received.
     pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {
-        lease::passes(&self.0, arrived)
+        ownership::passes(&self.0, arrived)
     }
 
     /// Waits until it [may answer](Tenant::may_answer): up to `wait` for the attachment to open, and
     /// up to `wait` or a second, whichever is longer, for its lease to be renewed.
     pub async fn wait_for_lease(&self, arrived: Instant, wait: Duration) -> Result<(), Error> {
-        lease::wait_to_pass(&self.0, arrived, wait).await
+        ownership::wait_to_pass(&self.0, arrived, wait).await
     }
 
     /// Whether every earlier attachment's lease is known to be over.
     pub fn has_opened(&self) -> bool {
-        self.0.lease.has_opened_by(Instant::now())
+        self.0.writer.lease.has_opened_by(Instant::now())
     }
 
     /// Fails unless this is the tenant that a request means by `incarnation` and `generation`.
@@ -152,7 +153,7 @@ impl Tenant {
 
     /// Whether a read at `lsn` can begin without waiting for log.
     pub fn has_ingested(&self, lsn: Lsn) -> bool {
-        self.0.has_ingested(lsn)
+        self.0.reader.has_ingested(lsn)
     }
 
     /// Its three marks.
@@ -162,12 +163,12 @@ impl Tenant {
 
     /// Whether its log is durable up to `lsn`.
     pub fn is_durable(&self, lsn: Lsn) -> bool {
-        lsn <= self.0.view.load().index.durable().lsn
+        lsn <= self.0.reader.view.load().index.durable().lsn
     }
 
     /// Its last committed index. Holding it keeps its layers from being deleted.
     pub fn index(&self) -> Arc<Index> {
-        self.0.view.load().index.clone()
+        self.0.reader.view.load().index.clone()
     }
 
     /// The newest position that is known to have been durable by the end of this Unix second.
@@ -180,7 +181,7 @@ impl Tenant {
 
     /// The size of its log that is not durable.
     pub fn undurable_bytes(&self) -> u64 {
-        self.0.undurable.bytes()
+        self.0.writer.undurable.bytes()
     }
 
     /// Why its appends are being delayed or held, if they are.
@@ -190,14 +191,14 @@ impl Tenant {
 
     /// Its traffic since the last call.
     pub fn take_traffic(&self) -> Traffic {
-        self.0.traffic.take()
+        self.0.reader.traffic.take()
     }
 
     /// Whether a read of these pages is likely to need no waiting, and so to start no other work.
     pub fn has_cached(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
-        let view = self.0.view.load();
+        let view = self.0.reader.view.load();
         let kept = |&page| view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
-        self.0.has_ingested(lsn)
+        self.0.reader.has_ingested(lsn)
             && pages.iter().all(|page| kept(page).is_some_and(|changed_at| changed_at <= lsn))
     }
 
@@ -210,7 +211,7 @@ impl Tenant {
         pages: &mut [(PageNo, &mut Page, bool)],
         wait: Duration,
     ) -> Result<(), Error> {
-        if !self.0.has_ingested(lsn) {
+        if !self.0.reader.has_ingested(lsn) {
             Box::pin(self.wait_for_log(lsn, wait)).await?;
         }
         match self.begin_read(lsn, pages, &mut [])? {
@@ -230,11 +231,11 @@ impl Tenant {
         is_packed: &mut [bool],
     ) -> Result<Option<UnfinishedRead>, Error> {
         let attachment = &*self.0;
-        assert!(attachment.has_ingested(lsn), "a read must wait for its position");
-        let view = attachment.view.load();
+        assert!(attachment.reader.has_ingested(lsn), "a read must wait for its position");
+        let view = attachment.reader.view.load();
         self.check_readable(&view, lsn)?;
-        attachment.traffic.record_reads(pages.len());
-        attachment.watermark.record_read(lsn);
+        attachment.reader.traffic.record_reads(pages.len());
+        attachment.reader.watermark.record_read(lsn);
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let (slice, mut missing) = (TimeSlice::default(), SmallVec::new());
         let tried = self.read_cached_pages(&view, lsn, (pages, is_packed), 0, &mut missing, &slice);
@@ -306,9 +307,10 @@ impl Tenant {
             }
             let (page, out, _) = &mut pages[at];
             let copied = is_packed.get_mut(at).and_then(|is_packed| {
-                copy_cached(&self.0, view, *page, lsn, out, slice).inspect(|_| *is_packed = true)
+                copy_cached(&self.0.reader, view, *page, lsn, out, slice)
+                    .inspect(|_| *is_packed = true)
             });
-            match copied.or_else(|| read_cached(&self.0, view, *page, lsn, out, slice)) {
+            match copied.or_else(|| read_cached(&self.0.reader, view, *page, lsn, out, slice)) {
                 Some(stats) => self.0.context.metrics.reads.record_read(&stats, None),
                 None => missing.push(at),
             }
@@ -327,7 +329,7 @@ impl Tenant {
         waited: &mut Duration,
         read: Pin<&mut impl Future<Output = Result<T, tidewell_cache::Error>>>,
     ) -> Result<Option<T>, Error> {
-        let _counted = self.0.storage_reads.token();
+        let _counted = self.0.reader.storage_reads.token();
         let mut read = pin!(async {
             match read.await {
                 Ok(found) => Ok(found),
@@ -350,14 +352,14 @@ impl Tenant {
                 self.0.context.metrics.record_failed_read(error.code);
                 return Err(error);
             }
-            if stale_view::is_in_the_way(&self.0, view) {
+            if stale_view::is_in_the_way(&self.0.reader, view) {
                 return Ok(None);
             }
         }
     }
 
     fn view_in_place_of(&self, stale: &View, lsn: Lsn) -> Result<Arc<View>, Error> {
-        let view = stale_view::replacement(&self.0, stale, lsn);
+        let view = stale_view::replacement(&self.0.reader, stale, lsn);
         self.check_readable(&view, lsn).map(|()| view)
     }
 
@@ -370,15 +372,15 @@ impl Tenant {
         wait: Duration,
     ) -> Result<Trace, Error> {
         let began = Instant::now();
-        if !self.0.has_ingested(lsn) {
+        if !self.0.reader.has_ingested(lsn) {
             self.wait_for_log(lsn, wait).await?;
         }
-        let (log_time, mut view) = (began.elapsed(), self.0.view.load_full());
+        let (log_time, mut view) = (began.elapsed(), self.0.reader.view.load_full());
         self.check_readable(&view, lsn)?;
         let (slice, limit) = (&TimeSlice::of_request(), wait.max(STORAGE_WAIT));
         let mut waited = Duration::ZERO;
         loop {
-            let trace = trace_page(&self.0, &view, page, lsn, out, slice);
+            let trace = trace_page(&self.0.reader, &view, page, lsn, out, slice);
             let trace =
                 self.wait_for_storage(&view, slice, limit, &mut waited, pin!(trace)).await?;
             match trace {
@@ -409,10 +411,11 @@ impl Tenant {
         let stats = stats?;
         if wait.is_some() {
             self.0
+                .reader
                 .traffic
                 .record_miss(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn)));
             if lsn > view.newest_image {
-                self.0.traffic.record_depth(stats.files);
+                self.0.reader.traffic.record_depth(stats.files);
             }
         }
         stats.uncut_at.inspect(|&at| compact::uncut::cut_if_inherited(&self.0, view, at));
@@ -426,7 +429,11 @@ impl Tenant {
         let began = Instant::now();
         let reached = self.0.wait_for_log(began + wait, lsn).await;
         self.0.context.metrics.reads.record_wait_for_log(began.elapsed());
-        if reached?.ingested.lsn < lsn { self.0.log.lock().check_ingested(lsn) } else { Ok(()) }
+        if reached?.ingested.lsn < lsn {
+            self.0.writer.log.lock().check_ingested(lsn)
+        } else {
+            Ok(())
+        }
     }
 
     /// Appends encoded entries to a log that ends at `after`, with `digest` if that is given.
@@ -473,13 +480,13 @@ impl Tenant {
 
     /// A commit shows a mark in the view before it takes it out of the log, hence this order.
     fn holds(&self, mark: Mark) -> bool {
-        let is_undurable = self.0.log.lock().has_mark(mark);
+        let is_undurable = self.0.writer.log.lock().has_mark(mark);
         is_undurable || mark == Mark::default() || self.index().recent_marks().contains(&mark)
     }
 
     /// The last end of an append below `lsn` that is still remembered, or else the empty log.
     pub fn mark_before(&self, lsn: Lsn) -> Mark {
-        let undurable = self.0.log.lock().mark_before(lsn);
+        let undurable = self.0.writer.log.lock().mark_before(lsn);
         let durable = || self.index().recent_marks().iter().copied().rfind(|mark| mark.lsn < lsn);
         undurable.or_else(durable).unwrap_or_default()
     }
@@ -524,7 +531,7 @@ impl Tenant {
         ticket: u64,
     ) -> Result<Option<u64>, Error> {
         let configure = async move |attachment: Arc<Attachment>| {
-            let mut committer = attachment.committer.lock().await;
+            let mut committer = attachment.writer.committer.lock().await;
             if committer.settings_ticket() != ticket {
                 return Ok(Some(committer.settings_ticket()));
             }
@@ -543,7 +550,7 @@ impl Tenant {
     /// Removes from the store what crashes and old generations have left of it.
     pub async fn sweep(&self) -> Result<Swept, Error> {
         // The upload of a refused append would otherwise be kept for a copy, for up to hours.
-        self.0.log.lock().written_through.take_if(|pending| pending.is_idle());
+        self.0.writer.log.lock().written_through.take_if(|pending| pending.is_idle());
         self.0.spawn(|attachment| async move { sweep::sweep(&attachment).await }).await
     }
 
@@ -567,8 +574,8 @@ impl Tenant {
 
     pub(crate) async fn drop_copies(&self) {
         self.0.heat.stop_prefetch().await;
-        self.0.view.rcu(|view| view.without_cached_pages());
-        let strata = self.0.view.load().strata().cloned().collect();
+        self.0.reader.view.rcu(|view| view.without_cached_pages());
+        let strata = self.0.reader.view.load().strata().cloned().collect();
         // The eviction goes on even if its caller stops waiting.
         let context = &self.0.context;
         let _ = context.background.spawn(evict_in_batches(context.cache.clone(), strata)).await;
@@ -581,7 +588,7 @@ impl Tenant {
 
     /// The same, for a tenant that may have millions.
     pub fn layer_list(&self) -> LayerList {
-        LayerList::current(&self.0)
+        LayerList::current(&self.0.reader)
     }
 
     /// Resolves when this attachment has ended. Its index then counts against no budget, so whoever
@@ -592,7 +599,7 @@ impl Tenant {
 
     /// The layers that it has dropped and that have not been deleted yet.
     pub fn leaving_layers(&self) -> LayerList {
-        LayerList::leaving(&self.0)
+        LayerList::leaving(&self.0.reader, &self.0.leaving)
     }
 
     async fn commit(&self, edit: Edit) -> Result<(), Error> {

@@ -64,10 +64,11 @@ impl<'a> Beneath<'a> {
             if !layer.mask.may_hold(page) {
                 continue;
             }
+            let lsn = self.start.min(self.strata[level].end());
             let chain = match &self.tables[level] {
-                Some((id, table)) if *id == layer.id => table.chain(page, self.start),
+                Some((id, table)) if *id == layer.id => table.chain(page, lsn),
                 _ => match Box::pin(self.next_table(level, layer)).await {
-                    Some(table) => table.chain(page, self.start),
+                    Some(table) => table.chain(page, lsn),
                     None => break,
                 },
             };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidewell_layer::{Layer, Stratum, Version};
 use tidewell_types::{PAGE_BYTES, PageNo, Record};
 
-use super::scan::{Scan, layers_from};
+use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Turn, Unreadable};
 use crate::write::run_writer::RunWriter;
 
@@ -40,7 +40,8 @@ pub async fn write_images(
             return Ok(Some(first));
         }
         output.reach(first).await;
-        let layers = vec![old_layer.into_iter().cloned().collect()];
+        let end = base.map_or(lsn, Stratum::end);
+        let layers = vec![ScanInput { layers: old_layer.into_iter().cloned().collect(), end }];
         let mut old = Scan::open(turn, layers, from, turn.buffers.beneath_bytes).await?;
         while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
             && pages.contains(&page)

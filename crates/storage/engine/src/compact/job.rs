@@ -94,7 +94,7 @@ pub async fn run<'a>(
     superseded: BoxFuture<'_, ()>,
 ) -> Result<(), Error> {
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
-    let view = &View::of_saved(attachment.view.load().index.clone());
+    let view = &View::of_saved(attachment.reader.view.load().index.clone());
     let (Some(first), Some(last)) = (plan.inputs().next(), plan.inputs().last()) else {
         return Box::pin(commit(attachment, plan, None, false)).await;
     };
@@ -271,7 +271,7 @@ async fn commit(
     attachment.keep_copies(new_copies);
     context.metrics.compactions.inc();
     if !is_past {
-        attachment.traffic.forget_excess_reads();
+        attachment.reader.traffic.forget_excess_reads();
     }
     to_cool.iter().for_each(|layer| context.cache.demote(layer));
     Ok(())

@@ -122,7 +122,7 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
 
 async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) -> Result<(), Error> {
     let next_step = || {
-        let index = &attachment.view.load().index;
+        let index = &attachment.reader.view.load().index;
         plan_thorough(index.map().iter(), horizon, tip, attachment.layer_bytes())
     };
     while let Some(plan) = next_step() {
@@ -133,14 +133,14 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
 
 /// Deltas that damage keeps compaction from covering do not count.
 fn debt(attachment: &Attachment) -> Debt {
-    let index = &attachment.view.load().index;
+    let index = &attachment.reader.view.load().index;
     let sound = || compactable(index.map().iter(), attachment.damage.highest());
-    Debt::by_depth(sound()).max(Debt::by_reads(sound(), attachment.traffic.excess_reads()))
+    Debt::by_depth(sound()).max(Debt::by_reads(sound(), attachment.reader.traffic.excess_reads()))
 }
 
 /// The debt that back-pressure goes by. While compaction is paused there is none.
 pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
-    let (least, view) = (Debt::SLOWS_INGEST.0 as usize, attachment.view.load());
+    let (least, view) = (Debt::SLOWS_INGEST.0 as usize, attachment.reader.view.load());
     if view.deltas_on_top(least) < least || *attachment.context.compaction_paused.borrow() {
         return Debt::default();
     }
@@ -148,18 +148,9 @@ pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
 }
 
 fn debt_by_size(attachment: &Attachment) -> Debt {
-    let index = &attachment.view.load().index;
+    let index = &attachment.reader.view.load().index;
     let sound = compactable(index.map().iter(), attachment.damage.highest());
     Debt::by_size(sound, attachment.context.config.layer_bytes, *attachment.backlog_end.lock())
-}
-
-/// Whether compaction has had no chance to keep up with the log that is becoming durable now. Either
-/// it is not running, or an outage has kept that log back.
-pub fn is_backlog(attachment: &Attachment) -> bool {
-    let context = &attachment.context;
-    *context.compaction_paused.borrow()
-        || context.started.elapsed() < context.config.compaction_delay
-        || attachment.lag.time() > context.config.max_undurable_age
 }
 
 fn is_job_due(attachment: &Attachment, damaged: Option<Place>) -> bool {
@@ -171,7 +162,7 @@ fn next_plan(
     damaged: Option<Place>,
     postponement: &mut Postponement,
 ) -> Option<Plan> {
-    let index = &attachment.view.load().index;
+    let index = &attachment.reader.view.load().index;
     let (strata, horizon, layer_bytes) =
         (index.map().iter(), index.horizon(), attachment.layer_bytes());
     match damaged {
@@ -232,7 +223,7 @@ async fn images_wait_for(attachment: &Attachment, first_ended: &CancellationToke
 
 fn would_be_covered(attachment: &Attachment, end: Lsn) -> bool {
     attachment.damage.to_avoid().is_none()
-        && are_images_due(attachment.view.load().index.map().iter(), end)
+        && are_images_due(attachment.reader.view.load().index.map().iter(), end)
 }
 
 /// Merges the flushes that arrive during `job`. Such a merge may be long too, and so has merges beside
@@ -281,7 +272,7 @@ async fn next_merge<'a>(
     let (context, mut commits) = (&attachment.context, attachment.commits());
     sleep_until(context.started + context.config.compaction_delay).await;
     let plan = || {
-        let view = attachment.view.load();
+        let view = attachment.reader.view.load();
         let damaged = attachment.damage.to_avoid().map(|(place, _)| place.end());
         let is_due = beside.is_job_long || view.deltas_on_top(MAX_DEPTH) == MAX_DEPTH;
         let floor = beside.floor.max(damaged.unwrap_or_default());

@@ -29,7 +29,7 @@ pub async fn is_damage(attachment: &Attachment, refused: &Stratum) -> bool {
 }
 
 fn can_go_on_from_the_disk(attachment: &Attachment) -> bool {
-    let (view, cache) = (attachment.view.load(), &attachment.context.cache);
+    let (view, cache) = (attachment.reader.view.load(), &attachment.context.cache);
     let is_local = |it: &Stratum| {
         it.tiles().iter().all(|tile| cache.local_bytes(&tile.layer) == tile.layer.bytes)
     };

@@ -31,6 +31,13 @@ const BLOCKS_PER_TURN: usize = 16;
 /// How many inputs load their first window at once.
 const CONCURRENT_OPENS: usize = 16;
 
+/// Layers of one stratum, in the order of their pages.
+pub struct ScanInput {
+    pub layers: Vec<Arc<Layer>>,
+    /// The end of the stratum. The scan leaves out any later version that the layers hold.
+    pub end: Lsn,
+}
+
 /// Several sequences of layers, oldest first, read as one.
 pub struct Scan<'a> {
     inputs: Vec<Input<'a>>,
@@ -42,7 +49,7 @@ impl<'a> Scan<'a> {
     /// Leaves out the pages below `from`. The windows of all inputs take `memory_bytes` together.
     pub async fn open(
         turn: &'a Turn<'a>,
-        inputs: Vec<Vec<Arc<Layer>>>,
+        inputs: Vec<ScanInput>,
         from: PageNo,
         memory_bytes: u64,
     ) -> Result<Self, Unreadable> {
@@ -99,6 +106,7 @@ struct OpenLayer {
 struct Input<'a> {
     turn: &'a Turn<'a>,
     from: PageNo,
+    end: Lsn,
     window_bytes: u64,
     unopened: std::vec::IntoIter<Arc<Layer>>,
     open: Option<OpenLayer>,
@@ -117,13 +125,14 @@ struct Input<'a> {
 impl<'a> Input<'a> {
     async fn open(
         turn: &'a Turn<'a>,
-        layers: Vec<Arc<Layer>>,
+        ScanInput { layers, end }: ScanInput,
         from: PageNo,
         window_bytes: u64,
     ) -> Result<Self, Unreadable> {
         let mut input = Input {
             turn,
             from,
+            end,
             window_bytes,
             unopened: layers.into_iter(),
             open: None,
@@ -238,7 +247,7 @@ impl<'a> Input<'a> {
         self.records.clear();
         let mut versions = block.versions(&mut self.scratch)?;
         while let Some(Version { page, lsn, record }) = versions.try_next()? {
-            if page < self.from {
+            if page < self.from || lsn > self.end {
                 continue;
             }
             let start = self.records.len();
@@ -251,7 +260,7 @@ impl<'a> Input<'a> {
 }
 
 /// The layers of `stratum` that cover `from` and the pages above it.
-pub fn layers_from(stratum: &Stratum, from: PageNo) -> Vec<Arc<Layer>> {
+pub fn layers_from(stratum: &Stratum, from: PageNo) -> ScanInput {
     let spans = stratum.spans().skip_while(|(pages, _)| *pages.end() < from);
-    spans.map(|(_, layer)| layer.clone()).collect()
+    ScanInput { layers: spans.map(|(_, layer)| layer.clone()).collect(), end: stratum.end() }
 }

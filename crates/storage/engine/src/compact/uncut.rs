@@ -7,11 +7,9 @@
 //!
 //! The list of those strata is only in memory. A later owner finds them by the reads that they slow down.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tidewell_layer::{LayerId, Stratum};
 use tidewell_types::{Error, Lsn};
 use tokio::time::sleep;
@@ -25,13 +23,9 @@ use crate::state::view::View;
 const MOST_STRATA: usize = 1024;
 const POLL_PERIOD: Duration = Duration::from_secs(5);
 
-/// The end and the first layer of each such stratum. A task works through them while there are any.
-#[derive(Default)]
-pub struct Uncut(Mutex<VecDeque<(Lsn, LayerId)>>);
-
 /// `stratum` has been flushed, and need not be committed yet.
 pub fn cut_later(attachment: &Arc<Attachment>, stratum: &Stratum) {
-    let mut strata = attachment.uncut.0.lock();
+    let mut strata = attachment.uncut.lock();
     if strata.is_empty() {
         drop(attachment.spawn(cut_all));
     } else if strata.len() == MOST_STRATA {
@@ -46,7 +40,7 @@ pub fn cut_if_inherited(attachment: &Arc<Attachment>, view: &View, lsn: Lsn) {
     let mut strata = view.index.map().downward_from(lsn).take(2);
     let Some(stratum) = strata.find(|it| it.start() < lsn && lsn <= it.end()) else { return };
     let is_inherited = stratum.tiles()[0].layer.object.generation < attachment.generation;
-    if is_inherited && !attachment.uncut.0.lock().contains(&identity(stratum)) {
+    if is_inherited && !attachment.uncut.lock().contains(&identity(stratum)) {
         cut_later(attachment, stratum);
     }
 }
@@ -59,7 +53,7 @@ async fn cut_all(attachment: Arc<Attachment>) -> Result<(), Error> {
     loop {
         sleep(POLL_PERIOD.mul_f64(1.0 + attachment.context.jitter())).await;
         while let Some(done) = Box::pin(cut_oldest(&attachment)).await {
-            let mut strata = attachment.uncut.0.lock();
+            let mut strata = attachment.uncut.lock();
             strata.retain(|&stratum| stratum != done);
             if strata.is_empty() {
                 return Ok(());
@@ -70,13 +64,13 @@ async fn cut_all(attachment: Arc<Attachment>) -> Result<(), Error> {
 
 /// Gives the stratum that needs no more work, unless this is not the time.
 async fn cut_oldest(attachment: &Attachment) -> Option<(Lsn, LayerId)> {
-    let oldest @ (end, _) = *attachment.uncut.0.lock().front()?;
+    let oldest @ (end, _) = *attachment.uncut.lock().front()?;
     let alone = attachment.compacting.try_lock().ok()?;
     if attachment.progress().durable.lsn < end || !is_calm(attachment) {
         return None;
     }
     let plan = {
-        let index = &attachment.view.load().index;
+        let index = &attachment.reader.view.load().index;
         // Images at its end come before it.
         let stratum = index.map().downward_from(end).take(2).find(|it| identity(it) == oldest);
         let is_wanted = |it: &&Stratum| end > index.horizon() && attachment.damage.is_below(it);

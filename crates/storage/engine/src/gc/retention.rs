@@ -22,7 +22,7 @@ pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error>
         date_last_commit(&attachment).await?;
         let committed = attachment.wake.retention.notified();
         let progress = attachment.progress();
-        let retention = attachment.view.load().index.settings().retention;
+        let retention = attachment.reader.view.load().index.settings().retention;
         if progress.horizon >= retention.highest_horizon(progress.durable.lsn) {
             committed.await;
             continue;
@@ -30,7 +30,7 @@ pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error>
         let step =
             Duration::from_secs((retention.min_seconds() / STEPS).clamp(1, LONGEST_STEP_SECONDS));
         let (next_step, save) =
-            (Instant::now() + step, attachment.view.load().index.measured_time_due());
+            (Instant::now() + step, attachment.reader.view.load().index.measured_time_due());
         let next_look = save.map_or(next_step, |save| save.min(next_step));
         if timeout_at(next_look, committed).await.is_err() && needs_commit(&attachment) {
             Box::pin(attachment.commit(Edit::default())).await?;
@@ -40,7 +40,7 @@ pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error>
 
 /// Returns once `lsn-at` finds the durable position. History that has expired goes meanwhile.
 async fn date_last_commit(attachment: &Attachment) -> Result<(), Error> {
-    let dating = || attachment.context.store.dating(&attachment.view.load().index);
+    let dating = || attachment.context.store.dating(&attachment.reader.view.load().index);
     let mut pause = Duration::from_secs(1);
     while dating() != Dating::Done {
         let is_idle = timeout(pause, attachment.wake.retention.notified()).await.is_err();
@@ -60,7 +60,7 @@ async fn date_last_commit(attachment: &Attachment) -> Result<(), Error> {
 
 /// Whether history has expired, or has aged by more than a change of owner should forget.
 fn needs_commit(attachment: &Attachment) -> bool {
-    let index = &attachment.view.load().index;
+    let index = &attachment.reader.view.load().index;
     let may_expire =
         index.horizon() < index.settings().retention.highest_horizon(index.durable().lsn);
     attachment.context.store.retention_horizon(index) > index.horizon()

@@ -29,7 +29,7 @@ pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error
 }
 
 pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
-    attachment.sweeper.sweep().await.map_err(|error| match error {
+    attachment.writer.sweeper.sweep().await.map_err(|error| match error {
         SweepError::Fenced { stored, .. } => attachment.fenced(stored),
         SweepError::Unavailable(_) => Error::unavailable(error),
         SweepError::Corrupt(_) | SweepError::RolledBack { .. } => Error::corrupt(error),

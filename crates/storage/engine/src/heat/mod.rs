@@ -5,72 +5,27 @@
 //!   that has seen few reads cannot lose what the last one knew. A former owner gives way.
 //! - An eviction that was asked for stops the prefetch and empties the map, so no owner undoes it.
 
-mod counts;
 mod prefetch;
 mod publish;
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tidewell_index::{HeatVersion, Index, Zone};
+use tidewell_index::{Index, Zone};
 use tidewell_layer::StratumKind;
 use tidewell_types::{Lsn, PageNo};
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 
-use self::counts::Tally;
 pub use self::prefetch::{prefetch, warm};
 pub use self::publish::{publish, publish_in_rounds};
 use crate::state::attachment::Attachment;
+use crate::state::heat_tally::Tally;
 
 /// One request in this many is counted. A prime does not fall in step with a client's pattern.
 const SAMPLE: u32 = 17;
 /// An eviction waits this long for the store to take the empty map. A later round tries again.
 const CLEAR_LIMIT: Duration = Duration::from_secs(2);
-
-/// One attachment's part.
-pub struct Heat {
-    tally: Mutex<Tally>,
-    /// The stored map that the tally includes, if that is known. Held while the map is replaced.
-    stored: tokio::sync::Mutex<Option<HeatVersion>>,
-    /// How many evictions there have been, and how many of them the stored map knows of.
-    evictions: AtomicU64,
-    evictions_published: AtomicU64,
-    prefetch_began: AtomicBool,
-    prefetch_called_off: CancellationToken,
-    prefetching: TaskTracker,
-}
-
-impl Heat {
-    /// For the attachment that wrote `index`, and lasts until `ended`.
-    pub fn new(index: &Index, ended: &CancellationToken) -> Heat {
-        let is_first_attachment = index.generation().0 == index.namespace().incarnation.0;
-        let prefetching = TaskTracker::new();
-        prefetching.close();
-        Heat {
-            tally: Mutex::new(Tally::new()),
-            stored: tokio::sync::Mutex::new(is_first_attachment.then_some(HeatVersion::ABSENT)),
-            evictions: AtomicU64::new(0),
-            evictions_published: AtomicU64::new(0),
-            prefetch_began: AtomicBool::new(false),
-            prefetch_called_off: ended.child_token(),
-            prefetching,
-        }
-    }
-
-    /// Returns once no prefetch of this attachment can put anything more on the disk.
-    pub async fn stop_prefetch(&self) {
-        self.prefetch_called_off.cancel();
-        self.prefetching.wait().await;
-    }
-
-    fn owes_clearing(&self) -> bool {
-        self.evictions.load(Ordering::Relaxed) > self.evictions_published.load(Ordering::Relaxed)
-    }
-}
 
 /// Counts a request. Neighbouring pages count once, so a scan in batches weighs little.
 pub fn record_read(

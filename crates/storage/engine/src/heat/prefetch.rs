@@ -12,10 +12,10 @@ use tidewell_types::{Error, PageNo};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::counts::still_hot;
 use super::publish::inherit;
 use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
+use crate::state::heat_tally::still_hot;
 
 /// How many layers of one tenant's zones wait for their turn at once.
 const LAYERS_IN_FLIGHT: usize = 64;
@@ -36,7 +36,8 @@ pub fn prefetch(attachment: &Arc<Attachment>) -> impl Future<Output = ()> + use<
 }
 
 async fn prefetch_attached(attachment: &Attachment) {
-    let Attachment { context, heat, view, .. } = attachment;
+    let Attachment { context, heat, .. } = attachment;
+    let view = &attachment.reader.view;
     let is_local = |layer: &Layer| context.cache.local_bytes(layer) == layer.bytes;
     if view.load().layers().all(is_local) {
         return;

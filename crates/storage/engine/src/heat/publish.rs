@@ -10,9 +10,9 @@ use tidewell_index::{HeatVersion, Zone, read_heat, write_heat};
 use tidewell_types::Error;
 use tokio::time::sleep;
 
-use super::counts::still_hot;
 use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
+use crate::state::heat_tally::still_hot;
 
 /// Together, at most five PUTs a second, however many tenants are busy.
 const ROUND: Duration = Duration::from_secs(5);

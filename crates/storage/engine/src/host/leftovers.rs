@@ -23,7 +23,7 @@ const ARRIVAL_POLL: Duration = Duration::from_millis(50);
 impl Host {
     /// To be called before the copies of a tenant that has left are dropped.
     pub(super) fn evict_late_arrivals(self: &Arc<Self>, tenant: &Tenant) {
-        let is_being_read = !tenant.0.storage_reads.is_empty();
+        let is_being_read = !tenant.0.reader.storage_reads.is_empty();
         let may_arrive = |layer: &Layer| is_being_read || self.context.cache.is_in_transit(layer);
         self.evict_leftovers(tenant, may_arrive);
     }
@@ -39,13 +39,13 @@ impl Host {
     }
 
     fn evict_leftovers(self: &Arc<Self>, tenant: &Tenant, is_chosen: impl Fn(&Layer) -> bool) {
-        let view = tenant.0.view.load();
+        let view = tenant.0.reader.view.load();
         let tiles = view.strata().flat_map(|stratum| stratum.tiles());
         let layers = Vec::from_iter(tiles.map(|it| &it.layer).filter(|it| is_chosen(it)).cloned());
         if layers.is_empty() {
             return;
         }
-        let (host, reads) = (self.clone(), tenant.0.storage_reads.clone());
+        let (host, reads) = (self.clone(), tenant.0.reader.storage_reads.clone());
         let name = tenant.namespace().tenant.clone();
         let job = async move {
             reads.close();
@@ -82,7 +82,7 @@ impl Host {
             let outcome = slot.outcome.wait().await;
             if self.slots().get(name).is_none_or(|current| Arc::ptr_eq(current, &slot)) {
                 let live = outcome.as_ref().ok().filter(|_| !slot.ended.is_cancelled());
-                let view = live.map(|tenant| tenant.0.view.load_full());
+                let view = live.map(|tenant| tenant.0.reader.view.load_full());
                 return view.iter().flat_map(|view| view.layers()).map(|it| it.id).collect();
             }
         }

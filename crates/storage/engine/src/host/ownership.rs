@@ -42,7 +42,7 @@ impl Host {
             if let Some(Ok(tenant)) = slot.outcome.get()
                 && listed.get(name) == Some(&slot.generation)
             {
-                tenant.0.lease.renew_by_leader(registration, sent);
+                tenant.0.writer.lease.renew_by_leader(registration, sent);
             }
         }
     }
@@ -127,7 +127,7 @@ impl Host {
         if let Some(Ok(tenant)) = slot.outcome.get() {
             // Whoever finds the lease closed under this lock finds the entry too.
             let mut ended = self.ended.lock();
-            if tenant.0.lease.close() {
+            if tenant.0.writer.lease.close() {
                 ended.insert(name.clone(), (tenant.namespace().incarnation, slot.generation));
             }
         }
@@ -137,7 +137,7 @@ impl Host {
 
 impl Slot {
     fn is_checked_in(&self, registration: u64) -> bool {
-        matches!(self.outcome.get(), Some(Ok(tenant)) if tenant.0.lease.is_checked_in(registration))
+        matches!(self.outcome.get(), Some(Ok(tenant)) if tenant.0.writer.lease.is_checked_in(registration))
     }
 }
 
@@ -148,7 +148,7 @@ impl Tenant {
         if incarnation == self.namespace().incarnation
             && generation.0.checked_add(1) == Some(self.generation().0)
         {
-            self.0.lease.open();
+            self.0.writer.lease.open();
         }
     }
 }

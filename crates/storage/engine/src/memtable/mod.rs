@@ -80,7 +80,7 @@ impl CarryOver {
 pub struct Memtable {
     start: Lsn,
     end: OnceLock<Lsn>,
-    /// Whether its memory is lent by the [overdraft](crate::write::overdraft).
+    /// Whether its memory is lent by the [overdraft](crate::shared::overdraft).
     pub is_lent: bool,
     directory: ArcSwap<PageIndex>,
     arena: Arena,

@@ -37,23 +37,24 @@ impl Depth {
     }
 
     /// What so many `pages` must take turns at, if anything.
-    pub fn turns(self, pages: usize) -> Option<Box<DeepTurns>> {
+    pub fn turns(self, pages: usize) -> Option<Box<Semaphore>> {
         let is_needed = self.0 > 0 && pages > DEEP_PAGES_AT_ONCE;
-        is_needed.then(|| Box::new(DeepTurns(Semaphore::new(DEEP_PAGES_AT_ONCE))))
+        is_needed.then(|| Box::new(Semaphore::new(DEEP_PAGES_AT_ONCE)))
     }
 }
 
-/// A page takes its turn before anything else that it waits for.
-pub struct DeepTurns(Semaphore);
-
-impl DeepTurns {
-    /// Waits for a turn, unless the page cannot be deep.
-    pub async fn take(&self, view: &View, page: PageNo, lsn: Lsn) -> Option<SemaphorePermit<'_>> {
-        view.sources(page, lsn).nth(SHALLOW_STEPS)?;
-        // Trying first keeps the runtime's own budget from making a read of memory yield.
-        match self.0.try_acquire() {
-            Ok(turn) => Some(turn),
-            Err(_) => self.0.acquire().await.ok(),
-        }
+/// Waits for one of `turns`, unless the page cannot be deep. A page takes its turn before anything
+/// else that it waits for.
+pub async fn take_turn<'a>(
+    turns: &'a Semaphore,
+    view: &View,
+    page: PageNo,
+    lsn: Lsn,
+) -> Option<SemaphorePermit<'a>> {
+    view.sources(page, lsn).nth(SHALLOW_STEPS)?;
+    // Trying first keeps the runtime's own budget from making a read of memory yield.
+    match turns.try_acquire() {
+        Ok(turn) => Some(turn),
+        Err(_) => turns.acquire().await.ok(),
     }
 }

@@ -24,6 +24,8 @@ pub struct FileStep<'a> {
     /// Of the first window of the chain.
     pub excerpt: TableExcerpt,
     pub chain: Chain,
+    /// The read's position or the end of the layer's stratum, whichever is lower.
+    lsn: Lsn,
     /// The first blocks of the chain: all of them, unless they do not fit the window.
     pub blocks: SmallVec<[Block; 2]>,
 }
@@ -50,7 +52,7 @@ impl<'a> FileStep<'a> {
     ) -> Option<Self> {
         let chain = table.chain(page, lsn)?;
         let excerpt = TableExcerpt::new(table, first_blocks(chain.blocks.clone(), WINDOW_BLOCKS));
-        Some(FileStep { layer, excerpt, chain, blocks: SmallVec::new() })
+        Some(FileStep { layer, excerpt, chain, lsn, blocks: SmallVec::new() })
     }
 
     /// The same, if the table has to be waited for. That is let go as soon as it has arrived.
@@ -83,7 +85,6 @@ impl<'a> FileStep<'a> {
         &self,
         block: &Block,
         page: PageNo,
-        lsn: Lsn,
         mut visit: impl FnMut(Version) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
         thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
@@ -91,7 +92,7 @@ impl<'a> FileStep<'a> {
         SCRATCH.with_borrow_mut(|scratch| {
             let mut versions = block.versions(scratch)?;
             while let Some(version) = versions.try_next()? {
-                if (version.page, version.lsn) > (page, lsn) {
+                if (version.page, version.lsn) > (page, self.lsn) {
                     break;
                 }
                 if (version.page, version.lsn) >= first {

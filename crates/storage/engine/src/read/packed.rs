@@ -5,7 +5,7 @@ use tidewell_types::{Lsn, PackedPageWriter, Page, PageNo, Record};
 
 use super::{ReadStats, RecentChains, least_records_for_refresh, refresh_lot, sample_hit};
 use crate::shared::time_slice::TimeSlice;
-use crate::state::attachment::Attachment;
+use crate::state::reader::Reader;
 use crate::state::view::View;
 
 /// As [`read_cached`](super::read_cached), but it writes a packed page to `out`. It leaves four more
@@ -16,7 +16,7 @@ use crate::state::view::View;
 /// - The base was replaced at or below the horizon. A client could read that version out of the answer.
 /// - Two records in the memtables share a position. The answer would show the middle of their entry.
 pub fn copy_cached(
-    attachment: &Attachment,
+    reader: &Reader,
     view: &View,
     page: PageNo,
     lsn: Lsn,
@@ -37,7 +37,7 @@ pub fn copy_cached(
         last_lsn = lsn;
         packed.push(record)
     };
-    let watermark = attachment.watermark.get();
+    let watermark = reader.watermark.get();
     let least_records = least_records_for_refresh(refresh_lot(page, lsn), &found);
     let chains = RecentChains::find(view, page, found.changed_at..lsn, slice)?;
     if chains.records_up_to(watermark) > least_records {
@@ -50,6 +50,6 @@ pub fn copy_cached(
         return None;
     }
     packed.finish();
-    sample_hit(&attachment.context, view, page, lsn, slice);
+    sample_hit(&reader.context, view, page, lsn, slice);
     Some(chains.stats())
 }

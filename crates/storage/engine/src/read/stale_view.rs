@@ -10,27 +10,27 @@ use std::sync::Arc;
 use tidewell_types::Lsn;
 
 use crate::memtable::Memtable;
-use crate::state::attachment::Attachment;
+use crate::state::reader::Reader;
 use crate::state::view::View;
 
 /// Whether `view` keeps a retired memtable that has the overdraft's one loan, or any retired one while
 /// those are half way to holding every append.
-pub fn is_in_the_way(attachment: &Attachment, view: &View) -> bool {
-    let context = &attachment.context;
+pub fn is_in_the_way(reader: &Reader, view: &View) -> bool {
+    let context = &reader.context;
     let is_short = context.limited_log_memory_bytes() + context.retained_memory.bytes()
         > context.log_limit_bytes() + context.config.compaction_memory_bytes / 2;
     let is_retired =
-        |kept| !memtables(&attachment.view.load()).any(|current| Arc::ptr_eq(current, kept));
+        |kept| !memtables(&reader.view.load()).any(|current| Arc::ptr_eq(current, kept));
     memtables(view).any(|kept| (is_short || kept.is_lent) && is_retired(kept))
 }
 
 /// What a read at `lsn` goes on with in the place of `stale`. If `lsn` was not saved when the read
 /// began, the horizon may have passed it.
-pub fn replacement(attachment: &Attachment, stale: &View, lsn: Lsn) -> Arc<View> {
+pub fn replacement(reader: &Reader, stale: &View, lsn: Lsn) -> Arc<View> {
     if lsn <= stale.index.durable().lsn {
         return Arc::new(View::of_saved(stale.index.clone()));
     }
-    let current = attachment.view.load();
+    let current = reader.view.load();
     let unsaved = current.unsaved.iter().filter(|it| it.start() < lsn).cloned().collect();
     Arc::new(View { unsaved, ..View::of_saved(current.index.clone()) })
 }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::{FileStep, Read, Step, read_cached};
 use crate::shared::time_slice::TimeSlice;
-use crate::state::attachment::Attachment;
+use crate::state::reader::Reader;
 use crate::state::view::{Source, View};
 
 /// How one read was answered.
@@ -55,25 +55,25 @@ pub enum Contribution {
 
 /// Builds `page` as of `lsn`, which `view` must cover, in `out`.
 pub async fn trace_page(
-    attachment: &Attachment,
+    reader: &Reader,
     view: &View,
     page: PageNo,
     lsn: Lsn,
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Result<Trace, Error> {
-    let context = &*attachment.context;
+    let context = &*reader.context;
     let (cache, mut trace) = (&context.cache, Trace::default());
     let tables = view.sources(page, lsn).filter_map(|source| match source {
         Source::Open(_) => None,
-        Source::File(layer) => Some((layer.id, cache.locate_table(layer))),
+        Source::File(layer, _) => Some((layer.id, cache.locate_table(layer))),
     });
     let tables: HashMap<_, _> = tables.collect();
 
     let began = Instant::now();
     let kept = view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
     if let Some(changed_at) = kept
-        && let Some(stats) = read_cached(attachment, view, page, lsn, out, slice)
+        && let Some(stats) = read_cached(reader, view, page, lsn, out, slice)
     {
         let contributions = after_kept(view, page, changed_at, lsn);
         let (records, redo_time) = (stats.records, began.elapsed());

@@ -18,8 +18,8 @@ use crate::shared::core_yield::yield_core;
 use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
 use crate::shared::metrics::Metrics;
+use crate::shared::overdraft::Overdraft;
 use crate::shared::pace::DiskPressure;
-use crate::write::overdraft::Overdraft;
 
 /// A failover asks for thousands of heat maps at once, and readers need the connections more.
 const CONCURRENT_HEAT_READS: usize = 16;

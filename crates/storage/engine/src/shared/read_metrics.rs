@@ -15,9 +15,19 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use thread_local::ThreadLocal;
+use tidewell_types::Lsn;
 use tokio::time::Instant;
 
-use crate::read::ReadStats;
+/// What a read took.
+pub struct ReadStats {
+    pub layers: usize,
+    /// How many of those are files.
+    pub files: usize,
+    pub records: u32,
+    pub waited_on_store: bool,
+    /// A position within a chain in one file that is far longer than a cut would have left it.
+    pub uncut_at: Option<Lsn>,
+}
 
 const BOUNDS: usize = 15;
 const LAYERS: [u64; BOUNDS] = [0, 1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 24, 32, 64, 256];

@@ -12,7 +12,6 @@ use std::task::ready;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::read::DeepTurns;
 use crate::shared::load_memory::Borrower;
 
 /// The records that a task handles before it yields. A small record takes about 50 ns, and one of
@@ -41,7 +40,7 @@ pub struct TimeSlice {
     /// On whose account it loads them.
     pub borrower: Borrower,
     /// For a request of many pages that lie under many layers.
-    pub deep_turns: Option<Box<DeepTurns>>,
+    pub deep_turns: Option<Box<Semaphore>>,
 }
 
 impl Default for TimeSlice {

@@ -12,7 +12,7 @@ use tidewell_index::Dropped;
 use tidewell_layer::{Layer, Stratum, StratumKind};
 use tidewell_types::{Lsn, PageNo};
 
-use crate::state::attachment::Attachment;
+use crate::state::reader::Reader;
 use crate::state::view::{Unsaved, View};
 
 /// While the store refuses deletions, only the layers of this many commits are shown.
@@ -65,16 +65,16 @@ pub struct LayerList {
 }
 
 impl LayerList {
-    pub(crate) fn current(attachment: &Attachment) -> LayerList {
-        let View { index, mut unsaved, .. } = View::clone(&attachment.view.load());
+    pub(crate) fn current(reader: &Reader) -> LayerList {
+        let View { index, mut unsaved, .. } = View::clone(&reader.view.load());
         unsaved.retain(|unsaved| matches!(unsaved, Unsaved::Flushed(_)));
         let view = Some(View { unsaved, ..View::of_saved(index) });
-        LayerList { cache: attachment.context.cache.clone(), view, leaving: Vec::new() }
+        LayerList { cache: reader.context.cache.clone(), view, leaving: Vec::new() }
     }
 
-    pub(crate) fn leaving(attachment: &Attachment) -> LayerList {
-        let leaving = attachment.leaving.0.lock().iter().filter_map(Weak::upgrade).collect();
-        LayerList { cache: attachment.context.cache.clone(), view: None, leaving }
+    pub(crate) fn leaving(reader: &Reader, leaving: &Leaving) -> LayerList {
+        let leaving = leaving.0.lock().iter().filter_map(Weak::upgrade).collect();
+        LayerList { cache: reader.context.cache.clone(), view: None, leaving }
     }
 
     /// How many reports it has.

@@ -12,24 +12,17 @@
 //!
 //! So once an attachment has answered, no earlier one answers a request that is sent afterwards.
 
-use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use tidewell_types::{Error, Generation, SERVING_LEASE, SERVING_LEASE_WAIT};
+use tidewell_types::{Generation, SERVING_LEASE, SERVING_LEASE_WAIT};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::Instant;
 
 use crate::shared::context::Context;
-use crate::state::attachment::Attachment;
 
-/// With less than this left, a request starts a read of the index. The leader's lists come so often
-/// that this happens only when several in a row are missing.
-const RENEWAL_MARGIN: Duration = Duration::from_millis(700);
 /// A request may wait this long for a read of the index, even if it asked not to wait for log.
 pub const SHORTEST_RENEWAL_WAIT: Duration = Duration::from_secs(1);
-pub const RENEWAL_RETRY: Duration = Duration::from_millis(100);
 
 /// When a request to the store was about to be sent.
 #[derive(Clone, Copy)]
@@ -48,14 +41,14 @@ impl Sending {
 /// Requests only read it, so it costs no core a cache line but when it is renewed.
 pub struct Lease {
     /// The two times below are in nanoseconds since this.
-    origin: Instant,
-    opens_nanos: AtomicU64,
+    pub(super) origin: Instant,
+    pub(super) opens_nanos: AtomicU64,
     ends_nanos: AtomicU64,
-    is_closed: AtomicBool,
+    pub(super) is_closed: AtomicBool,
     /// The last registration in which the index has named this attachment.
     checked_in: AtomicU64,
-    is_renewing: AtomicBool,
-    changed: Notify,
+    pub(super) is_renewing: AtomicBool,
+    pub(super) changed: Notify,
 }
 
 impl Lease {
@@ -118,68 +111,4 @@ impl Lease {
     fn nanos(&self, time: Instant) -> u64 {
         time.saturating_duration_since(self.origin).as_nanos() as u64
     }
-}
-
-/// Whether a request passes now. It starts a renewal if the lease is nearly over.
-pub fn passes(attachment: &Arc<Attachment>, arrived: Instant) -> Result<bool, Error> {
-    let lease = &attachment.lease;
-    attachment.check_live_for_read()?;
-    if lease.is_closed.load(SeqCst) {
-        return Err(attachment.moved());
-    }
-    if !lease.lasts_beyond(arrived + RENEWAL_MARGIN)
-        && !lease.is_renewing.load(SeqCst)
-        && !lease.is_renewing.swap(true, SeqCst)
-    {
-        drop(attachment.spawn(renew));
-    }
-    Ok(lease.lasts_beyond(arrived)
-        && (lease.has_opened_by(arrived) || lease.has_opened_by(Instant::now())))
-}
-
-/// Waits until a request passes, for about `wait`.
-pub async fn wait_to_pass(
-    attachment: &Arc<Attachment>,
-    arrived: Instant,
-    wait: Duration,
-) -> Result<(), Error> {
-    let (lease, name, began) = (&attachment.lease, &attachment.namespace.tenant, Instant::now());
-    loop {
-        let changed = pin!(lease.changed.notified());
-        let now = Instant::now();
-        let opens = lease.origin + Duration::from_nanos(lease.opens_nanos.load(SeqCst));
-        if passes(attachment, arrived)? {
-            return Ok(());
-        }
-        let until = if now < opens {
-            if now >= began + wait {
-                let why = format!("{name} waits for its former owner's lease to run out");
-                return Err(Error::unavailable(why));
-            }
-            opens.min(began + wait)
-        } else {
-            let deadline = began + wait.max(SHORTEST_RENEWAL_WAIT);
-            if now >= deadline {
-                let why =
-                    format!("neither the store nor the leader says that {name} is still here");
-                return Err(Error::unavailable(why));
-            }
-            deadline
-        };
-        _ = timeout_at(until, attachment.ended.run_until_cancelled(changed)).await;
-    }
-}
-
-/// Reads the index once. If that is not enough, the requests that wait start another read.
-async fn renew(attachment: Arc<Attachment>) -> Result<(), Error> {
-    let (lease, turn) = (&attachment.lease, attachment.context.lease_turns.acquire().await);
-    let has_failed = !lease.lasts_beyond(Instant::now() + RENEWAL_MARGIN)
-        && attachment.check_owner().await.is_err();
-    drop(turn);
-    if has_failed {
-        sleep(RENEWAL_RETRY).await;
-    }
-    lease.is_renewing.store(false, SeqCst);
-    lease.changed.notify_waiters();
-    Ok(())
 }

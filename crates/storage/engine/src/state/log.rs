@@ -10,7 +10,7 @@ use tidewell_types::{Error, Lsn, Mark};
 use tokio::time::Instant;
 
 use crate::memtable::{CarryOver, Memtable};
-use crate::write::write_through::Pending;
+use crate::state::pending_append::Pending;
 
 /// What an open memtable takes beside its records and its directory.
 pub const MEMTABLE_BYTES: u64 = 1 << 10;

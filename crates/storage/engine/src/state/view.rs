@@ -32,13 +32,15 @@ impl Unsaved {
 #[derive(Clone, Copy)]
 pub enum Source<'a> {
     Open(&'a Memtable),
-    File(&'a Arc<Layer>),
+    /// A layer, and the end of its stratum. The layer may hold later versions, which belong to
+    /// another history and must not be read.
+    File(&'a Arc<Layer>, Lsn),
 }
 
 impl<'a> Source<'a> {
     pub fn file(self) -> Option<&'a Arc<Layer>> {
         match self {
-            Source::File(layer) => Some(layer),
+            Source::File(layer, _) => Some(layer),
             Source::Open(_) => None,
         }
     }
@@ -99,7 +101,7 @@ impl View {
     pub fn sources(&self, page: PageNo, lsn: Lsn) -> impl Iterator<Item = Source<'_>> + Send {
         fn file(stratum: &Stratum, page: PageNo) -> Option<Source<'_>> {
             let layer = stratum.layer_for(page);
-            layer.mask.may_hold(page).then_some(Source::File(layer))
+            layer.mask.may_hold(page).then_some(Source::File(layer, stratum.end()))
         }
         let unsaved = self.unsaved.iter().rev().filter(move |unsaved| unsaved.start() < lsn);
         let unsaved = unsaved.filter_map(move |unsaved| match unsaved {

@@ -4,15 +4,23 @@
 //! would let in any number of appends at once, of any size. Here each is charged in the same step
 //! that finds room for it.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tidewell_resources::Charge;
-use tidewell_types::ThrottleCause;
+use tidewell_types::{Error, Lsn, ThrottleCause};
+use tokio::time::{Instant, sleep};
 
 use crate::shared::context::Context;
+use crate::shared::overdraft::{Loan, Wanted, write_through_bytes};
 use crate::state::attachment::Attachment;
-use crate::write::overdraft::{Loan, Wanted};
-use crate::write::write_through;
+
+/// A memtable's loan is overdue this long after its append was ingested.
+const OVERDUE_AFTER: Duration = Duration::from_secs(10);
+/// The flush of an overdue loan may go on at any moment, and the largest append's layers take less than this.
+const OVERDUE_RESERVE_BYTES: u64 = 100_000_000;
+const REPAYMENT_POLL: Duration = Duration::from_millis(20);
 
 /// What an append needs.
 #[derive(Clone, Copy)]
@@ -100,8 +108,24 @@ fn borrow(attachment: &Attachment, need: Need, wanted: Wanted) -> Option<(Charge
     let loan =
         overdraft.ask(&attachment.namespace.tenant, need.log_bytes, wanted, is_store_down)?;
     let bytes = match loan.is_written_through {
-        true => write_through::memory_bytes(need.log_bytes),
+        true => write_through_bytes(need.log_bytes),
         false => need.memory_bytes,
     };
     Some((overdraft.promised.charge(bytes), Some(loan)))
+}
+
+/// Keeps the loan for the append that ends at `end` until its memtable is freed, and its layers are
+/// saved or else fit in the budget. So one tenant's stuck upload need not stop other large appends.
+pub async fn repay(_loan: Loan, attachment: Arc<Attachment>, end: Lsn) -> Result<(), Error> {
+    let context = &attachment.context;
+    let fits = || context.needed_log_memory_bytes() <= context.needed_log_limit_bytes() / 2;
+    let (began, mut reserve) = (Instant::now(), None);
+    while context.overdraft.memory.bytes() > 0 || attachment.progress().durable.lsn < end && !fits()
+    {
+        if reserve.is_none() && began.elapsed() >= OVERDUE_AFTER {
+            reserve = Some(context.overdraft.overdue_reserve.charge(OVERDUE_RESERVE_BYTES));
+        }
+        sleep(REPAYMENT_POLL).await;
+    }
+    Ok(())
 }

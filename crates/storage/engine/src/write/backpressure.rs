@@ -48,7 +48,7 @@ impl WritePressure {
     pub fn on(attachment: &Attachment) -> WritePressure {
         let context = &attachment.context;
         let undurable = Share {
-            own_bytes: attachment.undurable.bytes(),
+            own_bytes: attachment.writer.undurable.bytes(),
             used_bytes: context.undurable.bytes(),
             limit_bytes: context.config.max_undurable_bytes,
         };
@@ -63,11 +63,11 @@ impl WritePressure {
         // A tenant's part of the bytes in memory is taken to be its part of the undurable log.
         let part = undurable.own_bytes as f64 / undurable.used_bytes.max(1) as f64;
         let log_bytes = used_bytes.saturating_sub(context.bookkeeping.bytes());
-        let own_bytes = (part * log_bytes as f64) as u64 + attachment.bookkeeping.bytes();
+        let own_bytes = (part * log_bytes as f64) as u64 + attachment.writer.bookkeeping.bytes();
         let memory = Share { own_bytes, used_bytes, limit_bytes };
         let debt = compact::debt_against_ingest(attachment);
         let is_index_full =
-            attachment.view.load().index.memory_bytes() > context.index_allowance_bytes();
+            attachment.reader.view.load().index.memory_bytes() > context.index_allowance_bytes();
         WritePressure {
             undurable,
             memory,

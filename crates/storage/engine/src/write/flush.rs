@@ -63,7 +63,7 @@ fn leave_carry_over(attachment: &Arc<Attachment>, log: &mut Log, frozen: &Memtab
     log.carry_over = carry_over.charged(&context.carry_over_memory, limit_bytes);
     drop(attachment.spawn(|attachment| async move {
         sleep(CARRY_OVER_LIFE).await;
-        let mut log = attachment.log.lock();
+        let mut log = attachment.writer.log.lock();
         let unused = (log.ingested == end).then(|| std::mem::take(&mut log.carry_over));
         // Readers take this lock, and freeing megabytes takes time.
         drop((log, unused));
@@ -85,8 +85,8 @@ pub async fn flush_through(
         let context = &attachment.context;
         let has_room =
             context.limited_log_memory_bytes() + FLUSH_BYTES <= context.needed_log_limit_bytes();
-        if attachment.view.load().unsaved.len() <= if has_room { MAX_UNSAVED } else { 1 } {
-            let mut log = attachment.log.lock();
+        if attachment.reader.view.load().unsaved.len() <= if has_room { MAX_UNSAVED } else { 1 } {
+            let mut log = attachment.writer.log.lock();
             if log.open.as_ref().is_some_and(|open| open.layer.start() < lsn) {
                 freeze(attachment, &mut log);
             }
@@ -119,7 +119,7 @@ pub async fn flush_by_age(attachment: Arc<Attachment>) -> Result<(), Error> {
         loop {
             sleep_until(due).await;
             Box::pin(wait_for_earlier_flushes(&attachment)).await?;
-            let mut log = attachment.log.lock();
+            let mut log = attachment.writer.log.lock();
             match log.flushed_for_memory_at.take() {
                 Some(flushed_for_memory_at) => due = flushed_for_memory_at + period,
                 None => break freeze(&attachment, &mut log),
@@ -131,7 +131,14 @@ pub async fn flush_by_age(attachment: Arc<Attachment>) -> Result<(), Error> {
 async fn wait_for_earlier_flushes(attachment: &Attachment) -> Result<(), Error> {
     loop {
         let durable = attachment.progress().durable.lsn;
-        if attachment.log.lock().open.as_ref().is_none_or(|open| open.layer.start() <= durable) {
+        if attachment
+            .writer
+            .log
+            .lock()
+            .open
+            .as_ref()
+            .is_none_or(|open| open.layer.start() <= durable)
+        {
             return Ok(());
         }
         let deadline = Instant::now() + attachment.context.config.flush_period();
@@ -141,7 +148,7 @@ async fn wait_for_earlier_flushes(attachment: &Attachment) -> Result<(), Error> 
 
 /// Flushes the memtable for want of memory.
 pub fn flush_for_memory(attachment: &Arc<Attachment>) {
-    let mut log = attachment.log.lock();
+    let mut log = attachment.writer.log.lock();
     log.flushed_for_memory_at = Some(Instant::now());
     freeze(attachment, &mut log);
 }
@@ -171,7 +178,7 @@ async fn flush(
     };
     let further_layers = (streamed.len() + waiting.len()).saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
-    attachment.view.rcu(|view| view.with_flushed(&stratum));
+    attachment.reader.view.rcu(|view| view.with_flushed(&stratum));
     if is_uncut {
         uncut::cut_later(&attachment, &stratum);
     }
@@ -186,7 +193,12 @@ async fn flush(
     uploaded.extend(streamed.into_iter().flatten());
     attachment.keep_copies(copies);
     let charges = undurable.into_iter().chain(bookkeeping).collect();
-    attachment.log.lock().ready.insert(stratum.start(), Ready { stratum, uploaded, charges });
+    attachment
+        .writer
+        .log
+        .lock()
+        .ready
+        .insert(stratum.start(), Ready { stratum, uploaded, charges });
     commit_ready(&attachment).await
 }
 
@@ -219,7 +231,7 @@ async fn write(
     let mut sorted = layer.pages().await;
     let mut output = RunWriter::new(attachment, destination, layer.memory_bytes());
     output.skip_the_disk_if_cached(sorted.sample.iter().copied());
-    attachment.traffic.forget_file_reads();
+    attachment.reader.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;
     while let Some(pages) = sorted.next_batch() {
         for (at, &(page, history)) in pages.iter().enumerate() {
@@ -258,8 +270,8 @@ async fn upload(
 }
 
 async fn commit_ready(attachment: &Attachment) -> Result<(), Error> {
-    let mut committer = attachment.committer.lock().await;
-    let (ready, marks) = attachment.log.lock().take_ready(committer.index().durable().lsn);
+    let mut committer = attachment.writer.committer.lock().await;
+    let (ready, marks) = attachment.writer.log.lock().take_ready(committer.index().durable().lsn);
     if ready.is_empty() {
         return Ok(());
     }

@@ -79,7 +79,7 @@ fn cut_or_defer(
 }
 
 fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
-    let view = attachment.view.load();
+    let view = attachment.reader.view.load();
     let has_base = |layer: &Memtable| matches!(layer.short_chain(page, Lsn(0), lsn), Ok(Some(chain)) if chain.has_base);
     view.open_layers().any(|layer| has_base(layer))
 }
@@ -88,7 +88,7 @@ fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
 pub async fn write_images_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
     loop {
         let woken = attachment.wake.inline_images.notified();
-        if attachment.view.load().open_layers().any(|layer| layer.has_postponed_cuts()) {
+        if attachment.reader.view.load().open_layers().any(|layer| layer.has_postponed_cuts()) {
             drop(Box::pin(timeout(FLUSH_CHECK_INTERVAL, woken)).await);
         } else {
             woken.await;
@@ -100,11 +100,11 @@ pub async fn write_images_when_woken(attachment: Arc<Attachment>) -> Result<(), 
 /// Makes every cut that is waiting, in all the tenant's memtables.
 async fn condense(attachment: &Attachment) {
     // One memtable's cuts can take long, and must not keep the others.
-    let layers: Vec<_> = attachment.view.load().open_layers().map(Arc::downgrade).collect();
+    let layers: Vec<_> = attachment.reader.view.load().open_layers().map(Arc::downgrade).collect();
     for layer in layers.iter().filter_map(Weak::upgrade) {
         // Cuts that wait for the store or the disk hold a view, and so all its memtables.
         let flushed = async {
-            while is_open(&attachment.view.load(), &layer) {
+            while is_open(&attachment.reader.view.load(), &layer) {
                 sleep(FLUSH_CHECK_INTERVAL).await;
             }
         };
@@ -151,7 +151,7 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
     }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
     loop {
-        let view = attachment.view.load_full();
+        let view = attachment.reader.view.load_full();
         let mut contents = Box::new([0; PAGE_BYTES]);
         // A view that has moved on from the layer may no longer reach back to `lsn`.
         if !is_open(&view, layer) {
@@ -174,7 +174,7 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
 async fn wait_until_in_the_way(attachment: &Attachment, view: &View) {
     loop {
         Box::pin(sleep(FLUSH_CHECK_INTERVAL)).await;
-        if stale_view::is_in_the_way(attachment, view) {
+        if stale_view::is_in_the_way(&attachment.reader, view) {
             return;
         }
     }

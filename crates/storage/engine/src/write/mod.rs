@@ -2,9 +2,9 @@
 
 pub mod admission;
 pub mod backpressure;
+pub mod commit;
 pub mod flush;
 pub mod inline_image;
-pub mod overdraft;
 pub mod page_cache_refresh;
 pub mod run_writer;
 pub mod sorted_log;

@@ -26,6 +26,7 @@ use crate::memtable::{ChainTooLong, Memtable, MemtableChain, VersionList};
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::read_watermark::WINDOW;
+use crate::state::reader::Reader;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
 
@@ -51,8 +52,8 @@ pub fn will_stay_cached(
     attachment: &Attachment,
     pages: impl ExactSizeIterator<Item = PageNo>,
 ) -> bool {
-    let (view, step) = (attachment.view.load(), pages.len().div_ceil(SAMPLE).max(1));
-    attachment.traffic.reads_only_memory()
+    let (view, step) = (attachment.reader.view.load(), pages.len().div_ceil(SAMPLE).max(1));
+    attachment.reader.traffic.reads_only_memory()
         && view.page_cache.as_ref().is_some_and(|kept| {
             let missing = pages.step_by(step).filter(|&page| kept.changed_at(page).is_none());
             kept.is_safe() && missing.count() <= SAMPLE / 64
@@ -63,7 +64,8 @@ pub fn will_stay_cached(
 pub async fn refresh_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
     loop {
         let woken = attachment.wake.page_cache_refresh.notified();
-        let oldest_end = attachment.view.load().recent.first().and_then(|oldest| oldest.end());
+        let oldest_end =
+            attachment.reader.view.load().recent.first().and_then(|oldest| oldest.end());
         match oldest_end {
             None => woken.await,
             Some(end) if is_due(&attachment, end) => Box::pin(retire(&attachment)).await,
@@ -78,7 +80,7 @@ pub async fn refresh_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
 /// Whether reads have passed the oldest recent memtable, which ends at `end`, or else the tenant
 /// cannot afford to wait for them. It may keep as much of the log's memory as is still free.
 fn is_due(attachment: &Attachment, end: Lsn) -> bool {
-    let Attachment { context, watermark, view, .. } = attachment;
+    let Reader { context, watermark, view, .. } = &attachment.reader;
     watermark.tick(Instant::now(), attachment.progress().ingested.lsn);
     let recent = &view.load().recent;
     let frozen = recent.iter().filter(|layer| layer.end().is_some());
@@ -86,20 +88,22 @@ fn is_due(attachment: &Attachment, end: Lsn) -> bool {
     watermark.get() >= end
         || recent.len() > MAX_RECENT
         || recent.iter().any(|layer| layer.is_lent)
-        || attachment.log.lock().written_through.is_some()
+        || attachment.writer.log.lock().written_through.is_some()
         || frozen.map(|layer| layer.memory_bytes()).sum::<u64>() > free_bytes
 }
 
 async fn retire(attachment: &Attachment) {
     let context = &attachment.context;
-    let (view, misses) = (attachment.view.load_full(), attachment.traffic.take_misses() as u64);
+    let (view, misses) =
+        (attachment.reader.view.load_full(), attachment.reader.traffic.take_misses() as u64);
     let (worth, cost) = (misses * CHANGED_PAGES_PER_MISS, view.recent[0].page_count());
     if 8 * worth < cost && view.record_cache.as_ref().is_some_and(|cache| !cache.is_empty()) {
-        attachment.view.rcu(|view| view.without_cached_records());
+        attachment.reader.view.rcu(|view| view.without_cached_records());
     }
     drop(view);
     let give_way = || context.give_way();
-    let layer = retire_oldest(&attachment.view, &*context.redo, worth >= cost, give_way).await;
+    let layer =
+        retire_oldest(&attachment.reader.view, &*context.redo, worth >= cost, give_way).await;
     // Freeing a large layer takes milliseconds, so a reader should not be the last to let go.
     if layer.memory_bytes() > LARGE_BYTES {
         tokio::spawn(sleep(READ_TIME).map(|()| drop(layer)));

@@ -134,8 +134,9 @@ impl<'a> RunWriter<'a> {
         }
         self.current.get_or_insert_with(|| {
             self.begun.push(page);
-            let Attachment { context, names, namespace, .. } = self.attachment;
-            let (object, pinned) = (names.next(), self.destination == Destination::Pinned);
+            let Attachment { context, namespace, .. } = self.attachment;
+            let object = self.attachment.writer.names.next();
+            let pinned = self.destination == Destination::Pinned;
             let stage = || {
                 let mut staging =
                     context.cache.stage(namespace.tenant.clone(), object.id(), pinned);

@@ -29,6 +29,6 @@ pub fn check_cached_page(
         let tenant = &attachment.namespace.tenant;
         tracing::error!(%tenant, %page, %lsn, "a cached page differs from its layers");
         context.metrics.wrong_cached_pages.inc();
-        attachment.view.rcu(|view| view.without_cached_pages());
+        attachment.reader.view.rcu(|view| view.without_cached_pages());
     }
 }

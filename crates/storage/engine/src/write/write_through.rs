@@ -19,69 +19,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_cache::EXTENT_BYTES;
 use tidewell_index::{Edit, UploadError};
 use tidewell_layer::Version;
 use tidewell_types::{Error, LogRecord, Mark, PACKABLE_BYTES, PageNo, Record, pack};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 
 use crate::compact::uncut;
 use crate::memtable::LONG_CHAIN;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
-use crate::state::attachment::{Attachment, Progress};
+use crate::state::attachment::Attachment;
 use crate::state::log::Log;
+use crate::state::pending_append::{Pending, STALLED_AFTER, Waiter};
+use crate::state::reader::Progress;
 use crate::write::admission::Admission;
 use crate::write::flush;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 use crate::write::sorted_log::{BYTES_PER_SLICE, SortedLog};
 
-/// The store may be down if an append has not begun its commit after this long.
-const STALLED_AFTER: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(10);
 /// An upload is kept this long for a copy of its append, beside the time that this may take to arrive.
 const KEPT_FOR: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_SECOND: u64 = 8 << 10;
-
-/// An append that is being written through. Dropping it ends the upload.
-pub struct Pending {
-    start: Mark,
-    pub end: Mark,
-    /// The request that waits for it has a clone.
-    waiter: Arc<()>,
-    began: Instant,
-    /// Whether it lacks only a request that waits for it.
-    is_ready: bool,
-    pub is_committing: bool,
-    /// Cancelled if its upload has given the loan back, once a new one can begin.
-    restart: CancellationToken,
-    _upload: DropGuard,
-}
-
-/// The one request that waits for a [`Pending`] append, which cannot be ended meanwhile.
-pub struct Waiter {
-    count: Arc<()>,
-    restart: CancellationToken,
-}
-
-impl Pending {
-    /// Whether nobody waits for it, and it can still be given up.
-    pub fn is_idle(&self) -> bool {
-        !self.is_committing && Arc::strong_count(&self.waiter) == 1
-    }
-
-    /// Lets a copy of its append, which lies between these `marks`, wait for it, unless it has stalled
-    /// and the copy `fits_memtable`. If it is ready, even a copy that cannot wait begins the commit.
-    pub fn join(&mut self, marks: [Mark; 2], fits_memtable: bool) -> Option<Waiter> {
-        let is_stalled = self.began.elapsed() >= STALLED_AFTER;
-        let is_useless = is_stalled && fits_memtable || self.restart.is_cancelled();
-        if [self.start, self.end] != marks || !self.is_idle() || is_useless {
-            return None;
-        }
-        self.is_committing = self.is_ready;
-        Some(Waiter { count: self.waiter.clone(), restart: self.restart.clone() })
-    }
-}
 
 impl Waiter {
     /// Answers the append that leads from `previous` to `reached` by `deadline`.
@@ -94,7 +53,7 @@ impl Waiter {
         let committed = attachment.wait_for_commit(deadline, previous.lsn);
         self.restart.run_until_cancelled(committed).await.transpose()?;
         {
-            let log = attachment.log.lock();
+            let log = attachment.writer.log.lock();
             let is_uploading =
                 |it: &Pending| Arc::ptr_eq(&it.waiter, &self.count) && !it.is_committing;
             if log.written_through.as_ref().is_some_and(is_uploading) {
@@ -111,12 +70,6 @@ impl Waiter {
         }
         Ok(Progress { ingested: reached, durable: reached, horizon: horizon.min(reached.lsn) })
     }
-}
-
-/// The most that writing this much log through takes, beside the log itself. The order of its records
-/// takes 4 bytes for 14 of log, and the rest is for one layer's table and the extents on their way.
-pub fn memory_bytes(log_bytes: u64) -> u64 {
-    log_bytes / 3 + log_bytes.min(3 * EXTENT_BYTES)
 }
 
 /// Begins to write `entries` through, which have been checked, continue `log` and lead to `reached`.
@@ -155,7 +108,7 @@ pub fn begin(
                     return Ok(None);
                 }
             };
-            attachment.log.lock().loans_given_back = 0;
+            attachment.writer.log.lock().loans_given_back = 0;
             let is_wanted = wait_until_wanted(&attachment, &given_up, marks[0], log_bytes).await?;
             Ok::<_, Error>(is_wanted.then_some(uploaded))
         };
@@ -178,7 +131,7 @@ pub fn begin(
 /// In an outage, the other tenants' log wants the memory of a second loan.
 async fn wait_until_in_the_way(attachment: &Attachment, marks: [Mark; 2], is_second_loan: bool) {
     let context = &attachment.context;
-    let patience = STALLED_AFTER * (1 << attachment.log.lock().loans_given_back.min(16));
+    let patience = STALLED_AFTER * (1 << attachment.writer.log.lock().loans_given_back.min(16));
     let is_wanted = || {
         context.overdraft.is_wanted_beside(&attachment.namespace.tenant)
             || is_second_loan && context.store.seems_down_for_writes()
@@ -209,11 +162,12 @@ async fn start_over(
     given_up: &CancellationToken,
     restart: &CancellationToken,
 ) {
-    attachment.log.lock().loans_given_back += 1;
+    attachment.writer.log.lock().loans_given_back += 1;
     probe_store(attachment, marks).await;
     restart.cancel();
     while !given_up.is_cancelled() {
         attachment
+            .writer
             .log
             .lock()
             .written_through
@@ -255,14 +209,14 @@ async fn wait_until_wanted(
     {
         attachment.wait_for_commit(Instant::now() + KEPT_FOR, durable).await?;
     }
-    while !attachment.view.load().recent.is_empty() {
+    while !attachment.reader.view.load().recent.is_empty() {
         sleep(POLL).await;
     }
     let resending = Duration::from_secs(log_bytes as u64 / SLOWEST_BYTES_PER_SECOND);
     let kept_until = Instant::now() + KEPT_FOR + resending;
     loop {
         {
-            let mut log = attachment.log.lock();
+            let mut log = attachment.writer.log.lock();
             let own = log.written_through.as_mut().filter(|_| !given_up.is_cancelled());
             let Some(pending) = own else { return Ok(false) };
             pending.is_ready = true;
@@ -283,14 +237,20 @@ async fn commit(
     log_bytes: usize,
 ) -> Result<(), Error> {
     // With this floor, the new set takes no page until the append can be read.
-    attachment.view.load().page_cache.iter().for_each(|pages| pages.raise_floor(reached.lsn));
-    attachment.view.rcu(|view| view.without_cached_pages());
+    attachment
+        .reader
+        .view
+        .load()
+        .page_cache
+        .iter()
+        .for_each(|pages| pages.raise_floor(reached.lsn));
+    attachment.reader.view.rcu(|view| view.without_cached_pages());
 
     let metrics = &attachment.context.metrics;
     metrics.flushes.inc();
     metrics.flushed_bytes.inc_by(stratum.bytes());
     metrics.ingested_bytes.inc_by(log_bytes as u64);
-    attachment.traffic.record_log(log_bytes);
+    attachment.reader.traffic.record_log(log_bytes);
     let uploaded = uploaded.into_iter().flatten().collect();
     let edit = Edit { add: vec![stratum], uploaded, marks: vec![reached], ..Edit::default() };
     attachment.commit(edit).await

@@ -41,9 +41,12 @@ impl Checked {
     /// The tenant in its next generation, on `server`. Asserts that neither the durable position
     /// nor the horizon has fallen, and that what is durable is a history that was written.
     pub async fn successor(&self, server: &Server) -> Checked {
+        self.successor_in(server, Generation(self.tenant.generation().0 + 1)).await
+    }
+
+    pub async fn successor_in(&self, server: &Server, generation: Generation) -> Checked {
         let (namespace, reported) = (self.tenant.namespace(), self.tenant.progress());
-        let (generation, expect) =
-            (Generation(self.tenant.generation().0 + 1), Expect::Existing(namespace.incarnation));
+        let expect = Expect::Existing(namespace.incarnation);
         let tenant =
             server.host.attach(namespace.tenant.clone(), generation, expect).await.unwrap();
         let found = tenant.progress();

@@ -33,6 +33,7 @@ mod recovery;
 mod server;
 mod slow_reads;
 mod sparing;
+mod stratum_end;
 mod stress;
 mod stuck_loan;
 mod threads;

@@ -23,12 +23,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_cache::EXTENT_BYTES;
 use tidewell_resources::Meter;
-use tidewell_types::{Error, Lsn, TenantName};
-use tokio::time::{Instant, sleep};
-
-use crate::state::attachment::Attachment;
-use crate::write::write_through;
+use tidewell_types::TenantName;
+use tokio::time::Instant;
 
 /// A tenant that has not asked for this long is passed until it asks again...
 const WAITED_FOR: Duration = Duration::from_secs(5);
@@ -37,11 +35,6 @@ const PLACE_KEPT_FOR: Duration = Duration::from_secs(4 * 3600);
 /// The first in line waits this long for the process to have room. Then it is written through, or
 /// else lets the others try.
 const ROOM_AWAITED_FOR: Duration = Duration::from_secs(2);
-/// A memtable's loan is overdue this long after its append was ingested.
-const OVERDUE_AFTER: Duration = Duration::from_secs(10);
-/// The flush of an overdue loan may go on at any moment, and the largest append's layers take less than this.
-const OVERDUE_RESERVE_BYTES: u64 = 100_000_000;
-const REPAYMENT_POLL: Duration = Duration::from_millis(20);
 /// A process that aims at less might never have room for the largest append, so it lends regardless.
 const LEAST_AIM_BYTES: u64 = 400_000_000;
 
@@ -56,7 +49,7 @@ pub struct Overdraft {
     /// The most that the layers of that append can take, or 0 while there is no loan.
     layer_bytes: Arc<AtomicU64>,
     /// The room that is kept for that append while its loan is overdue, and otherwise 0.
-    overdue_reserve: Meter,
+    pub overdue_reserve: Meter,
     /// As `layer_bytes`, for the append that is written through beside an overdue loan.
     second_layer_bytes: Arc<AtomicU64>,
     queue: Mutex<VecDeque<Place>>,
@@ -149,7 +142,7 @@ impl Overdraft {
         if !fits {
             let has_waited = now - *queue[first].turn_began.get_or_insert(now) >= ROOM_AWAITED_FOR;
             let may_write_through = has_waited || matches!(wanted, Wanted::WriteThrough);
-            if !may_write_through || write_through::memory_bytes(log_bytes) > room_bytes {
+            if !may_write_through || write_through_bytes(log_bytes) > room_bytes {
                 if has_waited {
                     let place = queue.remove(first)?;
                     queue.push_back(Place { turn_began: None, ..place });
@@ -183,23 +176,10 @@ impl Overdraft {
     }
 }
 
-impl Loan {
-    /// Keeps the loan for the append that ends at `end` until its memtable is freed, and its layers are
-    /// saved or else fit in the budget. So one tenant's stuck upload need not stop other large appends.
-    pub async fn repay(self, attachment: Arc<Attachment>, end: Lsn) -> Result<(), Error> {
-        let context = &attachment.context;
-        let fits = || context.needed_log_memory_bytes() <= context.needed_log_limit_bytes() / 2;
-        let (began, mut reserve) = (Instant::now(), None);
-        while context.overdraft.memory.bytes() > 0
-            || attachment.progress().durable.lsn < end && !fits()
-        {
-            if reserve.is_none() && began.elapsed() >= OVERDUE_AFTER {
-                reserve = Some(context.overdraft.overdue_reserve.charge(OVERDUE_RESERVE_BYTES));
-            }
-            sleep(REPAYMENT_POLL).await;
-        }
-        Ok(())
-    }
+/// The most that writing this much log through takes, beside the log itself. The order of its records
+/// takes 4 bytes for 14 of log, and the rest is for one layer's table and the extents on their way.
+pub fn write_through_bytes(log_bytes: u64) -> u64 {
+    log_bytes / 3 + log_bytes.min(3 * EXTENT_BYTES)
 }
 
 impl Drop for Loan {

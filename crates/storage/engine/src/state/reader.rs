@@ -1,0 +1,99 @@
+//! All that reading a tenant takes: its view, its caches and the reads that wait for log.
+//!
+//! A reader is made from an index alone. It needs no committer and no lease.
+//!
+//! The view changes before the marks that depend on it, so a read that has seen a position finds
+//! that position in the view.
+
+use std::sync::Arc;
+
+use tidewell_index::Index;
+use tidewell_types::{Lsn, Mark};
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
+
+use crate::shared::context::Context;
+use crate::state::lsn_waiters::LsnWaiters;
+use crate::state::read_watermark::ReadWatermark;
+use crate::state::traffic::TrafficCounter;
+use crate::state::view::View;
+use crate::sync::ArcSwap;
+
+/// Where a tenant's log stands: `horizon <= durable <= ingested`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The end of what can be read.
+    pub ingested: Mark,
+    /// The end of what is saved.
+    pub durable: Mark,
+    /// The lowest position that can be read.
+    pub horizon: Lsn,
+}
+
+pub struct Reader {
+    pub context: Arc<Context>,
+    pub view: ArcSwap<View>,
+    pub watermark: ReadWatermark,
+    pub traffic: TrafficCounter,
+    /// The reads that are waiting for the disk or the store.
+    pub storage_reads: TaskTracker,
+    /// Its receivers are woken by commits alone.
+    progress: watch::Sender<Progress>,
+    lsn_waiters: LsnWaiters,
+}
+
+impl Reader {
+    /// A reader of what `index` names, with empty caches.
+    pub fn new(context: Arc<Context>, index: Arc<Index>) -> Reader {
+        let durable = index.durable();
+        let progress = Progress { ingested: durable, durable, horizon: index.horizon() };
+        let page_cache = Some(context.cache.page_cache(durable.lsn));
+        let record_cache = Some(context.cache.record_cache());
+        Reader {
+            context,
+            view: ArcSwap::from_pointee(View { page_cache, record_cache, ..View::of_saved(index) }),
+            watermark: ReadWatermark::new(Instant::now(), durable.lsn),
+            traffic: TrafficCounter::default(),
+            storage_reads: TaskTracker::new(),
+            progress: watch::Sender::new(progress),
+            lsn_waiters: LsnWaiters::new(durable.lsn),
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.progress.borrow()
+    }
+
+    /// Changes with each commit.
+    pub fn commits(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    pub fn has_ingested(&self, lsn: Lsn) -> bool {
+        self.lsn_waiters.has_reached(lsn)
+    }
+
+    /// Waits until `lsn` is ingested.
+    pub fn wait_for_log(&self, lsn: Lsn) -> impl Future<Output = ()> {
+        self.lsn_waiters.wait_for(lsn)
+    }
+
+    /// Lets reads in up to `ingested`, all of which the view must hold.
+    pub fn publish_ingested(&self, ingested: Mark) {
+        self.watermark.tick(Instant::now(), ingested.lsn);
+        self.progress.send_if_modified(|progress| {
+            progress.ingested = ingested;
+            self.lsn_waiters.raise(ingested.lsn);
+            false
+        });
+    }
+
+    /// Reports the marks of `index`, which the view must hold.
+    pub fn publish_durable(&self, index: &Index) {
+        self.progress.send_modify(|progress| {
+            progress.durable = index.durable();
+            progress.horizon = index.horizon();
+        });
+    }
+}

@@ -1,0 +1,100 @@
+//! The one path by which an attachment changes its index.
+//!
+//! The durable position and the horizon come only from an index whose commit is confirmed.
+
+use tidewell_cache::Provisional;
+use tidewell_index::{CommitError, Committer, Edit};
+use tidewell_resources::Charge;
+use tidewell_types::{Error, Lsn, Mark, Retention};
+
+use crate::state::attachment::Attachment;
+use crate::state::layer_report;
+
+impl Attachment {
+    pub async fn commit(&self, edit: Edit) -> Result<(), Error> {
+        self.commit_with(&mut *self.writer.committer.lock().await, edit, Vec::new()).await
+    }
+
+    /// Commits `edit`, then shows it to readers, then reports it, then deletes what it dropped.
+    /// The log that it saves counts as `undurable` until just before that report.
+    pub async fn commit_with(
+        &self,
+        committer: &mut Committer,
+        mut edit: Edit,
+        undurable: Vec<Charge>,
+    ) -> Result<(), Error> {
+        self.check_live()?;
+        edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
+        let removed = layer_report::outline(edit.remove.iter()).collect();
+        let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();
+        let committed = match committer.commit(edit).await {
+            Ok(committed) => committed,
+            Err(CommitError::Fenced { stored, .. }) => return Err(self.fenced(stored)),
+            Err(error) => return Err(self.abandon(&error)),
+        };
+        // A root that has been put back takes a replaced owner's commit too.
+        self.confirm_lease().await?;
+        let index = committed.index().clone();
+        drop(undurable);
+        if is_backlog(self) {
+            *self.backlog_end.lock() = index.durable().lsn;
+        }
+        self.reader.view.rcu(|view| view.with_index(&index));
+        self.ingest_if_written_through(index.durable());
+        self.writer.lag.record_durable(index.durable().lsn);
+        self.reader.publish_durable(&index);
+        self.writer.log.lock().trim(index.durable().lsn);
+        let cache = self.context.cache.clone();
+        let drop_copies = move |layer: &_| drop(cache.evict(layer));
+        let dropped = committed.into_dropped();
+        let shown = self.leaving.show(removed, &dropped);
+        let deletion = self.context.deleter.enqueue(dropped, drop_copies);
+        if let Some(shown) = shown {
+            self.context.background.spawn(async move { (deletion.done().await, shown) });
+        }
+        self.wake.compactor.notify_one();
+        self.wake.retention.notify_one();
+        if may_leave_orphans {
+            self.wake.sweeper.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Lets reads in up to `durable`, if that is the end of an append that was saved first.
+    fn ingest_if_written_through(&self, durable: Mark) {
+        let mut log = self.writer.log.lock();
+        if log.written_through.take_if(|pending| pending.end == durable).is_some() {
+            log.ingested = durable;
+            self.publish_ingested(durable);
+        }
+    }
+
+    /// Leaves new layers in the cache. They must be in the view, and no longer pinned for an upload.
+    /// If the attachment has ended, its copies may have been dropped already, and so these go too.
+    pub fn keep_copies(&self, copies: Vec<Provisional>) {
+        if self.check_live().is_ok() {
+            copies.into_iter().for_each(Provisional::keep);
+        }
+    }
+
+    /// Where retention lets the horizon go. Every commit takes it there, since that is free.
+    fn retained_from(&self, committer: &Committer, edit: &Edit) -> Lsn {
+        let index = committer.index();
+        match edit.settings.unwrap_or(index.settings()).retention {
+            retention @ Retention::Positions { min_seconds: 0, .. } => {
+                retention.highest_horizon(edit.marks.last().unwrap_or(&index.durable()).lsn)
+            }
+            _ if edit.settings.is_some() => index.horizon(),
+            _ => self.context.store.retention_horizon(index),
+        }
+    }
+}
+
+/// Whether compaction has had no chance to keep up with the log that is becoming durable now. Either
+/// it is not running, or an outage has kept that log back.
+fn is_backlog(attachment: &Attachment) -> bool {
+    let context = &attachment.context;
+    *context.compaction_paused.borrow()
+        || context.started.elapsed() < context.config.compaction_delay
+        || attachment.writer.lag.time() > context.config.max_undurable_age
+}
