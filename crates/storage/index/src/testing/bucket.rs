@@ -15,7 +15,7 @@ use super::contents::{Contents, verify};
 use super::faults::{Catch, Faults, Hold, Kind, Logged, Rest, Trap};
 use crate::keys;
 use crate::store::{
-    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Receipt, Store, StoreOptions,
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Store, StoreOptions, StoredPart,
     UnfinishedUpload, Version, WallClock,
 };
 
@@ -71,7 +71,7 @@ impl TestBucket {
     /// The default options, with a new seed and a local clock that agrees with the store's.
     pub fn options(&self) -> StoreOptions {
         let (shared, seed) = (self.shared.clone(), self.shared.random.lock().u64(..));
-        let wall_clock: WallClock = Arc::new(move || shared.seconds());
+        let wall_clock: WallClock = Arc::new(move || shared.time());
         StoreOptions { wall_clock, ..StoreOptions::new(seed) }
     }
 
@@ -354,8 +354,12 @@ impl TestBucket {
 
 impl Shared {
     fn seconds(&self) -> u64 {
+        self.time().as_secs()
+    }
+
+    fn time(&self) -> Duration {
         let (seconds, set_at) = *self.clock.lock();
-        seconds + set_at.elapsed().as_secs()
+        Duration::from_secs(seconds) + set_at.elapsed()
     }
 
     fn land_later(&self, rest: Rest) {
@@ -437,9 +441,11 @@ impl Bucket for TestBucket {
         prefix: &str,
         after: Option<&str>,
         token: Option<&str>,
+        most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
         let (prefix, after) = (prefix.to_owned(), token.or(after).map(str::to_owned));
-        self.serve(logged(Kind::List, &prefix, 0), move |c| Ok(c.list(&prefix, after))).await
+        self.serve(logged(Kind::List, &prefix, 0), move |c| Ok(c.list(&prefix, after, most_keys)))
+            .await
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
@@ -452,13 +458,13 @@ impl Bucket for TestBucket {
         upload: &UnfinishedUpload,
         part: usize,
         payload: Payload,
-    ) -> Result<Receipt, Failure> {
-        let receipt = Receipt { tag: part.to_string(), checksum: payload.checksum };
+    ) -> Result<StoredPart, Failure> {
+        let stored_part = StoredPart { tag: part.to_string(), checksum: payload.checksum };
         let (upload, (body, checksum)) = (upload.clone(), self.receive(Kind::PutPart, payload));
         self.serve(logged(Kind::PutPart, &upload.key, body.len()), move |contents| {
             verify(&body, checksum)?;
             contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
-            Ok(receipt)
+            Ok(stored_part)
         })
         .await
     }
@@ -466,13 +472,13 @@ impl Bucket for TestBucket {
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         checksum: u32,
     ) -> Result<(), Failure> {
-        let (upload, receipts) = (upload.clone(), receipts.to_vec());
+        let (upload, parts) = (upload.clone(), parts.to_vec());
         let checksum = self.unless_ignored(Kind::CompleteUpload, checksum);
         let request = logged(Kind::CompleteUpload, &upload.key, 0);
-        self.serve(request, move |contents| contents.complete_upload(upload, &receipts, checksum))
+        self.serve(request, move |contents| contents.complete_upload(upload, &parts, checksum))
             .await
     }
 
