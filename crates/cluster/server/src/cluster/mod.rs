@@ -1,9 +1,9 @@
-//! The server's side of its conversation with the controller.
+//! The server's side of its conversation with the controllers.
 
-mod directory_note;
-mod floor_report;
+pub mod controllers;
+pub mod directory_note;
 pub mod health_report;
-pub mod hedge;
-pub mod leader_check;
-pub mod lease_renewal;
-pub mod membership;
+pub mod heartbeat;
+mod hedge;
+mod lease_extension;
+pub mod session;

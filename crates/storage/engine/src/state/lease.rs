@@ -1,114 +1,151 @@
-//! The serving lease: for which requests an attachment can be sure that it has no successor.
+//! The serving lease, which says for which requests an attachment is sure to have no successor.
 //!
-//! - A request passes only if it arrived before the end of the lease, the attachment has opened, and
-//!   the lease has not been closed. It is judged by its arrival and not by the present, or a store
-//!   that is slower than [`SERVING_LEASE`] would starve it.
-//! - The lease runs from the *sending* of a proof that the attachment is the owner: a read of the
-//!   index, or a request for the leader's list.
-//! - The leader may have old records. So its list counts only if the index has named this
-//!   attachment since the server registered with that leader.
-//! - An attachment opens [`SERVING_LEASE_WAIT`] after its commit was confirmed, when every earlier
-//!   lease has run out, or as soon as its predecessor is known to have opened and ended.
+//! A request passes if the attachment has opened and not ended, and the request arrived before the
+//! end of the lease (S1). It is judged by its arrival and not by the present time, because a store
+//! that is slower than [`SERVING_LEASE`] would otherwise starve it.
 //!
-//! So once an attachment has answered, no earlier one answers a request that is sent afterwards.
+//! A lease ends at the later of two times. One belongs to the attachment. The other, the
+//! [`SharedLease`], counts for every attachment that the leader lists, so that a renewal writes one
+//! number however many tenants there are. Requests only load atomics.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
 
-use tidewell_types::{Generation, SERVING_LEASE, SERVING_LEASE_WAIT};
+use tidewell_types::SERVING_LEASE;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::shared::context::Context;
+const OPENED: u8 = 1;
+const CLOSED: u8 = 2;
+const LISTED: u8 = 4;
 
-/// A request may wait this long for a read of the index, even if it asked not to wait for log.
-pub const SHORTEST_RENEWAL_WAIT: Duration = Duration::from_secs(1);
-
-/// When a request to the store was about to be sent.
-#[derive(Clone, Copy)]
-pub struct Sending {
-    pub at: Instant,
-    /// The server's last registration that had been answered by then.
-    registration: u64,
+/// The end of the leases of all the attachments in the leader's list.
+// Every request reads it, so it must not share a cache line with anything that is written often.
+#[repr(align(128))]
+pub struct SharedLease {
+    /// The ends of all leases are in nanoseconds since this.
+    origin: Instant,
+    end_nanos: AtomicU64,
+    restarted: Notify,
 }
 
-impl Sending {
-    pub fn now(context: &Context) -> Sending {
-        Sending { at: Instant::now(), registration: context.registration.load(SeqCst) }
+impl SharedLease {
+    pub fn lapsed() -> Arc<SharedLease> {
+        let origin = Instant::now();
+        Arc::new(SharedLease { origin, end_nanos: AtomicU64::new(0), restarted: Notify::new() })
     }
-}
 
-/// Requests only read it, so it costs no core a cache line but when it is renewed.
-pub struct Lease {
-    /// The two times below are in nanoseconds since this.
-    pub(super) origin: Instant,
-    pub(super) opens_nanos: AtomicU64,
-    ends_nanos: AtomicU64,
-    pub(super) is_closed: AtomicBool,
-    /// The last registration in which the index has named this attachment.
-    checked_in: AtomicU64,
-    pub(super) is_renewing: AtomicBool,
-    pub(super) changed: Notify,
-}
-
-impl Lease {
-    /// The lease of an attach that was begun at `attach`, and whose commit has just been confirmed.
-    pub fn begin(attach: Sending, generation: Generation) -> Lease {
-        let has_predecessors = generation > Generation(1);
-        let wait = attach.at.elapsed() + SERVING_LEASE_WAIT;
-        Lease {
-            origin: attach.at,
-            opens_nanos: AtomicU64::new(if has_predecessors { wait.as_nanos() as u64 } else { 0 }),
-            ends_nanos: AtomicU64::new(SERVING_LEASE.as_nanos() as u64),
-            is_closed: AtomicBool::new(false),
-            checked_in: AtomicU64::new(attach.registration),
-            is_renewing: AtomicBool::new(false),
-            changed: Notify::new(),
+    /// Renews the listed leases, in answer to a heartbeat that was not sent before `sent`. The
+    /// attachments that the answer drops from the list must have been [unlisted](Lease::unlist).
+    pub fn renew(&self, sent: Instant) {
+        let former_end = self.end_nanos.fetch_max(self.nanos(sent + SERVING_LEASE), SeqCst);
+        if former_end <= self.nanos(Instant::now()) {
+            self.restarted.notify_waiters();
         }
-    }
-
-    /// Notes that a read of the index has found this attachment's root.
-    pub fn renew_by_store(&self, read: Sending) {
-        self.checked_in.fetch_max(read.registration, SeqCst);
-        self.renew_from(read.at);
-    }
-
-    /// Notes that the leader has listed this attachment, on a request that named `registration`.
-    pub fn renew_by_leader(&self, registration: u64, sent: Instant) {
-        if self.is_checked_in(registration) {
-            self.renew_from(sent);
-        }
-    }
-
-    pub fn is_checked_in(&self, registration: u64) -> bool {
-        self.checked_in.load(SeqCst) == registration
-    }
-
-    /// Cuts the wait short, because the attachment just before this one has opened and ended.
-    pub fn open(&self) {
-        self.opens_nanos.store(0, SeqCst);
-        self.changed.notify_waiters();
-    }
-
-    pub fn has_opened_by(&self, time: Instant) -> bool {
-        self.opens_nanos.load(SeqCst) <= self.nanos(time)
-    }
-
-    /// No request passes once this has returned. True for the first caller, if it had opened.
-    pub fn close(&self) -> bool {
-        !self.is_closed.swap(true, SeqCst) && self.has_opened_by(Instant::now())
-    }
-
-    fn renew_from(&self, sent: Instant) {
-        self.ends_nanos.fetch_max(self.nanos(sent + SERVING_LEASE), SeqCst);
-        self.changed.notify_waiters();
-    }
-
-    pub fn lasts_beyond(&self, time: Instant) -> bool {
-        self.nanos(time) < self.ends_nanos.load(SeqCst)
     }
 
     fn nanos(&self, time: Instant) -> u64 {
         time.saturating_duration_since(self.origin).as_nanos() as u64
+    }
+}
+
+/// One attachment's lease. It begins unopened, opens at most once, and is closed for good.
+pub struct Lease {
+    flags: AtomicU8,
+    own_end_nanos: AtomicU64,
+    shared: Arc<SharedLease>,
+    changed: Notify,
+}
+
+impl Lease {
+    pub fn unopened(shared: Arc<SharedLease>) -> Arc<Lease> {
+        Arc::new(Lease {
+            flags: AtomicU8::new(0),
+            own_end_nanos: AtomicU64::new(0),
+            shared,
+            changed: Notify::new(),
+        })
+    }
+
+    /// Whether a request that arrived at `time` passes (S1).
+    pub fn covers(&self, time: Instant) -> bool {
+        // The shared end is loaded before the flags, and a renewal stores them in the other order.
+        // So an attachment never sees the end of a renewal that has dropped it.
+        let shared_end = self.shared.end_nanos.load(SeqCst);
+        let flags = self.flags.load(SeqCst);
+        let nanos = self.shared.nanos(time);
+        flags & (OPENED | CLOSED) == OPENED
+            && (flags & LISTED != 0 && nanos < shared_end
+                || nanos < self.own_end_nanos.load(SeqCst))
+    }
+
+    pub fn has_opened(&self) -> bool {
+        self.flags.load(SeqCst) & OPENED != 0
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.flags.load(SeqCst) & CLOSED != 0
+    }
+
+    /// Notes that the leader lists the attachment, which opens it (S6).
+    pub fn list(&self) {
+        self.open_with(LISTED);
+    }
+
+    /// Notes that the leader no longer lists the attachment. It keeps what is left of its lease.
+    pub fn unlist(&self) {
+        let shared_end = self.shared.end_nanos.load(SeqCst);
+        if self.flags.load(SeqCst) & LISTED != 0 {
+            self.own_end_nanos.fetch_max(shared_end, SeqCst);
+            self.flags.fetch_and(!LISTED, SeqCst);
+        }
+    }
+
+    /// Opens the attachment with a lease that never ends, for a host that is in no cluster.
+    pub fn open_for_ever(&self) {
+        self.own_end_nanos.store(u64::MAX, SeqCst);
+        self.open_with(0);
+    }
+
+    fn open_with(&self, more_flags: u8) {
+        let open = |flags| (flags & CLOSED == 0).then_some(flags | OPENED | more_flags);
+        _ = self.flags.fetch_update(SeqCst, SeqCst, open);
+        self.changed.notify_waiters();
+    }
+
+    /// Lets the lease run from `sent`, when a read of the revocations was sent that found none for
+    /// it. Either the lease must still be running (S3), or a head check must have followed (S4).
+    pub fn run_from(&self, sent: Instant) {
+        self.own_end_nanos.fetch_max(self.shared.nanos(sent + SERVING_LEASE), SeqCst);
+        self.changed.notify_waiters();
+    }
+
+    /// Lets no more requests pass. [`Lease::has_opened`] is final once this has returned.
+    /// Returns true to the first caller.
+    pub fn close(&self) -> bool {
+        self.flags.fetch_or(CLOSED, SeqCst) & CLOSED == 0
+    }
+
+    /// Makes those who wait for the lease look at it again.
+    pub fn wake_waiters(&self) {
+        self.changed.notify_waiters();
+    }
+
+    /// Resolves when the lease may have opened or restarted since this call.
+    pub fn changed(&self) -> impl Future<Output = ()> {
+        let own = self.changed.notified();
+        let shared = self.shared.restarted.notified();
+        async { tokio::select! { biased; () = own => {}, () = shared => {} } }
+    }
+
+    /// Resolves once the attachment has opened.
+    pub async fn opened(&self) {
+        loop {
+            let changed = self.changed.notified();
+            if self.has_opened() {
+                return;
+            }
+            changed.await;
+        }
     }
 }

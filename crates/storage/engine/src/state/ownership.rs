@@ -1,123 +1,194 @@
-//! How an attachment proves that it still owns its tenant, and so keeps its [lease](super::lease).
+//! How requests and commits wait for an attachment's [lease](super::lease), and how a lease that
+//! has lapsed is restarted from the store (S4).
+//!
+//! An attachment makes one head check at a time, and callers that overlap share it.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tidewell_index::{Ownership, check_owner};
-use tidewell_types::Error;
-use tokio::time::{Instant, sleep, timeout_at};
+use tidewell_index::Ownership;
+use tidewell_types::{Error, SERVING_LEASE};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::shared::check_window::{CheckPermit, Urgency};
 use crate::state::attachment::Attachment;
-use crate::state::lease::{SHORTEST_RENEWAL_WAIT, Sending};
 
-/// With less than this left, a request starts a read of the index. The leader's lists come so often
-/// that this happens only when several in a row are missing.
-const RENEWAL_MARGIN: Duration = Duration::from_millis(700);
-const RENEWAL_RETRY: Duration = Duration::from_millis(100);
+/// A request waits this long for a lapsed lease, even if it asked not to wait for log.
+const SHORTEST_LEASE_WAIT: Duration = Duration::from_secs(2);
+/// That wait is counted in steps, so that a time in which the process did not run costs only one.
+const WAIT_STEP: Duration = Duration::from_millis(250);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// A revoked attachment checks its head only to learn of its successor, and need not hurry.
+const PAUSE_WHILE_REVOKED: Duration = Duration::from_millis(500);
+
+/// Why a lease was not restarted.
+#[derive(Clone, Copy)]
+pub enum NotRestarted {
+    Revoked,
+    /// The store did not answer, or the attachment has ended.
+    Failed,
+}
+
+impl NotRestarted {
+    pub fn retry_after(self) -> Duration {
+        match self {
+            NotRestarted::Revoked => PAUSE_WHILE_REVOKED,
+            NotRestarted::Failed => PAUSE_AFTER_FAILURE,
+        }
+    }
+}
 
 impl Attachment {
-    /// Returns once the lease is valid. It fails only if the attachment has ended.
+    /// Whether a request that arrived at `arrived` may be answered now (S1).
+    pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {
+        self.check_live_for_read()?;
+        let lease = &self.writer.lease;
+        match lease.covers(arrived) {
+            false if lease.is_closed() => Err(self.moved()),
+            is_covered => Ok(is_covered),
+        }
+    }
+
+    /// Waits until the request may be answered, for about `wait`.
+    pub async fn wait_for_lease(
+        self: &Arc<Self>,
+        arrived: Instant,
+        wait: Duration,
+    ) -> Result<(), Error> {
+        let lease = &self.writer.lease;
+        let mut waited = Duration::ZERO;
+        loop {
+            let changed = lease.changed();
+            if self.may_answer(arrived)? {
+                return Ok(());
+            }
+            let has_opened = lease.has_opened();
+            let limit = if has_opened { wait.max(SHORTEST_LEASE_WAIT) } else { wait };
+            if waited >= limit {
+                return Err(self.lacks_lease(has_opened));
+            }
+            if has_opened {
+                self.restart_lease_in_background();
+            }
+            let step = WAIT_STEP.min(limit - waited);
+            let began = Instant::now();
+            _ = timeout(step, self.ended.run_until_cancelled(changed)).await;
+            waited += began.elapsed().min(step);
+        }
+    }
+
+    fn lacks_lease(&self, has_opened: bool) -> Error {
+        let name = &self.namespace.tenant;
+        Error::unavailable(match has_opened {
+            true => format!("neither the store nor the leader says that {name} is still here"),
+            false => format!("{name} waits for its former owner's lease to run out"),
+        })
+    }
+
+    /// Makes one attempt, unless one is under way. The requests that still wait start the next.
+    fn restart_lease_in_background(self: &Arc<Self>) {
+        if self.writer.is_restarting_lease.swap(true, SeqCst) {
+            return;
+        }
+        drop(self.spawn(|attachment| async move {
+            Box::pin(attachment.try_to_cover(Instant::now())).await;
+            attachment.writer.is_restarting_lease.store(false, SeqCst);
+            attachment.writer.lease.wake_waiters();
+            Ok(())
+        }));
+    }
+
+    /// Returns once the attachment may begin or report a commit (rule 6): it has opened, and its
+    /// lease covers the time of this call. It fails only if the attachment has ended.
     pub async fn confirm_lease(&self) -> Result<(), Error> {
-        while !self.writer.lease.lasts_beyond(Instant::now()) && self.check_owner().await.is_err() {
-            self.check_live()?;
-            sleep(RENEWAL_RETRY).await;
+        let asked = Instant::now();
+        while !self.may_answer(asked)? {
+            let attempt = async {
+                self.writer.lease.opened().await;
+                self.try_to_cover(asked).await;
+            };
+            Box::pin(self.ended.run_until_cancelled(attempt)).await.ok_or_else(|| self.moved())?;
         }
         Ok(())
     }
 
-    /// Reads the stored index, and renews the lease. It ends the attachment if another has replaced
-    /// it, or if the index is unreadable and so shows no owner. Callers that overlap share a request.
-    pub async fn check_owner(&self) -> Result<(), Error> {
-        let asked = Instant::now();
-        let mut checked = self.writer.owner_checked.lock().await;
-        self.check_live()?;
-        if checked.is_some_and(|began| began > asked) {
+    /// Makes one attempt to restart the lease, and gives it up if the leader's renewal comes first.
+    async fn try_to_cover(&self, time: Instant) {
+        let lease = &self.writer.lease;
+        let covered = async {
+            loop {
+                let changed = lease.changed();
+                if lease.covers(time) {
+                    break;
+                }
+                changed.await;
+            }
+        };
+        let attempt = async {
+            // A recent read of the revocations will do, so that many tenants can share one.
+            let since = time.checked_sub(SERVING_LEASE / 4).unwrap_or(time);
+            if let Err(setback) = self.restart_lease(since, Urgency::Awaited).await {
+                sleep(setback.retry_after()).await;
+            }
+        };
+        tokio::select! { biased; () = covered => {}, () = attempt => {} }
+    }
+
+    /// Makes the check of S4, with a read of the revocations that was sent after `since`, unless
+    /// such a check has passed already. The attachment must have opened.
+    pub async fn restart_lease(&self, since: Instant, urgency: Urgency) -> Result<(), NotRestarted> {
+        let context = &self.context;
+        let permit = context.check_window.enter(urgency).await;
+        let mut checks = self.writer.head_checks.lock().await;
+        if checks.lease_from.is_some_and(|sent| sent > since) {
             return Ok(());
         }
-        let (read, index) = (Sending::now(&self.context), self.reader.view.load().index.clone());
-        match check_owner(&self.context.store, &index).await.map_err(Error::unavailable)? {
-            Ownership::Current => *checked = Some(read.at),
-            Ownership::Fenced { stored, .. } => return Err(self.fenced(stored)),
-            Ownership::Corrupt(why) => {
-                self.abandon(&why);
-                return Err(Error::corrupt(why));
-            }
+        let read = context.revocations.read_from_store(&context.store, since).await;
+        let read = read.map_err(|_| NotRestarted::Failed)?;
+        checks.last_began = Some(self.check_head(permit).await.map_err(|_| NotRestarted::Failed)?);
+        if read.covers(&self.namespace.tenant, self.generation) {
+            return Err(NotRestarted::Revoked);
         }
-        self.writer.lease.renew_by_store(read);
+        checks.lease_from = Some(read.sent);
+        self.writer.lease.run_from(read.sent);
         Ok(())
     }
 
-    /// Starts a check of the owner, unless one is under way.
+    /// Makes a head check, which by itself gives no lease. It ends the attachment if another has
+    /// replaced it, or if the head is unreadable or has gone back.
+    pub async fn check_owner(&self) -> Result<(), Error> {
+        let asked = Instant::now();
+        let _only_caller = self.writer.checking_owner.lock().await;
+        let permit = self.context.check_window.enter(Urgency::Awaited).await;
+        let mut checks = self.writer.head_checks.lock().await;
+        if checks.last_began.is_none_or(|began| began <= asked) {
+            checks.last_began = Some(self.check_head(permit).await?);
+        }
+        self.check_live()
+    }
+
+    /// Starts a head check, unless one is under way.
     pub fn suspect_replacement(self: &Arc<Self>) {
-        if self.writer.owner_checked.try_lock().is_ok() {
+        if self.writer.checking_owner.try_lock().is_ok() {
             drop(self.spawn(|attachment| async move { attachment.check_owner().await }));
         }
     }
-}
 
-/// Whether a request passes now. It starts a renewal if the lease is nearly over.
-pub fn passes(attachment: &Arc<Attachment>, arrived: Instant) -> Result<bool, Error> {
-    let lease = &attachment.writer.lease;
-    attachment.check_live_for_read()?;
-    if lease.is_closed.load(SeqCst) {
-        return Err(attachment.moved());
-    }
-    if !lease.lasts_beyond(arrived + RENEWAL_MARGIN)
-        && !lease.is_renewing.load(SeqCst)
-        && !lease.is_renewing.swap(true, SeqCst)
-    {
-        drop(attachment.spawn(renew));
-    }
-    Ok(lease.lasts_beyond(arrived)
-        && (lease.has_opened_by(arrived) || lease.has_opened_by(Instant::now())))
-}
-
-/// Waits until a request passes, for about `wait`.
-pub async fn wait_to_pass(
-    attachment: &Arc<Attachment>,
-    arrived: Instant,
-    wait: Duration,
-) -> Result<(), Error> {
-    let (lease, name, began) =
-        (&attachment.writer.lease, &attachment.namespace.tenant, Instant::now());
-    loop {
-        let changed = pin!(lease.changed.notified());
-        let now = Instant::now();
-        let opens = lease.origin + Duration::from_nanos(lease.opens_nanos.load(SeqCst));
-        if passes(attachment, arrived)? {
-            return Ok(());
+    /// Returns when the check began.
+    async fn check_head(&self, permit: CheckPermit<'_>) -> Result<Instant, Error> {
+        self.check_live()?;
+        let began = Instant::now();
+        self.context.metrics.head_checks.inc();
+        let ownership = self.writer.owner.check_head().await;
+        permit.finish(ownership.is_ok(), began.elapsed());
+        match ownership.map_err(Error::unavailable)? {
+            Ownership::Current => Ok(began),
+            Ownership::Fenced { stored, .. } => Err(self.fenced(stored)),
+            Ownership::Corrupt(why) => {
+                self.abandon(&why);
+                Err(Error::corrupt(why))
+            }
         }
-        let until = if now < opens {
-            if now >= began + wait {
-                let why = format!("{name} waits for its former owner's lease to run out");
-                return Err(Error::unavailable(why));
-            }
-            opens.min(began + wait)
-        } else {
-            let deadline = began + wait.max(SHORTEST_RENEWAL_WAIT);
-            if now >= deadline {
-                let why =
-                    format!("neither the store nor the leader says that {name} is still here");
-                return Err(Error::unavailable(why));
-            }
-            deadline
-        };
-        _ = timeout_at(until, attachment.ended.run_until_cancelled(changed)).await;
     }
-}
-
-/// Reads the index once. If that is not enough, the requests that wait start another read.
-async fn renew(attachment: Arc<Attachment>) -> Result<(), Error> {
-    let (lease, turn) = (&attachment.writer.lease, attachment.context.lease_turns.acquire().await);
-    let has_failed = !lease.lasts_beyond(Instant::now() + RENEWAL_MARGIN)
-        && attachment.check_owner().await.is_err();
-    drop(turn);
-    if has_failed {
-        sleep(RENEWAL_RETRY).await;
-    }
-    lease.is_renewing.store(false, SeqCst);
-    lease.changed.notify_waiters();
-    Ok(())
 }
