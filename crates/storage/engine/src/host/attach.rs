@@ -1,0 +1,166 @@
+//! Writes a slot's attach index (rule 5), and reads heads for the leader.
+
+use tidewell_index::{
+    AttachError, AttachOptions, Attached, Committer, Corruption, Force, Header, IndexBudget,
+    IndexError, attach, lookup, read_index,
+};
+use tidewell_protocol::control::{Head, Inspect, Obstacle, Outcome, Purpose, RetiredIndex};
+use tidewell_types::{Error, IndexState, TenantName};
+
+use super::Host;
+use super::slot::{Confirmed, Slot};
+
+/// Why the last attach of a name failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Setback {
+    /// Its index did not fit. The leader has found no better place, so the next may take more room.
+    NoRoom,
+    /// It found damage only after it had written its attach index. Those are never deleted, so the
+    /// next attach looks for the damage first.
+    LateDamage,
+}
+
+impl Host {
+    /// Gives the answer to the leader's order in either case.
+    pub(super) async fn attach_in_turn(
+        &self,
+        slot: &Slot,
+    ) -> Result<(Confirmed, Outcome), Outcome> {
+        let hurried = async {
+            slot.wanted.notified().await;
+            self.hurried_turns.acquire().await
+        };
+        let _turn = tokio::select! {
+            biased;
+            turn = self.attach_turns.acquire() => turn,
+            turn = hurried => turn,
+        };
+        match self.try_to_attach(slot).await {
+            Ok(confirmed) => Ok(confirmed),
+            Err(error) => Err(self.describe_failure(&slot.name, error).await),
+        }
+    }
+
+    async fn try_to_attach(&self, slot: &Slot) -> Result<(Confirmed, Outcome), AttachError> {
+        let store = &self.context.store;
+        let setback = self.setbacks.lock().get(&slot.name).copied();
+        if setback == Some(Setback::LateDamage)
+            && slot.force.is_none()
+            && let Err(IndexError::Corrupt(damage)) = read_index(store, &slot.name).await
+        {
+            return Err(damage.into());
+        }
+        let force = |etag| Force { etag: Some(etag).filter(|etag: &&str| !etag.is_empty()) };
+        let options = AttachOptions {
+            receipts: &slot.receipts,
+            budget: self.index_budget(slot),
+            force: slot.force.as_deref().map(force),
+        };
+        let attached = attach(store, &slot.name, slot.generation, options).await?;
+        self.setbacks.lock().remove(&slot.name);
+
+        let header = attached.header();
+        let is_damaged = header.state == IndexState::Damaged;
+        self.receipts().record(header, if is_damaged { &[] } else { &slot.receipts });
+        let replaced_released = attached.replaced_released();
+        let outcome = Outcome::Attached { head: head_of(header), replaced_released };
+        // Loading refuses a damaged index, which only a forced change may follow.
+        let is_loaded = match is_damaged {
+            true => slot.force.is_none(),
+            false => slot.purpose == Purpose::Serve && header.state == IndexState::Live,
+        };
+        match is_loaded {
+            true => Ok((Confirmed::Loaded(self.load(slot, attached).await?), outcome)),
+            false => Ok((Confirmed::Waiting(attached), outcome)),
+        }
+    }
+
+    pub(super) async fn load(
+        &self,
+        slot: &Slot,
+        attached: Attached,
+    ) -> Result<Box<Committer>, AttachError> {
+        let loaded = attached.load().await;
+        if matches!(loaded, Err(AttachError::Corrupt(_))) {
+            self.setbacks.lock().insert(slot.name.clone(), Setback::LateDamage);
+        }
+        loaded.map(Box::new)
+    }
+
+    pub(super) fn index_budget(&self, slot: &Slot) -> Option<IndexBudget<'_>> {
+        let was_refused = self.setbacks.lock().get(&slot.name) == Some(&Setback::NoRoom);
+        match slot.purpose {
+            Purpose::Remove => None,
+            _ if was_refused => Some(self.context.index_budget_of_last_resort(&slot.name)),
+            _ => Some(self.context.index_budget_for_newcomer()),
+        }
+    }
+
+    async fn describe_failure(&self, name: &TenantName, error: AttachError) -> Outcome {
+        match error {
+            AttachError::Superseded { stored } => Outcome::Superseded { stored },
+            AttachError::Contended => Outcome::Contended,
+            AttachError::HeadChanged => refused(Error::conflict(error)),
+            AttachError::NoRoom(error) => {
+                tracing::warn!(tenant = %name, %error, "could not attach");
+                self.context.metrics.refused_attaches.inc();
+                self.setbacks.lock().insert(name.clone(), Setback::NoRoom);
+                Outcome::Blocked(Obstacle::NoRoom { why: error.refusal().message })
+            }
+            AttachError::Corrupt(error) => {
+                tracing::error!(tenant = %name, %error, "could not attach");
+                // With a wrong ETag a forced change is only refused, so one try is enough.
+                let found = lookup(&self.context.store, name, &[]).await;
+                blocked_by(error, found.ok().and_then(|found| found.etag))
+            }
+        }
+    }
+
+    /// Reads a name's head, and tests it against the receipts (rules 10 and 14). It writes nothing.
+    pub async fn inspect(&self, order: Inspect) -> Result<Outcome, Error> {
+        let Inspect { tenant, mut receipts } = order;
+        receipts.extend(self.receipts().of(&tenant));
+        let found = lookup(&self.context.store, &tenant, &receipts).await;
+        let found = found.map_err(Error::unavailable)?;
+        Ok(match found.head {
+            Ok(Some(header)) if header.state == IndexState::Damaged => {
+                Outcome::Blocked(Obstacle::Corrupt {
+                    why: format!("a forced change of {tenant} was begun, and has not finished"),
+                    etag: found.etag.unwrap_or_default(),
+                })
+            }
+            Ok(header) => Outcome::Read(header.as_ref().map(head_of)),
+            Err(corruption) => blocked_by(corruption, found.etag),
+        })
+    }
+}
+
+fn blocked_by(corruption: Corruption, etag: Option<String>) -> Outcome {
+    let is_damage = corruption.is_damage();
+    let why = corruption.refusal().message;
+    Outcome::Blocked(match is_damage {
+        true => Obstacle::Corrupt { why, etag: etag.unwrap_or_default() },
+        false => Obstacle::Format { why },
+    })
+}
+
+pub(super) fn refused(error: Error) -> Outcome {
+    Outcome::Refused { code: error.code, message: error.message }
+}
+
+pub(super) fn head_of(header: &Header) -> Head {
+    let is_live = header.state == IndexState::Live;
+    let retired = header.retired.iter().map(|retired| RetiredIndex {
+        index: retired.number,
+        expires_unix_ms: retired.expires_seconds.saturating_mul(1000),
+    });
+    Head {
+        receipt: header.receipt(),
+        incarnation: is_live.then_some(header.incarnation),
+        version: header.version,
+        is_released: header.is_released,
+        durable_lsn: if is_live { header.durable().lsn } else { Default::default() },
+        retired: retired.collect(),
+        has_borrowers: header.may_have_borrowers(),
+    }
+}
