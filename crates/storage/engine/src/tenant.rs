@@ -95,6 +95,7 @@ impl Tenant {
         drop(attachment.spawn(inline_image::write_images_when_woken));
         drop(attachment.spawn(page_cache_refresh::refresh_when_woken));
         drop(attachment.spawn(compact::compact_when_woken));
+        drop(attachment.spawn(compact::inline_run::merge_when_woken));
         drop(attachment.spawn(retention::expire_while_idle));
         drop(attachment.spawn(sweep::sweep_now_and_then));
         Tenant(attachment)

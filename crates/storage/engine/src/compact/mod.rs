@@ -12,6 +12,7 @@ mod beneath;
 pub mod buffers;
 mod duty_cycle;
 mod image;
+pub mod inline_run;
 mod job;
 mod merge;
 mod plan;
@@ -35,7 +36,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::plan::{
-    MAX_DEPTH, Plan, Postponement, are_images_due, compactable, leave_room, plan_above,
+    MAX_DEPTH, Plan, Postponement, are_images_due, above_damage, leave_room, plan_above,
     plan_around, plan_thorough,
 };
 use self::policy::{Debt, may_defer};
@@ -54,13 +55,15 @@ pub enum Requester {
     Server,
     /// Somebody is waiting for the answer.
     Operator,
+    /// The merge of an inline run, which does not queue and loads nothing but its inputs.
+    InlineRun,
 }
 
 impl Requester {
     fn urgency(self, attachment: &Attachment) -> Debt {
         match self {
             Requester::Server => debt(attachment),
-            Requester::Operator => Debt::SLOWS_INGEST,
+            Requester::Operator | Requester::InlineRun => Debt::SLOWS_INGEST,
         }
     }
 }
@@ -111,6 +114,7 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
         let _alone = attachment.compacting.lock().await;
         // The horizon may have passed `tip` by now, and the steps make images there too.
         let horizon = attachment.progress().horizon;
+        inline_run::release_all(&attachment).await;
         let floor = tip.max(horizon);
         let beside = Beside { floor, most_bytes: u64::MAX, is_job_long: true, first_ended: None };
         let steps = take_thorough_steps(&attachment, horizon, tip);
@@ -122,8 +126,8 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
 
 async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) -> Result<(), Error> {
     let next_step = || {
-        let index = &attachment.reader.view.load().index;
-        plan_thorough(index.map().iter(), horizon, tip, attachment.layer_bytes())
+        let view = attachment.reader.view.load();
+        plan_thorough(view.compactable(), horizon, tip, attachment.layer_bytes())
     };
     while let Some(plan) = next_step() {
         job::run(attachment, &plan, Requester::Operator, None, pending().boxed()).await?;
@@ -133,8 +137,8 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
 
 /// Deltas that damage keeps compaction from covering do not count.
 fn debt(attachment: &Attachment) -> Debt {
-    let index = &attachment.reader.view.load().index;
-    let sound = || compactable(index.map().iter(), attachment.damage.highest());
+    let view = attachment.reader.view.load();
+    let sound = || above_damage(view.compactable(), attachment.damage.highest());
     Debt::by_depth(sound()).max(Debt::by_reads(sound(), attachment.reader.traffic.excess_reads()))
 }
 
@@ -148,8 +152,8 @@ pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
 }
 
 fn debt_by_size(attachment: &Attachment) -> Debt {
-    let index = &attachment.reader.view.load().index;
-    let sound = compactable(index.map().iter(), attachment.damage.highest());
+    let view = attachment.reader.view.load();
+    let sound = above_damage(view.compactable(), attachment.damage.highest());
     Debt::by_size(sound, attachment.context.config.layer_bytes, *attachment.backlog_end.lock())
 }
 
@@ -162,9 +166,9 @@ fn next_plan(
     damaged: Option<Place>,
     postponement: &mut Postponement,
 ) -> Option<Plan> {
-    let index = &attachment.reader.view.load().index;
+    let view = attachment.reader.view.load();
     let (strata, horizon, layer_bytes) =
-        (index.map().iter(), index.horizon(), attachment.layer_bytes());
+        (view.compactable(), view.horizon, attachment.layer_bytes());
     match damaged {
         Some(damaged) => plan_around(strata, horizon, layer_bytes, damaged),
         // Without a writer, each merge before a long job brings it nearer and makes room above it.
@@ -223,7 +227,7 @@ async fn images_wait_for(attachment: &Attachment, first_ended: &CancellationToke
 
 fn would_be_covered(attachment: &Attachment, end: Lsn) -> bool {
     attachment.damage.to_avoid().is_none()
-        && are_images_due(attachment.reader.view.load().index.map().iter(), end)
+        && are_images_due(attachment.reader.view.load().compactable(), end)
 }
 
 /// Merges the flushes that arrive during `job`. Such a merge may be long too, and so has merges beside
@@ -277,7 +281,7 @@ async fn next_merge<'a>(
         let is_due = beside.is_job_long || view.deltas_on_top(MAX_DEPTH) == MAX_DEPTH;
         let floor = beside.floor.max(damaged.unwrap_or_default());
         let plan =
-            is_due.then(|| plan_above(view.index.map().iter(), floor, beside.most_bytes))??;
+            is_due.then(|| plan_above(view.compactable(), floor, beside.most_bytes))??;
         // It would be abandoned at once, and planned again.
         let is_superseded = beside.first_ended.is_some_and(CancellationToken::is_cancelled)
             && would_be_covered(attachment, plan.inputs().last()?.end());

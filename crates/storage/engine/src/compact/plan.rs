@@ -167,7 +167,7 @@ pub fn plan_around<'a>(
 }
 
 /// The strata, newest first, that compaction can keep few although it has met damage up to `damaged`.
-pub fn compactable<'a>(
+pub fn above_damage<'a>(
     strata: impl Strata<'a>,
     damaged: Option<Place>,
 ) -> impl Iterator<Item = &'a Stratum> {

@@ -74,7 +74,7 @@ impl<'a> Turn<'a> {
     pub fn begin(
         attachment: &'a Attachment,
         requester: Requester,
-        permit: &JobPermit,
+        memory_bytes: u64,
         input_bytes: u64,
     ) -> Self {
         let (duty_cycle, began) = (DutyCycle::begin(attachment), Instant::now());
@@ -83,7 +83,7 @@ impl<'a> Turn<'a> {
             buffers: Buffers::within(attachment.context.compactions.share_bytes(), input_bytes),
             stride: Arc::default(),
             requester,
-            memory_bytes: permit.bytes(),
+            memory_bytes,
             duty_cycle,
             began,
             working_since: OnceLock::new(),
@@ -130,6 +130,11 @@ impl<'a> Turn<'a> {
         let scheduler = &self.attachment.context.compactions;
         self.elapsed() >= SHORTEST_TURN
             && scheduler.has_waiter_before(self.requester.urgency(self.attachment))
+    }
+
+    /// Whether it may load layers beneath its inputs, in order to cut chains.
+    pub fn may_load_beneath(&self) -> bool {
+        self.requester != Requester::InlineRun
     }
 
     /// Whether the work that is optional would now delay somebody.
@@ -184,8 +189,8 @@ impl<'a> Turn<'a> {
     }
 
     /// Repeats `load` while `layer` is unavailable. A failure counts only if the tenant's index can be
-    /// read just after it, so an outage is waited out here, however long. An operator is not kept
-    /// waiting like that.
+    /// read just after it, so an outage is waited out here, however long. Only the server's own
+    /// queued jobs wait like that.
     pub async fn load<T, F: Future<Output = Result<T, Error>>>(
         &self,
         layer: &Layer,
@@ -201,7 +206,7 @@ impl<'a> Turn<'a> {
             if may_pass {
                 let probe = || Box::pin(self.attachment.check_owner());
                 failures +=
-                    u32::from(self.requester == Requester::Operator || probe().await.is_ok());
+                    u32::from(self.requester != Requester::Server || probe().await.is_ok());
             }
             if !may_pass || failures == MOST_FAILURES {
                 return Err(Unreadable { object: layer.object.clone(), error });

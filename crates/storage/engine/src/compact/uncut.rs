@@ -45,6 +45,13 @@ pub fn cut_if_inherited(attachment: &Arc<Attachment>, view: &View, lsn: Lsn) {
     }
 }
 
+/// The merge of an inline run leaves long chains uncut, so `merged` takes the place of its inputs.
+pub fn pass_on(attachment: &Arc<Attachment>, inputs: &[Stratum], merged: &Stratum) {
+    if inputs.iter().any(|input| attachment.uncut.lock().contains(&identity(input))) {
+        cut_later(attachment, merged);
+    }
+}
+
 fn identity(stratum: &Stratum) -> (Lsn, LayerId) {
     (stratum.end(), stratum.tiles()[0].layer.id)
 }
@@ -66,7 +73,7 @@ async fn cut_all(attachment: Arc<Attachment>) -> Result<(), Error> {
 async fn cut_oldest(attachment: &Attachment) -> Option<(Lsn, LayerId)> {
     let oldest @ (end, _) = *attachment.uncut.lock().front()?;
     let alone = attachment.compacting.try_lock().ok()?;
-    if attachment.progress().durable.lsn < end || !is_calm(attachment) {
+    if attachment.reader.view.load().inline_run_start < end || !is_calm(attachment) {
         return None;
     }
     let plan = {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewell_cache::EXTENT_BYTES;
+use tidewell_index::MOST_INLINE_BYTES;
 
 use crate::compact::buffers::{FULL_JOB_BYTES, LEAST_JOB_BYTES};
 
@@ -29,6 +30,8 @@ pub struct Config {
     pub max_undurable_age: Duration,
     /// How much log a flush collects, and how large a file grows, unless the tenant says otherwise.
     pub layer_bytes: u64,
+    /// A flush of up to this size is saved inside its index. More than the default is not possible.
+    pub inline_layer_bytes: u64,
     /// How many flushes build their layers at once.
     pub concurrent_flushes: usize,
     /// Memory for the tables and blocks that clients' reads are loading.
@@ -68,6 +71,7 @@ impl Config {
             max_undurable_bytes: 3_900_000_000,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,
+            inline_layer_bytes: MOST_INLINE_BYTES,
             // Each fills one extent at a time. More than the threads would only all finish later.
             concurrent_flushes: threads.min((percent(4) / EXTENT_BYTES) as usize).max(1),
             load_memory_bytes: memory_bytes / 16,
@@ -104,6 +108,11 @@ impl Config {
     /// left to appends, which cannot be skipped.
     pub(crate) fn log_memory_that_stops_cuts(limit_bytes: u64) -> u64 {
         (limit_bytes / 8 * 7).max(LEAST_CUT_BYTES)
+    }
+
+    /// The memory for merges of inline layers, which comes on top of that for compactions.
+    pub(crate) fn inline_merge_bytes(&self) -> u32 {
+        (self.compaction_memory_bytes / 4).clamp(1, 1 << 28) as u32
     }
 
     /// A quarter of the age that is allowed is left for the upload and the commit.

@@ -9,7 +9,7 @@ use tidewell_index::{Deleter, Store};
 use tidewell_resources::{Meter, PROCESS_MEMORY};
 use tidewell_types::Redo;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::time::Instant;
 
 use crate::compact::scheduler::CompactionScheduler;
@@ -69,6 +69,8 @@ pub struct Context {
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
     pub compactions: CompactionScheduler,
+    /// One permit for each byte.
+    inline_merge_memory: Semaphore,
     pub disk_pressure: DiskPressure,
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
@@ -111,6 +113,7 @@ impl Context {
             memory_wanted: Notify::new(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
+            inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),
             disk_pressure: DiskPressure::new(config.busy_disk_queue),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
@@ -182,6 +185,13 @@ impl Context {
         }
         tokio::task::yield_now().await;
         PROCESS_MEMORY.wait_for_room().await;
+    }
+
+    /// Waits for memory to merge inline layers. No merge counts for more than half of the budget, so
+    /// one that is stuck stops no other.
+    pub async fn reserve_for_inline_merge(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
+        let bytes = bytes.min(self.config.inline_merge_bytes().div_ceil(2).into());
+        self.inline_merge_memory.acquire_many(bytes as u32).await.ok()
     }
 
     /// A number from 0 up to 1.

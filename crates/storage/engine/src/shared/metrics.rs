@@ -22,6 +22,8 @@ pub struct Metrics {
     pub record_cache_hits: Counter,
     pub diskless_flushes: Counter,
     pub compactions: Counter,
+    pub inline_flushes: Counter,
+    pub inline_merges: Counter,
     pub verified_cached_pages: Counter,
     pub wrong_cached_pages: Counter,
     pub compacted_bytes: Counter,
@@ -52,6 +54,8 @@ impl Metrics {
             ("flushed_bytes", "Bytes of layers made by flushes", &self.flushed_bytes),
             ("record_cache_hits", "Reads that used cached records", &self.record_cache_hits),
             ("diskless_flushes", "Flushes left off a busy disk", &self.diskless_flushes),
+            ("inline_flushes", "Flushes saved inside their index", &self.inline_flushes),
+            ("inline_merges", "Runs of inline layers merged", &self.inline_merges),
             ("compactions", "Compactions committed", &self.compactions),
             (
                 "verified_cached_pages",

@@ -40,6 +40,8 @@ pub struct Attachment {
     pub heat: Heat,
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
+    /// Held while the inline run is being merged.
+    pub merging_inline_run: tokio::sync::Mutex<()>,
     pub damage: Damage,
     /// The end and the first layer of each stratum whose long chains have yet to be cut.
     pub uncut: Mutex<VecDeque<(Lsn, LayerId)>>,
@@ -62,6 +64,7 @@ pub struct Wakers {
     pub inline_images: Notify,
     pub page_cache_refresh: Notify,
     pub compactor: Notify,
+    pub inline_run: Notify,
     pub retention: Notify,
     pub sweeper: Notify,
 }
@@ -83,6 +86,7 @@ impl Attachment {
             writer: Writer::new(committer, lease),
             context,
             compacting: tokio::sync::Mutex::default(),
+            merging_inline_run: tokio::sync::Mutex::default(),
             damage: Damage::default(),
             uncut: Mutex::default(),
             imaging: tokio::sync::Mutex::default(),

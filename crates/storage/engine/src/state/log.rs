@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tidewell_cache::{Provisional, Staged};
 use tidewell_index::Uploaded;
 use tidewell_layer::Stratum;
 use tidewell_resources::Charge;
@@ -31,10 +32,14 @@ pub struct ActiveMemtable {
     pub bookkeeping: [Charge; 2],
 }
 
-/// A flushed stretch whose layers are all in the store.
+/// A flushed stretch whose layers are all in the store, or whose one layer its commit will carry.
 pub struct Ready {
     pub stratum: Stratum,
     pub uploaded: Vec<Uploaded>,
+    /// Keeps an inline layer in memory until its commit, since the store does not have it before.
+    pub pinned: Option<Staged>,
+    /// The cache's copy of that layer.
+    pub copies: Vec<Provisional>,
     /// What it counts for until it is committed.
     pub charges: Vec<Charge>,
 }
@@ -57,6 +62,10 @@ pub struct Log {
     pub is_inserting: bool,
     /// Whether that append must freeze the layer when it ends, because a flush was asked for.
     pub is_freeze_due: bool,
+    /// The end of the last memtable that was frozen while small enough for an inline layer.
+    pub small_flush_end: Lsn,
+    /// Whether a flush of `open` was asked for, and begins when that last small flush is committed.
+    pub is_flush_queued: bool,
     /// The append that is being [written through](crate::write::write_through), until it is ingested.
     pub written_through: Option<Pending>,
     /// How many such uploads have had to give their loan back since one was finished.

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use tidewell_cache::{CachedRecords, PageCache, RecordCache};
 use tidewell_index::Index;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
@@ -56,6 +57,9 @@ pub struct View {
     pub horizon: Lsn,
     /// The position of that index's newest image stratum, or 0.
     pub newest_image: Lsn,
+    /// The saved strata above this position are the [inline run](crate::compact::inline_run), which
+    /// begins with an inline layer. The compaction planner sees only the others.
+    pub inline_run_start: Lsn,
     /// Everything above the durable position, oldest first and without gaps.
     pub unsaved: Vec<Unsaved>,
     /// The end of the log that the caches may lack, saved or not, oldest first and without gaps.
@@ -72,6 +76,7 @@ impl View {
         View {
             horizon: index.horizon(),
             newest_image: newest_image(&index),
+            inline_run_start: index.durable().lsn,
             index,
             unsaved: Vec::new(),
             recent: Vec::new(),
@@ -140,9 +145,31 @@ impl View {
         self.strata().flat_map(Stratum::tiles).map(|tile| &*tile.layer)
     }
 
-    /// How many saved deltas lie above the newest image, counted up to `most`.
+    /// The saved strata beneath the inline run, oldest first.
+    pub fn compactable(&self) -> impl DoubleEndedIterator<Item = &Stratum> + Clone {
+        self.index.map().iter().dropping_back(self.inline_run_length())
+    }
+
+    pub fn inline_run_length(&self) -> usize {
+        downward_to(&self.index, self.inline_run_start).count()
+    }
+
+    /// The strata of the inline run, oldest first.
+    pub fn inline_run(&self) -> Vec<Stratum> {
+        let mut run = Vec::from_iter(downward_to(&self.index, self.inline_run_start).cloned());
+        run.reverse();
+        run
+    }
+
+    /// With the strata up to `end` taken out of the inline run.
+    pub fn with_inline_run_above(&self, end: Lsn) -> View {
+        let inline_run_start = first_inline_above(&self.index, end.max(self.inline_run_start));
+        View { inline_run_start, ..self.clone() }
+    }
+
+    /// How many compactable deltas lie above the newest image, counted up to `most`.
     pub fn deltas_on_top(&self, most: usize) -> usize {
-        let newest = self.index.map().iter().rev().take(most);
+        let newest = self.compactable().rev().take(most);
         newest.take_while(|stratum| stratum.kind() == StratumKind::Delta).count()
     }
 
@@ -187,6 +214,7 @@ impl View {
             index: index.clone(),
             horizon: index.horizon(),
             newest_image: newest_image(index),
+            inline_run_start: first_inline_above(index, self.inline_run_start),
             unsaved: unsaved.cloned().collect(),
             ..self.clone()
         }
@@ -196,4 +224,19 @@ impl View {
 fn newest_image(index: &Index) -> Lsn {
     let image = index.map().iter().rfind(|stratum| stratum.kind() == StratumKind::Image);
     image.map_or(Lsn(0), Stratum::end)
+}
+
+pub fn is_inline(stratum: &Stratum) -> bool {
+    stratum.tiles()[0].layer.is_inline()
+}
+
+/// The strata that end above `lsn`, newest first.
+fn downward_to(index: &Index, lsn: Lsn) -> impl Iterator<Item = &Stratum> {
+    index.map().iter().rev().take_while(move |stratum| stratum.end() > lsn)
+}
+
+/// The start of the oldest inline stratum above `lsn`, or else the durable position.
+fn first_inline_above(index: &Index, lsn: Lsn) -> Lsn {
+    let oldest = downward_to(index, lsn).filter(|stratum| is_inline(stratum)).last();
+    oldest.map_or(index.durable().lsn, Stratum::start)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewell_index::{Committer, Names, Sweeper};
+use tidewell_index::{Committer, Edit, Names, Sweeper};
 use tidewell_resources::Meter;
 use tokio::time::Instant;
 
@@ -22,6 +22,8 @@ pub struct Writer {
     pub bookkeeping: Meter,
     pub lag: Lag,
     pub committer: tokio::sync::Mutex<Committer>,
+    /// Changes of strata that the next commit takes along.
+    pub deferred_edit: Mutex<Option<Box<Edit>>>,
     pub names: Names,
     pub sweeper: Sweeper,
     pub lease: Lease,
@@ -37,6 +39,7 @@ impl Writer {
             undurable: Meter::default(),
             bookkeeping: Meter::default(),
             lag: Lag::default(),
+            deferred_edit: Mutex::default(),
             names: committer.names(),
             sweeper: committer.sweeper(),
             committer: tokio::sync::Mutex::new(committer),

@@ -1,29 +1,60 @@
 //! The one path by which an attachment changes its index.
 //!
-//! The durable position and the horizon come only from an index whose commit is confirmed.
+//! - The durable position and the horizon come only from an index whose commit is confirmed.
+//! - A commit begins, and is reported, only under a valid lease (rule 6 of `docs/index-protocol.md`).
+//!   An owner that never paused would otherwise win every race against its successor's attach.
+
+use std::time::Duration;
 
 use tidewell_cache::Provisional;
 use tidewell_index::{CommitError, Committer, Edit};
-use tidewell_resources::Charge;
 use tidewell_types::{Error, Lsn, Mark, Retention};
+use tokio::time::timeout;
 
 use crate::state::attachment::Attachment;
 use crate::state::layer_report;
 
 impl Attachment {
     pub async fn commit(&self, edit: Edit) -> Result<(), Error> {
-        self.commit_with(&mut *self.writer.committer.lock().await, edit, Vec::new()).await
+        self.commit_with(&mut *self.writer.committer.lock().await, edit, || ()).await
+    }
+
+    /// Lets the next commit take `edit` along, which saves a request and holds up no flush. If none
+    /// comes within `patience`, it makes its own. The edit may only replace strata, and only one
+    /// caller may wait here at a time.
+    pub async fn commit_with_the_next(&self, edit: Edit, patience: Duration) -> Result<(), Error> {
+        let deferred = &self.writer.deferred_edit;
+        let mut commits = self.commits();
+        *deferred.lock() = Some(Box::new(edit));
+        let taken = async {
+            while deferred.lock().is_some() {
+                drop(commits.changed().await);
+            }
+        };
+        _ = timeout(patience, taken).await;
+        // The commit that took the edit holds this lock until it is over.
+        let mut committer = self.writer.committer.lock().await;
+        if deferred.lock().is_none() {
+            return self.check_live();
+        }
+        self.commit_with(&mut committer, Edit::default(), || ()).await
     }
 
     /// Commits `edit`, then shows it to readers, then reports it, then deletes what it dropped.
-    /// The log that it saves counts as `undurable` until just before that report.
+    /// It calls `saved` just before that report.
     pub async fn commit_with(
         &self,
         committer: &mut Committer,
         mut edit: Edit,
-        undurable: Vec<Charge>,
+        saved: impl FnOnce(),
     ) -> Result<(), Error> {
         self.check_live()?;
+        self.confirm_lease().await?;
+        if let Some(deferred) = self.writer.deferred_edit.lock().take() {
+            edit.uploaded.extend(deferred.uploaded);
+            edit.remove.extend(deferred.remove);
+            edit.add.splice(..0, deferred.add);
+        }
         edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
         let removed = layer_report::outline(edit.remove.iter()).collect();
         let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();
@@ -32,10 +63,9 @@ impl Attachment {
             Err(CommitError::Fenced { stored, .. }) => return Err(self.fenced(stored)),
             Err(error) => return Err(self.abandon(&error)),
         };
-        // A root that has been put back takes a replaced owner's commit too.
         self.confirm_lease().await?;
         let index = committed.index().clone();
-        drop(undurable);
+        saved();
         if is_backlog(self) {
             *self.backlog_end.lock() = index.durable().lsn;
         }
@@ -53,6 +83,7 @@ impl Attachment {
             self.context.background.spawn(async move { (deletion.done().await, shown) });
         }
         self.wake.compactor.notify_one();
+        self.wake.inline_run.notify_one();
         self.wake.retention.notify_one();
         if may_leave_orphans {
             self.wake.sweeper.notify_one();

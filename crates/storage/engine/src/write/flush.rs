@@ -4,6 +4,10 @@
 //! Only the commit is ordered: it takes the gap-free run of uploaded strata that follows the
 //! durable position, so a slow or failed flush can never be passed over.
 //!
+//! A small flush is not uploaded. Its commit carries it as an *inline layer*, so it is durable after one
+//! request. A commit carries only one such layer. So small flushes that are asked for during another
+//! one share a memtable and the next commit (group commit), and any that still meet are uploaded.
+//!
 //! A memtable that is larger than all the memory for log leaves no room for its layers beside it.
 //! Those are uploaded as they are written, and the memtable is kept until the last is in the store.
 
@@ -45,6 +49,10 @@ pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
     if let Some(mut stretch) = log.open.take_if(|_| !log.is_inserting) {
         let end = log.ingested.lsn;
         stretch.layer.freeze(end);
+        log.is_flush_queued = false;
+        if is_small(attachment, &stretch) {
+            log.small_flush_end = end;
+        }
         stretch.add_bookkeeping(FLUSH_BYTES);
         leave_carry_over(attachment, log, &stretch.layer);
         drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
@@ -86,10 +94,7 @@ pub async fn flush_through(
         let has_room =
             context.limited_log_memory_bytes() + FLUSH_BYTES <= context.needed_log_limit_bytes();
         if attachment.reader.view.load().unsaved.len() <= if has_room { MAX_UNSAVED } else { 1 } {
-            let mut log = attachment.writer.log.lock();
-            if log.open.as_ref().is_some_and(|open| open.layer.start() < lsn) {
-                freeze(attachment, &mut log);
-            }
+            request_flush(attachment, lsn);
         }
         let progress = attachment.wait_for_commit(deadline, durable).await?;
         if progress.durable.lsn == durable {
@@ -97,6 +102,23 @@ pub async fn flush_through(
             return Err(Error::unavailable(message));
         }
     }
+}
+
+/// Begins or queues the flush of the open memtable, if that holds `lsn`.
+fn request_flush(attachment: &Arc<Attachment>, lsn: Lsn) {
+    let mut log = attachment.writer.log.lock();
+    let Some(open) = log.open.as_ref().filter(|open| open.layer.start() < lsn) else { return };
+    // A commit looks at the flag after it has raised the durable position, so it cannot miss it.
+    if is_small(attachment, open) && attachment.progress().durable.lsn < log.small_flush_end {
+        log.is_flush_queued = true;
+    } else {
+        freeze(attachment, &mut log);
+    }
+}
+
+/// Whether it is likely to become an inline layer.
+fn is_small(attachment: &Attachment, memtable: &ActiveMemtable) -> bool {
+    memtable.undurable[0].bytes() <= attachment.context.config.inline_layer_bytes
 }
 
 /// A standing job that bounds the age of the memtable.
@@ -187,19 +209,45 @@ async fn flush(
     context.metrics.flushes.inc();
     context.metrics.flushed_bytes.inc_by(stratum.bytes());
 
-    let upload = |(staged, begun)| Box::pin(upload(&attachment, staged, begun));
-    let uploads = stream::iter(waiting.into_boxed_slice()).map(upload);
-    let mut uploaded: Vec<_> = uploads.buffer_unordered(CONCURRENT_UPLOADS).try_collect().await?;
-    uploaded.extend(streamed.into_iter().flatten());
-    attachment.keep_copies(copies);
-    let charges = undurable.into_iter().chain(bookkeeping).collect();
-    attachment
-        .writer
-        .log
-        .lock()
-        .ready
-        .insert(stratum.start(), Ready { stratum, uploaded, charges });
+    let ready = Ready {
+        stratum,
+        uploaded: streamed.into_iter().flatten().collect(),
+        pinned: None,
+        copies,
+        charges: undurable.into_iter().chain(bookkeeping).collect(),
+    };
+    queue_for_commit(&attachment, ready, waiting).await?;
     commit_ready(&attachment).await
+}
+
+/// Adds a stratum to the log's ready ones: at once if it can be inline, and otherwise when the layers
+/// that are `waiting` have been uploaded.
+async fn queue_for_commit(
+    attachment: &Attachment,
+    mut ready: Ready,
+    mut waiting: Vec<(Staged, Upload)>,
+) -> Result<(), Error> {
+    let context = &attachment.context;
+    if let [tile] = ready.stratum.tiles()
+        && tile.layer.bytes <= context.config.inline_layer_bytes
+        && let mut log = attachment.writer.log.lock()
+        && log.ready.values().all(|other| other.pinned.is_none())
+        && let Some((staged, upload)) = waiting.pop()
+    {
+        let inline = upload.into_inline(staged.layer().clone(), staged.pieces().collect());
+        ready.uploaded.push(inline.map_err(|error| attachment.abandon(&error))?);
+        ready.pinned = Some(staged);
+        log.ready.insert(ready.stratum.start(), ready);
+        context.metrics.inline_flushes.inc();
+        return Ok(());
+    }
+    let upload = |(staged, begun)| Box::pin(upload(attachment, staged, begun));
+    let uploads = stream::iter(waiting.into_boxed_slice()).map(upload);
+    let uploaded: Vec<_> = uploads.buffer_unordered(CONCURRENT_UPLOADS).try_collect().await?;
+    ready.uploaded.extend(uploaded);
+    attachment.keep_copies(std::mem::take(&mut ready.copies));
+    attachment.writer.log.lock().ready.insert(ready.stratum.start(), ready);
+    Ok(())
 }
 
 /// Returns when every layer is in the store. This takes none of the turns for flushes, which must not
@@ -269,17 +317,30 @@ async fn upload(
     }
 }
 
-async fn commit_ready(attachment: &Attachment) -> Result<(), Error> {
+async fn commit_ready(attachment: &Arc<Attachment>) -> Result<(), Error> {
     let mut committer = attachment.writer.committer.lock().await;
     let (ready, marks) = attachment.writer.log.lock().take_ready(committer.index().durable().lsn);
     if ready.is_empty() {
         return Ok(());
     }
-    let (mut edit, mut until_committed) = (Edit { marks, ..Edit::default() }, Vec::new());
-    for Ready { stratum, uploaded, charges } in ready {
+    let mut edit = Edit { marks, ..Edit::default() };
+    let mut until_committed = Vec::new();
+    let mut inline_copies = Vec::new();
+    for Ready { stratum, uploaded, pinned, copies, charges } in ready {
         edit.add.push(stratum);
         edit.uploaded.extend(uploaded);
-        until_committed.extend(charges);
+        until_committed.push((pinned, charges));
+        inline_copies.extend(copies);
     }
-    Box::pin(attachment.commit_with(&mut committer, edit, until_committed)).await
+    let saved = || {
+        drop(until_committed);
+        attachment.keep_copies(inline_copies);
+        attachment.context.limit_write_behind();
+    };
+    Box::pin(attachment.commit_with(&mut committer, edit, saved)).await?;
+    let mut log = attachment.writer.log.lock();
+    if log.is_flush_queued {
+        freeze(attachment, &mut log);
+    }
+    Ok(())
 }

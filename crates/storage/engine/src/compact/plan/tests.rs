@@ -362,7 +362,7 @@ fn no_history_of_one_page_above_damage_leaves_a_debt_that_no_job_can_pay() {
                 let merged = of_one_page(start, end, plan.input_bytes());
                 strata.splice(first..first + inputs.len(), [merged]);
             }
-            assert!(compactable(strata.iter(), Some(damaged)).count() < MAX_DEPTH, "seed {seed}");
+            assert!(above_damage(strata.iter(), Some(damaged)).count() < MAX_DEPTH, "seed {seed}");
         }
     }
 }
