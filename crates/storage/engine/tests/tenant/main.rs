@@ -14,6 +14,7 @@ mod footprint;
 mod horizon;
 mod images;
 mod index_memory;
+mod inline_layers;
 mod large_requests;
 mod leaks;
 mod leases;
