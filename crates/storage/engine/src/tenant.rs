@@ -17,8 +17,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 
 use crate::compact;
-use crate::gc::retention;
-use crate::gc::sweep;
+use crate::gc::{expiry, retention, sweep};
 use crate::heat;
 use crate::ingest;
 use crate::read::{
@@ -97,6 +96,7 @@ impl Tenant {
         drop(attachment.spawn(compact::compact_when_woken));
         drop(attachment.spawn(compact::inline_run::merge_when_woken));
         drop(attachment.spawn(retention::expire_while_idle));
+        drop(attachment.spawn(expiry::expire_retired_indexes));
         drop(attachment.spawn(sweep::sweep_now_and_then));
         Tenant(attachment)
     }
@@ -334,7 +334,7 @@ impl Tenant {
         let mut read = pin!(async {
             match read.await {
                 Ok(found) => Ok(found),
-                Err(error) => Err(Box::pin(self.0.explain(view, error)).await),
+                Err(error) => Err(Box::pin(self.0.explain(error)).await),
             }
         });
         // Intervals are counted, so that storage is not blamed for a time when the read did not run.
@@ -519,25 +519,22 @@ impl Tenant {
         self.commit(Edit { horizon: Some(lsn), ..Edit::default() }).await
     }
 
-    /// Replaces its settings.
-    pub async fn configure(&self, settings: TenantSettings) -> Result<(), Error> {
-        self.commit(Edit { settings: Some(settings), ..Edit::default() }).await
-    }
-
-    /// Replaces its settings, unless they have been set or it has been attached again since `ticket`
-    /// was given out. In that case it changes nothing, and returns the present ticket.
-    pub async fn configure_with_ticket(
+    /// Replaces its settings, and so raises its version. It is a `conflict`, and changes nothing, if
+    /// the tenant's version is not the one that is expected.
+    pub async fn configure(
         &self,
         settings: TenantSettings,
-        ticket: u64,
-    ) -> Result<Option<u64>, Error> {
+        expected_version: Option<u64>,
+    ) -> Result<(), Error> {
         let configure = async move |attachment: Arc<Attachment>| {
             let mut committer = attachment.writer.committer.lock().await;
-            if committer.settings_ticket() != ticket {
-                return Ok(Some(committer.settings_ticket()));
+            let version = committer.index().version();
+            if let Some(expected) = expected_version.filter(|&expected| expected != version) {
+                let name = &attachment.namespace.tenant;
+                return Err(Error::conflict(format!("{name} has version {version}, not {expected}")));
             }
             let edit = Edit { settings: Some(settings), ..Edit::default() };
-            attachment.commit_with(&mut committer, edit, Vec::new()).await.map(|()| None)
+            attachment.commit_with(&mut committer, edit, || ()).await
         };
         self.0.spawn(configure).await
     }

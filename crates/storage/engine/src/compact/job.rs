@@ -136,11 +136,11 @@ pub async fn run<'a>(
 impl<'a> Job<'a> {
     /// Notes what has ended the job, and says what to report.
     async fn give_up(&mut self, Unreadable { object, error }: Unreadable) -> Error {
-        let Job { attachment, requester, plan, view, .. } = *self;
+        let Job { attachment, requester, plan, .. } = *self;
         // No commit will say that there may be orphans.
         attachment.wake.sweeper.notify_one();
         let is_refused = error.unreadable().is_none() && requester == Requester::Server;
-        let error = attachment.explain(view, error).await;
+        let error = attachment.explain(error).await;
         let has_it =
             |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == object);
         if let Some(stratum) = plan.inputs().find(has_it)

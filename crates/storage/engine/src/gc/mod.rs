@@ -1,4 +1,5 @@
 //! Garbage collection: the horizon follows retention, and objects that no index names are deleted.
 
+pub mod expiry;
 pub mod retention;
 pub mod sweep;

@@ -1,5 +1,6 @@
 //! Decides when to look for a tenant's orphans. Listing costs money, so it is done only after
-//! something has happened that can leave one: an earlier attachment, or writing in this one.
+//! something has happened that can leave one: an earlier attachment, writing in this one, or the
+//! [expiry](super::expiry) of a retired index.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,25 +14,50 @@ use crate::state::attachment::Attachment;
 /// Late enough for the requests of the attachment before to have landed, and for a restart's
 /// reads to have had the link to themselves.
 const AFTER_ATTACH: Duration = Duration::from_secs(15 * 60);
+const AFTER_FAILURE: Duration = AFTER_ATTACH;
 const AFTER_WRITING: Duration = Duration::from_secs(12 * 60 * 60);
+/// A commit leaves to the sweep whatever a retired index or a branch might name, which can be much.
+const AFTER_WRITING_BESIDE_SHARED_LAYERS: Duration = Duration::from_secs(30 * 60);
 
-/// A standing job. Each wait is stretched by up to its own length, to spread the tenants out.
+/// A standing job.
 pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error> {
-    let is_first_attachment = attachment.generation.0 == attachment.namespace.incarnation.0;
-    let mut wait = (!is_first_attachment).then_some(AFTER_ATTACH);
+    if attachment.reader.view.load().index.header().ancestry.len() > 1 {
+        sleep(stretched(&attachment, AFTER_ATTACH)).await;
+        Box::pin(sweep_until_done(&attachment)).await;
+    }
     loop {
-        if wait.is_none() {
-            attachment.wake.sweeper.notified().await;
-        }
-        sleep(wait.unwrap_or(AFTER_WRITING).mul_f64(1.0 + attachment.context.jitter())).await;
-        wait = Box::pin(sweep(&attachment)).await.is_err().then_some(AFTER_ATTACH);
+        attachment.wake.sweeper.notified().await;
+        let wait = match may_share_layers(&attachment) {
+            true => AFTER_WRITING_BESIDE_SHARED_LAYERS,
+            false => AFTER_WRITING,
+        };
+        sleep(stretched(&attachment, wait)).await;
+        Box::pin(sweep_until_done(&attachment)).await;
+    }
+}
+
+/// Repeats a sweep until one has run to its end.
+pub async fn sweep_until_done(attachment: &Attachment) {
+    while sweep(attachment).await.is_err() {
+        sleep(stretched(attachment, AFTER_FAILURE)).await;
     }
 }
 
 pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
     attachment.writer.sweeper.sweep().await.map_err(|error| match error {
-        SweepError::Fenced { stored, .. } => attachment.fenced(stored),
+        SweepError::Fenced { stored } => attachment.fenced(stored),
         SweepError::Unavailable(_) => Error::unavailable(error),
-        SweepError::Corrupt(_) | SweepError::RolledBack { .. } => Error::corrupt(error),
+        SweepError::Corrupt(_) => Error::corrupt(error),
     })
+}
+
+fn may_share_layers(attachment: &Attachment) -> bool {
+    let view = attachment.reader.view.load();
+    let header = view.index.header();
+    !header.retired.is_empty() || !header.borrowers.is_empty()
+}
+
+/// Stretches a wait by up to its own length, to spread the tenants out.
+fn stretched(attachment: &Attachment, wait: Duration) -> Duration {
+    wait.mul_f64(1.0 + attachment.context.jitter())
 }

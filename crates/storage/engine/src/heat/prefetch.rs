@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tidewell_index::{Index, NoRoom, Zone, read_heat, read_index, reserve_for_index};
-use tidewell_layer::{Layer, Namespace, StratumKind};
-use tidewell_types::{Error, PageNo};
+use tidewell_layer::{Layer, StratumKind};
+use tidewell_types::{Error, Incarnation, PageNo, TenantName};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -63,22 +63,22 @@ async fn prefetch_attached(attachment: &Attachment) {
 
 /// Fetches what is hot in a tenant that is attached elsewhere, for at most `limit`. It fails if the
 /// tenant could not be attached here, so that its move ends while its owner still has it.
-pub async fn warm(context: &Context, namespace: &Namespace, limit: Duration) -> Result<(), Error> {
+pub async fn warm(
+    context: &Context,
+    tenant: &TenantName,
+    incarnation: Incarnation,
+    limit: Duration,
+) -> Result<(), Error> {
+    let store = &context.store;
     let warm = async {
-        let (store, budget) = (&context.store, context.index_budget_for_newcomer());
-        let reserving = reserve_for_index(store, &namespace.tenant, budget);
-        let (memory, map) = tokio::join!(biased; reserving, read_heat(store, namespace));
-        let memory = memory.map_err(NoRoom::refusal)?;
-        let zones = still_hot(&map.map_err(Error::unavailable)?.1);
-        if zones.is_empty() || memory.is_none() {
-            return Ok(());
-        }
-        let index = read_index(&context.store, &namespace.tenant).await;
-        let index = Arc::new(index.map_err(Error::unavailable)?);
-        if **index.namespace() == *namespace {
+        let memory = reserve_for_index(store, tenant, context.index_budget_for_newcomer()).await;
+        let Some(_memory) = memory.map_err(NoRoom::refusal)? else { return Ok(()) };
+        let index = Arc::new(read_index(store, tenant).await.map_err(Error::unavailable)?);
+        if index.incarnation() == incarnation {
+            let (_, map) = read_heat(store, index.namespace()).await.map_err(Error::unavailable)?;
             let called_off = CancellationToken::new();
             let _when_dropped = called_off.drop_guard_ref();
-            fetch_zones(context, || index.clone(), zones, &called_off).await;
+            fetch_zones(context, || index.clone(), still_hot(&map), &called_off).await;
         }
         Ok(())
     };

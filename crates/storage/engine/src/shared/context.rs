@@ -78,6 +78,8 @@ pub struct Context {
     pub cold_cut_turns: Semaphore,
     /// Whether the tenants' tallies of heat take all the memory that they may.
     pub heat_is_crowded: AtomicBool,
+    /// The leader's clock when it last answered a heartbeat, or 0.
+    pub leader_unix_ms: AtomicU64,
 
     random: Mutex<fastrand::Rng>,
 }
@@ -120,6 +122,7 @@ impl Context {
             lease_turns: Semaphore::new(CONCURRENT_LEASE_RENEWALS),
             cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
             heat_is_crowded: AtomicBool::new(false),
+            leader_unix_ms: AtomicU64::new(0),
             random: Mutex::new(fastrand::Rng::with_seed(config.seed)),
             config,
         }

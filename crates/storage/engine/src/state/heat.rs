@@ -24,7 +24,7 @@ pub struct Heat {
 impl Heat {
     /// For the attachment that wrote `index`, and lasts until `ended`.
     pub fn new(index: &Index, ended: &CancellationToken) -> Heat {
-        let is_first_attachment = index.generation().0 == index.namespace().incarnation.0;
+        let is_first_attachment = index.generation() == index.namespace().created;
         let prefetching = TaskTracker::new();
         prefetching.close();
         Heat {

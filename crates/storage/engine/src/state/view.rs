@@ -174,9 +174,9 @@ impl View {
     }
 
     /// The layer in `object`, if the index names it.
-    pub fn saved(&self, object: &ObjectName) -> Option<&Layer> {
+    pub fn saved(&self, object: &ObjectName) -> Option<&Arc<Layer>> {
         let tiles = self.index.map().iter().flat_map(Stratum::tiles);
-        tiles.map(|tile| &*tile.layer).find(|layer| layer.object == *object)
+        tiles.map(|tile| &tile.layer).find(|layer| layer.object == *object)
     }
 
     pub fn with_open(&self, layer: Arc<Memtable>) -> View {
