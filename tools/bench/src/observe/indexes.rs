@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_emulator::{Change, ChangeKind, Control, FeedFilter};
-use tidewell_index::keys::{CHUNK_SUFFIX, INDEXES, OBJECTS};
+use tidewell_index::keys::{self, CHUNK_SUFFIX, INDEXES};
 use tidewell_index::{NamedObject, summarize_chunk, summarize_root};
-use tidewell_types::{Lsn, Malformed};
+use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -51,7 +51,7 @@ impl Indexes {
         Ok(Indexes { follower, _task: AbortOnDropHandle::new(tokio::spawn(follow)) })
     }
 
-    /// The id of each layer that a stored index names now.
+    /// The id of each layer that a head names now.
     pub async fn named_layers(&self) -> Result<HashSet<u128>, Error> {
         let bucket = self.follower.catch_up().await?;
         let named = bucket.tenants.values().flat_map(|tenant| tenant.named.values());
@@ -112,7 +112,7 @@ impl Follower {
 #[derive(Default)]
 struct Bucket {
     cursor: u64,
-    /// Every object that is there, and for a chunk the layers that it names.
+    /// Every object that is there, with the layers that a chunk names or that an index holds.
     objects: HashMap<String, Vec<NamedObject>>,
     tenants: HashMap<String, Tenant>,
     dangling: HashSet<String>,
@@ -120,47 +120,69 @@ struct Bucket {
 
 #[derive(Default)]
 struct Tenant {
-    /// What its current index names, each layer with its id.
+    /// The number of its head.
+    head: u64,
+    /// The key of its head and all that the head names, each layer with its id.
     named: HashMap<String, Option<u128>>,
-    /// The durable position of each of its indexes, and when that was stored.
+    /// The durable position of each of its heads, and when that was stored.
     durable: Vec<(f64, Lsn)>,
 }
 
 impl Bucket {
     fn apply(&mut self, change: &Change) -> Result<(), Malformed> {
-        let (key, body) = (&change.key, change.body.as_deref());
-        if let Some(tenant) = key.strip_prefix(INDEXES) {
-            let root = body.map(summarize_root).transpose()?;
-            let (durable, named) = root.map_or_else(Default::default, |root| {
-                (root.durable.lsn, [root.chunks, root.layers].concat())
-            });
-            self.replace_index(tenant, change.at_ns as f64 / 1e9, durable, &named);
-        } else if change.kind == ChangeKind::Put {
+        let key = &change.key;
+        let body = change.body.as_deref();
+        if change.kind != ChangeKind::Put {
+            self.remove_object(key);
+        } else if let Some((tenant, number)) = keys::parse_index(key) {
+            let root = summarize_root(body.unwrap_or_default())?;
+            let time = change.at_ns as f64 / 1e9;
+            let named = [root.chunks, root.layers].concat();
+            self.add_index(&tenant, number, time, root.durable.lsn, &named);
+        } else {
             let layers = body.map(summarize_chunk).transpose()?;
             self.objects.insert(key.clone(), layers.unwrap_or_default());
-        } else {
-            self.remove_object(key);
         }
         Ok(())
     }
 
-    fn replace_index(&mut self, tenant: &str, time: f64, durable: Lsn, in_root: &[NamedObject]) {
-        let tenant = self.tenants.entry(tenant.into()).or_default();
+    fn add_index(
+        &mut self,
+        name: &TenantName,
+        number: u64,
+        time: f64,
+        durable: Lsn,
+        in_root: &[NamedObject],
+    ) {
+        let key = keys::index(name, number);
+        let inline = Vec::from_iter(in_root.iter().filter(|layer| layer.key == key).cloned());
+        // Indexes are only ever created, so whatever this one overwrites has been lost.
+        if self.objects.contains_key(&key) {
+            self.remove_object(&key);
+        }
+        self.objects.insert(key.clone(), inline);
+        let tenant = self.tenants.entry(name.to_string()).or_default();
+        // A late duplicate may bring back a number that was deleted, which changes nothing.
+        if number < tenant.head {
+            return;
+        }
+        tenant.head = number;
         tenant.durable.push((time, durable));
-        tenant.named.clear();
-        let in_chunks = in_root.iter().flat_map(|each| self.objects.get(&each.key)).flatten();
-        for NamedObject { key, layer, .. } in in_root.iter().chain(in_chunks) {
-            tenant.named.insert(key.clone(), layer.map(|id| u128::from_be_bytes(id.0)));
-            if !self.objects.contains_key(key) {
-                self.dangling.insert(key.clone());
+        tenant.named = HashMap::from([(key, None)]);
+        let chunks = in_root.iter().filter(|each| each.key.ends_with(CHUNK_SUFFIX));
+        let in_chunks = chunks.flat_map(|chunk| self.objects.get(&chunk.key)).flatten();
+        for named in in_root.iter().chain(in_chunks) {
+            tenant.named.insert(named.key.clone(), named.layer.map(|id| u128::from_be_bytes(id.0)));
+            let holds_it = |held: &Vec<_>| named.inline.is_none() || held.contains(named);
+            if !self.objects.get(&named.key).is_some_and(holds_it) {
+                self.dangling.insert(named.key.clone());
             }
         }
     }
 
     fn remove_object(&mut self, key: &str) {
         self.objects.remove(key);
-        let tenant = key.strip_prefix(OBJECTS).and_then(|rest| rest.split('/').next());
-        let tenant = tenant.and_then(|tenant| self.tenants.get(tenant));
+        let tenant = key.split('/').nth(1).and_then(|tenant| self.tenants.get(tenant));
         if tenant.is_some_and(|tenant| tenant.named.contains_key(key)) {
             self.dangling.insert(key.into());
         }
@@ -178,21 +200,47 @@ mod tests {
     use super::*;
 
     fn named(name: &str) -> NamedObject {
-        NamedObject { key: format!("objects/t/1/{name}"), bytes: 1, layer: None }
+        NamedObject { key: format!("objects/t/1/{name}"), bytes: 1, inline: None, layer: None }
+    }
+
+    fn tenant() -> TenantName {
+        "t".parse().unwrap()
+    }
+
+    fn inline(number: u64, name: &str) -> NamedObject {
+        NamedObject { key: keys::index(&tenant(), number), inline: Some(name.into()), ..named("") }
     }
 
     #[test]
     fn an_object_dangles_only_if_it_is_missing_while_the_current_index_names_it() {
         let mut bucket = Bucket::default();
-        let [old, early, chunk, inner] = ["old", "early", "chunk", "inner"].map(named);
+        let [old, early, chunk, inner] = ["old", "early", "a.chunk", "inner"].map(named);
         bucket.objects.extend([&old, &inner].map(|layer| (layer.key.clone(), Vec::new())));
         bucket.objects.insert(chunk.key.clone(), vec![inner.clone()]);
-        bucket.replace_index("t", 1.0, Lsn(10), std::slice::from_ref(&old));
-        bucket.replace_index("t", 2.0, Lsn(20), &[chunk, early.clone()]);
+        bucket.add_index(&tenant(), 1, 1.0, Lsn(10), std::slice::from_ref(&old));
+        bucket.add_index(&tenant(), 2, 2.0, Lsn(20), &[chunk, early.clone()]);
         bucket.objects.insert(early.key.clone(), Vec::new());
         bucket.remove_object(&old.key);
         bucket.remove_object(&inner.key);
         assert_eq!(bucket.dangling, [early.key, inner.key].into());
         assert_eq!([0.5, 1.9, 2.0].map(|time| bucket.durable_at("t", time).0), [0, 10, 20]);
+    }
+
+    #[test]
+    fn an_index_dangles_if_it_goes_while_it_is_the_head_or_holds_a_layer_of_the_head() {
+        let mut bucket = Bucket::default();
+        let key = |number| keys::index(&tenant(), number);
+        bucket.add_index(&tenant(), 1, 1.0, Lsn(10), &[inline(1, "a")]);
+        bucket.add_index(&tenant(), 2, 2.0, Lsn(20), &[inline(1, "a"), inline(2, "b")]);
+        bucket.add_index(&tenant(), 3, 3.0, Lsn(20), &[inline(2, "b")]);
+        bucket.remove_object(&key(1));
+        bucket.add_index(&tenant(), 1, 4.0, Lsn(99), &[inline(1, "late")]);
+        assert_eq!((bucket.dangling.len(), bucket.durable_at("t", 5.0)), (0, Lsn(20)));
+        bucket.remove_object(&key(2));
+        bucket.remove_object(&key(3));
+        assert_eq!(bucket.dangling, [key(2), key(3)].into());
+
+        bucket.add_index(&tenant(), 4, 6.0, Lsn(20), &[inline(1, "a")]);
+        assert!(bucket.dangling.contains(&key(1)), "that number holds another layer now");
     }
 }
