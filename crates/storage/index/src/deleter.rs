@@ -4,24 +4,23 @@
 //! the deleter looks again from time to time, but only while something is waiting. It remembers
 //! nothing across a restart: what it did not get to is an orphan, and the sweep's to find.
 //!
-//! A deletion that has waited is sent only if its commit still holds, since a restore may have put the
-//! objects back. Otherwise they are left to the sweep of whoever owns the tenant now.
-//! A tenant whose review takes long has its keys set aside in a second queue, to hold up no other tenant.
+//! An index object waits for another two minutes, by rule 9. The old indexes of all tenants are then
+//! deleted together, a thousand to a request.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use futures::StreamExt;
 use parking_lot::Mutex;
-use tidewell_layer::Layer;
+use tidewell_layer::{Layer, ObjectName};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::commit::Dropped;
-use crate::grounds::Grounds;
+use crate::keys;
+use crate::stored::INDEX_DELETION_DELAY;
 use crate::store::{DELETE_BATCH_KEYS, Store};
 
 /// How long dropped layers are gathered before they are looked at, which makes batches.
@@ -32,10 +31,8 @@ const SLOWEST_LOOK: Duration = Duration::from_secs(1);
 const MOST_QUEUED_KEYS: usize = 1_000_000;
 /// One commit can drop tens of thousands of layers, and releasing each starts the removal of its files.
 const LAYERS_PER_TURN: usize = 64;
-/// One batch may have the keys of hundreds of tenants, and a review of each takes two small reads.
-const REVIEWS_IN_FLIGHT: usize = 16;
-/// How long a batch waits for one tenant's review before it goes on without that tenant's keys.
-const REVIEW_PATIENCE: Duration = Duration::from_secs(5);
+/// How long old indexes are gathered into one batch, once the first of them is due.
+const INDEX_BATCH_WAIT: Duration = Duration::from_secs(10);
 
 /// One for a whole server. Clones share the queue.
 #[derive(Clone)]
@@ -46,41 +43,45 @@ struct Shared {
     /// Bounded by the layers that the tenants had in memory anyway.
     arrived: Mutex<Vec<Pinned>>,
     has_arrived: Notify,
-    released: KeyQueue,
-    /// The released keys whose review took too long. Here it may take any time, so they outlast an outage.
-    set_aside: KeyQueue,
+    /// Objects that nobody holds any more.
+    released: KeyQueue<Arc<DropGuard>>,
+    /// Index objects that nobody holds any more, each with the time from which it may be deleted.
+    old_indexes: KeyQueue<Instant>,
     unfinished: Mutex<VecDeque<Deletion>>,
 }
 
-/// Keys that nobody holds any more.
-#[derive(Default)]
-struct KeyQueue {
-    keys: Mutex<VecDeque<(String, Arc<Order>)>>,
+struct KeyQueue<T> {
+    keys: Mutex<VecDeque<(String, T)>>,
     has_keys: Notify,
 }
 
-impl KeyQueue {
-    fn push(&self, key: String, order: &Arc<Order>) {
+impl<T> KeyQueue<T> {
+    fn new() -> Self {
+        KeyQueue { keys: Mutex::default(), has_keys: Notify::new() }
+    }
+
+    fn push(&self, key: String, value: T) {
         let mut keys = self.keys.lock();
         if keys.len() < MOST_QUEUED_KEYS {
-            keys.push_back((key, order.clone()));
+            keys.push_back((key, value));
         }
+    }
+
+    /// Takes as many keys from the front as are ready, and as one request can delete.
+    fn take_batch(&self, is_ready: impl Fn(&T) -> bool) -> (Vec<String>, Vec<T>) {
+        let mut keys = self.keys.lock();
+        let ready = keys.iter().take(DELETE_BATCH_KEYS).take_while(|(_, it)| is_ready(it)).count();
+        keys.drain(..ready).unzip()
     }
 }
 
 /// The layers of one [`Dropped`] that somebody may still hold.
 struct Pinned {
     layers: Vec<Arc<Layer>>,
+    spared: HashSet<ObjectName>,
     on_released: Box<dyn Fn(&Layer) + Send>,
-    order: Arc<Order>,
-}
-
-/// What the objects of one [`Dropped`] have in common. Its last clone goes when the last of them has.
-struct Order {
-    grounds: Grounds,
-    /// See [`Dropped::judged`].
-    judged: Instant,
-    _done: DropGuard,
+    /// Its last clone goes when the last of the objects has, and that ends the [`Deletion`].
+    done: Arc<DropGuard>,
 }
 
 /// Follows the deletion of one [`Dropped`]. Ignoring it changes nothing.
@@ -88,7 +89,9 @@ struct Order {
 pub struct Deletion(CancellationToken);
 
 impl Deletion {
-    /// Returns once the objects are gone, or the deleter has left them to the sweep.
+    /// Returns once the objects are gone, or the deleter has left them to the sweep. It does not wait
+    /// for index objects, and so not for the inline layers in them.
+    ///
     /// The caller must not itself hold any of the layers, or an index that names them.
     pub async fn done(&self) {
         self.0.cancelled().await;
@@ -102,8 +105,8 @@ impl Deleter {
             store,
             arrived: Mutex::default(),
             has_arrived: Notify::new(),
-            released: KeyQueue::default(),
-            set_aside: KeyQueue::default(),
+            released: KeyQueue::new(),
+            old_indexes: KeyQueue::new(),
             unfinished: Mutex::default(),
         }))
     }
@@ -116,12 +119,10 @@ impl Deleter {
         on_released: impl Fn(&Layer) + Send + 'static,
     ) -> Deletion {
         let deletion = Deletion(CancellationToken::new());
-        let _done = deletion.0.clone().drop_guard();
-        let verdict = dropped.grounds.clone().zip(dropped.judged);
-        let Some((grounds, judged)) = verdict.filter(|_| !dropped.is_empty()) else {
+        let done = Arc::new(deletion.0.clone().drop_guard());
+        if dropped.is_empty() {
             return deletion;
-        };
-        let order = Arc::new(Order { grounds, judged, _done });
+        }
         {
             let mut unfinished = self.0.unfinished.lock();
             if unfinished.len() == unfinished.capacity() {
@@ -129,11 +130,14 @@ impl Deleter {
             }
             unfinished.push_back(deletion.clone());
         }
-        dropped.unpinned.into_iter().for_each(|key| self.0.released.push(key, &order));
+        let Dropped { layers, spared, unpinned } = dropped;
+        unpinned.into_iter().for_each(|key| self.release(key, &done));
         self.0.released.has_keys.notify_one();
-        let on_released = Box::new(on_released);
-        self.0.arrived.lock().push(Pinned { layers: dropped.layers, on_released, order });
-        self.0.has_arrived.notify_one();
+        if !layers.is_empty() {
+            let on_released = Box::new(on_released);
+            self.0.arrived.lock().push(Pinned { layers, spared, on_released, done });
+            self.0.has_arrived.notify_one();
+        }
         deletion
     }
 
@@ -149,17 +153,17 @@ impl Deleter {
     pub async fn run(&self, stop: CancellationToken) {
         let work = futures::future::join3(
             self.watch_pins(),
-            self.delete_queued(&self.0.released, Some(REVIEW_PATIENCE)),
-            self.delete_queued(&self.0.set_aside, None),
+self.delete_released(), self.delete_old_indexes(),
         );
         stop.run_until_cancelled(work).await;
         self.0.arrived.lock().clear();
         self.0.released.keys.lock().clear();
-        self.0.set_aside.keys.lock().clear();
+        self.0.old_indexes.keys.lock().clear();
     }
 
     async fn watch_pins(&self) {
-        let (mut pinned, mut wait) = (Vec::<Pinned>::new(), FIRST_LOOK);
+        let mut pinned = Vec::<Pinned>::new();
+let mut wait = FIRST_LOOK;
         loop {
             wait = tokio::select! {
                 biased;
@@ -177,13 +181,13 @@ impl Deleter {
         }
     }
 
-    async fn release_unpinned(&self, Pinned { layers, on_released, order }: &mut Pinned) {
+    async fn release_unpinned(&self, Pinned { layers, spared, on_released, done }: &mut Pinned) {
         for (count, layer) in (1usize..).zip(std::mem::take(layers)) {
             // Unwrapping, unlike counting, cannot race with the upgrade of a weak reference.
             match Arc::try_unwrap(layer) {
                 Ok(layer) => {
                     on_released(&layer);
-                    self.0.released.push(layer.object.to_string(), order);
+                    if !spared.contains(&layer.object) { self.release(layer.key(), done); }
                 }
                 Err(layer) => layers.push(layer),
             }
@@ -193,62 +197,39 @@ impl Deleter {
         }
     }
 
-    async fn delete_queued(&self, queue: &KeyQueue, patience: Option<Duration>) {
+    fn release(&self, key: String, done: &Arc<DropGuard>) {
+        if key.starts_with(keys::INDEXES) {
+            self.0.old_indexes.push(key, Instant::now() + INDEX_DELETION_DELAY);
+            self.0.old_indexes.has_keys.notify_one();
+        } else {
+            self.0.released.push(key, done.clone());
+        }
+    }
+
+    /// What the store refuses to delete is left to the sweep.
+    async fn delete_released(&self) {
         loop {
-            let (keys, orders): (Vec<_>, Vec<_>) = {
-                let mut queued = queue.keys.lock();
-                let batch = queued.len().min(DELETE_BATCH_KEYS);
-                queued.drain(..batch).unzip()
-            };
-            if let Some(oldest) = orders.iter().map(|order| order.judged).min() {
-                let review = |left| self.still_garbage(left, &keys, &orders, patience);
-                // What is spared, and what the store refuses to delete, is left to the sweep.
-                self.0.store.delete_garbage(None, &keys, oldest, review).await;
+            let (keys, _done) = self.0.released.take_batch(|_| true);
+            if keys.is_empty() {
+                self.0.released.has_keys.notified().await;
             } else {
-                queue.has_keys.notified().await;
+                self.0.store.delete(None, &keys).await;
             }
         }
     }
 
-    /// Those of `left` whose commits still hold. `orders` has one entry for each of `keys`.
-    /// Keys whose review outlasts `patience` are not among them, and are set aside for another.
-    async fn still_garbage(
-        &self,
-        left: Vec<String>,
-        keys: &[String],
-        orders: &[Arc<Order>],
-        patience: Option<Duration>,
-    ) -> Vec<String> {
-        let left: HashSet<String> = left.into_iter().collect();
-        // An attachment's latest commit holds only if its earlier ones do, so one review does for all.
-        let mut groups = Vec::<(Grounds, Vec<usize>)>::new();
-        for (at, order) in orders.iter().enumerate().filter(|&(at, _)| left.contains(&keys[at])) {
-            match groups.iter_mut().rfind(|(grounds, _)| grounds.same_owner(&order.grounds)) {
-                Some((grounds, members)) => {
-                    grounds.raise_to(&order.grounds);
-                    members.push(at);
-                }
-                None => groups.push((order.grounds.clone(), vec![at])),
-            }
-        }
-        let review = |(grounds, members): (Grounds, Vec<usize>)| async move {
-            let review = grounds.still_hold(&self.0.store);
-            let holds = match patience {
-                Some(patience) => timeout(patience, review).await.ok(),
-                None => Some(review.await),
+    async fn delete_old_indexes(&self) {
+        let queue = &self.0.old_indexes;
+        loop {
+            let first_due = queue.keys.lock().front().map(|&(_, due)| due);
+            let Some(first_due) = first_due else {
+                queue.has_keys.notified().await;
+                continue;
             };
-            match holds {
-                Some(true) => return members.iter().map(|&at| keys[at].clone()).collect(),
-                Some(false) => {}
-                None => {
-                    members
-                        .iter()
-                        .for_each(|&at| self.0.set_aside.push(keys[at].clone(), &orders[at]));
-                    self.0.set_aside.has_keys.notify_one();
-                }
-            }
-            Vec::new()
-        };
-        futures::stream::iter(groups).map(review).buffered(REVIEWS_IN_FLIGHT).concat().await
+            tokio::time::sleep_until(first_due + INDEX_BATCH_WAIT).await;
+            let now = Instant::now();
+            let (keys, _) = queue.take_batch(|&due| due <= now);
+            self.0.store.delete(None, &keys).await;
+        }
     }
 }

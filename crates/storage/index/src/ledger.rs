@@ -5,31 +5,63 @@
 //! index. So an object that is neither claimed, nor in that index, nor yet to be named can never
 //! enter any index again: it is garbage for ever.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tidewell_layer::{LayerId, Namespace, ObjectName};
-use tidewell_types::Generation;
+use tidewell_types::{Generation, Nonce, Receipt};
+use tokio::time::Instant;
 
 use crate::index::Index;
+use crate::store::Version;
+use crate::stored::INDEX_DELETION_DELAY;
 
 pub(crate) struct Ledger {
     namespace: Arc<Namespace>,
     generation: Generation,
-    nonce: u128,
+    nonce: Nonce,
     state: Mutex<State>,
 }
 
 struct State {
     confirmed: Arc<Index>,
+    /// The ETag of the confirmed index.
+    version: Version,
     next_counter: u64,
     claimed: HashSet<u64>,
+    /// Each index here had been confirmed by its time. Both rise.
+    recently_confirmed: VecDeque<(Instant, u64)>,
+    /// An index that was confirmed at least [`INDEX_DELETION_DELAY`] ago, or 0.
+    long_confirmed: u64,
+}
+
+impl State {
+    fn note_confirmation(&mut self) {
+        let now = Instant::now();
+        let number = self.confirmed.number();
+        match self.recently_confirmed.back_mut() {
+            Some((by, newest)) if *by >= now => *newest = number,
+            _ => self.recently_confirmed.push_back((now + Ledger::TIME_GRAIN, number)),
+        }
+        self.age();
+    }
+
+    fn age(&mut self) {
+        let is_old = |(by, _): &mut (Instant, u64)| by.elapsed() >= INDEX_DELETION_DELAY;
+        while let Some((_, number)) = self.recently_confirmed.pop_front_if(is_old) {
+            self.long_confirmed = number;
+        }
+    }
 }
 
 /// What was needed at one moment. Whatever it does not cover will never be needed again.
 pub(crate) struct Needs {
     pub(crate) index: Arc<Index>,
+    /// The indexes below this number have been superseded for as long as rule 9 demands.
+    pub(crate) deletable_below: u64,
     next_counter: u64,
     claimed: HashSet<u64>,
 }
@@ -37,29 +69,31 @@ pub(crate) struct Needs {
 impl Needs {
     /// Whether the object, or an upload of it, belongs to work that may still end in a commit.
     pub(crate) fn may_be_added(&self, name: &ObjectName) -> bool {
-        let ours = (
-            tidewell_types::Incarnation(self.index.namespace().created.0),
-            self.index.generation(),
-        );
-        let its = (tidewell_types::Incarnation(name.namespace.created.0), name.generation);
-        its > ours
-            || name.generation > ours.1
-            || its == ours
-                && (name.counter >= self.next_counter || self.claimed.contains(&name.counter))
+        let is_unfinished = name.counter >= self.next_counter || self.claimed.contains(&name.counter);
+        let own = self.index.generation();
+        name.generation > own || name.generation == own && is_unfinished
     }
 }
 
 impl Ledger {
-    pub(crate) fn new(index: Arc<Index>) -> Arc<Ledger> {
+    /// The times of commits are rounded up by at most this, which bounds how many are remembered.
+    pub(crate) const TIME_GRAIN: Duration = Duration::from_secs(1);
+
+    pub(crate) fn new(index: Arc<Index>, version: Version, next_counter: u64) -> Arc<Ledger> {
+        let mut state = State {
+            confirmed: index.clone(),
+            version,
+            next_counter,
+            claimed: HashSet::default(),
+            recently_confirmed: VecDeque::new(),
+            long_confirmed: 0,
+        };
+        state.note_confirmation();
         Arc::new(Ledger {
             namespace: index.namespace().clone(),
             generation: index.generation(),
-            nonce: index.head().nonce,
-            state: Mutex::new(State {
-                confirmed: index,
-                next_counter: 0,
-                claimed: HashSet::default(),
-            }),
+            nonce: index.header().nonce(),
+            state: Mutex::new(state),
         })
     }
 
@@ -68,21 +102,36 @@ impl Ledger {
     }
 
     /// Takes `index` as confirmed, which ends the claims of its proposal.
-    pub(crate) fn confirm(&self, index: Arc<Index>, proposed: &[u64]) {
+    pub(crate) fn confirm(&self, index: Arc<Index>, version: Version, proposed: &[u64]) {
         let mut state = self.state.lock();
         for counter in proposed {
             state.claimed.remove(counter);
         }
         let previous = std::mem::replace(&mut state.confirmed, index);
+        state.version = version;
+        state.note_confirmation();
         // Freeing an index can take a while, and naming should not wait for it.
         drop(state);
         drop(previous);
     }
 
-    pub(crate) fn needs(&self) -> Needs {
+    /// The last confirmed index.
+    pub(crate) fn index(&self) -> Arc<Index> {
+        self.state.lock().confirmed.clone()
+    }
+
+    /// The receipt and the ETag of the last confirmed index.
+    pub(crate) fn last_confirmed(&self) -> (Receipt, Version) {
         let state = self.state.lock();
+        (state.confirmed.header().receipt(), state.version.clone())
+    }
+
+    pub(crate) fn needs(&self) -> Needs {
+        let mut state = self.state.lock();
+        state.age();
         Needs {
             index: state.confirmed.clone(),
+            deletable_below: state.long_confirmed,
             next_counter: state.next_counter,
             claimed: state.claimed.clone(),
         }
@@ -105,7 +154,7 @@ impl Names {
             counter
         };
         let name = ObjectName { namespace: namespace.clone(), generation: *generation, counter };
-        let identity = [&nonce.to_le_bytes(), name.to_string().as_bytes()].concat();
+        let identity = [&nonce.0.to_le_bytes(), name.to_string().as_bytes()].concat();
         let id = LayerId(xxhash_rust::xxh3::xxh3_128(&identity).to_le_bytes());
         NewObject { name, id, ledger: Arc::downgrade(&self.0) }
     }
@@ -120,6 +169,11 @@ pub struct NewObject {
 }
 
 impl NewObject {
+    /// A name of an attachment that has no ledger yet, and so no sweep to protect the object from.
+    pub(crate) fn unclaimed(name: ObjectName, id: LayerId) -> NewObject {
+        NewObject { name, id, ledger: Weak::new() }
+    }
+
     /// The name.
     pub fn name(&self) -> &ObjectName {
         &self.name

@@ -1,185 +1,253 @@
-//! Reads an index from the store, and replaces its root.
+//! Reads and creates the index objects of one name (rules 1 to 3).
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tidewell_resources::Charge;
-use tidewell_types::{Error, Floor, Generation, Malformed, TenantName};
+use tidewell_types::{IndexState, Malformed, TenantName};
+use tokio::time::Instant;
 
+use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
 use crate::index::{
-    Chunk, ChunkRef, Decoded, Index, IndexBudget, LayerMap, NoRoom, Root, decode_chunk, decode_root,
+    Chunk, ChunkRef, Header, Index, IndexBudget, LayerMap, NoRoom, Root, decode_chunk, decode_root,
 };
 use crate::keys;
-use crate::markers::Markers;
-pub(crate) use crate::store::Found;
 use crate::store::{
-    Condition, Lane, Operation, Payload, ReadError, Request, Store, Tries, Version,
+    Condition, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request, Store,
+    Tries, Version,
 };
 
-/// Bounds what a stray object can make a reader hold. No commit writes a larger root.
-///
-/// A chunk needs no such constant: the root gives its size, however large a stratum has made it.
-const MOST_ROOT_BYTES: u64 = 64 << 20;
-/// The size assumed for a root that has not been read yet.
-const USUAL_ROOT_BYTES: u64 = 16 << 10;
-const CHUNKS_IN_FLIGHT: usize = 64;
+/// A read of the head that takes longer than this may have missed the head (rule 2).
+const HEAD_READ_LIMIT: Duration = Duration::from_secs(30);
+/// How long an index is kept after its deleter has seen a higher one (rule 9). A listing is not
+/// atomic, so the index that was the head when a listing began must outlast that listing.
+pub const INDEX_DELETION_DELAY: Duration = Duration::from_secs(120);
+/// Nearly every root fits in this much of the end of its object.
+const TAIL_BYTES: u64 = 64 << 10;
+/// The size assumed for an index object that has not been listed.
+const USUAL_INDEX_BYTES: u64 = 16 << 10;
+const CHUNK_READS_IN_FLIGHT: usize = 64;
+const CHUNK_WRITES_IN_FLIGHT: usize = 16;
 
-/// Part of an index is missing from the store, or cannot be read.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{key} {}: {why}", if self.is_damage() { "is corrupt" } else { "cannot be read here" })]
-pub struct Corruption {
-    /// The root or the chunk.
-    pub key: String,
-    /// What is wrong with it.
-    pub why: Malformed,
+/// The index with the highest number.
+pub(crate) struct Head {
+    pub(crate) number: u64,
+    pub(crate) version: Version,
+    pub(crate) root: Result<Root, Corruption>,
 }
 
-impl Corruption {
-    /// False if the index is only of a later format, which a later version can read.
-    pub fn is_damage(&self) -> bool {
-        self.why != Malformed::LATER_FORMAT
-    }
-
-    /// What a client or the controller is told.
-    pub fn refusal(&self) -> Error {
-        if self.is_damage() { Error::corrupt(self) } else { Error::unavailable(self) }
-    }
+/// What became of the attempt to create an index.
+pub(crate) enum Creation {
+    /// The key holds the proposed bytes.
+    Stored(Version),
+    /// The key was taken, and this is what it held a moment later.
+    Taken(Box<Found<Root>>),
 }
 
-const MISSING: Malformed = Malformed("it is missing from the store");
+/// One name's indexes in the store.
+#[derive(Clone, Copy)]
+pub(crate) struct Indexes<'a> {
+    pub(crate) store: &'a Store,
+    pub(crate) tenant: &'a TenantName,
+    /// When a read gives up. A write never does.
+    pub(crate) tries: Tries,
+}
 
-impl<T> Found<T> {
-    /// The condition under which a write replaces exactly this.
-    pub(crate) fn condition(&self) -> Condition {
-        match self {
-            Found::Missing => Condition::Absent,
-            Found::Unreadable(version, _) | Found::Whole(version, _) => {
-                Condition::Matches(version.clone())
+impl<'a> Indexes<'a> {
+    pub(crate) fn request(self, operation: Operation, key: &'a str, bytes: u64) -> Request<'a> {
+        let tries = if operation == Operation::Put { Tries::ForEver } else { self.tries };
+        Request { operation, lane: Lane::Index, tenant: Some(self.tenant), key, bytes, tries }
+    }
+
+    /// The head's number and its entry in the listing, without reading it.
+    pub(crate) async fn list_head(self) -> Result<Option<(u64, Listed)>, ReadError> {
+        let prefix = keys::indexes_of(self.tenant);
+        let request = self.request(Operation::List, &prefix, 0);
+        let began = Instant::now();
+        let mut stray = None::<String>;
+        loop {
+            // Only a key that somebody else has put there can come before the head.
+            let most_keys = stray.is_none().then_some(1);
+            let page = self.store.list_page_as(request, stray.as_deref(), most_keys).await;
+            let (page, more) = page.map_err(|why| ReadError::unavailable(&prefix, why))?;
+            stray = page.last().map(|listed| listed.key.clone());
+            let head = page.into_iter().find_map(|it| Some((keys::parse_index(&it.key)?.1, it)));
+            if head.is_some() || !more {
+                return self.in_time(began).map(|()| head);
             }
         }
     }
 
-    pub(crate) fn required(self, key: impl FnOnce() -> String) -> Result<(Version, T), Corruption> {
-        match self {
-            Found::Missing => Err(Corruption { key: key(), why: MISSING }),
-            Found::Unreadable(_, why) => Err(Corruption { key: key(), why }),
-            Found::Whole(version, whole) => Ok((version, whole)),
-        }
-    }
-}
-
-/// Why an index could not be read.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum IndexError {
-    /// No tenant has ever had this name.
-    #[error("tenant {0} has no index")]
-    Missing(TenantName),
-    /// The index is a tombstone.
-    #[error("tenant {tenant} was deleted in generation {stored}")]
-    Deleted {
-        /// The tenant.
-        tenant: TenantName,
-        /// The tombstone's generation.
-        stored: Generation,
-    },
-    /// It is damaged.
-    #[error(transparent)]
-    Corrupt(#[from] Corruption),
-    /// The store gave no answer.
-    #[error(transparent)]
-    Unavailable(#[from] ReadError),
-}
-
-/// Whether an attachment still owns its tenant.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Ownership {
-    /// It did when the index was read.
-    Current,
-    /// It never will again.
-    Fenced {
-        /// The generation in the index.
-        stored: Generation,
-        /// Whether its incarnation of the tenant has been deleted.
-        deleted: bool,
-    },
-    /// The index is missing or unreadable.
-    Corrupt(Corruption),
-}
-
-impl Ownership {
-    /// What `stored` means for the attachment that wrote `index`.
-    pub(crate) fn judge(index: &Index, stored: &Decoded) -> Ownership {
-        let deleted = match stored {
-            Decoded::Live(root) if root.head.same_owner(index.head()) => return Ownership::Current,
-            Decoded::Live(root) => root.head.namespace != *index.namespace(),
-            Decoded::Tombstone { .. } => true,
-        };
-        Ownership::Fenced { stored: stored.generation(), deleted }
-    }
-}
-
-/// Whether the attachment that wrote `index` still owns the tenant, by a GET of the root and a
-/// listing of the floor markers. Those show a successor even if an old root has been put back.
-///
-/// An earlier root of the same attachment counts as current, so this is no ground for a deletion.
-pub async fn check_owner(store: &Store, index: &Index) -> Result<Ownership, ReadError> {
-    Ok(check_owner_and_floor(store, index).await?.0)
-}
-
-/// As [`check_owner`], and also says where the stored index is, if it can be read.
-pub(crate) async fn check_owner_and_floor(
-    store: &Store,
-    index: &Index,
-) -> Result<(Ownership, Option<Floor>), ReadError> {
-    let tenant = &index.namespace().tenant;
-    let (found, markers) = tokio::join!(
-        biased;
-        IndexKey { store, tenant }.try_read(Tries::Few),
-        Markers::try_list(store, tenant, Tries::Few),
-    );
-    let markers = markers.map_err(|why| ReadError::unavailable(&keys::floors_of(tenant), why));
-    let found = found?.required(|| keys::index(tenant));
-    let floor = found.as_ref().ok().map(|(_, stored)| stored.floor());
-    let ownership = match found {
-        Ok((_, stored)) => match Ownership::judge(index, &stored) {
-            Ownership::Current => match markers?.generation() {
-                stored if stored > index.generation() => {
-                    Ownership::Fenced { stored, deleted: false }
+    /// Reads the head by rule 2. The index `guess` is read beside the listing, which saves a round
+    /// trip if it turns out to be the head.
+    pub(crate) async fn read_head(self, mut guess: Option<u64>) -> Result<Option<Head>, ReadError> {
+        for failures in 1..=self.store.options().read_attempts {
+            let began = Instant::now();
+            let guessed = async { self.read(guess.take()?).await.ok() };
+            let (listed, guessed) = tokio::join!(biased; self.list_head(), guessed);
+            let Some((number, listed)) = listed? else { return Ok(None) };
+            let is_head = |found: &Found<Root>| {
+                matches!(found, Found::Whole(version, root)
+                    if root.header.number == number && version.bare() == listed.version.bare())
+            };
+            let found = match guessed.filter(is_head) {
+                Some(found) => found,
+                None => self.read_listed(number, listed.bytes).await?,
+            };
+            self.in_time(began)?;
+            match found {
+                Found::Whole(version, root) => {
+                    return Ok(Some(Head { number, version, root: Ok(root) }));
                 }
-                _ => Ownership::Current,
-            },
-            fenced => fenced,
-        },
-        // Only a later attachment can have written that.
-        Err(later) if !later.is_damage() => {
-            Ownership::Fenced { stored: index.generation(), deleted: false }
+                Found::Unreadable(version, why) => {
+                    let root = Err(Corruption { key: listed.key, why });
+                    return Ok(Some(Head { number, version, root }));
+                }
+                Found::Missing => self.store.pause(failures).await,
+            }
         }
-        Err(corruption) => Ownership::Corrupt(corruption),
-    };
-    Ok((ownership, floor))
+        Err(self.unavailable("the store lists an index that it does not return"))
+    }
+
+    fn in_time(self, began: Instant) -> Result<(), ReadError> {
+        let is_in_time = began.elapsed() < HEAD_READ_LIMIT;
+        if is_in_time { Ok(()) } else { Err(self.unavailable("reading the head took too long")) }
+    }
+
+    fn unavailable(self, why: &str) -> ReadError {
+        ReadError::unavailable(&keys::indexes_of(self.tenant), why)
+    }
+
+    /// Reads the root of one index.
+    pub(crate) async fn read(self, number: u64) -> Result<Found<Root>, ReadError> {
+        let key = keys::index(self.tenant, number);
+        let request = self.request(Operation::Get, &key, USUAL_INDEX_BYTES);
+        // Boxing keeps the futures of attaches and commits small, and a server has thousands.
+        Box::pin(self.store.get_decoded(request, MOST_INDEX_BYTES, |it| self.decode(number, it))).await
+    }
+
+    /// The same for an object of known size, without downloading a large inline layer.
+    pub(crate) async fn read_listed(self, number: u64, bytes: u64) -> Result<Found<Root>, ReadError> {
+        if bytes > TAIL_BYTES {
+            let key = keys::index(self.tenant, number);
+            let request = self.request(Operation::Get, &key, TAIL_BYTES);
+            match self.store.get_part(request, bytes - TAIL_BYTES..bytes).await {
+                Ok((version, tail)) if let Ok(root) = self.decode(number, &tail) => {
+                    return Ok(Found::Whole(version, root));
+                }
+                Err(why) if !why.is_answer() => return Err(ReadError::unavailable(&key, why)),
+                // Only the whole object shows whether the root is long, garbled or damaged.
+                _ => {}
+            }
+        }
+        self.read(number).await
+    }
+
+    fn decode(self, number: u64, object: &[u8]) -> Result<Root, Malformed> {
+        let root = decode_root(object)?;
+        if root.header.tenant() != self.tenant {
+            return Err(Malformed("it is another tenant's index"));
+        }
+        if root.header.number != number {
+            return Err(Malformed("it is an index of another number"));
+        }
+        Ok(root)
+    }
+
+    /// Sends an index object until the store settles whether it is stored (rule 3).
+    pub(crate) async fn create(self, header: &Header, object: &Payload) -> Creation {
+        let key = header.key();
+        let request = self.request(Operation::Put, &key, object.bytes());
+        let put = || self.store.bucket().put(&key, object.clone(), Condition::Absent);
+        if let Ok(version) = self.store.send(request, put).await {
+            return Creation::Stored(version);
+        }
+        // An earlier attempt may have landed. The header has the attachment's nonce and the number,
+        // and an attachment proposes each number once, so an equal header means equal bytes.
+        match self.store.retry_forever(|| self.read(header.number)).await {
+            Found::Whole(version, root) if root.header == *header => Creation::Stored(version),
+            other => Creation::Taken(Box::new(other)),
+        }
+    }
+
+    /// Writes chunks, given as keys and bodies, however long that takes.
+    pub(crate) async fn write_chunks(self, chunks: Vec<(String, Bytes)>) {
+        let put = |(key, body): (String, Bytes)| async move {
+            self.store.put(Lane::Index, self.tenant, &key, body.into()).await;
+        };
+        futures::stream::iter(chunks).for_each_concurrent(CHUNK_WRITES_IN_FLIGHT, put).await;
+    }
+
+    /// Reads the chunks that `root` names, and checks the whole.
+    pub(crate) async fn load(self, root: Root) -> Result<Index, IndexError> {
+        let Root { header, chunks, top } = root;
+        let key = header.key();
+        let chunks = self.read_chunks(chunks).try_collect().await?;
+        let index = LayerMap::assemble(chunks, top).and_then(|map| Index::new(header, map));
+        Ok(index.map_err(|why| Corruption { key, why })?)
+    }
+
+    pub(crate) fn read_chunks(
+        self,
+        chunks: Vec<ChunkRef>,
+    ) -> impl Stream<Item = Result<Chunk, IndexError>> {
+        let reads = futures::stream::iter(chunks).map(move |stored| self.read_chunk(stored));
+        reads.buffered(CHUNK_READS_IN_FLIGHT)
+    }
+
+    async fn read_chunk(self, stored: ChunkRef) -> Result<Chunk, IndexError> {
+        let decode = |body: &[u8]| match decode_chunk(body)? {
+            (strata, checksum) if checksum == stored.checksum => Ok(strata),
+            _ => Err(Malformed("it is not the chunk that the root names")),
+        };
+        let key = stored.key();
+        let request = self.request(Operation::Get, &key, stored.bytes);
+        let found = self.store.get_decoded(request, stored.bytes, decode).await?;
+        let (_, strata) = found.required(|| key)?;
+        Ok(Chunk { stored, strata: strata.into() })
+    }
 }
 
-/// Reads a tenant's whole index without attaching it. Its owner may be committing meanwhile.
-pub async fn read_index(store: &Store, tenant: &TenantName) -> Result<Index, IndexError> {
-    let (key, mut failed_at) = (IndexKey { store, tenant }, None);
+/// Reads the whole head of a name, in any state, without attaching it. An owner may be committing
+/// meanwhile. It does not test the head for a rollback, as [`lookup`](crate::lookup) does.
+pub async fn read_head(store: &Store, tenant: &TenantName) -> Result<Index, IndexError> {
+    let indexes = Indexes { store, tenant, tries: Tries::Many };
+    let mut failed = None;
     loop {
-        let (version, stored) = match key.try_read(Tries::Many).await? {
-            Found::Missing => return Err(IndexError::Missing(tenant.clone())),
-            found => found.required(|| keys::index(tenant))?,
-        };
-        let Decoded::Live(root) = stored else {
-            let (tenant, stored) = (tenant.clone(), stored.generation());
-            return Err(IndexError::Deleted { tenant, stored });
-        };
-        // A chunk may have been deleted since the root was read, unless that root is still current.
-        match failed_at.take() {
-            Some((failed, corruption)) if failed == version => return Err(corruption),
-            _ => {}
+        let head = indexes.read_head(None).await?;
+        let head = head.ok_or_else(|| IndexError::Missing(tenant.clone()))?;
+        // A chunk may have been deleted since the root was read, unless that root is still the head.
+        if let Some((_, corruption)) = failed.take_if(|(number, _)| *number == head.number) {
+            return Err(corruption);
         }
-        match key.load(root, Tries::Many).await {
-            Err(corruption @ IndexError::Corrupt(_)) => failed_at = Some((version, corruption)),
+        match indexes.load(head.root?).await {
+            Err(corruption @ IndexError::Corrupt(_)) => failed = Some((head.number, corruption)),
             result => return result,
         }
     }
+}
+
+/// As [`read_head`], but a tombstone or a damaged index is an error.
+pub async fn read_index(store: &Store, tenant: &TenantName) -> Result<Index, IndexError> {
+    let index = read_head(store, tenant).await?;
+    match index.header().state {
+        IndexState::Tombstone => {
+            Err(IndexError::Deleted { tenant: tenant.clone(), stored: index.generation() })
+        }
+        IndexState::Damaged => {
+            Err(Corruption { key: index.header().key(), why: MARKED_DAMAGED }.into())
+        }
+        IndexState::Live | IndexState::Pending | IndexState::Failed => Ok(index),
+    }
+}
+
+/// Reads the whole index of this number, in any state. Unless it is the head or is retired, the
+/// objects that it names may have been deleted.
+pub async fn read_index_at(store: &Store, tenant: &TenantName, number: u64) -> Result<Index, IndexError> {
+    let indexes = Indexes { store, tenant, tries: Tries::Many };
+    let (_, root) = indexes.read(number).await?.required(|| keys::index(tenant, number))?;
+    indexes.load(root).await
 }
 
 /// Sets aside the memory for [`read_index`]. `None` if the store shows no index that could be read.
@@ -188,84 +256,8 @@ pub async fn reserve_for_index(
     tenant: &TenantName,
     budget: IndexBudget<'_>,
 ) -> Result<Option<Charge>, NoRoom> {
-    match (IndexKey { store, tenant }).try_read(Tries::Few).await {
-        Ok(Found::Whole(_, Decoded::Live(root))) => budget.reserve(root.memory_bytes()).map(Some),
+    match (Indexes { store, tenant, tries: Tries::Few }).read_head(None).await {
+        Ok(Some(Head { root: Ok(root), .. })) => budget.reserve(root.memory_bytes()).map(Some),
         _ => Ok(None),
     }
-}
-
-/// One tenant's index in the store.
-#[derive(Clone, Copy)]
-pub(crate) struct IndexKey<'a> {
-    pub(crate) store: &'a Store,
-    pub(crate) tenant: &'a TenantName,
-}
-
-impl<'a> IndexKey<'a> {
-    fn request(self, operation: Operation, key: &'a str, bytes: u64, tries: Tries) -> Request<'a> {
-        Request { operation, lane: Lane::Index, tenant: Some(self.tenant), key, bytes, tries }
-    }
-
-    /// Reads the root, however long that takes.
-    pub(crate) async fn read(self) -> Found<Decoded> {
-        loop {
-            match self.try_read(Tries::ForEver).await {
-                Ok(found) => return found,
-                Err(_) => self.store.pause(u32::MAX).await,
-            }
-        }
-    }
-
-    pub(crate) async fn try_read(self, tries: Tries) -> Result<Found<Decoded>, ReadError> {
-        let decode = |body: &[u8], modified_seconds| match decode_root(body)? {
-            Decoded::Live(root) if root.head.namespace.tenant == *self.tenant => {
-                Ok(Decoded::Live(Root { modified_seconds, ..root }))
-            }
-            decoded if decoded.tenant() == self.tenant => Ok(decoded),
-            _ => Err(Malformed("it is another tenant's index")),
-        };
-        let key = keys::index(self.tenant);
-        let request = self.request(Operation::Get, &key, USUAL_ROOT_BYTES, tries);
-        self.store.get_dated(request, MOST_ROOT_BYTES, decode).await
-    }
-
-    /// Sends a root until the store either takes it or says that `condition` does not hold.
-    ///
-    /// `None` does not mean that the root was never stored: an earlier attempt may have landed.
-    pub(crate) async fn replace(self, body: &Bytes, condition: &Condition) -> Option<Version> {
-        let key = keys::index(self.tenant);
-        let request = self.request(Operation::Put, &key, body.len() as u64, Tries::ForEver);
-        let payload = Payload::from(body.clone());
-        let put = || self.store.bucket().put(&key, payload.clone(), condition.clone());
-        self.store.send(request, put).await.ok()
-    }
-
-    /// Reads the chunks that `root` names, and checks the whole.
-    pub(crate) async fn load(self, root: Root, tries: Tries) -> Result<Index, IndexError> {
-        let Root { head, chunks, top, .. } = root;
-        let chunks = futures::stream::iter(chunks).map(|stored| self.load_chunk(stored, tries));
-        let chunks = chunks.buffered(CHUNKS_IN_FLIGHT).try_collect().await?;
-        let index = LayerMap::assemble(chunks, top).and_then(|map| Index::new(head, map));
-        Ok(index.map_err(|why| Corruption { key: keys::index(self.tenant), why })?)
-    }
-
-    async fn load_chunk(self, stored: ChunkRef, tries: Tries) -> Result<Chunk, IndexError> {
-        let decode = |body: &[u8]| match decode_chunk(body)? {
-            (strata, checksum) if checksum == stored.checksum => Ok(strata),
-            _ => Err(Malformed("it is not the chunk that the root names")),
-        };
-        let key = stored.key();
-        let request = self.request(Operation::Get, &key, stored.bytes, tries);
-        let found = self.store.get_decoded(request, stored.bytes, decode).await?;
-        let (_, strata) = found.required(|| key)?;
-        Ok(Chunk { stored, strata: strata.into() })
-    }
-}
-
-/// Fails unless [`IndexKey::try_read`] would accept `root`.
-pub(crate) fn check_root_is_readable(root: &[u8]) -> Result<(), Malformed> {
-    if root.len() as u64 > MOST_ROOT_BYTES {
-        return Err(Malformed("its root is too large"));
-    }
-    decode_root(root).map(drop)
 }

@@ -1,33 +1,33 @@
-//! Removes what crashes, old generations and late requests have left under one tenant's name.
+//! Removes what crashes, old generations, late requests and expired indexes have left under one name
+//! (rules 7 to 9). A *purge* is the sweep of a tombstone.
 //!
-//! The sweep judges by the owner's ledger, never by an object's age. Every later index descends
-//! from the ledger's confirmed one or from its open proposal, and adds only objects of higher
-//! generations. So what the ledger calls garbage is garbage even if this owner has been fenced.
-//! Only a restore breaks that descent, so a sweep stops if the stored index is behind the ledger's,
-//! and a deletion that has waited looks at the index again.
+//! The sweep judges by the owner's ledger, never by an object's age. Every later index descends from
+//! the ledger's confirmed one or from its open proposal, and adds only objects of higher generations
+//! and objects of retired indexes. So what the ledger calls garbage is garbage for ever, even if this
+//! owner has been fenced, and a deletion is safe however late it lands.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use foldhash::quality::FixedState;
-use foldhash::{HashSet, HashSetExt};
+use futures::TryStreamExt;
 use serde::Serialize;
-use tidewell_layer::{ObjectName, Stratum};
-use tidewell_types::{Floor, Generation};
-use tokio::task::yield_now;
-use tokio::time::Instant;
+use tidewell_layer::Stratum;
+use tidewell_types::{Generation, IndexState};
+use tokio::task::coop::consume_budget;
 
-use crate::grounds::Grounds;
+use crate::dropped::is_among_newest_two;
+use crate::errors::{Corruption, IndexError, MISSING};
+use crate::index::{Header, Index};
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
-use crate::markers::Markers;
-use crate::store::{Failure, Listed, Pins, ReadError, Store, Tries};
-use crate::stored::{Corruption, Ownership, check_owner_and_floor};
+use crate::ownership::Ownership;
+use crate::store::{Found, ReadError, Store, Tries, UnfinishedUpload};
+use crate::stored::{INDEX_DELETION_DELAY, Indexes};
 
-/// A tenant can have hundreds of thousands of objects. Judging this many takes under a millisecond.
-const NAMES_PER_TURN: usize = 1024;
-
-/// Sweeps one attachment's tenant. It never holds up a commit.
+/// Sweeps one attachment's name. It never holds up a commit.
 #[derive(Clone)]
 pub struct Sweeper {
     pub(crate) store: Store,
@@ -37,169 +37,252 @@ pub struct Sweeper {
 /// What a sweep removed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Swept {
-    /// Layers, chunks, and the heat maps of earlier incarnations.
+    /// Layers, chunks, and the heat maps of earlier tenants.
     pub objects: u64,
     /// Their total size.
     pub bytes: u64,
     /// Unfinished multipart uploads.
     pub uploads: u64,
+    /// Superseded indexes.
+    pub indexes: u64,
+    /// The garbage that is still there: indexes that rule 9 keeps for now, and whatever the store
+    /// refused to remove or to list.
+    pub left: u64,
 }
 
 /// Why a sweep stopped, having removed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SweepError {
-    /// A listing, or the read of the index, failed.
+    /// A listing, or the read of an index, failed.
     #[error(transparent)]
     Unavailable(#[from] ReadError),
-    /// Another attachment has the tenant.
+    /// Another attachment has the name.
     #[error("the index has passed to generation {stored}")]
     Fenced {
         /// The generation in the index.
         stored: Generation,
-        /// Whether this incarnation of the tenant has been deleted.
-        deleted: bool,
     },
-    /// An earlier root of this attachment has been put back, and may name what the ledger calls garbage.
-    #[error(
-        "{key} has gone back to {stored}, from {floor}; put its newest version back, or give up \
-         what came after with `tidewell tenant accept-rollback`"
-    )]
-    RolledBack {
-        /// The index.
-        key: String,
-        /// Where it is.
-        stored: Floor,
-        /// Where it has been.
-        floor: Floor,
-    },
-    /// The index is missing or unreadable.
+    /// The index, a retired index, or an object that the index names is missing or unreadable.
     #[error(transparent)]
-    Corrupt(Corruption),
+    Corrupt(#[from] Corruption),
 }
+
+/// Keys that may be garbage, with the sizes of their objects.
+type Candidates = BTreeMap<String, u64>;
 
 impl Sweeper {
-    /// Lists the tenant's objects and uploads, and removes those that can never be needed.
-    ///
-    /// It costs four listings and a GET even when there is nothing to remove, and one more listing
-    /// if the name may have had an earlier incarnation.
+    /// Lists the name's objects, indexes, heat maps and uploads, and removes those that can never be
+    /// needed. It costs five listings even when there is nothing to remove.
     pub async fn sweep(&self) -> Result<Swept, SweepError> {
-        let (store, tenant) = (&self.store, &self.ledger.namespace().tenant);
-        let prefix = keys::objects_of(tenant);
-        let (mut objects, mut uploads) = tokio::try_join!(
-            self.list_unnamed(&prefix),
-            store.list_uploads(Some(tenant), &prefix, Tries::Many),
-        )
-        .map_err(|failure| ReadError::unavailable(&prefix, failure))?;
-        if self.ledger.namespace().created.0 > 1 {
-            let prefix = keys::heat_of(tenant);
-            let maps = store.list(Some(tenant), &prefix, Tries::Many).await;
-            objects.extend(maps.map_err(|failure| ReadError::unavailable(&prefix, failure))?);
+        let header = self.ledger.index().header().clone();
+        // Neither what a branch borrows nor what a lost index names can be known here.
+        if header.may_have_borrowers() || header.state == IndexState::Damaged {
+            return Ok(Swept::default());
+        }
+        let (candidates, uploads) = tokio::join!(biased; self.list_unnamed(), self.list_uploads());
+        let (mut candidates, missing) = candidates?;
+        let needs = self.ledger.needs();
+        let spared = Box::pin(self.spare_needed(&needs, &mut candidates)).await;
+        // Objects are also missing when a successor has deleted them.
+        self.check_owner().await?;
+        spared?;
+        if let Some(key) = missing {
+            return Err(Corruption { key, why: MISSING }.into());
         }
 
-        let markers = Markers::try_list(store, tenant, Tries::Many).await;
-        let markers =
-            markers.map_err(|why| ReadError::unavailable(&keys::floors_of(tenant), why))?;
-
-        let (needs, judged) = (self.ledger.needs(), Instant::now());
-        let grounds = &Grounds::of(needs.index.head());
-        let (ownership, stored) = check_owner_and_floor(store, &needs.index).await?;
-        match ownership {
-            Ownership::Current => {}
-            Ownership::Fenced { stored, deleted } => {
-                return Err(SweepError::Fenced { stored, deleted });
-            }
-            Ownership::Corrupt(corruption) => return Err(SweepError::Corrupt(corruption)),
-        }
-        let floor = needs.index.head().floor();
-        if let Some(stored) = stored.filter(|&stored| stored < floor) {
-            return Err(SweepError::RolledBack { key: keys::index(tenant), stored, floor });
-        }
-        let orphans = orphans(&needs, store.pins(), objects).await;
-        uploads.retain(|u| keys::parse_object(&u.key).is_some_and(|n| !needs.may_be_added(&n)));
-        let old_markers = markers.keys_before(needs.index.head());
+        let mut swept = Swept { left: uploads.is_none().into(), ..Swept::default() };
+        let is_too_new = |key: &String, _: &mut u64| {
+            keys::parse_index(key).is_some_and(|(_, number)| number >= needs.deletable_below)
+        };
+        swept.left += candidates.extract_if(.., is_too_new).count() as u64;
+        let mut uploads = uploads.unwrap_or_default();
+        uploads.retain(|it| keys::parse_object(&it.key).is_some_and(|it| !needs.may_be_added(&it)));
         drop(needs);
-
-        let mut aborted = 0;
-        for upload in &uploads {
-            aborted += u64::from(store.abort_upload(tenant, upload).await);
-        }
-        let keys = orphans.iter().map(|orphan| orphan.key.clone());
-        let keys: Vec<_> = keys.chain(old_markers).collect();
-        let review =
-            |keys| async move { if grounds.still_hold(store).await { keys } else { Vec::new() } };
-        let refused = store.delete_garbage(Some(tenant), &keys, judged, review).await;
-        let refused = HashSet::from_iter(refused);
-        let deleted = orphans.iter().filter(|orphan| !refused.contains(&orphan.key));
-        Ok(Swept {
-            objects: deleted.clone().count() as u64,
-            bytes: deleted.map(|orphan| orphan.bytes).sum(),
-            uploads: aborted,
-        })
+        self.remove(&uploads, candidates, &mut swept).await;
+        Ok(swept)
     }
 
-    /// The objects under `prefix`, without those that the index names now. A whole listing would take
-    /// nearly as much memory as that index. What is dropped meanwhile is the deleter's, or the next sweep's.
-    async fn list_unnamed(&self, prefix: &str) -> Result<Vec<Listed>, Failure> {
-        // A collision only leaves an orphan to a later sweep, which has another seed.
-        let hasher = FixedState::with_seed(self.store.nonce() as u64);
-        let (index, mut named) = (self.ledger.needs().index, HashSet::new());
-        named.reserve(index.map().layer_count());
-        for (count, tile) in (1usize..).zip(index.map().iter().flat_map(Stratum::tiles)) {
-            named.insert(hasher.hash_one(&tile.layer.object));
-            if count.is_multiple_of(NAMES_PER_TURN) {
-                yield_now().await;
+    /// Sweeps until nothing is left, however long that takes. That is at least
+    /// [`INDEX_DELETION_DELAY`] from the attach, if there are old indexes, which may hold pages.
+    ///
+    /// Retired indexes keep their objects, so the name must be purged again when one has expired.
+    pub async fn purge(&self) -> Result<(), SweepError> {
+        loop {
+            match self.sweep().await {
+                Ok(Swept { left: 0, .. }) => return Ok(()),
+                Ok(_) => tokio::time::sleep(INDEX_DELETION_DELAY + Ledger::TIME_GRAIN).await,
+                Err(SweepError::Unavailable(_)) => self.store.pause(u32::MAX).await,
+                Err(error) => return Err(error),
             }
         }
-        drop(index);
-        let is_named = |name: ObjectName| named.contains(&hasher.hash_one(&name));
-        let (tenant, mut unnamed) = (Some(&self.ledger.namespace().tenant), Vec::new());
-        let mut after = None::<String>;
-        loop {
-            let (page, more) =
-                self.store.list_page(tenant, prefix, after.as_deref(), Tries::Many).await?;
-            after = page.last().map(|object| object.key.clone());
-            unnamed.extend(
-                page.into_iter().filter(|it| !keys::parse_object(&it.key).is_some_and(is_named)),
-            );
-            if !more {
-                return Ok(unnamed);
+    }
+
+    fn indexes(&self) -> Indexes<'_> {
+        Indexes { store: &self.store, tenant: &self.ledger.namespace().tenant, tries: Tries::Many }
+    }
+
+    async fn check_owner(&self) -> Result<(), SweepError> {
+        let (confirmed, version) = self.ledger.last_confirmed();
+        match self.indexes().check_owner(confirmed, &version).await? {
+            Ownership::Current => Ok(()),
+            Ownership::Fenced { stored } => Err(SweepError::Fenced { stored }),
+            Ownership::Corrupt(corruption) => Err(corruption.into()),
+        }
+    }
+
+    /// `None` if they cannot be listed. Some policies forbid that, which must not keep objects alive.
+    async fn list_uploads(&self) -> Option<Vec<UnfinishedUpload>> {
+        let tenant = self.indexes().tenant;
+        let prefix = keys::objects_of(tenant);
+        let uploads = self.store.list_uploads(Some(tenant), &prefix, Tries::Few).await;
+        uploads.inspect_err(|why| tracing::warn!(%tenant, %why, "cannot list unfinished uploads")).ok()
+    }
+
+    /// The name's keys without those that the index names now, and one key that the index named
+    /// throughout the listing and that the listing lacks, if there is any.
+    ///
+    /// A whole listing would take nearly as much memory as the index. Holding the index would pin its
+    /// layers. So only hashes of the named keys are kept. A collision leaves an orphan to a later sweep,
+    /// which has another seed.
+    async fn list_unnamed(&self) -> Result<(Candidates, Option<String>), ReadError> {
+        let tenant = self.indexes().tenant;
+        let hasher = FixedState::with_seed(self.store.nonce() as u64);
+        let mut unseen = HashSet::default();
+        visit_keys(&self.ledger.index(), |key| _ = unseen.insert(hasher.hash_one(key))).await;
+
+        let mut candidates = Candidates::new();
+        for prefix in [keys::objects_of(tenant), keys::indexes_of(tenant), keys::heat_of(tenant)] {
+            let mut after = None::<String>;
+            loop {
+                let page = self.store.list_page(Some(tenant), &prefix, after.as_deref(), Tries::Many);
+                let (page, more) = page.await.map_err(|why| ReadError::unavailable(&prefix, why))?;
+                after = page.last().map(|object| object.key.clone());
+                let unnamed = page.into_iter().filter(|it| !unseen.remove(&hasher.hash_one(&it.key)));
+                candidates.extend(unnamed.map(|object| (object.key, object.bytes)));
+                if !more {
+                    break;
+                }
+            }
+        }
+        let mut missing = None;
+        if !unseen.is_empty() {
+            visit_keys(&self.ledger.index(), |key| {
+                if unseen.contains(&hasher.hash_one(&key)) {
+                    missing = Some(key);
+                }
+            })
+            .await;
+        }
+        Ok((candidates, missing))
+    }
+
+    /// Takes out of `candidates` all that rules 7 and 8 spare.
+    async fn spare_needed(&self, needs: &Needs, candidates: &mut Candidates) -> Result<(), SweepError> {
+        let header = needs.index.header();
+        visit_keys(&needs.index, |key| _ = candidates.remove(&key)).await;
+        for (key, bytes) in std::mem::take(candidates) {
+            if may_be_garbage(needs, &key) && !self.store.pins().is_held(&key) {
+                candidates.insert(key, bytes);
+            }
+            consume_budget().await;
+        }
+        for retired in &header.retired {
+            match self.indexes().visit_stored_keys(retired.number, |key| _ = candidates.remove(&key)).await {
+                Ok(()) => {}
+                Err(IndexError::Corrupt(corruption)) => return Err(corruption.into()),
+                Err(other) => return Err(ReadError::unavailable(&header.key(), other).into()),
+            }
+        }
+        Ok(self.spare_attach_indexes(header, candidates).await?)
+    }
+
+    async fn spare_attach_indexes(&self, header: &Header, candidates: &mut Candidates) -> Result<(), ReadError> {
+        let index = |(key, &bytes): (&String, &u64)| Some((keys::parse_index(key)?.1, bytes));
+        let listed = BTreeMap::from_iter(candidates.iter().filter_map(index));
+        let Some(&lowest) = listed.keys().next() else { return Ok(()) };
+        let ancestry = self.indexes().ancestry_back_to(header, lowest).await?;
+        for (number, bytes) in listed {
+            let may_be_attach_index = match ancestry.binary_search_by_key(&number, |it| it.attach_number) {
+                Ok(_) => true,
+                // Below a break in the ancestry, only the index itself can tell.
+                Err(0) => match self.indexes().read_listed(number, bytes).await? {
+                    Found::Whole(_, root) => root.header.is_attach_index(),
+                    Found::Missing | Found::Unreadable(..) => true,
+                },
+                Err(_) => false,
+            };
+            if may_be_attach_index {
+                candidates.remove(&keys::index(header.tenant(), number));
+            }
+        }
+        Ok(())
+    }
+
+    async fn remove(&self, uploads: &[UnfinishedUpload], mut garbage: Candidates, swept: &mut Swept) {
+        let tenant = self.indexes().tenant;
+        for upload in uploads {
+            let is_aborted = self.store.abort_upload(tenant, upload).await;
+            *(if is_aborted { &mut swept.uploads } else { &mut swept.left }) += 1;
+        }
+        let keys = Vec::from_iter(garbage.keys().cloned());
+        for refused in self.store.delete(Some(tenant), &keys).await {
+            garbage.remove(&refused);
+            swept.left += 1;
+        }
+        for (key, bytes) in garbage {
+            if key.starts_with(keys::INDEXES) {
+                swept.indexes += 1;
+            } else {
+                swept.objects += 1;
+                swept.bytes += bytes;
             }
         }
     }
 }
 
-/// Those of `objects` that are garbage and that no local reader holds.
-async fn orphans(needs: &Needs, pins: &Pins, objects: Vec<Listed>) -> Vec<Listed> {
-    let map = needs.index.map();
-    let mut named = HashSet::<&ObjectName>::with_capacity(map.layer_count() + map.chunks().len());
-    named.extend(map.chunks().map(|chunk| &chunk.name));
-    let mut names = 0usize;
-    let mut is_turn_over = || {
-        names += 1;
-        names.is_multiple_of(NAMES_PER_TURN)
-    };
-    for stratum in map.iter() {
+/// Whether a key that the confirmed index does not name is one that this attachment may judge.
+fn may_be_garbage(needs: &Needs, key: &str) -> bool {
+    let header = needs.index.header();
+    if let Some((_, number)) = keys::parse_index(key) {
+        return !is_among_newest_two(header, number);
+    }
+    if let Some(created) = keys::parse_heat(key) {
+        let is_in_use = created == header.namespace.created && header.state != IndexState::Tombstone;
+        return created <= header.generation && !is_in_use;
+    }
+    keys::parse_object(key).is_some_and(|name| !needs.may_be_added(&name))
+}
+
+/// Gives `visit` the key of each chunk and layer that `index` names under its own name. There may be
+/// hundreds of thousands, so it yields now and then.
+async fn visit_keys(index: &Index, mut visit: impl FnMut(String)) {
+    index.map().chunks().for_each(|chunk| visit(chunk.key()));
+    for stratum in index.map().iter() {
         for tile in stratum.tiles() {
-            named.insert(&tile.layer.object);
-            if is_turn_over() {
-                yield_now().await;
+            if tile.layer.object.namespace.tenant == index.namespace().tenant {
+                visit(tile.layer.key());
             }
+            consume_budget().await;
         }
     }
-    let is_orphan = |key: &str| match keys::parse_heat(key) {
-        Some(incarnation) => {
-            incarnation < tidewell_types::Incarnation(needs.index.namespace().created.0)
+}
+
+impl Indexes<'_> {
+    /// Gives `visit` the key of a stored index and of all that it names. It holds only a few chunks at
+    /// a time, so it also works for an index that does not fit in memory.
+    pub(crate) async fn visit_stored_keys(self, number: u64, mut visit: impl FnMut(String)) -> Result<(), IndexError> {
+        let key = keys::index(self.tenant, number);
+        let (_, root) = self.read(number).await?.required(|| key.clone())?;
+        visit(key);
+        root.chunks.iter().for_each(|chunk| visit(chunk.key()));
+        let mut visit_layers = |strata: &[Stratum]| {
+            strata.iter().flat_map(Stratum::tiles).for_each(|tile| visit(tile.layer.key()));
+        };
+        visit_layers(&root.top);
+        let mut chunks = std::pin::pin!(self.read_chunks(root.chunks));
+        while let Some(chunk) = chunks.try_next().await? {
+            visit_layers(&chunk.strata);
         }
-        None => keys::parse_object(key).is_some_and(|name| {
-            !named.contains(&name) && !needs.may_be_added(&name) && !pins.is_held(&name)
-        }),
-    };
-    let mut orphans = Vec::new();
-    for object in objects {
-        orphans.extend(is_orphan(&object.key).then_some(object));
-        if is_turn_over() {
-            yield_now().await;
-        }
+        Ok(())
     }
-    orphans
 }

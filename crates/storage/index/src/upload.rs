@@ -19,14 +19,38 @@ use crate::store::{
     Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries, UnfinishedUpload,
 };
 
-/// The proof that a layer is in the store. Only a commit can make it part of the tenant.
+/// The size of the largest layer that an index object carries itself.
+pub const MOST_INLINE_BYTES: u64 = 1 << 20;
+
+/// The proof that a layer is in the store, or will be stored by the commit that names it. Only a
+/// commit can make it part of the tenant.
 #[derive(Debug)]
 pub struct Uploaded {
     pub(crate) object: NewObject,
     pub(crate) layer: Arc<Layer>,
+    /// The layer's bytes, if the commit is to carry them.
+    pub(crate) inline: Option<Vec<Bytes>>,
 }
 
 impl Uploaded {
+    /// Prepares a layer to be stored at the start of the index object that first names it (rule 4).
+    /// It sends nothing, and the store does not have the layer until that commit is confirmed.
+    ///
+    /// It fails unless `layer` describes `pieces`, and has at most [`MOST_INLINE_BYTES`].
+    pub fn inline(object: NewObject, layer: Arc<Layer>, pieces: Vec<Bytes>) -> Result<Uploaded, UploadError> {
+        let payload = Payload::new(pieces);
+        let given = (object.name(), object.id(), payload.bytes(), payload.checksum);
+        if (&layer.object, layer.id, layer.bytes, layer.checksum) != given || layer.bytes > MOST_INLINE_BYTES {
+            return Err(UploadError::WrongLayer(object.name().clone()));
+        }
+        Ok(Uploaded { object, layer, inline: Some(payload.pieces) })
+    }
+
+    /// Whether the commit is to carry the layer.
+    pub fn is_inline(&self) -> bool {
+        self.inline.is_some()
+    }
+
     /// The layer.
     pub fn layer(&self) -> &Arc<Layer> {
         &self.layer
@@ -132,7 +156,7 @@ impl Upload {
         }
         // From now on readers may ask the store for it, even if it is never committed.
         self.store.pins().watch(std::slice::from_ref(&layer));
-        Ok(Uploaded { object: self.object, layer })
+        Ok(Uploaded { object: self.object, layer, inline: None })
     }
 
     async fn send_part(&mut self, payload: Payload) {

@@ -21,7 +21,6 @@ use super::pace::Pace;
 use super::pins::Pins;
 use super::s3::{OpenError, S3Bucket};
 use super::turns::Turns;
-use crate::floors::Floors;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
@@ -47,7 +46,6 @@ pub(super) struct Shared {
     pub(super) hedging: Mutex<Hedging>,
     pub(super) metrics: Metrics,
     pins: Pins,
-    floors: Floors,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -106,7 +104,6 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
-            floors: Floors::default(),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
         }))
@@ -115,8 +112,6 @@ impl Store {
     /// Adds the `store_*` metrics.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.0.metrics.register(registry);
-        let help = "Tenants whose latest commit the controller has yet to hear of";
-        registry.register("store_unreported_floors", help, self.0.floors.unreported_count.clone());
     }
 
     /// Whether reads or writes have been failing without exception.
@@ -153,11 +148,6 @@ impl Store {
         &*self.0.bucket
     }
 
-    /// How far this process knows indexes to have got.
-    pub fn floors(&self) -> &Floors {
-        &self.0.floors
-    }
-
     pub(crate) fn pins(&self) -> &Pins {
         &self.0.pins
     }
@@ -185,6 +175,19 @@ impl Store {
                     self.back_off(request, &mut setbacks, failure).await?;
                 }
             }
+        }
+    }
+
+    /// Repeats a whole operation, with a pause, until it succeeds.
+    pub(crate) async fn retry_forever<T, E, F>(&self, operation: impl Fn() -> F) -> T
+    where
+        F: Future<Output = Result<T, E>>,
+    {
+        loop {
+            if let Ok(value) = operation().await {
+                return value;
+            }
+            self.pause(u32::MAX).await;
         }
     }
 

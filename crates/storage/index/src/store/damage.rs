@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewell_layer::{Layer, checksum};
 use tidewell_types::Malformed;
 
-use super::bucket::{Failure, ObjectInfo, Version};
+use super::bucket::{Condition, Failure, ObjectInfo, Version};
 use super::client::{Request, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
@@ -29,6 +29,18 @@ pub(crate) enum Found<T> {
     Missing,
     Unreadable(Version, Malformed),
     Whole(Version, T),
+}
+
+impl<T> Found<T> {
+    /// The condition under which a write replaces exactly this.
+    pub(crate) fn condition(&self) -> Condition {
+        match self {
+            Found::Missing => Condition::Absent,
+            Found::Unreadable(version, _) | Found::Whole(version, _) => {
+                Condition::Matches(version.clone())
+            }
+        }
+    }
 }
 
 /// The checksums of the replies to one read that have failed their check.

@@ -30,7 +30,7 @@ pub use bucket::{
 };
 pub use client::Store;
 pub(crate) use client::{Request, Tries};
-pub(crate) use damage::Found;
+pub(crate) use damage::{Found, MOST_INDEX_BYTES};
 pub(crate) use deletion::DELETE_BATCH_KEYS;
 pub use download::Download;
 pub(crate) use link::Lane;

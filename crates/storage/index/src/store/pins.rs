@@ -6,14 +6,15 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tidewell_layer::{Layer, ObjectName};
+use tidewell_layer::Layer;
 
 #[derive(Default)]
 pub(crate) struct Pins(Mutex<Watched>);
 
 #[derive(Default)]
 struct Watched {
-    layers: HashMap<ObjectName, Weak<Layer>>,
+    /// By [`Layer::key`].
+    layers: HashMap<String, Weak<Layer>>,
     /// Layers that nobody holds are forgotten when there are this many entries.
     prune_at: usize,
 }
@@ -27,21 +28,22 @@ impl Pins {
             *prune_at = (2 * watched.len()).max(1024);
             watched.shrink_to(*prune_at);
         }
-        watched.extend(layers.iter().map(|layer| (layer.object.clone(), Arc::downgrade(layer))));
+        watched.extend(layers.iter().map(|layer| (layer.key(), Arc::downgrade(layer))));
     }
 
     /// Stops watching layers that a confirmed index names. The commit that drops one watches it again.
     pub(crate) fn forget(&self, layers: &[Arc<Layer>]) {
         let watched = &mut self.0.lock().layers;
         for layer in layers {
+            let key = layer.key();
             // A later attachment may have dropped the layer already, and watches its own copy.
-            if watched.get(&layer.object).is_some_and(|it| it.as_ptr() == Arc::as_ptr(layer)) {
-                watched.remove(&layer.object);
+            if watched.get(&key).is_some_and(|it| it.as_ptr() == Arc::as_ptr(layer)) {
+                watched.remove(&key);
             }
         }
     }
 
-    pub(crate) fn is_held(&self, name: &ObjectName) -> bool {
-        self.0.lock().layers.get(name).is_some_and(|layer| layer.strong_count() > 0)
+    pub(crate) fn is_held(&self, key: &str) -> bool {
+        self.0.lock().layers.get(key).is_some_and(|layer| layer.strong_count() > 0)
     }
 }

@@ -1,6 +1,7 @@
 //! Whole-object reads, writes and listings, with their retries.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
@@ -38,6 +39,16 @@ impl Store {
             let (version, bytes) = (body.version.clone(), body.object_bytes.min(most_bytes));
             let modified_seconds = body.modified_seconds;
             Ok((version, self.collect(request, body, bytes as usize).await?, modified_seconds))
+        })
+        .await
+    }
+
+    /// Reads a range that the object must have in full.
+    pub(crate) async fn get_part(&self, request: Request<'_>, range: Range<u64>) -> Result<(Version, Bytes), Failure> {
+        self.send(request, || async {
+            let body = self.get_range(request.key, range.clone()).await?;
+            let version = body.version.clone();
+            Ok((version, self.collect(request, body, (range.end - range.start) as usize).await?))
         })
         .await
     }
@@ -157,20 +168,18 @@ impl Store {
         }
     }
 
-    /// The groups that the objects under `prefix` belong to, without listing all of a large group.
+    /// The groups that the objects under the request's key belong to, without listing all of a large group.
     ///
     /// `group_of` gives the group of a key, if it has one, and the text that the keys of that group
     /// have in common. A digit follows that text in each of them.
     pub(crate) async fn list_groups<G: Ord>(
         &self,
-        tenant: Option<&TenantName>,
-        prefix: &str,
-        tries: Tries,
+        request: Request<'_>,
         group_of: impl Fn(&str) -> Option<(G, String)>,
     ) -> Result<BTreeSet<G>, Failure> {
         let (mut groups, mut after) = (BTreeSet::new(), None::<String>);
         loop {
-            let (page, more) = self.list_page(tenant, prefix, after.as_deref(), tries).await?;
+            let (page, more) = self.list_page_as(request, after.as_deref(), None).await?;
             groups.extend(page.iter().filter_map(|object| Some(group_of(&object.key)?.0)));
             let Some(Listed { key, .. }) = page.last().filter(|_| more) else { return Ok(groups) };
             // `~` sorts after every digit.

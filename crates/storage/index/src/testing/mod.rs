@@ -28,5 +28,5 @@ pub use faults::{Faults, Hold, Kind, Logged};
 
 /// A proof of upload for a layer that was never uploaded, for measuring indexes without their data.
 pub fn pretend_uploaded(object: NewObject, layer: Arc<Layer>) -> Uploaded {
-    Uploaded { object, layer }
+    Uploaded { object, layer, inline: None }
 }

@@ -1,0 +1,57 @@
+//! Walks back through the attachments from which an index descends (rule 14).
+//!
+//! An index lists its last 32 attachments. The attach index of the oldest lists the ones before, and
+//! attach indexes are never deleted, so the walk can reach the name's first.
+
+use tidewell_types::Receipt;
+
+use crate::errors::{Corruption, ROLLED_BACK};
+use crate::index::{Ancestor, Header};
+use crate::keys;
+use crate::store::{Found, ReadError};
+use crate::stored::Indexes;
+
+impl Indexes<'_> {
+    /// The ancestors of `header`, oldest first, back to the one that wrote index `number` at least.
+    /// The list stops short of that at a break: an attach index that is lost or has been replaced.
+    pub(crate) async fn ancestry_back_to(
+        self,
+        header: &Header,
+        number: u64,
+    ) -> Result<Vec<Ancestor>, ReadError> {
+        let mut ancestry = header.ancestry.clone();
+        while let Some(&oldest) = ancestry.first().filter(|it| it.attach_number > number) {
+            let Found::Whole(_, root) = self.read(oldest.attach_number).await? else { break };
+            match root.header.ancestry.split_last() {
+                Some((own, older)) if *own == oldest && !older.is_empty() => {
+                    ancestry.splice(..0, older.iter().copied());
+                }
+                _ => break,
+            }
+        }
+        Ok(ancestry)
+    }
+
+    /// Reports the newest of `receipts` from which `header` does not descend, if there is one.
+    pub(crate) async fn check_receipts(
+        self,
+        header: &Header,
+        receipts: &[Receipt],
+    ) -> Result<Option<Corruption>, ReadError> {
+        let binding = Vec::from_iter(receipts.iter().filter(|it| it.generation >= header.void_below));
+        let Some(oldest) = binding.iter().map(|receipt| receipt.attach_number).min() else {
+            return Ok(None);
+        };
+        let ancestry = self.ancestry_back_to(header, oldest).await?;
+        let lost = binding.into_iter().filter(|it| !descends(&ancestry, header.number, it)).max();
+        Ok(lost.map(|it| Corruption { key: keys::index(self.tenant, it.number), why: ROLLED_BACK }))
+    }
+}
+
+/// Whether the index `number`, which has this ancestry, is the receipt's index or descends from it.
+fn descends(ancestry: &[Ancestor], number: u64, receipt: &Receipt) -> bool {
+    let writer = Ancestor { attach_number: receipt.attach_number, nonce: receipt.nonce };
+    ancestry.iter().position(|&ancestor| ancestor == writer).is_some_and(|at| {
+        receipt.number <= ancestry.get(at + 1).map_or(number, |next| next.attach_number - 1)
+    })
+}

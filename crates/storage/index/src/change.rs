@@ -1,0 +1,285 @@
+//! Creates, deletes, undeletes and restores tenants (rule 11).
+//!
+//! Each is the first commit of a new attachment. So any later attach either finds the change, or
+//! takes its number and thereby cancels it for ever.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_layer::Namespace;
+use tidewell_types::{Error, Generation, Incarnation, IndexState, TenantSettings};
+
+use crate::attach::{AttachError, Attached, reserve};
+use crate::clock::Tenure;
+use crate::commit::{CommitError, Committer, encode_checked, settle};
+use crate::errors::{Corruption, MARKED_DAMAGED};
+use crate::index::{
+    Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, RetiredFor, Timeline, TooManyRetired,
+};
+use crate::keys;
+use crate::store::ReadError;
+
+/// How long a deleted or replaced tenant is kept, unless the request says otherwise.
+pub const DEFAULT_GRACE: Duration = Duration::from_hours(7 * 24);
+
+/// What the first commit of an attachment does to the name.
+#[derive(Clone)]
+pub enum TenantChange {
+    /// Makes an empty tenant, in a new namespace, where there is a tombstone.
+    Create(TenantSettings),
+    /// Writes a released tombstone.
+    Delete {
+        /// For how long the tenant can be undeleted. `None` purges it, together with the retired
+        /// indexes of its namespace. On a tombstone, `None` gives up every retired index.
+        /// A damaged tenant is always purged.
+        grace: Option<Duration>,
+    },
+    /// Brings back this deleted incarnation, or else the latest, under a new incarnation.
+    Undelete(Option<Incarnation>),
+    /// Copies the layers of an index to new keys, and makes them a new incarnation of the name.
+    Restore {
+        /// Where the layers are. It may be the live bucket.
+        store: crate::Store,
+        /// What to restore. It may be another name's index.
+        index: Arc<Index>,
+        /// For how long a live tenant that is replaced is kept.
+        grace: Option<Duration>,
+    },
+    /// Sets the flag `released` on a tombstone or a damaged index, which its attach cleared (rule S7).
+    /// It leaves the version as it is.
+    Release {
+        /// As [`Edit::expire_by_seconds`](crate::Edit::expire_by_seconds).
+        expire_by_seconds: Option<u64>,
+    },
+}
+
+/// Why a change was not confirmed. Only after `Fenced` may it have happened all the same.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    /// The name is not in a state that allows the change. The error is fit for the client.
+    #[error(transparent)]
+    Refused(#[from] Error),
+    /// Another attachment has the name.
+    #[error("the index has passed to generation {stored}")]
+    Fenced {
+        /// The generation in the index.
+        stored: Generation,
+    },
+    /// The index to bring back, or one of its objects, is missing or damaged.
+    #[error(transparent)]
+    Corrupt(#[from] Corruption),
+    /// The index to bring back does not fit in memory.
+    #[error(transparent)]
+    NoRoom(#[from] NoRoom),
+    /// The source of a restore gave no answer.
+    #[error(transparent)]
+    Unavailable(ReadError),
+}
+
+impl From<AttachError> for ChangeError {
+    fn from(error: AttachError) -> ChangeError {
+        match error {
+            AttachError::Superseded { stored } => ChangeError::Fenced { stored },
+            AttachError::Corrupt(corruption) => corruption.into(),
+            AttachError::NoRoom(no_room) => no_room.into(),
+            AttachError::HeadChanged => Error::conflict(error).into(),
+        }
+    }
+}
+
+impl From<CommitError> for ChangeError {
+    fn from(error: CommitError) -> ChangeError {
+        match error {
+            CommitError::Fenced { stored } => ChangeError::Fenced { stored },
+            CommitError::Corrupt(corruption) => corruption.into(),
+            CommitError::Rejected(_) => Error::invalid(error).into(),
+        }
+    }
+}
+
+impl TenantChange {
+    /// Fails unless the change can follow `header`, and `header` has the version that is expected
+    /// (rule 16). It makes no request.
+    pub fn check(&self, header: &Header, expected_version: Option<u64>) -> Result<(), Error> {
+        let Header { state, version, .. } = *header;
+        let tenant = header.tenant();
+        if let Some(expected) = expected_version.filter(|&expected| expected != version) {
+            return Err(Error::conflict(format!("{tenant} has version {version}, not {expected}")));
+        }
+        match (self, state) {
+            (Self::Delete { grace } | Self::Restore { grace, .. }, IndexState::Live)
+                if grace.is_some() && header.retired.len() >= MOST_RETIRED =>
+            {
+                Err(Error::conflict(TooManyRetired))
+            }
+            (Self::Restore { index, .. }, _) if !describes_a_tenant(index.header()) => {
+                Err(Error::invalid(format!("{} has no tenant to restore", index.header().key())))
+            }
+            (Self::Undelete(wanted), IndexState::Tombstone) if header.undeletable(*wanted).is_none() => {
+                Err(nothing_to_undelete(header))
+            }
+            (Self::Delete { .. } | Self::Restore { .. }, _)
+            | (_, IndexState::Tombstone)
+            | (Self::Release { .. }, IndexState::Damaged) => Ok(()),
+            (_, IndexState::Damaged) => {
+                Err(Corruption { key: header.key(), why: MARKED_DAMAGED }.refusal())
+            }
+            _ => Err(Error::conflict(format!("tenant {tenant} exists"))),
+        }
+    }
+}
+
+/// A damaged index keeps the strata of the head that it replaced, if that could be read.
+fn describes_a_tenant(header: &Header) -> bool {
+    header.state == IndexState::Live
+        || header.state == IndexState::Damaged && header.durable().lsn.0 > 0
+}
+
+fn nothing_to_undelete(header: &Header) -> Error {
+    let message = format!("{} has no such deleted tenant that is still kept", header.tenant());
+    Error::new(tidewell_types::ErrorCode::NoSuchTenant, message)
+}
+
+impl Attached {
+    /// Commits `change`, however long that takes. The caller must have met rule S6 first.
+    /// An undeleted or restored index must fit in `budget`.
+    ///
+    /// If the future is dropped the change may still land, until the name is attached again.
+    /// To keep the attachment after a refusal, call [`TenantChange::check`] beforehand.
+    pub async fn change(
+        self,
+        change: TenantChange,
+        budget: Option<IndexBudget<'_>>,
+    ) -> Result<Committer, ChangeError> {
+        change.check(self.header(), None)?;
+        Box::pin(self.commit_change(change, budget)).await
+    }
+
+    async fn commit_change(
+        mut self,
+        change: TenantChange,
+        budget: Option<IndexBudget<'_>>,
+    ) -> Result<Committer, ChangeError> {
+        let mut names_used = 0;
+        let (header, map) = match change {
+            TenantChange::Create(settings) => (self.created(settings), LayerMap::default()),
+            TenantChange::Delete { grace } => (self.deleted(grace)?, LayerMap::default()),
+            TenantChange::Undelete(incarnation) => self.undeleted(incarnation, budget).await?,
+            TenantChange::Restore { store, index, grace } => {
+                self.reserve_instead(budget, index.memory_bytes())?;
+                let header = self.restored(index.header(), grace)?;
+                let map = self.copy_layers(&store, &index, &header, &mut names_used).await?;
+                (header, map)
+            }
+            TenantChange::Release { expire_by_seconds } => return self.release(expire_by_seconds).await,
+        };
+        let key = header.key();
+        let index = Index::new(header, map).map_err(|why| Corruption { key, why })?;
+        let root = encode_checked(&index).map_err(CommitError::Rejected)?;
+        let version = settle(self.indexes(), index.header(), &root.into()).await?;
+        Ok(Committer::new(self.store, index, version, names_used, self.memory))
+    }
+
+    fn reserve_instead(&mut self, budget: Option<IndexBudget<'_>>, bytes: u64) -> Result<(), NoRoom> {
+        self.memory.set(0);
+        self.memory = reserve(budget, bytes)?;
+        Ok(())
+    }
+
+    /// The header of an index that ends the present incarnation, and takes its tenant from `tenant`.
+    /// Every change but a release is made by this.
+    pub(crate) fn changed(&self, state: IndexState, tenant: &Header) -> Header {
+        let previous = self.header();
+        let mut next = previous.next().with_tenant_of(tenant);
+        next.state = state;
+        next.version = previous.version.saturating_add(1);
+        next.is_released = state == IndexState::Tombstone;
+        if state != IndexState::Tombstone {
+            next.incarnation = Incarnation(previous.generation.0);
+        }
+        if previous.state == IndexState::Damaged {
+            next.void_below = previous.generation;
+            // The generation is a time, so this is above any version that was lost.
+            next.version = next.version.max(previous.generation.0);
+            // The lost indexes may have expired these, and deleted their objects.
+            next.retired.clear();
+            next.has_unknown_lists = previous.may_have_borrowers();
+        }
+        next
+    }
+
+    /// Has `next` keep the attach index for `grace`, if that index describes a live tenant.
+    pub(crate) fn retire_in(
+        &self,
+        next: &mut Header,
+        reason: RetiredFor,
+        grace: Option<Duration>,
+    ) -> Result<(), Error> {
+        let Some(grace) = grace.filter(|_| self.header().state == IndexState::Live) else {
+            return Ok(());
+        };
+        let expires_seconds = self.store.latest_wall_seconds().saturating_add(grace.as_secs());
+        next.retire(self.header(), reason, expires_seconds).map_err(Error::conflict)
+    }
+
+    pub(crate) fn new_namespace(&self) -> Arc<Namespace> {
+        let header = self.header();
+        Arc::new(Namespace { tenant: header.tenant().clone(), created: header.generation })
+    }
+
+    fn no_tenant(&self) -> Header {
+        Header::unused(self.header().tenant().clone())
+    }
+
+    fn created(&self, settings: TenantSettings) -> Header {
+        let now = Tenure::begin(&Timeline::default()).now(&self.store);
+        Header {
+            namespace: self.new_namespace(),
+            settings,
+            timeline: Box::new(Timeline::first(now)),
+            ..self.changed(IndexState::Live, &self.no_tenant())
+        }
+    }
+
+    fn deleted(&self, grace: Option<Duration>) -> Result<Header, Error> {
+        let previous = self.header();
+        let mut next = self.changed(IndexState::Tombstone, &self.no_tenant());
+        self.retire_in(&mut next, RetiredFor::Deletion, grace)?;
+        if grace.is_none() {
+            let had_tenant = previous.state != IndexState::Tombstone;
+            next.retired.retain(|it| had_tenant && it.created != previous.namespace.created);
+        }
+        Ok(next)
+    }
+
+    async fn undeleted(
+        &mut self,
+        incarnation: Option<Incarnation>,
+        budget: Option<IndexBudget<'_>>,
+    ) -> Result<(Header, LayerMap), ChangeError> {
+        let retired = self.header().undeletable(incarnation);
+        let number = retired.ok_or_else(|| nothing_to_undelete(self.header()))?.number;
+        let found = self.store.retry_forever(|| self.indexes().read(number)).await;
+        let (_, root) = found.required(|| keys::index(self.header().tenant(), number))?;
+        self.reserve_instead(budget, root.memory_bytes())?;
+        let deleted = self.load_root(&root).await?;
+        let mut next = self.changed(IndexState::Live, deleted.header());
+        next.namespace = deleted.namespace().clone();
+        next.restored_from = Some(deleted.header().as_restore_source());
+        next.retired.retain(|retired| retired.number != number);
+        Ok((next, deleted.map().clone()))
+    }
+
+    /// The stored root keeps a damaged index's strata, for a forced restore. Their chunks may be
+    /// lost, so the committer's index has none, and the sweep of a damaged index deletes nothing.
+    async fn release(mut self, expire_by_seconds: Option<u64>) -> Result<Committer, ChangeError> {
+        let mut next = Header { is_released: true, ..self.header().next() };
+        next.expire(expire_by_seconds, Tenure::begin(&next.timeline).now(&self.store));
+        self.root.header = next.clone();
+        let version = settle(self.indexes(), &next, &self.root.encode().into()).await?;
+        let key = next.key();
+        let index = Index::new(next.with_tenant_of(&self.no_tenant()), LayerMap::default());
+        let index = index.map_err(|why| Corruption { key, why })?;
+        Ok(Committer::new(self.store, index, version, 0, self.memory))
+    }
+}

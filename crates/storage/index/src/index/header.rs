@@ -1,0 +1,288 @@
+//! Everything that an index says apart from its strata.
+//!
+//! A name's first header is made by [`Header::unused`], and every other by [`Header::next`] from the
+//! one before. So no index can forget the ancestry, the borrowers or the retired indexes.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use tidewell_layer::Namespace;
+use tidewell_types::{
+    Generation, Incarnation, IndexState, Lsn, Mark, Nonce, Receipt, TenantName, TenantSettings,
+};
+
+use super::timeline::Timeline;
+use crate::clock::Moment;
+
+/// How many ends of appends an index remembers.
+pub(crate) const RECENT_MARKS: usize = 32;
+/// How many attachments an index lists, including its own.
+pub(crate) const MOST_ANCESTORS: usize = 32;
+pub(crate) const MOST_BORROWERS: usize = 1000;
+/// The most retired indexes that a name can have at one time.
+pub const MOST_RETIRED: usize = 64;
+
+/// See the module's description.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// The tenant's name and the directory of its objects. A tombstone keeps the last tenant's.
+    pub namespace: Arc<Namespace>,
+    /// Which history of the name this is. A tombstone keeps the last tenant's, or has 0.
+    pub incarnation: Incarnation,
+    /// The generation of the attachment that wrote the index.
+    pub generation: Generation,
+    /// The index's number. A name's first is 1.
+    pub number: u64,
+    /// Whether the name has a tenant.
+    pub state: IndexState,
+    /// Whether it is certain that no owner can still answer for the name (rule S7).
+    pub is_released: bool,
+    /// Rises with every change of settings, creation, deletion, restore and undelete (rule 16).
+    pub version: u64,
+    /// Receipts of lower generations are void, because an operator gave them up (rule 15).
+    pub void_below: Generation,
+    /// The lowest position that can be read.
+    pub horizon: Lsn,
+    /// What the tenant's owner chose.
+    pub settings: TenantSettings,
+    /// Earlier indexes whose objects are kept, oldest first.
+    pub retired: Vec<Retired>,
+    /// What this incarnation was restored or undeleted from.
+    pub restored_from: Option<RestoredFrom>,
+    /// Reserved for branches: the parent.
+    pub(crate) source: Option<Source>,
+    /// Reserved for branches: the children that may name this name's layers.
+    pub(crate) borrowers: Vec<Borrower>,
+    /// Whether `borrowers` may be incomplete, because the index follows a damaged one.
+    pub(crate) has_unknown_lists: bool,
+    /// The latest attachments, oldest first. In a stored index the last is its own.
+    pub(crate) ancestry: Vec<Ancestor>,
+    /// Never empty. They rise, and the last is the durable one.
+    pub(crate) marks: Vec<Mark>,
+    pub(crate) timeline: Box<Timeline>,
+}
+
+/// An attachment from which an index descends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Ancestor {
+    pub(crate) attach_number: u64,
+    pub(crate) nonce: Nonce,
+}
+
+/// An earlier index that is kept, with all that it names, until a commit expires it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Retired {
+    /// Its number.
+    pub number: u64,
+    /// Why it is kept.
+    pub reason: RetiredFor,
+    /// None of its objects has a higher generation.
+    pub highest_generation: Generation,
+    /// The Unix second from which it may be expired.
+    pub expires_seconds: u64,
+    /// The generation that created its namespace.
+    pub created: Generation,
+    /// Its incarnation.
+    pub incarnation: Incarnation,
+    /// Its durable position.
+    pub durable: Lsn,
+}
+
+/// Why an index was retired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RetiredFor {
+    /// Its tenant was deleted, and can be undeleted.
+    Deletion,
+    /// A restore replaced it.
+    Restore,
+    /// A backup is copying it.
+    Backup,
+}
+
+/// Identifies the index that a restore or an undelete was made from, so that a repeated request can
+/// tell that it has succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct RestoredFrom {
+    /// That index's incarnation.
+    pub incarnation: Incarnation,
+    /// Its number, which may be one in another bucket.
+    pub number: u64,
+    /// The nonce of the attachment that wrote it.
+    pub nonce: Nonce,
+    /// The position up to which its history was taken.
+    pub lsn: Lsn,
+}
+
+/// What a branch was made from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Source {
+    pub(crate) namespace: Arc<Namespace>,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) branch_point: Lsn,
+    pub(crate) history_from: Lsn,
+}
+
+/// The tenant `child` may name layers of `lender`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Borrower {
+    pub(crate) lender: Arc<Namespace>,
+    pub(crate) child: Arc<Namespace>,
+}
+
+/// The list of retired indexes has no room for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the name already keeps {MOST_RETIRED} deleted or replaced states; wait until one expires, or \
+     delete with --purge"
+)]
+pub struct TooManyRetired;
+
+impl Header {
+    /// What a name's first index follows: a tombstone of number 0, which is never stored.
+    pub(crate) fn unused(tenant: TenantName) -> Header {
+        Header {
+            namespace: Arc::new(Namespace { tenant, created: Generation(0) }),
+            incarnation: Incarnation(0),
+            generation: Generation(0),
+            number: 0,
+            state: IndexState::Tombstone,
+            is_released: true,
+            version: 0,
+            void_below: Generation(0),
+            horizon: Lsn(0),
+            settings: TenantSettings::default(),
+            retired: Vec::new(),
+            restored_from: None,
+            source: None,
+            borrowers: Vec::new(),
+            has_unknown_lists: false,
+            ancestry: Vec::new(),
+            marks: vec![Mark::default()],
+            timeline: Box::default(),
+        }
+    }
+
+    /// The header of the next index, before whatever that index changes.
+    pub(crate) fn next(&self) -> Header {
+        Header { number: self.number.saturating_add(1), ..self.clone() }
+    }
+
+    /// The header of the attach index that follows this index.
+    pub(crate) fn attached(&self, generation: Generation, nonce: Nonce) -> Header {
+        let mut next = Header { generation, is_released: false, ..self.next() };
+        next.ancestry.drain(..(self.ancestry.len() + 1).saturating_sub(MOST_ANCESTORS));
+        next.ancestry.push(Ancestor { attach_number: next.number, nonce });
+        next
+    }
+
+    /// Replaces what describes the tenant by `other`'s, and keeps what describes the name.
+    pub(crate) fn with_tenant_of(self, other: &Header) -> Header {
+        Header {
+            horizon: other.horizon,
+            settings: other.settings,
+            restored_from: other.restored_from,
+            source: other.source.clone(),
+            marks: other.marks.clone(),
+            timeline: other.timeline.clone(),
+            ..self
+        }
+    }
+
+    /// Adds `previous`, which this index directly follows, to the retired indexes.
+    pub(crate) fn retire(
+        &mut self,
+        previous: &Header,
+        reason: RetiredFor,
+        expires_seconds: u64,
+    ) -> Result<(), TooManyRetired> {
+        if self.retired.len() >= MOST_RETIRED {
+            return Err(TooManyRetired);
+        }
+        // An attach index names nothing of its own generation.
+        let highest = previous.generation.0.saturating_sub(previous.is_attach_index().into());
+        self.retired.push(Retired {
+            number: previous.number,
+            reason,
+            highest_generation: Generation(highest),
+            expires_seconds,
+            created: previous.namespace.created,
+            incarnation: previous.incarnation,
+            durable: previous.durable().lsn,
+        });
+        Ok(())
+    }
+
+    /// Drops the retired indexes whose time is over by the leader's clock and by both of `now`'s.
+    pub(crate) fn expire(&mut self, leader_seconds: Option<u64>, now: Moment) {
+        if let Some(seconds) = leader_seconds {
+            self.retired.retain(|it| it.expires_seconds > seconds.min(now.earliest_seconds));
+        }
+    }
+
+    /// The tenant's name.
+    pub fn tenant(&self) -> &TenantName {
+        &self.namespace.tenant
+    }
+
+    /// The index's key.
+    pub fn key(&self) -> String {
+        crate::keys::index(self.tenant(), self.number)
+    }
+
+    /// The end of the log that is saved.
+    pub fn durable(&self) -> Mark {
+        self.marks.last().copied().unwrap_or_default()
+    }
+
+    /// The index's receipt (rule 13).
+    pub fn receipt(&self) -> Receipt {
+        let Ancestor { attach_number, nonce } = self.attachment();
+        Receipt { generation: self.generation, nonce, attach_number, number: self.number }
+    }
+
+    /// What an index records if it is restored from the whole of this one.
+    pub fn as_restore_source(&self) -> RestoredFrom {
+        RestoredFrom {
+            incarnation: self.incarnation,
+            number: self.number,
+            nonce: self.nonce(),
+            lsn: self.durable().lsn,
+        }
+    }
+
+    /// The Unix second from which the first of the retired indexes may be expired.
+    pub fn next_expiry_seconds(&self) -> Option<u64> {
+        self.retired.iter().map(|retired| retired.expires_seconds).min()
+    }
+
+    /// The deleted tenant that an undelete would bring back: this incarnation, or else the latest.
+    pub fn undeletable(&self, incarnation: Option<Incarnation>) -> Option<&Retired> {
+        let mut deleted = self.retired.iter().filter(|it| it.reason == RetiredFor::Deletion);
+        deleted.rfind(|it| incarnation.is_none_or(|wanted| wanted == it.incarnation))
+    }
+
+    /// Whether this is the first index of its attachment, which is never deleted (rule 7).
+    pub fn is_attach_index(&self) -> bool {
+        self.attachment().attach_number == self.number
+    }
+
+    pub(crate) fn attachment(&self) -> Ancestor {
+        self.ancestry.last().copied().unwrap_or_default()
+    }
+
+    pub(crate) fn nonce(&self) -> Nonce {
+        self.attachment().nonce
+    }
+
+    /// Whether another tenant may name this name's layers.
+    pub(crate) fn may_have_borrowers(&self) -> bool {
+        self.has_unknown_lists || !self.borrowers.is_empty()
+    }
+
+    /// How many attachments in a row, just before this one, made no commit.
+    pub(crate) fn attachments_without_commit(&self) -> usize {
+        let pairs = self.ancestry.windows(2).rev();
+        pairs.take_while(|pair| pair[0].attach_number + 1 == pair[1].attach_number).count()
+    }
+}

@@ -1,0 +1,49 @@
+//! The name key, `indexes/TENANT`, which is written before a name's first index and never deleted.
+//!
+//! One listing of these keys gives every name. Versions that kept a root under this key take the
+//! name key for a root of a later format, and so leave the name alone.
+
+use tidewell_types::{Malformed, TenantName};
+
+use crate::errors::{Corruption, NEEDS_UPGRADE};
+use crate::index::fields::{begin, seal, unseal};
+use crate::keys;
+use crate::store::{Condition, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Store, Tries};
+use crate::stored::Indexes;
+
+pub(crate) const NAME_KEY_VERSION: u8 = 3;
+/// A name key of this kind has no fields.
+const PLAIN: u8 = 0;
+/// A name key of this kind was written by the upgrade, and holds the root that it replaced.
+pub(crate) const FROZEN_ROOT: u8 = 1;
+
+/// Every name that has ever been used, in order. Some may have no tenant, or even no index.
+pub async fn list_names(store: &Store) -> Result<Vec<TenantName>, ReadError> {
+    let listed = store.list(None, keys::NAMES, Tries::Many).await;
+    let listed = listed.map_err(|why| ReadError::unavailable(keys::NAMES, why))?;
+    Ok(listed.iter().filter_map(|object| keys::parse_name(&object.key)).collect())
+}
+
+impl Indexes<'_> {
+    /// For a name that has no index, says why it cannot be taken as unused, if its key shows that.
+    pub(crate) async fn check_name_key(self) -> Result<Option<Corruption>, ReadError> {
+        let decode = |body: &[u8]| unseal(body).map(|envelope| (envelope.version, envelope.kind));
+        let key = keys::name(self.tenant);
+        let request = self.request(Operation::Get, &key, 0);
+        let why = match self.store.get_decoded(request, MOST_INDEX_BYTES, decode).await? {
+            Found::Missing | Found::Whole(_, (NAME_KEY_VERSION, PLAIN)) => return Ok(None),
+            Found::Whole(_, (..NAME_KEY_VERSION, _) | (NAME_KEY_VERSION, FROZEN_ROOT)) => NEEDS_UPGRADE,
+            Found::Whole(..) => Malformed::LATER_FORMAT,
+            Found::Unreadable(_, why) => why,
+        };
+        Ok(Some(Corruption { key, why }))
+    }
+
+    /// Writes the name key unless there is one, however long that takes.
+    pub(crate) async fn create_name_key(self) {
+        let key = keys::name(self.tenant);
+        let payload = Payload::from(seal(begin(NAME_KEY_VERSION, PLAIN)).0);
+        let put = || self.store.bucket().put(&key, payload.clone(), Condition::Absent);
+        _ = self.store.send(self.request(Operation::Put, &key, payload.bytes()), put).await;
+    }
+}
