@@ -38,7 +38,8 @@ impl Indexes<'_> {
         header: &Header,
         receipts: &[Receipt],
     ) -> Result<Option<Corruption>, ReadError> {
-        let binding = Vec::from_iter(receipts.iter().filter(|it| it.generation >= header.void_below));
+        let binding =
+            Vec::from_iter(receipts.iter().filter(|it| it.generation >= header.void_below));
         let Some(oldest) = binding.iter().map(|receipt| receipt.attach_number).min() else {
             return Ok(None);
         };

@@ -11,7 +11,7 @@ use tidewell_types::{Generation, IndexState, Nonce, Receipt, TenantName};
 use crate::clock::Tenure;
 use crate::commit::Committer;
 use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
-use crate::index::{Header, Index, IndexBudget, NoRoom, Root};
+use crate::index::{Header, Index, IndexBudget, LayerMap, NoRoom, Root};
 use crate::lookup::Examined;
 use crate::ownership::Ownership;
 use crate::store::{Store, Tries, Version};
@@ -30,8 +30,10 @@ pub struct AttachOptions<'a> {
     /// for a deletion needs none, since it reads no chunk.
     pub budget: Option<IndexBudget<'a>>,
     /// Attaches even a corrupt name, with a *damaged* attach index (rule 15). The generation should
-    /// then be at least the Unix time in milliseconds. A sound name is attached as usual.
+    /// then be at least the Unix time in milliseconds.
     pub force: Option<Force<'a>>,
+    /// Gives up after losing the race for the next number this often.
+    pub most_lost_races: Option<u32>,
 }
 
 /// An operator's consent to give up whatever a corrupt name has lost.
@@ -41,7 +43,7 @@ pub struct Force<'a> {
     pub etag: Option<&'a str>,
 }
 
-/// Why an attach was refused. Trying again will not help, unless that was for want of room.
+/// Why an attach was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AttachError {
     /// The name has reached this generation or a higher one.
@@ -50,6 +52,9 @@ pub enum AttachError {
         /// The generation that another attach must be above.
         stored: Generation,
     },
+    /// An owner keeps committing, and has won the race for the next number too often (rule 6).
+    #[error("another owner keeps committing")]
+    Contended,
     /// The head is not the one that a forced attach names. Nothing has been written.
     #[error("the index has changed since the forced change was asked for")]
     HeadChanged,
@@ -70,6 +75,8 @@ pub struct Attached {
     pub(crate) root: Box<Root>,
     pub(crate) version: Version,
     pub(crate) memory: Charge,
+    /// The strata, if the chunks have been read already.
+    map: Option<LayerMap>,
     replaced_released: bool,
 }
 
@@ -86,8 +93,10 @@ pub async fn attach(
 ) -> Result<Attached, AttachError> {
     let indexes = Indexes { store, tenant, tries: Tries::ForEver };
     let mut lost_number = None;
-    loop {
+    for _ in 0..options.most_lost_races.unwrap_or(u32::MAX) {
         let mut root = Box::new(Box::pin(read_base(indexes, generation, options)).await?);
+        let memory = reserve(options.budget, root.memory_bytes())?;
+        let map = Box::pin(load_early(indexes, &root, options)).await?;
         let replaced_released = root.header.is_released;
         root.header = root.header.attached(generation, Nonce(store.nonce()));
         let now = Tenure::begin(&root.header.timeline).now(store);
@@ -95,7 +104,6 @@ pub async fn attach(
         root.header.timeline.inherit(now, durable);
 
         let number = root.header.number;
-        let memory = reserve(options.budget, root.memory_bytes())?;
         if lost_number.replace(number) == Some(number) {
             // The last try lost to nobody, so the store is at fault. Do not spin.
             store.pause(u32::MAX).await;
@@ -110,9 +118,17 @@ pub async fn attach(
         // The number may have been used and deleted long ago, so only a listing shows who won.
         let head = store.retry_forever(|| indexes.list_head()).await;
         if head.is_some_and(|(head, _)| head == number) {
-            return Ok(Attached { store: store.clone(), root, version, memory, replaced_released });
+            return Ok(Attached {
+                store: store.clone(),
+                root,
+                version,
+                memory,
+                map,
+                replaced_released,
+            });
         }
     }
+    Err(AttachError::Contended)
 }
 
 /// Reads the head, and returns the root that the attach index is to be made from.
@@ -123,17 +139,19 @@ async fn read_base(
 ) -> Result<Root, AttachError> {
     let Indexes { store, tenant, .. } = indexes;
     let examined = store.retry_forever(|| indexes.examine(options.receipts)).await;
-    let gives_up_history = admit(&examined, options.force)?;
+    admit(&examined, options.force)?;
     let mut root = match examined.head {
         Some(Head { root: Ok(root), .. }) => root,
-        Some(Head { number, .. }) => Root::empty(Header { number, ..Header::unused(tenant.clone()) }),
+        Some(Head { number, .. }) => {
+            Root::empty(Header { number, ..Header::unused(tenant.clone()) })
+        }
         None => Root::empty(Header::unused(tenant.clone())),
     };
     let mut stored = root.header.generation;
-    if gives_up_history {
+    if options.force.is_some() {
         stored = stored.max(highest_lost_generation(indexes, options.receipts, generation).await);
         // An owner of the lost indexes may still be answering, whatever an older index says.
-        root.header.is_released &= examined.corruption.is_none();
+        root.header.is_released = false;
         root.header.state = IndexState::Damaged;
     }
     if stored >= generation {
@@ -142,24 +160,38 @@ async fn read_base(
     Ok(root)
 }
 
-/// Decides whether the head may be attached, and returns whether that gives up lost history.
-fn admit(examined: &Examined, force: Option<Force<'_>>) -> Result<bool, AttachError> {
-    let head = examined.head.as_ref();
-    let header = head.and_then(|head| head.root.as_ref().ok()).map(|root| &root.header);
-    let damaged = header.filter(|header| header.state == IndexState::Damaged);
+/// Reads the chunks before the attach index is written, if the last attachment made no commit. A lost
+/// chunk may be the reason, and then every new try would leave one more index that is never deleted.
+async fn load_early(
+    indexes: Indexes<'_>,
+    head: &Root,
+    options: AttachOptions<'_>,
+) -> Result<Option<LayerMap>, Corruption> {
+    let will_load = options.budget.is_some() && options.force.is_none();
+    if !will_load || !head.header.is_attach_index() {
+        return Ok(None);
+    }
+    match indexes.load(head.clone()).await {
+        Ok(index) => Ok(Some(index.map().clone())),
+        Err(IndexError::Corrupt(corruption)) => {
+            // A later commit may have dropped the chunk.
+            let listed = indexes.store.retry_forever(|| indexes.list_head()).await;
+            let is_still_head = listed.is_some_and(|(number, _)| number == head.header.number);
+            if is_still_head { Err(corruption) } else { Ok(None) }
+        }
+        Err(_) => Ok(None),
+    }
+}
+
+/// Decides whether the head may be attached. Not even force replaces another version's format.
+fn admit(examined: &Examined, force: Option<Force<'_>>) -> Result<(), AttachError> {
+    let stored_etag = examined.head.as_ref().map(|head| head.version.bare());
     match (&examined.corruption, force) {
         (Some(corruption), _) if force.is_none() || !corruption.is_damage() => {
             Err(corruption.clone().into())
         }
-        (_, Some(Force { etag })) if etag != head.map(|head| head.version.bare()) => {
-            Err(AttachError::HeadChanged)
-        }
-        (corruption, Some(_)) => Ok(corruption.is_some() || damaged.is_some()),
-        // A damaged head that is not released may have a forced change on its way, to be fenced.
-        (_, None) => match damaged.filter(|header| header.is_released) {
-            Some(header) => Err(Corruption { key: header.key(), why: MARKED_DAMAGED }.into()),
-            None => Ok(false),
-        },
+        (_, Some(Force { etag })) if etag != stored_etag => Err(AttachError::HeadChanged),
+        _ => Ok(()),
     }
 }
 
@@ -198,11 +230,15 @@ impl Attached {
 
     /// Reads the chunks, however long that takes, to go on with the index as it is. It writes nothing.
     /// A damaged index is refused. A tombstone's committer is good only for sweeping.
-    pub async fn load(self) -> Result<Committer, AttachError> {
+    pub async fn load(mut self) -> Result<Committer, AttachError> {
         if self.header().state == IndexState::Damaged {
             return Err(Corruption { key: self.header().key(), why: MARKED_DAMAGED }.into());
         }
-        let index = Box::pin(self.load_root(&self.root)).await?;
+        let loaded = self.map.take().and_then(|map| Index::new(self.header().clone(), map).ok());
+        let index = match loaded {
+            Some(index) => index,
+            None => Box::pin(self.load_root(&self.root)).await?,
+        };
         Ok(Committer::new(self.store, index, self.version, 0, self.memory))
     }
 

@@ -14,7 +14,8 @@ use crate::clock::Tenure;
 use crate::commit::{CommitError, Committer, encode_checked, settle};
 use crate::errors::{Corruption, MARKED_DAMAGED};
 use crate::index::{
-    Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, RetiredFor, Timeline, TooManyRetired,
+    Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, RetiredFor, Timeline,
+    TooManyRetired,
 };
 use crate::keys;
 use crate::store::ReadError;
@@ -34,8 +35,9 @@ pub enum TenantChange {
         /// A damaged tenant is always purged.
         grace: Option<Duration>,
     },
-    /// Brings back this deleted incarnation, or else the latest, under a new incarnation.
-    Undelete(Option<Incarnation>),
+    /// Brings back the retired index of this number, or else the latest deleted tenant, as a new
+    /// incarnation. It keeps the namespace and the marks.
+    Undelete(Option<u64>),
     /// Copies the layers of an index to new keys, and makes them a new incarnation of the name.
     Restore {
         /// Where the layers are. It may be the live bucket.
@@ -45,7 +47,7 @@ pub enum TenantChange {
         /// For how long a live tenant that is replaced is kept.
         grace: Option<Duration>,
     },
-    /// Sets the flag `released` on a tombstone or a damaged index, which its attach cleared (rule S7).
+    /// Sets the flag `released` on a tombstone, which its attach cleared (rule S7).
     /// It leaves the version as it is.
     Release {
         /// As [`Edit::expire_by_seconds`](crate::Edit::expire_by_seconds).
@@ -82,7 +84,7 @@ impl From<AttachError> for ChangeError {
             AttachError::Superseded { stored } => ChangeError::Fenced { stored },
             AttachError::Corrupt(corruption) => corruption.into(),
             AttachError::NoRoom(no_room) => no_room.into(),
-            AttachError::HeadChanged => Error::conflict(error).into(),
+            AttachError::HeadChanged | AttachError::Contended => Error::conflict(error).into(),
         }
     }
 }
@@ -115,12 +117,12 @@ impl TenantChange {
             (Self::Restore { index, .. }, _) if !describes_a_tenant(index.header()) => {
                 Err(Error::invalid(format!("{} has no tenant to restore", index.header().key())))
             }
-            (Self::Undelete(wanted), IndexState::Tombstone) if header.undeletable(*wanted).is_none() => {
+            (Self::Undelete(wanted), IndexState::Tombstone)
+                if header.undeletable(*wanted).is_none() =>
+            {
                 Err(nothing_to_undelete(header))
             }
-            (Self::Delete { .. } | Self::Restore { .. }, _)
-            | (_, IndexState::Tombstone)
-            | (Self::Release { .. }, IndexState::Damaged) => Ok(()),
+            (Self::Delete { .. } | Self::Restore { .. }, _) | (_, IndexState::Tombstone) => Ok(()),
             (_, IndexState::Damaged) => {
                 Err(Corruption { key: header.key(), why: MARKED_DAMAGED }.refusal())
             }
@@ -136,8 +138,7 @@ fn describes_a_tenant(header: &Header) -> bool {
 }
 
 fn nothing_to_undelete(header: &Header) -> Error {
-    let message = format!("{} has no such deleted tenant that is still kept", header.tenant());
-    Error::new(tidewell_types::ErrorCode::NoSuchTenant, message)
+    Error::no_such_tenant(format!("no such deleted tenant {} is still kept", header.tenant()))
 }
 
 impl Attached {
@@ -164,14 +165,18 @@ impl Attached {
         let (header, map) = match change {
             TenantChange::Create(settings) => (self.created(settings), LayerMap::default()),
             TenantChange::Delete { grace } => (self.deleted(grace)?, LayerMap::default()),
-            TenantChange::Undelete(incarnation) => self.undeleted(incarnation, budget).await?,
+            TenantChange::Undelete(number) => self.undeleted(number, budget).await?,
             TenantChange::Restore { store, index, grace } => {
                 self.reserve_instead(budget, index.memory_bytes())?;
                 let header = self.restored(index.header(), grace)?;
                 let map = self.copy_layers(&store, &index, &header, &mut names_used).await?;
                 (header, map)
             }
-            TenantChange::Release { expire_by_seconds } => return self.release(expire_by_seconds).await,
+            TenantChange::Release { expire_by_seconds } => {
+                let mut next = Header { is_released: true, ..self.header().next() };
+                next.expire(expire_by_seconds, Tenure::begin(&next.timeline).now(&self.store));
+                (next, LayerMap::default())
+            }
         };
         let key = header.key();
         let index = Index::new(header, map).map_err(|why| Corruption { key, why })?;
@@ -180,7 +185,11 @@ impl Attached {
         Ok(Committer::new(self.store, index, version, names_used, self.memory))
     }
 
-    fn reserve_instead(&mut self, budget: Option<IndexBudget<'_>>, bytes: u64) -> Result<(), NoRoom> {
+    fn reserve_instead(
+        &mut self,
+        budget: Option<IndexBudget<'_>>,
+        bytes: u64,
+    ) -> Result<(), NoRoom> {
         self.memory.set(0);
         self.memory = reserve(budget, bytes)?;
         Ok(())
@@ -254,10 +263,10 @@ impl Attached {
 
     async fn undeleted(
         &mut self,
-        incarnation: Option<Incarnation>,
+        number: Option<u64>,
         budget: Option<IndexBudget<'_>>,
     ) -> Result<(Header, LayerMap), ChangeError> {
-        let retired = self.header().undeletable(incarnation);
+        let retired = self.header().undeletable(number);
         let number = retired.ok_or_else(|| nothing_to_undelete(self.header()))?.number;
         let found = self.store.retry_forever(|| self.indexes().read(number)).await;
         let (_, root) = found.required(|| keys::index(self.header().tenant(), number))?;
@@ -268,18 +277,5 @@ impl Attached {
         next.restored_from = Some(deleted.header().as_restore_source());
         next.retired.retain(|retired| retired.number != number);
         Ok((next, deleted.map().clone()))
-    }
-
-    /// The stored root keeps a damaged index's strata, for a forced restore. Their chunks may be
-    /// lost, so the committer's index has none, and the sweep of a damaged index deletes nothing.
-    async fn release(mut self, expire_by_seconds: Option<u64>) -> Result<Committer, ChangeError> {
-        let mut next = Header { is_released: true, ..self.header().next() };
-        next.expire(expire_by_seconds, Tenure::begin(&next.timeline).now(&self.store));
-        self.root.header = next.clone();
-        let version = settle(self.indexes(), &next, &self.root.encode().into()).await?;
-        let key = next.key();
-        let index = Index::new(next.with_tenant_of(&self.no_tenant()), LayerMap::default());
-        let index = index.map_err(|why| Corruption { key, why })?;
-        Ok(Committer::new(self.store, index, version, 0, self.memory))
     }
 }

@@ -72,11 +72,11 @@ impl Index {
     /// owner then loses at most ten minutes of that, or else at most half and at most a day.
     pub fn measured_time_due(&self) -> Option<Instant> {
         let tenure = self.tenure()?;
-        let head = self.head();
-        let saved_ms = head.timeline.measured_ms().saturating_sub(tenure.inherited_ms);
+        let header = self.header();
+        let saved_ms = header.timeline.measured_ms().saturating_sub(tenure.inherited_ms);
         let saved = Duration::from_millis(saved_ms);
         // The nonce is random, and keeps tenants that were attached together from committing together.
-        let share = 512 + (head.nonce % 512) as u32;
+        let share = 512 + (header.nonce().0 % 512) as u32;
         let least = if saved.is_zero() { tenure.first_save } else { FIRST_SAVE };
         Some(tenure.began + saved + saved.clamp(least, LONGEST_UNSAVED) * share / 1024)
     }

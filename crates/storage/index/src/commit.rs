@@ -11,12 +11,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_resources::Charge;
-use tidewell_types::{Generation, IndexState, Lsn, Malformed, Mark, TenantSettings};
+use tidewell_types::{Generation, Lsn, Malformed, Mark, TenantSettings};
 
 use crate::clock::Tenure;
 use crate::dropped::{Dropped, SpentIndexes};
-use crate::errors::{Corruption, MARKED_DAMAGED};
-use crate::index::{Change, Header, ImageUses, Index, Plan, Rejection, decode_root, encode_root, plan};
+use crate::errors::Corruption;
+use crate::index::{
+    Change, Header, ImageUses, Index, Plan, Rejection, decode_root, encode_root, plan,
+};
 use crate::ledger::{Ledger, Names, NewObject};
 use crate::ownership::HeadChecker;
 use crate::store::{Found, MOST_INDEX_BYTES, Payload, Store, Tries, Version};
@@ -110,23 +112,33 @@ struct Proposal {
 
 impl Committer {
     /// `index` is confirmed with the ETag `version`, and its attachment has used `names_used` names.
-    pub(crate) fn new(store: Store, index: Index, version: Version, names_used: u64, mut memory: Charge) -> Committer {
+    pub(crate) fn new(
+        store: Store,
+        index: Index,
+        version: Version,
+        names_used: u64,
+        mut memory: Charge,
+    ) -> Committer {
         memory.set(index.memory_bytes());
         let header = index.header();
-        let tenure = Tenure::begin(&header.timeline).after_unsaved(header.attachments_without_commit());
-        let ended = (header.state == IndexState::Damaged)
-            .then(|| Corruption { key: header.key(), why: MARKED_DAMAGED }.into());
+        let tenure =
+            Tenure::begin(&header.timeline).after_unsaved(header.attachments_without_commit());
         let spent = SpentIndexes::starting_at(header);
         let index = Arc::new(index.held(tenure));
         Committer {
-            store,
             image_uses: ImageUses::of(index.map()),
-            ledger: Ledger::new(index.clone(), version, names_used),
+            ledger: Ledger::new(
+                index.clone(),
+                version,
+                names_used,
+                store.options().index_deletion_delay,
+            ),
+            store,
             index,
             open: None,
             spent,
             unreported: Dropped::nothing(),
-            ended,
+            ended: None,
             tenure,
             memory,
         }
@@ -205,7 +217,9 @@ impl Committer {
         let mut inline = uploaded.iter().filter(|uploaded| uploaded.inline.is_some());
         match (inline.next(), inline.next()) {
             (_, Some(_)) => return Err(Rejection::TwoInlineLayers),
-            (Some(only), None) => only.layer.place.set_index_number(self.index.number().saturating_add(1)),
+            (Some(only), None) => {
+                only.layer.place.set_index_number(self.index.number().saturating_add(1))
+            }
             (None, None) => {}
         }
         Ok(())
@@ -256,7 +270,11 @@ pub(crate) fn encode_checked(index: &Index) -> Result<Bytes, Rejection> {
 }
 
 /// Sends a proposal until it is committed or fenced, and returns its ETag if it is committed.
-pub(crate) async fn settle(indexes: Indexes<'_>, header: &Header, object: &Payload) -> Result<Version, CommitError> {
+pub(crate) async fn settle(
+    indexes: Indexes<'_>,
+    header: &Header,
+    object: &Payload,
+) -> Result<Version, CommitError> {
     let found = match indexes.create(header, object).await {
         Creation::Stored(version) => return Ok(version),
         Creation::Taken(found) => *found,

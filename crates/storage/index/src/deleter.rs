@@ -18,9 +18,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::commit::Dropped;
+use crate::dropped::Dropped;
 use crate::keys;
-use crate::stored::INDEX_DELETION_DELAY;
 use crate::store::{DELETE_BATCH_KEYS, Store};
 
 /// How long dropped layers are gathered before they are looked at, which makes batches.
@@ -31,8 +30,6 @@ const SLOWEST_LOOK: Duration = Duration::from_secs(1);
 const MOST_QUEUED_KEYS: usize = 1_000_000;
 /// One commit can drop tens of thousands of layers, and releasing each starts the removal of its files.
 const LAYERS_PER_TURN: usize = 64;
-/// How long old indexes are gathered into one batch, once the first of them is due.
-const INDEX_BATCH_WAIT: Duration = Duration::from_secs(10);
 
 /// One for a whole server. Clones share the queue.
 #[derive(Clone)]
@@ -153,7 +150,8 @@ impl Deleter {
     pub async fn run(&self, stop: CancellationToken) {
         let work = futures::future::join3(
             self.watch_pins(),
-self.delete_released(), self.delete_old_indexes(),
+            self.delete_released(),
+            self.delete_old_indexes(),
         );
         stop.run_until_cancelled(work).await;
         self.0.arrived.lock().clear();
@@ -163,7 +161,7 @@ self.delete_released(), self.delete_old_indexes(),
 
     async fn watch_pins(&self) {
         let mut pinned = Vec::<Pinned>::new();
-let mut wait = FIRST_LOOK;
+        let mut wait = FIRST_LOOK;
         loop {
             wait = tokio::select! {
                 biased;
@@ -187,7 +185,9 @@ let mut wait = FIRST_LOOK;
             match Arc::try_unwrap(layer) {
                 Ok(layer) => {
                     on_released(&layer);
-                    if !spared.contains(&layer.object) { self.release(layer.key(), done); }
+                    if !spared.contains(&layer.object) {
+                        self.release(layer.key(), done);
+                    }
                 }
                 Err(layer) => layers.push(layer),
             }
@@ -199,7 +199,9 @@ let mut wait = FIRST_LOOK;
 
     fn release(&self, key: String, done: &Arc<DropGuard>) {
         if key.starts_with(keys::INDEXES) {
-            self.0.old_indexes.push(key, Instant::now() + INDEX_DELETION_DELAY);
+            self.0
+                .old_indexes
+                .push(key, Instant::now() + self.0.store.options().index_deletion_delay);
             self.0.old_indexes.has_keys.notify_one();
         } else {
             self.0.released.push(key, done.clone());
@@ -226,7 +228,9 @@ let mut wait = FIRST_LOOK;
                 queue.has_keys.notified().await;
                 continue;
             };
-            tokio::time::sleep_until(first_due + INDEX_BATCH_WAIT).await;
+            // Waiting a little longer than needed gathers a batch.
+            tokio::time::sleep_until(first_due + self.0.store.options().index_deletion_delay / 12)
+                .await;
             let now = Instant::now();
             let (keys, _) = queue.take_batch(|&due| due <= now);
             self.0.store.delete(None, &keys).await;

@@ -84,7 +84,9 @@ pub(crate) struct SpentIndexes(Vec<(u64, Weak<Layer>)>);
 impl SpentIndexes {
     /// For a committer that begins with an attach index, or with the change that follows one.
     pub(crate) fn starting_at(header: &Header) -> SpentIndexes {
-        SpentIndexes(Vec::from_iter((!header.is_attach_index()).then(|| (header.number, Weak::new()))))
+        SpentIndexes(Vec::from_iter(
+            (!header.is_attach_index()).then(|| (header.number, Weak::new())),
+        ))
     }
 
     pub(crate) fn add_without_layer(&mut self, number: u64) {

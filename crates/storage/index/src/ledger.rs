@@ -17,7 +17,6 @@ use tokio::time::Instant;
 
 use crate::index::Index;
 use crate::store::Version;
-use crate::stored::INDEX_DELETION_DELAY;
 
 pub(crate) struct Ledger {
     namespace: Arc<Namespace>,
@@ -34,8 +33,9 @@ struct State {
     claimed: HashSet<u64>,
     /// Each index here had been confirmed by its time. Both rise.
     recently_confirmed: VecDeque<(Instant, u64)>,
-    /// An index that was confirmed at least [`INDEX_DELETION_DELAY`] ago, or 0.
+    /// An index that was confirmed at least `deletion_delay` ago, or 0.
     long_confirmed: u64,
+    deletion_delay: Duration,
 }
 
 impl State {
@@ -50,7 +50,7 @@ impl State {
     }
 
     fn age(&mut self) {
-        let is_old = |(by, _): &mut (Instant, u64)| by.elapsed() >= INDEX_DELETION_DELAY;
+        let is_old = |(by, _): &mut (Instant, u64)| by.elapsed() >= self.deletion_delay;
         while let Some((_, number)) = self.recently_confirmed.pop_front_if(is_old) {
             self.long_confirmed = number;
         }
@@ -69,7 +69,8 @@ pub(crate) struct Needs {
 impl Needs {
     /// Whether the object, or an upload of it, belongs to work that may still end in a commit.
     pub(crate) fn may_be_added(&self, name: &ObjectName) -> bool {
-        let is_unfinished = name.counter >= self.next_counter || self.claimed.contains(&name.counter);
+        let is_unfinished =
+            name.counter >= self.next_counter || self.claimed.contains(&name.counter);
         let own = self.index.generation();
         name.generation > own || name.generation == own && is_unfinished
     }
@@ -79,7 +80,12 @@ impl Ledger {
     /// The times of commits are rounded up by at most this, which bounds how many are remembered.
     pub(crate) const TIME_GRAIN: Duration = Duration::from_secs(1);
 
-    pub(crate) fn new(index: Arc<Index>, version: Version, next_counter: u64) -> Arc<Ledger> {
+    pub(crate) fn new(
+        index: Arc<Index>,
+        version: Version,
+        next_counter: u64,
+        deletion_delay: Duration,
+    ) -> Arc<Ledger> {
         let mut state = State {
             confirmed: index.clone(),
             version,
@@ -87,6 +93,7 @@ impl Ledger {
             claimed: HashSet::default(),
             recently_confirmed: VecDeque::new(),
             long_confirmed: 0,
+            deletion_delay,
         };
         state.note_confirmation();
         Arc::new(Ledger {

@@ -2,7 +2,7 @@
 
 use tidewell_types::{Generation, IndexState, Receipt, TenantName};
 
-use crate::errors::{BEHIND_ITS_OBJECTS, Corruption};
+use crate::errors::{BEHIND_ITS_OBJECTS, Corruption, MARKED_DAMAGED};
 use crate::index::Header;
 use crate::keys;
 use crate::store::{Operation, ReadError, Store, Tries};
@@ -14,12 +14,16 @@ pub struct Lookup {
     /// The head's ETag, which a forced change must name. `None` if the name has no index.
     pub etag: Option<String>,
     /// The head, or `None` if the name has never been used. An error means that the head cannot be
-    /// read or has gone back. A head in the state [`IndexState::Damaged`] is returned as it is.
+    /// read, has gone back, or is marked as damaged.
     pub head: Result<Option<Header>, Corruption>,
 }
 
 /// Reads a name's head, with a few attempts. It must descend from all of `receipts`.
-pub async fn lookup(store: &Store, tenant: &TenantName, receipts: &[Receipt]) -> Result<Lookup, ReadError> {
+pub async fn lookup(
+    store: &Store,
+    tenant: &TenantName,
+    receipts: &[Receipt],
+) -> Result<Lookup, ReadError> {
     let indexes = Indexes { store, tenant, tries: Tries::Few };
     let Examined { head, corruption, .. } = Box::pin(indexes.examine(receipts)).await?;
     Ok(Lookup {
@@ -76,8 +80,9 @@ impl Indexes<'_> {
             None if receipts.is_empty() => self.check_name_key().await,
             None => self.check_receipts(&Header::unused(self.tenant.clone()), receipts).await,
             Some(Err(corruption)) => Ok(Some(corruption.clone())),
-            // It already says that receipts fail, and a forced change may be on its way to void them.
-            Some(Ok(root)) if root.header.state == IndexState::Damaged => Ok(None),
+            Some(Ok(root)) if root.header.state == IndexState::Damaged => {
+                Ok(Some(Corruption { key: root.header.key(), why: MARKED_DAMAGED }))
+            }
             Some(Ok(root)) => self.check_receipts(&root.header, receipts).await,
         }
     }

@@ -8,7 +8,9 @@ use tidewell_types::{Malformed, TenantName};
 use crate::errors::{Corruption, NEEDS_UPGRADE};
 use crate::index::fields::{begin, seal, unseal};
 use crate::keys;
-use crate::store::{Condition, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Store, Tries};
+use crate::store::{
+    Condition, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Store, Tries,
+};
 use crate::stored::Indexes;
 
 pub(crate) const NAME_KEY_VERSION: u8 = 3;
@@ -32,7 +34,9 @@ impl Indexes<'_> {
         let request = self.request(Operation::Get, &key, 0);
         let why = match self.store.get_decoded(request, MOST_INDEX_BYTES, decode).await? {
             Found::Missing | Found::Whole(_, (NAME_KEY_VERSION, PLAIN)) => return Ok(None),
-            Found::Whole(_, (..NAME_KEY_VERSION, _) | (NAME_KEY_VERSION, FROZEN_ROOT)) => NEEDS_UPGRADE,
+            Found::Whole(_, (..NAME_KEY_VERSION, _) | (NAME_KEY_VERSION, FROZEN_ROOT)) => {
+                NEEDS_UPGRADE
+            }
             Found::Whole(..) => Malformed::LATER_FORMAT,
             Found::Unreadable(_, why) => why,
         };

@@ -70,7 +70,11 @@ impl HeadChecker {
 impl Indexes<'_> {
     /// Whether the head is the index `confirmed`, whose ETag is `version`, or a later one of the
     /// same attachment.
-    pub(crate) async fn check_owner(self, confirmed: Receipt, version: &Version) -> Result<Ownership, ReadError> {
+    pub(crate) async fn check_owner(
+        self,
+        confirmed: Receipt,
+        version: &Version,
+    ) -> Result<Ownership, ReadError> {
         let listed = self.list_head().await?;
         let shown = listed.as_ref().map(|(number, listed)| (*number, listed.version.bare()));
         if shown == Some((confirmed.number, version.bare())) {
@@ -90,9 +94,10 @@ impl Indexes<'_> {
             // Only a later attachment can have written a later format.
             Some(Err(later)) if !later.is_damage() => Ownership::Fenced { stored: own.generation },
             Some(Err(corruption)) => Ownership::Corrupt(corruption),
-            Some(Ok(_)) | None => {
-                Ownership::Corrupt(Corruption { key: keys::index(self.tenant, own.number), why: ROLLED_BACK })
-            }
+            Some(Ok(_)) | None => Ownership::Corrupt(Corruption {
+                key: keys::index(self.tenant, own.number),
+                why: ROLLED_BACK,
+            }),
         }
     }
 }

@@ -27,7 +27,11 @@ const COPY_ATTEMPTS: u32 = 4;
 
 impl Attached {
     /// The header of the index that restores `source`.
-    pub(crate) fn restored(&self, source: &Header, grace: Option<Duration>) -> Result<Header, Error> {
+    pub(crate) fn restored(
+        &self,
+        source: &Header,
+        grace: Option<Duration>,
+    ) -> Result<Header, Error> {
         let mut next = self.changed(IndexState::Live, source);
         self.retire_in(&mut next, RetiredFor::Restore, grace)?;
         if self.header().state != IndexState::Live {
@@ -35,7 +39,8 @@ impl Attached {
         }
         // With a fresh digest, no writer of the source's later history can continue here.
         let lsn = source.durable().lsn;
-        let digest = if lsn == Lsn(0) { Digest::default() } else { Digest(self.store.nonce() as u64) };
+        let digest =
+            if lsn == Lsn(0) { Digest::default() } else { Digest(self.store.nonce() as u64) };
         next.marks = vec![Mark { lsn, digest }];
         next.source = None;
         next.restored_from = Some(source.as_restore_source());
@@ -75,23 +80,37 @@ impl Attached {
     }
 }
 
-fn with_copies(source: &Index, copies: &HashMap<ObjectName, Arc<Layer>>) -> Result<Vec<Stratum>, Rejection> {
-    let copy = |tile: &Tile| Tile { first_page: tile.first_page, layer: copies[&tile.layer.object].clone() };
+fn with_copies(
+    source: &Index,
+    copies: &HashMap<ObjectName, Arc<Layer>>,
+) -> Result<Vec<Stratum>, Rejection> {
+    let copy = |tile: &Tile| Tile {
+        first_page: tile.first_page,
+        layer: copies[&tile.layer.object].clone(),
+    };
     let strata = source.map().iter().map(|it| it.with_tiles(it.tiles().iter().map(copy).collect()));
     Ok(strata.collect::<Result<_, _>>()?)
 }
 
 /// The copy keeps the layer's id, which seeds the checksums inside it.
-async fn copy_layer(from: &Store, to: &Store, layer: &Layer, name: ObjectName) -> Result<Arc<Layer>, ChangeError> {
+async fn copy_layer(
+    from: &Store,
+    to: &Store,
+    layer: &Layer,
+    name: ObjectName,
+) -> Result<Arc<Layer>, ChangeError> {
     let copy = Arc::new(Layer { object: name, place: LayerPlace::default(), ..layer.clone() });
     let mut wrong_copies = 0;
     while wrong_copies < COPY_ATTEMPTS {
         let mut download = from.download(layer, 0..layer.bytes, Priority::Background);
-        let mut upload = to.upload(NewObject::unclaimed(copy.object.clone(), copy.id)).sending_at_most(0);
+        let mut upload =
+            to.upload(NewObject::unclaimed(copy.object.clone(), copy.id)).sending_at_most(0);
         for start in (0..layer.bytes).step_by(PIECE_BYTES as usize) {
             match download.next(PIECE_BYTES.min(layer.bytes - start) as usize).await {
                 Ok(piece) => upload.push(piece).await,
-                Err(ReadError::Missing { key }) => return Err(Corruption { key, why: MISSING }.into()),
+                Err(ReadError::Missing { key }) => {
+                    return Err(Corruption { key, why: MISSING }.into());
+                }
                 Err(error) => return Err(ChangeError::Unavailable(error)),
             }
         }

@@ -6,7 +6,9 @@ use tidewell_types::{Generation, Malformed, Revocation, RevocationId, put_varint
 
 use crate::index::fields::{Envelope, begin, list, put_tenant, seal, tenant, unseal};
 use crate::keys;
-use crate::store::{Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries};
+use crate::store::{
+    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+};
 
 const VERSION: u8 = 4;
 const KIND: u8 = 3;
@@ -44,7 +46,10 @@ pub async fn list_revocations(store: &Store) -> Result<Vec<RevocationId>, ReadEr
 }
 
 /// Reads one revocation.
-pub async fn read_revocation(store: &Store, id: RevocationId) -> Result<StoredRevocation, ReadError> {
+pub async fn read_revocation(
+    store: &Store,
+    id: RevocationId,
+) -> Result<StoredRevocation, ReadError> {
     let key = keys::revocation(id);
     let request = request(Operation::Get, &key, 0);
     Ok(match store.get_decoded(request, MOST_BYTES, |body| decode(id, body)).await? {
@@ -78,6 +83,8 @@ fn decode(id: RevocationId, body: &[u8]) -> Result<Revocation, Malformed> {
     if (version, kind) != (VERSION, KIND) || fields.u128()? != id.0 {
         return Err(Malformed("it is not the revocation that its key names"));
     }
-    let names = list(&mut fields, usize::MAX, |fields| Ok((tenant(fields)?, Generation(fields.varint()?))))?;
+    let names = list(&mut fields, usize::MAX, |fields| {
+        Ok((tenant(fields)?, Generation(fields.varint()?)))
+    })?;
     fields.finish().map(|()| Revocation { id, names: names.into_iter().collect() })
 }

@@ -3,20 +3,20 @@
 //! An object is reported as damaged only if the store said so, and if the index names it both
 //! before and after. A request that got no answer is reported as that, never as a missing object.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use futures::StreamExt;
 use serde::Serialize;
 use tidewell_layer::{Layer, Stratum};
-use tidewell_types::{Floor, Generation, TenantName};
+use tidewell_types::{Generation, IndexState, TenantName};
 
-use crate::index::Index;
+use crate::errors::{IndexError, MARKED_DAMAGED};
+use crate::index::{Header, Index};
 use crate::keys;
-use crate::markers::Markers;
-use crate::store::{Failure, Listed, Priority, ReadError, Store, Tries, UnfinishedUpload};
-use crate::stored::{IndexError, read_index};
+use crate::store::{Operation, Priority, ReadError, Request, Store, Tries, UnfinishedUpload};
+use crate::stored::{Indexes, read_head};
 
 const TENANTS_IN_FLIGHT: usize = 32;
 /// A deep scrub holds each layer in memory while it checks it.
@@ -47,7 +47,7 @@ pub struct ScrubReport {
     pub damaged: Vec<Finding>,
     /// What could not be checked, because the store gave no answer or its format is a later one.
     pub unchecked: Vec<Finding>,
-    /// Objects that no index names. They do no harm.
+    /// Layers, chunks and heat maps that neither a head nor a retired index names. They do no harm.
     pub orphans: Vec<Orphan>,
     /// Multipart uploads that are in progress, or were abandoned.
     pub unfinished_uploads: Vec<UnfinishedUpload>,
@@ -69,8 +69,7 @@ pub struct Orphan {
     pub key: String,
     /// Its size.
     pub bytes: u64,
-    /// Whether its generation is over. If not, its owner may be about to commit it. Nothing is garbage
-    /// under an index that may have gone back.
+    /// Whether its generation is over. If not, its owner may be about to commit it.
     pub garbage: bool,
 }
 
@@ -90,10 +89,19 @@ impl ScrubReport {
         self.orphans.extend(other.orphans);
     }
 
-    fn note(&mut self, error: ReadError) {
-        match error {
-            ReadError::Missing { key } => self.damaged.push(finding(key, "it is missing")),
-            ReadError::Unavailable { key, why } => self.unchecked.push(finding(key, why)),
+    fn note(&mut self, error: impl Into<IndexError>) {
+        match error.into() {
+            IndexError::Unavailable(ReadError::Missing { key }) => {
+                self.damaged.push(finding(key, "it is missing"))
+            }
+            IndexError::Unavailable(ReadError::Unavailable { key, why }) => {
+                self.unchecked.push(finding(key, why))
+            }
+            IndexError::Corrupt(it) if it.is_damage() => self.damaged.push(finding(it.key, it.why)),
+            IndexError::Corrupt(it) => self.unchecked.push(finding(it.key, it.why)),
+            IndexError::Missing(tenant) | IndexError::Deleted { tenant, .. } => {
+                self.damaged.push(finding(keys::indexes_of(&tenant), "it is missing"));
+            }
         }
     }
 }
@@ -113,49 +121,40 @@ pub async fn scrub(
     let mut report = ScrubReport::default();
     let (tenants, prefix) = match &options.tenant {
         Some(tenant) => (BTreeSet::from([tenant.clone()]), keys::objects_of(tenant)),
-        None => (tenants(store, &mut report).await?, keys::OBJECTS.to_owned()),
+        None => (tenants(store).await?, keys::OBJECTS.to_owned()),
     };
     let uploads = store.list_uploads(None, &prefix, Tries::Many).await;
     report.unfinished_uploads = uploads.map_err(|why| ReadError::unavailable(&prefix, why))?;
-    let (total, deep) = (tenants.len(), options.deep);
+    let total = tenants.len();
     let mut audits = futures::stream::iter(tenants)
-        .map(|tenant| async move { Audit { store, tenant: &tenant, deep }.run().await })
-        .buffer_unordered(if deep { DEEP_TENANTS_IN_FLIGHT } else { TENANTS_IN_FLIGHT })
+        .map(|tenant| async move { Audit { store, tenant: &tenant, options }.run().await })
+        .buffer_unordered(if options.deep { DEEP_TENANTS_IN_FLIGHT } else { TENANTS_IN_FLIGHT })
         .enumerate();
     while let Some((done, audit)) = audits.next().await {
         report.add(audit);
         progress(done + 1, total);
     }
     report.damaged.sort();
+    report.damaged.dedup();
     report.unchecked.sort();
     report.orphans.sort();
     Ok(report)
 }
 
-/// Every name that has an index, an object or a floor marker.
-async fn tenants(
-    store: &Store,
-    report: &mut ScrubReport,
-) -> Result<BTreeSet<TenantName>, ReadError> {
-    let indexes = store.list(None, keys::INDEXES, Tries::Many).await;
-    let indexes = indexes.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
+/// Every name that has a name key, an index or an object.
+async fn tenants(store: &Store) -> Result<BTreeSet<TenantName>, ReadError> {
     let tenant_of = |key: &str| {
         let tenant = keys::parse_object(key)?.namespace.tenant.clone();
         let common = keys::objects_of(&tenant);
         Some((tenant, common))
     };
-    let tenants = store.list_groups(None, keys::OBJECTS, Tries::Many, tenant_of).await;
+    let request = Request::chore(Operation::List, None, keys::OBJECTS, Tries::Many);
+    let tenants = store.list_groups(request, tenant_of).await;
     let mut tenants = tenants.map_err(|why| ReadError::unavailable(keys::OBJECTS, why))?;
-    tenants.extend(indexes.iter().filter_map(|object| keys::parse_index(&object.key)));
-    let marked_of = |key: &str| {
-        let (tenant, _) = keys::parse_marker(key)?;
-        let common = keys::floors_of(&tenant);
-        Some((tenant, common))
-    };
-    match store.list_groups(None, keys::FLOORS, Tries::Many, marked_of).await {
-        Ok(marked) => tenants.extend(marked),
-        Err(why) => report.unchecked.push(finding(keys::FLOORS, why)),
-    }
+    tenants.extend(crate::list_names(store).await?);
+    let folders = store.list_folders(keys::INDEXES, Tries::Many).await;
+    let folders = folders.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
+    tenants.extend(folders.iter().filter_map(|folder| folder.parse().ok()));
     Ok(tenants)
 }
 
@@ -163,96 +162,93 @@ async fn tenants(
 struct Audit<'a> {
     store: &'a Store,
     tenant: &'a TenantName,
-    deep: bool,
+    options: &'a ScrubOptions,
 }
 
 impl Audit<'_> {
     async fn run(self) -> ScrubReport {
         let mut report = ScrubReport::default();
-        // Only a root that is read after the listing must explain every marker.
-        let markers = Markers::try_list(self.store, self.tenant, Tries::Many).await;
-        let index = read_index(self.store, self.tenant).await;
-        let mut listed = Vec::new();
-        for prefix in [keys::objects_of(self.tenant), keys::heat_of(self.tenant)] {
-            match self.store.list(Some(self.tenant), &prefix, Tries::Many).await {
-                Ok(more) => listed.extend(more),
-                Err(why) => return ScrubReport { unchecked: vec![finding(prefix, why)], ..report },
-            }
-        }
-        match index {
-            Ok(index) => {
-                report = self.check(&index, listed).await;
-                let head = index.head();
-                self.note_rollback(&mut report, head.floor(), markers, |it| {
-                    it.unexplained(head).max()
-                });
-            }
-            Err(IndexError::Deleted { stored, .. }) => {
-                report.tombstones = 1;
-                report.orphans = listed.into_iter().map(|object| orphan(object, stored)).collect();
-                self.note_rollback(&mut report, (stored, 0).into(), markers, |it| {
-                    it.above_tombstone(stored)
-                });
-            }
-            Err(IndexError::Missing(_)) => {
-                report.note(ReadError::Missing { key: keys::index(self.tenant) });
-            }
-            Err(IndexError::Corrupt(later)) if !later.is_damage() => {
-                report.unchecked.push(finding(later.key, later.why));
-            }
-            Err(IndexError::Corrupt(corruption)) => {
-                report.damaged.push(finding(corruption.key, corruption.why));
-            }
-            Err(IndexError::Unavailable(error)) => report.note(error),
+        match self.check_name(&mut report).await {
+            Ok(()) => {}
+            // A creation can stop between the name key and the first index.
+            Err(IndexError::Missing(_)) if self.options.tenant.is_none() => {}
+            Err(error) => report.note(error),
         }
         report
     }
 
-    /// Reports an index at `stored` that has gone back. Its newest version may name any orphan.
-    fn note_rollback(
-        self,
-        report: &mut ScrubReport,
-        stored: Floor,
-        markers: Result<Markers, Failure>,
-        unexplained: impl FnOnce(&Markers) -> Option<Floor>,
-    ) {
-        let unreached = |markers: Markers| {
-            unexplained(&markers).max(markers.floor_of_mixed_tenants().filter(|&it| stored < it))
-        };
-        match markers.map(unreached) {
-            Ok(None) => return,
-            Ok(Some(floor)) => {
-                let why = format!("it has gone back from {floor} or later");
-                report.damaged.push(finding(keys::index(self.tenant), why));
-            }
-            Err(why) => report.unchecked.push(finding(keys::floors_of(self.tenant), why)),
-        }
-        report.orphans.iter_mut().for_each(|orphan| orphan.garbage = false);
+    fn indexes(&self) -> Indexes<'_> {
+        Indexes { store: self.store, tenant: self.tenant, tries: Tries::Many }
     }
 
-    async fn check(self, index: &Index, listed: Vec<Listed>) -> ScrubReport {
-        let (layers, layer_bytes) = (index.map().layer_count() as u64, index.map().bytes());
-        let mut report = ScrubReport { tenants: 1, layers, layer_bytes, ..ScrubReport::default() };
-        let mut unnamed: HashMap<_, _> = listed.into_iter().map(|o| (o.key, o.bytes)).collect();
-        // A heat map is only a hint, so neither its absence nor its content can be damage.
-        unnamed.remove(&keys::heat(index.namespace()));
+    /// If it fails it reports no orphans, since an index that is lost or unread may name any object.
+    async fn check_name(self, report: &mut ScrubReport) -> Result<(), IndexError> {
+        if let Some(corruption) = self.indexes().examine(&[]).await?.corruption {
+            return Err(corruption.into());
+        }
+        let head = read_head(self.store, self.tenant).await?;
+        let header = head.header();
+        let mut listed = BTreeMap::new();
+        for prefix in [keys::objects_of(self.tenant), keys::heat_of(self.tenant)] {
+            let objects = self.store.list(Some(self.tenant), &prefix, Tries::Many).await;
+            let objects = objects.map_err(|why| ReadError::unavailable(&prefix, why))?;
+            listed.extend(objects.into_iter().map(|object| (object.key, object.bytes)));
+        }
+        match header.state {
+            IndexState::Damaged => report.damaged.push(finding(header.key(), MARKED_DAMAGED)),
+            IndexState::Tombstone => report.tombstones = 1,
+            IndexState::Live | IndexState::Pending | IndexState::Failed => {
+                report.tenants = 1;
+                report.layers = head.map().layer_count() as u64;
+                report.layer_bytes = head.map().bytes();
+                // A heat map is only a hint, so neither its absence nor its content can be damage.
+                listed.remove(&keys::heat(head.namespace()));
+            }
+        }
+        let mut unnamed = listed.clone();
+        let mut found = self.check_index(&head, &listed, &mut unnamed).await;
+        for retired in &header.retired {
+            match crate::read_index_at(self.store, self.tenant, retired.number).await {
+                Ok(index) => found.add(self.check_index(&index, &listed, &mut unnamed).await),
+                Err(error) => {
+                    found.note(error);
+                    unnamed.clear();
+                }
+            }
+        }
+        if !found.damaged.is_empty() {
+            self.forgive_dropped(&mut found).await;
+        }
+        report.add(found);
+        if header.state != IndexState::Damaged && !header.may_have_borrowers() {
+            report.orphans =
+                unnamed.into_iter().map(|(key, bytes)| orphan(key, bytes, header)).collect();
+        }
+        Ok(())
+    }
+
+    /// Checks the layers of one index, and takes all that it names out of `unnamed`.
+    async fn check_index(
+        self,
+        index: &Index,
+        listed: &BTreeMap<String, u64>,
+        unnamed: &mut BTreeMap<String, u64>,
+    ) -> ScrubReport {
         for chunk in index.map().chunks() {
             unnamed.remove(&chunk.key());
         }
-        let checks = layers_of(index).into_iter().map(|(key, layer)| (layer, unnamed.remove(&key)));
-        let checks = checks.map(|(layer, listed_bytes)| self.check_layer(layer, listed_bytes));
-        let checks = futures::stream::iter(checks.collect::<Vec<_>>());
-        let results: Vec<_> = checks.buffer_unordered(DEEP_LAYERS_IN_FLIGHT).collect().await;
-        for result in results {
+        let mut checks = Vec::new();
+        for (key, layer) in layers_of(index) {
+            unnamed.remove(&key);
+            checks.push(self.check_layer(layer, listed.get(&key).copied()));
+        }
+        let mut results = futures::stream::iter(checks).buffer_unordered(DEEP_LAYERS_IN_FLIGHT);
+        let mut report = ScrubReport::default();
+        while let Some(result) = results.next().await {
             match result {
                 Ok(damage) => report.damaged.extend(damage),
                 Err(error) => report.note(error),
             }
-        }
-        let unnamed = unnamed.into_iter().map(|(key, bytes)| Listed { key, bytes, version: crate::Version(String::new()) });
-        report.orphans = unnamed.map(|object| orphan(object, index.generation())).collect();
-        if !report.damaged.is_empty() {
-            self.forgive_dropped(&mut report).await;
         }
         report
     }
@@ -263,60 +259,68 @@ impl Audit<'_> {
         layer: &Layer,
         listed_bytes: Option<u64>,
     ) -> Result<Option<Finding>, ReadError> {
-        let Layer { object, bytes, .. } = layer;
+        let bytes = layer.bytes;
         match listed_bytes {
-            Some(listed) if listed != *bytes => {
-                return Ok(Some(finding(object, format!("it has {listed} bytes, not {bytes}"))));
+            Some(listed) if listed != bytes => {
+                return Ok(Some(finding(
+                    layer.key(),
+                    format!("it has {listed} bytes, not {bytes}"),
+                )));
             }
             Some(_) => {}
-            // A borrowed layer is under another prefix, so ask for it by name.
+            // An inline or borrowed layer is under another prefix, so ask for its last byte.
             None => {
-                let last_byte = bytes.saturating_sub(1)..*bytes;
-                self.store.read(layer, last_byte, Priority::Background).await?;
+                _ = self
+                    .store
+                    .read(layer, bytes.saturating_sub(1)..bytes, Priority::Background)
+                    .await?
             }
         }
-        if self.deep { self.verify(layer).await } else { Ok(None) }
+        if self.options.deep { self.verify(layer).await } else { Ok(None) }
     }
 
     /// Downloads a layer and checks all of it.
     async fn verify(self, layer: &Layer) -> Result<Option<Finding>, ReadError> {
-        let Layer { object, bytes, .. } = layer;
         let download = || async {
-            self.store.download(layer, 0..*bytes, Priority::Background).next(*bytes as usize).await
+            self.store
+                .download(layer, 0..layer.bytes, Priority::Background)
+                .next(layer.bytes as usize)
+                .await
         };
         let verify = |file: &Bytes| tidewell_layer::verify(layer, file);
-        let checked = self
-            .store
-            .read_checked(layer, Priority::Background, download, verify, |error| error)
-            .await?;
-        Ok(checked.err().map(|why| finding(object, why)))
+        let checked =
+            self.store.read_checked(layer, Priority::Background, download, verify, |error| error);
+        Ok(checked.await?.err().map(|why| finding(layer.key(), why)))
     }
 
-    /// Withdraws the findings about layers that a commit has dropped since the index was read.
+    /// Withdraws the findings about objects that a commit has dropped since the head was read.
     async fn forgive_dropped(self, report: &mut ScrubReport) {
-        match read_index(self.store, self.tenant).await {
-            Ok(index) => {
-                let named: HashSet<_> = layers_of(&index).into_keys().collect();
-                report.damaged.retain(|finding| named.contains(&finding.key));
+        let mut dropped = BTreeSet::from_iter(report.damaged.iter().map(|it| it.key.clone()));
+        let read_again = async {
+            let head = read_head(self.store, self.tenant).await?;
+            layers_of(&head).keys().for_each(|key| _ = dropped.remove(key));
+            for retired in &head.header().retired {
+                self.indexes()
+                    .visit_stored_keys(retired.number, |key| _ = dropped.remove(&key))
+                    .await?;
             }
-            Err(IndexError::Deleted { .. }) => report.damaged.clear(),
-            Err(IndexError::Unavailable(_)) => report.unchecked.append(&mut report.damaged),
-            Err(IndexError::Corrupt(later)) if !later.is_damage() => {
-                report.unchecked.append(&mut report.damaged);
-            }
-            Err(IndexError::Missing(_) | IndexError::Corrupt(_)) => {}
+            Ok(())
+        };
+        match read_again.await {
+            Ok(()) => report.damaged.retain(|finding| !dropped.contains(&finding.key)),
+            Err(IndexError::Corrupt(corruption)) if corruption.is_damage() => {}
+            Err(_) => report.unchecked.append(&mut report.damaged),
         }
     }
 }
 
 fn layers_of(index: &Index) -> HashMap<String, &Layer> {
     let layers = index.map().iter().flat_map(Stratum::tiles).map(|tile| &*tile.layer);
-    layers.map(|layer| (layer.object.to_string(), layer)).collect()
+    layers.map(|layer| (layer.key(), layer)).collect()
 }
 
-fn orphan(Listed { key, bytes, .. }: Listed, stored: Generation) -> Orphan {
-    let of_heat = keys::parse_heat(&key).map(|incarnation| Generation(incarnation.0));
-    let generation = keys::parse_object(&key).map(|name| name.generation).or(of_heat);
-    let garbage = generation.is_some_and(|generation| generation < stored);
+fn orphan(key: String, bytes: u64, head: &Header) -> Orphan {
+    let writer = keys::parse_object(&key).map(|name| name.generation).or(keys::parse_heat(&key));
+    let garbage = writer.is_some_and(|writer: Generation| writer < head.generation);
     Orphan { key, bytes, garbage }
 }

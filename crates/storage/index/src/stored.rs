@@ -1,7 +1,5 @@
 //! Reads and creates the index objects of one name (rules 1 to 3).
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tidewell_resources::Charge;
@@ -14,15 +12,10 @@ use crate::index::{
 };
 use crate::keys;
 use crate::store::{
-    Condition, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request, Store,
-    Tries, Version,
+    Condition, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request,
+    Store, Tries, Version,
 };
 
-/// A read of the head that takes longer than this may have missed the head (rule 2).
-const HEAD_READ_LIMIT: Duration = Duration::from_secs(30);
-/// How long an index is kept after its deleter has seen a higher one (rule 9). A listing is not
-/// atomic, so the index that was the head when a listing began must outlast that listing.
-pub const INDEX_DELETION_DELAY: Duration = Duration::from_secs(120);
 /// Nearly every root fits in this much of the end of its object.
 const TAIL_BYTES: u64 = 64 << 10;
 /// The size assumed for an index object that has not been listed.
@@ -110,8 +103,9 @@ impl<'a> Indexes<'a> {
         Err(self.unavailable("the store lists an index that it does not return"))
     }
 
+    /// A slower read may have missed the head, which can be deleted meanwhile (rules 2 and 9).
     fn in_time(self, began: Instant) -> Result<(), ReadError> {
-        let is_in_time = began.elapsed() < HEAD_READ_LIMIT;
+        let is_in_time = began.elapsed() < self.store.options().index_deletion_delay / 4;
         if is_in_time { Ok(()) } else { Err(self.unavailable("reading the head took too long")) }
     }
 
@@ -124,11 +118,16 @@ impl<'a> Indexes<'a> {
         let key = keys::index(self.tenant, number);
         let request = self.request(Operation::Get, &key, USUAL_INDEX_BYTES);
         // Boxing keeps the futures of attaches and commits small, and a server has thousands.
-        Box::pin(self.store.get_decoded(request, MOST_INDEX_BYTES, |it| self.decode(number, it))).await
+        Box::pin(self.store.get_decoded(request, MOST_INDEX_BYTES, |it| self.decode(number, it)))
+            .await
     }
 
     /// The same for an object of known size, without downloading a large inline layer.
-    pub(crate) async fn read_listed(self, number: u64, bytes: u64) -> Result<Found<Root>, ReadError> {
+    pub(crate) async fn read_listed(
+        self,
+        number: u64,
+        bytes: u64,
+    ) -> Result<Found<Root>, ReadError> {
         if bytes > TAIL_BYTES {
             let key = keys::index(self.tenant, number);
             let request = self.request(Operation::Get, &key, TAIL_BYTES);
@@ -244,10 +243,36 @@ pub async fn read_index(store: &Store, tenant: &TenantName) -> Result<Index, Ind
 
 /// Reads the whole index of this number, in any state. Unless it is the head or is retired, the
 /// objects that it names may have been deleted.
-pub async fn read_index_at(store: &Store, tenant: &TenantName, number: u64) -> Result<Index, IndexError> {
+pub async fn read_index_at(
+    store: &Store,
+    tenant: &TenantName,
+    number: u64,
+) -> Result<Index, IndexError> {
     let indexes = Indexes { store, tenant, tries: Tries::Many };
     let (_, root) = indexes.read(number).await?.required(|| keys::index(tenant, number))?;
     indexes.load(root).await
+}
+
+/// Reads the newest index of a name that is neither unreadable nor marked as damaged. Only a forced
+/// restore may pass over the indexes above it (rule 15). It may be a tombstone.
+pub async fn read_newest_undamaged(
+    store: &Store,
+    tenant: &TenantName,
+) -> Result<Index, IndexError> {
+    let prefix = keys::indexes_of(tenant);
+    let listed = store.list(Some(tenant), &prefix, Tries::Many).await;
+    let listed = listed.map_err(|why| ReadError::unavailable(&prefix, why))?;
+    let mut fallback = Err(IndexError::Missing(tenant.clone()));
+    for (_, number) in listed.iter().filter_map(|object| keys::parse_index(&object.key)) {
+        match read_index_at(store, tenant, number).await {
+            Ok(index) if index.header().state != IndexState::Damaged => return Ok(index),
+            // The upgrade marks the first index as damaged if its root had gone back. That index
+            // is then all that there is.
+            result @ (Ok(_) | Err(IndexError::Corrupt(_))) => fallback = result,
+            Err(error) => return Err(error),
+        }
+    }
+    fallback
 }
 
 /// Sets aside the memory for [`read_index`]. `None` if the store shows no index that could be read.

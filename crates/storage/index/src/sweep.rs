@@ -25,7 +25,7 @@ use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::ownership::Ownership;
 use crate::store::{Found, ReadError, Store, Tries, UnfinishedUpload};
-use crate::stored::{INDEX_DELETION_DELAY, Indexes};
+use crate::stored::Indexes;
 
 /// Sweeps one attachment's name. It never holds up a commit.
 #[derive(Clone)]
@@ -102,15 +102,16 @@ impl Sweeper {
         Ok(swept)
     }
 
-    /// Sweeps until nothing is left, however long that takes. That is at least
-    /// [`INDEX_DELETION_DELAY`] from the attach, if there are old indexes, which may hold pages.
+    /// Sweeps until nothing is left, however long that takes. By rule 9 that is at least two
+    /// minutes from the attach, if there are old indexes, which may hold pages.
     ///
     /// Retired indexes keep their objects, so the name must be purged again when one has expired.
     pub async fn purge(&self) -> Result<(), SweepError> {
+        let pause = self.store.options().index_deletion_delay + Ledger::TIME_GRAIN;
         loop {
             match self.sweep().await {
                 Ok(Swept { left: 0, .. }) => return Ok(()),
-                Ok(_) => tokio::time::sleep(INDEX_DELETION_DELAY + Ledger::TIME_GRAIN).await,
+                Ok(_) => tokio::time::sleep(pause).await,
                 Err(SweepError::Unavailable(_)) => self.store.pause(u32::MAX).await,
                 Err(error) => return Err(error),
             }
@@ -135,7 +136,9 @@ impl Sweeper {
         let tenant = self.indexes().tenant;
         let prefix = keys::objects_of(tenant);
         let uploads = self.store.list_uploads(Some(tenant), &prefix, Tries::Few).await;
-        uploads.inspect_err(|why| tracing::warn!(%tenant, %why, "cannot list unfinished uploads")).ok()
+        uploads
+            .inspect_err(|why| tracing::warn!(%tenant, %why, "cannot list unfinished uploads"))
+            .ok()
     }
 
     /// The name's keys without those that the index names now, and one key that the index named
@@ -154,10 +157,13 @@ impl Sweeper {
         for prefix in [keys::objects_of(tenant), keys::indexes_of(tenant), keys::heat_of(tenant)] {
             let mut after = None::<String>;
             loop {
-                let page = self.store.list_page(Some(tenant), &prefix, after.as_deref(), Tries::Many);
-                let (page, more) = page.await.map_err(|why| ReadError::unavailable(&prefix, why))?;
+                let page =
+                    self.store.list_page(Some(tenant), &prefix, after.as_deref(), Tries::Many);
+                let (page, more) =
+                    page.await.map_err(|why| ReadError::unavailable(&prefix, why))?;
                 after = page.last().map(|object| object.key.clone());
-                let unnamed = page.into_iter().filter(|it| !unseen.remove(&hasher.hash_one(&it.key)));
+                let unnamed =
+                    page.into_iter().filter(|it| !unseen.remove(&hasher.hash_one(&it.key)));
                 candidates.extend(unnamed.map(|object| (object.key, object.bytes)));
                 if !more {
                     break;
@@ -177,7 +183,11 @@ impl Sweeper {
     }
 
     /// Takes out of `candidates` all that rules 7 and 8 spare.
-    async fn spare_needed(&self, needs: &Needs, candidates: &mut Candidates) -> Result<(), SweepError> {
+    async fn spare_needed(
+        &self,
+        needs: &Needs,
+        candidates: &mut Candidates,
+    ) -> Result<(), SweepError> {
         let header = needs.index.header();
         visit_keys(&needs.index, |key| _ = candidates.remove(&key)).await;
         for (key, bytes) in std::mem::take(candidates) {
@@ -187,7 +197,11 @@ impl Sweeper {
             consume_budget().await;
         }
         for retired in &header.retired {
-            match self.indexes().visit_stored_keys(retired.number, |key| _ = candidates.remove(&key)).await {
+            match self
+                .indexes()
+                .visit_stored_keys(retired.number, |key| _ = candidates.remove(&key))
+                .await
+            {
                 Ok(()) => {}
                 Err(IndexError::Corrupt(corruption)) => return Err(corruption.into()),
                 Err(other) => return Err(ReadError::unavailable(&header.key(), other).into()),
@@ -196,21 +210,26 @@ impl Sweeper {
         Ok(self.spare_attach_indexes(header, candidates).await?)
     }
 
-    async fn spare_attach_indexes(&self, header: &Header, candidates: &mut Candidates) -> Result<(), ReadError> {
+    async fn spare_attach_indexes(
+        &self,
+        header: &Header,
+        candidates: &mut Candidates,
+    ) -> Result<(), ReadError> {
         let index = |(key, &bytes): (&String, &u64)| Some((keys::parse_index(key)?.1, bytes));
         let listed = BTreeMap::from_iter(candidates.iter().filter_map(index));
         let Some(&lowest) = listed.keys().next() else { return Ok(()) };
         let ancestry = self.indexes().ancestry_back_to(header, lowest).await?;
         for (number, bytes) in listed {
-            let may_be_attach_index = match ancestry.binary_search_by_key(&number, |it| it.attach_number) {
-                Ok(_) => true,
-                // Below a break in the ancestry, only the index itself can tell.
-                Err(0) => match self.indexes().read_listed(number, bytes).await? {
-                    Found::Whole(_, root) => root.header.is_attach_index(),
-                    Found::Missing | Found::Unreadable(..) => true,
-                },
-                Err(_) => false,
-            };
+            let may_be_attach_index =
+                match ancestry.binary_search_by_key(&number, |it| it.attach_number) {
+                    Ok(_) => true,
+                    // Below a break in the ancestry, only the index itself can tell.
+                    Err(0) => match self.indexes().read_listed(number, bytes).await? {
+                        Found::Whole(_, root) => root.header.is_attach_index(),
+                        Found::Missing | Found::Unreadable(..) => true,
+                    },
+                    Err(_) => false,
+                };
             if may_be_attach_index {
                 candidates.remove(&keys::index(header.tenant(), number));
             }
@@ -218,7 +237,12 @@ impl Sweeper {
         Ok(())
     }
 
-    async fn remove(&self, uploads: &[UnfinishedUpload], mut garbage: Candidates, swept: &mut Swept) {
+    async fn remove(
+        &self,
+        uploads: &[UnfinishedUpload],
+        mut garbage: Candidates,
+        swept: &mut Swept,
+    ) {
         let tenant = self.indexes().tenant;
         for upload in uploads {
             let is_aborted = self.store.abort_upload(tenant, upload).await;
@@ -247,7 +271,8 @@ fn may_be_garbage(needs: &Needs, key: &str) -> bool {
         return !is_among_newest_two(header, number);
     }
     if let Some(created) = keys::parse_heat(key) {
-        let is_in_use = created == header.namespace.created && header.state != IndexState::Tombstone;
+        let is_in_use =
+            created == header.namespace.created && header.state != IndexState::Tombstone;
         return created <= header.generation && !is_in_use;
     }
     keys::parse_object(key).is_some_and(|name| !needs.may_be_added(&name))
@@ -270,7 +295,11 @@ async fn visit_keys(index: &Index, mut visit: impl FnMut(String)) {
 impl Indexes<'_> {
     /// Gives `visit` the key of a stored index and of all that it names. It holds only a few chunks at
     /// a time, so it also works for an index that does not fit in memory.
-    pub(crate) async fn visit_stored_keys(self, number: u64, mut visit: impl FnMut(String)) -> Result<(), IndexError> {
+    pub(crate) async fn visit_stored_keys(
+        self,
+        number: u64,
+        mut visit: impl FnMut(String),
+    ) -> Result<(), IndexError> {
         let key = keys::index(self.tenant, number);
         let (_, root) = self.read(number).await?.required(|| key.clone())?;
         visit(key);

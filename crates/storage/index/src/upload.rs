@@ -37,10 +37,16 @@ impl Uploaded {
     /// It sends nothing, and the store does not have the layer until that commit is confirmed.
     ///
     /// It fails unless `layer` describes `pieces`, and has at most [`MOST_INLINE_BYTES`].
-    pub fn inline(object: NewObject, layer: Arc<Layer>, pieces: Vec<Bytes>) -> Result<Uploaded, UploadError> {
+    pub fn inline(
+        object: NewObject,
+        layer: Arc<Layer>,
+        pieces: Vec<Bytes>,
+    ) -> Result<Uploaded, UploadError> {
         let payload = Payload::new(pieces);
         let given = (object.name(), object.id(), payload.bytes(), payload.checksum);
-        if (&layer.object, layer.id, layer.bytes, layer.checksum) != given || layer.bytes > MOST_INLINE_BYTES {
+        if (&layer.object, layer.id, layer.bytes, layer.checksum) != given
+            || layer.bytes > MOST_INLINE_BYTES
+        {
             return Err(UploadError::WrongLayer(object.name().clone()));
         }
         Ok(Uploaded { object, layer, inline: Some(payload.pieces) })

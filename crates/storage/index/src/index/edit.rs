@@ -4,16 +4,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
-use tidewell_types::{Lsn, Malformed, Mark, TenantSettings};
+use tidewell_types::{IndexState, Lsn, Malformed, Mark, TenantSettings};
 
 use super::format::{decode_chunk, encode_chunk};
+use super::header::{Header, RECENT_MARKS, RetiredFor, TooManyRetired};
 use super::layout::{Run, arrange};
 use super::map::{Chunk, ChunkRef, LayerMap, check_run, place};
-use super::snapshot::{Head, Index, RECENT_MARKS};
+use super::snapshot::Index;
 use crate::clock::Moment;
 
 /// The rule that an edit breaks.
@@ -39,6 +41,15 @@ pub enum Rejection {
     /// The next attach could not read the root, or one of the chunks, that the edit would write.
     #[error("it would write an index that cannot be read back: {0}")]
     Unreadable(Malformed),
+    /// An index object has room for one inline layer.
+    #[error("it has more than one inline layer")]
+    TwoInlineLayers,
+    /// It would retire one index too many.
+    #[error(transparent)]
+    TooManyRetired(#[from] TooManyRetired),
+    /// The index is a tombstone, or is damaged.
+    #[error("the name has no tenant to edit")]
+    NoTenant,
 }
 
 /// An edit whose proofs of upload have been checked.
@@ -49,16 +60,21 @@ pub(crate) struct Change<'a> {
     pub(crate) marks: &'a [Mark],
     pub(crate) horizon: Option<Lsn>,
     pub(crate) settings: Option<TenantSettings>,
+    pub(crate) retire_for: Option<Duration>,
+    pub(crate) expire_by_seconds: Option<u64>,
     /// When it is proposed.
     pub(crate) now: Moment,
 }
+
+/// The keys and bodies of chunks that have yet to be written.
+pub(crate) type NewChunks = Vec<(String, Bytes)>;
 
 /// The next index, and what it takes to get there.
 pub(crate) struct Plan {
     pub(crate) index: Index,
     /// To be uploaded before the root.
-    pub(crate) new_chunks: Vec<(String, Bytes)>,
-    pub(crate) dropped_chunks: Vec<String>,
+    pub(crate) new_chunks: NewChunks,
+    pub(crate) dropped_chunks: Vec<ObjectName>,
     pub(crate) dropped_layers: Vec<Arc<Layer>>,
     pub(crate) image_uses: ImageUses,
     pub(crate) new_layers: Vec<Arc<Layer>>,
@@ -106,14 +122,56 @@ pub(crate) fn plan(
     index: &Index,
     uses: &ImageUses,
     change: &Change<'_>,
-    mut name: impl FnMut() -> ObjectName,
+    name: impl FnMut() -> ObjectName,
 ) -> Result<Plan, Rejection> {
-    let (head, old) = (next_head(index.head(), change)?, index.map());
+    let header = next_header(index.header(), change)?;
+    let old = index.map();
     let Spliced { runs, top, removed } = splice(old, change)?;
     let tally = tally(uses, &removed, change)?;
     let (runs, top) = arrange(runs, top);
 
-    let (mut new_chunks, mut chunks) = (Vec::new(), Vec::with_capacity(runs.len()));
+    let (chunks, new_chunks) = make_chunks(runs, name)?;
+    check_run(&top)?;
+    let kept: HashSet<_> = chunks.iter().map(Arc::as_ptr).collect();
+    let dropped_chunks = old.chunks.iter().filter(|chunk| !kept.contains(&Arc::as_ptr(chunk)));
+    let dropped_chunks = dropped_chunks.map(|chunk| chunk.stored.name.clone()).collect();
+
+    let bytes = |layers: &[Arc<Layer>]| layers.iter().fold(0, |n, l| l.bytes.saturating_add(n));
+    let map = LayerMap {
+        chunks: chunks.into(),
+        top: top.into(),
+        layer_count: old.layer_count + tally.new.len() - tally.dropped.len(),
+        bytes: old.bytes.saturating_add(bytes(&tally.new)).saturating_sub(bytes(&tally.dropped)),
+    };
+    map.check_seams()?;
+    Ok(Plan {
+        index: Index::new(header, map)?,
+        new_chunks,
+        dropped_chunks,
+        dropped_layers: tally.dropped,
+        image_uses: tally.images,
+        new_identities: tally.new.iter().map(identity).collect(),
+        new_layers: tally.new,
+    })
+}
+
+/// Makes the map of an index that has just these strata. `name` names its chunks.
+pub(crate) fn lay_out(
+    strata: Vec<Stratum>,
+    name: impl FnMut() -> ObjectName,
+) -> Result<(LayerMap, NewChunks), Rejection> {
+    let whole = LayerMap::from_strata(strata)?;
+    let (runs, top) = arrange(Vec::new(), whole.top.to_vec());
+    let (chunks, new_chunks) = make_chunks(runs, name)?;
+    Ok((LayerMap { chunks: chunks.into(), top: top.into(), ..whole }, new_chunks))
+}
+
+fn make_chunks(
+    runs: Vec<Run>,
+    mut name: impl FnMut() -> ObjectName,
+) -> Result<(Vec<Arc<Chunk>>, NewChunks), Rejection> {
+    let mut new_chunks = Vec::new();
+    let mut chunks = Vec::with_capacity(runs.len());
     for run in runs {
         chunks.push(match run {
             Run::Stored(chunk) => chunk,
@@ -127,42 +185,27 @@ pub(crate) fn plan(
             }
         });
     }
-    check_run(&top)?;
-    let kept: HashSet<_> = chunks.iter().map(Arc::as_ptr).collect();
-    let dropped_chunks = old.chunks.iter().filter(|chunk| !kept.contains(&Arc::as_ptr(chunk)));
-    let dropped_chunks = dropped_chunks.map(|chunk| chunk.stored.key()).collect();
-
-    let bytes = |layers: &[Arc<Layer>]| layers.iter().fold(0, |n, l| l.bytes.saturating_add(n));
-    let map = LayerMap {
-        chunks: chunks.into(),
-        top: top.into(),
-        layer_count: old.layer_count + tally.new.len() - tally.dropped.len(),
-        bytes: old.bytes.saturating_add(bytes(&tally.new)).saturating_sub(bytes(&tally.dropped)),
-    };
-    map.check_seams()?;
-    let (index, dropped_layers, image_uses) = (Index::new(head, map)?, tally.dropped, tally.images);
-    let (new_identities, new_layers) = (tally.new.iter().map(identity).collect(), tally.new);
-    Ok(Plan {
-        index,
-        new_chunks,
-        dropped_chunks,
-        dropped_layers,
-        image_uses,
-        new_layers,
-        new_identities,
-    })
+    Ok((chunks, new_chunks))
 }
 
-fn next_head(head: &Head, change: &Change<'_>) -> Result<Head, Rejection> {
-    let mut next = head.clone();
+fn next_header(header: &Header, change: &Change<'_>) -> Result<Header, Rejection> {
+    if matches!(header.state, IndexState::Tombstone | IndexState::Damaged) {
+        return Err(Rejection::NoTenant);
+    }
+    let mut next = header.next();
     next.marks.extend_from_slice(change.marks);
     if !next.marks.is_sorted_by(|older, newer| older.lsn < newer.lsn) {
         return Err(Rejection::MarksFall);
     }
     next.marks = next.marks[next.marks.len().saturating_sub(RECENT_MARKS)..].to_vec();
-    next.sequence = head.sequence.wrapping_add(1);
-    next.horizon = head.horizon.max(change.horizon.unwrap_or_default());
-    next.settings = change.settings.unwrap_or(head.settings);
+    next.expire(change.expire_by_seconds, change.now);
+    if let Some(time) = change.retire_for {
+        let expires_seconds = change.now.latest_seconds.saturating_add(time.as_secs());
+        next.retire(header, RetiredFor::Backup, expires_seconds)?;
+    }
+    next.version = header.version.saturating_add(change.settings.is_some().into());
+    next.horizon = header.horizon.max(change.horizon.unwrap_or_default());
+    next.settings = change.settings.unwrap_or(header.settings);
     next.timeline.propose(change.now, next.horizon, change.remove, change.add);
     Ok(next)
 }

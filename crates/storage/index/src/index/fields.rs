@@ -94,9 +94,11 @@ pub(crate) fn namespace(fields: &mut Cursor<'_>) -> Result<Arc<Namespace>, Malfo
     Ok(Arc::new(Namespace { tenant: tenant(fields)?, created: Generation(fields.varint()?) }))
 }
 
-pub(crate) fn object_name(fields: &mut Cursor<'_>, owner: &Arc<Namespace>) -> Result<ObjectName, Malformed> {
+pub(crate) fn object_name(
+    fields: &mut Cursor<'_>,
+    owner: &Arc<Namespace>,
+) -> Result<ObjectName, Malformed> {
     let generation = Generation(fields.varint()?);
-let counter = fields.varint()?;
+    let counter = fields.varint()?;
     Ok(ObjectName { namespace: owner.clone(), generation, counter })
 }
-

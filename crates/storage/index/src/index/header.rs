@@ -63,10 +63,12 @@ pub struct Header {
 }
 
 /// An attachment from which an index descends.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Ancestor {
-    pub(crate) attach_number: u64,
-    pub(crate) nonce: Nonce,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Ancestor {
+    /// The number of its attach index.
+    pub attach_number: u64,
+    /// Its nonce.
+    pub nonce: Nonce,
 }
 
 /// An earlier index that is kept, with all that it names, until a commit expires it.
@@ -256,10 +258,12 @@ impl Header {
         self.retired.iter().map(|retired| retired.expires_seconds).min()
     }
 
-    /// The deleted tenant that an undelete would bring back: this incarnation, or else the latest.
-    pub fn undeletable(&self, incarnation: Option<Incarnation>) -> Option<&Retired> {
-        let mut deleted = self.retired.iter().filter(|it| it.reason == RetiredFor::Deletion);
-        deleted.rfind(|it| incarnation.is_none_or(|wanted| wanted == it.incarnation))
+    /// What an undelete would bring back: the retired index of this number, or else the tenant that
+    /// was deleted last.
+    pub fn undeletable(&self, number: Option<u64>) -> Option<&Retired> {
+        self.retired.iter().rfind(|it| {
+            number.map_or(it.reason == RetiredFor::Deletion, |number| number == it.number)
+        })
     }
 
     /// Whether this is the first index of its attachment, which is never deleted (rule 7).
@@ -276,7 +280,7 @@ impl Header {
     }
 
     /// Whether another tenant may name this name's layers.
-    pub(crate) fn may_have_borrowers(&self) -> bool {
+    pub fn may_have_borrowers(&self) -> bool {
         self.has_unknown_lists || !self.borrowers.is_empty()
     }
 

@@ -1,21 +1,26 @@
 //! What an index says, how an edit changes it, and its bytes. Nothing here does I/O.
 
 mod edit;
+pub(crate) mod fields;
 mod footprint;
 mod format;
+mod header;
 mod layout;
 mod map;
 mod snapshot;
+mod strata_format;
 mod summary;
 mod timeline;
 
 pub use edit::Rejection;
-pub(crate) use edit::{Change, ImageUses, Plan, plan};
+pub(crate) use edit::{Change, ImageUses, Plan, lay_out, plan};
 pub use footprint::{IndexBudget, NoRoom};
-pub(crate) use format::{Decoded, Root, decode_chunk, decode_root, encode_root, encode_tombstone};
+pub(crate) use format::{Root, decode_chunk, decode_root, encode_root};
+pub use header::{
+    Ancestor, Header, MOST_RETIRED, RestoredFrom, Retired, RetiredFor, TooManyRetired,
+};
 pub use map::LayerMap;
 pub(crate) use map::{Chunk, ChunkRef};
-pub(crate) use snapshot::Head;
 pub use snapshot::Index;
 pub use summary::{NamedObject, RootSummary, summarize_chunk, summarize_root};
 pub(crate) use timeline::{Stamp, Timeline};

@@ -79,7 +79,10 @@ fn put_layer<'a>(out: &mut Vec<u8>, layer: &'a Layer, namespaces: &mut Vec<&'a N
     out.extend_from_slice(&layer.mask.0.to_le_bytes());
 }
 
-pub(crate) fn strata(fields: &mut Cursor<'_>, layout: StrataLayout) -> Result<Vec<Stratum>, Malformed> {
+pub(crate) fn strata(
+    fields: &mut Cursor<'_>,
+    layout: StrataLayout,
+) -> Result<Vec<Stratum>, Malformed> {
     let namespaces = list(fields, MOST_NAMESPACES, namespace)?;
     let mut end = fields.varint()?;
     list(fields, usize::MAX, |fields| {

@@ -1,75 +1,133 @@
 //! What a tool that watches a bucket needs to know from the bytes of an index.
 
 use serde::Serialize;
-use tidewell_layer::{LayerId, Stratum};
-use tidewell_types::{Generation, Incarnation, Lsn, Malformed, Mark, TenantName, TenantSettings};
+use tidewell_layer::{LayerId, ObjectName, Stratum};
+use tidewell_types::{
+    Generation, Incarnation, IndexState, Lsn, Malformed, Mark, Receipt, TenantName, TenantSettings,
+};
 
-use super::format::{Decoded, Root, decode_chunk, decode_root};
+use super::format::{Root, decode_chunk, decode_root};
+use super::header::{Ancestor, Header, RestoredFrom, Retired};
+use super::map::ChunkRef;
+use super::snapshot::Index;
 
-/// An object that an index needs.
+/// A layer or a chunk that an index needs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct NamedObject {
-    /// Its key, below the store's prefix.
+    /// The key of the object that holds it, below the store's prefix.
     pub key: String,
-    /// The size that it must have.
+    /// Its size.
     pub bytes: u64,
+    /// For an inline layer, whose key is an index's, the layer's own name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inline: Option<String>,
     /// If it is a layer, the id by which its local copies are named.
     #[serde(skip)]
     pub layer: Option<LayerId>,
 }
 
-/// The object at `indexes/TENANT`. A tombstone has no incarnation, and names nothing.
+impl NamedObject {
+    /// Whether an object of this size can be the one that is named.
+    pub fn fits(&self, object_bytes: u64) -> bool {
+        if self.inline.is_some() { object_bytes > self.bytes } else { object_bytes == self.bytes }
+    }
+}
+
+/// The root of an index. The fields are those of [`Header`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RootSummary {
     /// The tenant's name.
     pub tenant: TenantName,
-    /// Which tenant of that name, or `None` if it is deleted.
+    /// The index's number.
+    pub number: u64,
+    /// Whether the name has a tenant.
+    pub state: IndexState,
+    /// Whether it is certain that no owner can still answer.
+    pub released: bool,
+    /// The generation that created the namespace.
+    pub created: Generation,
+    /// Which history of the name this is, or `None` for a tombstone.
     pub incarnation: Option<Incarnation>,
-    /// The attachment or the deletion that wrote it.
+    /// The attachment that wrote it.
     pub generation: Generation,
-    /// Rises with every attach and commit of one incarnation.
-    pub sequence: u64,
+    /// The latest attachments, oldest first. The last is the index's own.
+    pub ancestry: Vec<Ancestor>,
+    /// The version that a change must name.
+    pub version: u64,
+    /// Receipts of lower generations are void.
+    pub void_below: Generation,
     /// The end of the log that is saved.
     pub durable: Mark,
     /// The lowest position that can be read.
     pub horizon: Lsn,
     /// The tenant's settings, or the defaults if it is deleted.
     pub settings: TenantSettings,
+    /// Earlier indexes whose objects are kept.
+    pub retired: Vec<Retired>,
+    /// What this incarnation was restored or undeleted from.
+    pub restored_from: Option<RestoredFrom>,
     /// The chunks, which name the older layers: see [`summarize_chunk`].
     pub chunks: Vec<NamedObject>,
     /// The layers that the root itself names. A shared image layer may be here more than once.
     pub layers: Vec<NamedObject>,
 }
 
-/// Reads the object at `indexes/TENANT`.
-pub fn summarize_root(body: &[u8]) -> Result<RootSummary, Malformed> {
-    Ok(match decode_root(body)? {
-        Decoded::Live(Root { head, chunks, top, .. }) => RootSummary {
-            tenant: head.namespace.tenant.clone(),
-            incarnation: Some(tidewell_types::Incarnation(head.namespace.created.0)),
-            generation: head.generation,
-            sequence: head.sequence,
-            durable: head.durable(),
-            horizon: head.horizon,
-            settings: head.settings,
-            chunks: chunks
-                .iter()
-                .map(|c| NamedObject { key: c.key(), bytes: c.bytes, layer: None })
-                .collect(),
-            layers: layers(&top),
-        },
-        Decoded::Tombstone { tenant, generation } => RootSummary {
-            tenant,
-            incarnation: None,
-            generation,
-            sequence: 0,
-            durable: Mark::default(),
-            horizon: Lsn(0),
-            settings: TenantSettings::default(),
-            chunks: Vec::new(),
-            layers: Vec::new(),
-        },
-    })
+impl RootSummary {
+    fn new<'a>(
+        header: &Header,
+        chunks: impl Iterator<Item = &'a ChunkRef>,
+        top: &[Stratum],
+    ) -> Self {
+        let chunk = |it: &ChunkRef| NamedObject {
+            key: it.key(),
+            bytes: it.bytes,
+            inline: None,
+            layer: None,
+        };
+        RootSummary {
+            tenant: header.tenant().clone(),
+            number: header.number,
+            state: header.state,
+            released: header.is_released,
+            created: header.namespace.created,
+            incarnation: (header.state != IndexState::Tombstone).then_some(header.incarnation),
+            generation: header.generation,
+            ancestry: header.ancestry.clone(),
+            version: header.version,
+            void_below: header.void_below,
+            durable: header.durable(),
+            horizon: header.horizon,
+            settings: header.settings,
+            retired: header.retired.clone(),
+            restored_from: header.restored_from,
+            chunks: chunks.map(chunk).collect(),
+            layers: layers(top),
+        }
+    }
+
+    /// The index's receipt.
+    pub fn receipt(&self) -> Receipt {
+        let Ancestor { attach_number, nonce } = self.ancestry.last().copied().unwrap_or_default();
+        Receipt { generation: self.generation, nonce, attach_number, number: self.number }
+    }
+
+    /// Whether this is the first index of its attachment.
+    pub fn is_attach_index(&self) -> bool {
+        self.receipt().attach_number == self.number
+    }
+}
+
+impl Index {
+    /// Describes its root.
+    pub fn summary(&self) -> RootSummary {
+        RootSummary::new(self.header(), self.map().chunks(), self.map().top())
+    }
+}
+
+/// Reads an index object, or any part of its end that holds the whole root.
+pub fn summarize_root(object: &[u8]) -> Result<RootSummary, Malformed> {
+    let Root { header, chunks, top } = decode_root(object)?;
+    Ok(RootSummary::new(&header, chunks.iter(), &top))
 }
 
 /// The layers that a chunk names.
@@ -81,8 +139,9 @@ fn layers(strata: &[Stratum]) -> Vec<NamedObject> {
     let layers = strata.iter().flat_map(Stratum::tiles).map(|tile| &tile.layer);
     layers
         .map(|layer| NamedObject {
-            key: layer.object.to_string(),
+            key: layer.key(),
             bytes: layer.bytes,
+            inline: layer.is_inline().then(|| ObjectName::to_string(&layer.object)),
             layer: Some(layer.id),
         })
         .collect()

@@ -227,13 +227,13 @@ fn rows<const N: usize, T>(
 impl super::Index {
     /// The times of the positions below all that its layers list. Those below the horizon are left out.
     pub fn early_times(&self) -> &[TimeRun] {
-        self.head().timeline.early_times()
+        self.header().timeline.early_times()
     }
 
     /// Whether the early times are stamps from before entries had times. Such stamps date only some
     /// commits, so a position that is found by them may be too old.
     pub fn has_old_stamps(&self) -> bool {
-        self.head().timeline.has_old_stamps()
+        self.header().timeline.has_old_stamps()
     }
 }
 

@@ -203,9 +203,4 @@ pub trait Bucket: Send + Sync + 'static {
 
     /// The store's clock in Unix seconds, if a successful reply has shown it. This makes no request.
     fn clock_seconds(&self) -> Option<u64>;
-
-    /// The least that it may show, since a slow reply can hide that it has been set back.
-    fn least_clock_seconds(&self) -> Option<u64> {
-        self.clock_seconds()
-    }
 }

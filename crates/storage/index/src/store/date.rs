@@ -6,19 +6,14 @@ use tokio::time::Instant;
 /// A `Date` in Unix seconds, and when it arrived.
 type Dated = (u64, Instant);
 
-/// The reply that tells the time best, and the last one, or of the last few the one that is furthest behind.
+/// The reply that tells the time best.
 #[derive(Debug, Default)]
-pub(super) struct StoreClock(Mutex<Option<(Dated, Dated)>>);
+pub(super) struct StoreClock(Mutex<Option<Dated>>);
 
 impl StoreClock {
     /// The store's time now, or `None` before its first reply.
     pub(super) fn seconds(&self) -> Option<u64> {
-        self.0.lock().map(|(best, _)| now_by(best))
-    }
-
-    /// The same, if the last reply only seemed late, because the store's clock had been set back.
-    pub(super) fn least_seconds(&self) -> Option<u64> {
-        self.0.lock().map(|(best, last)| now_by(best).min(now_by(last)))
+        self.0.lock().map(now_by)
     }
 
     /// Takes the `Date` of a reply that has just arrived.
@@ -28,13 +23,10 @@ impl StoreClock {
     /// of a second, or replies that grow later by degrees would take the clock with them.
     pub(super) fn note_reply(&self, date_seconds: u64, sent: Instant) {
         let mut known = self.0.lock();
-        let (last, delay_seconds) = ((date_seconds, Instant::now()), sent.elapsed().as_secs());
+        let delay_seconds = sent.elapsed().as_secs();
         let explained = date_seconds..=date_seconds + delay_seconds + 1;
-        let kept =
-            known.filter(|&(best, _)| delay_seconds > 0 && explained.contains(&now_by(best)));
-        // A reply that arrived after `sent` may have been dated after this one, and after a step back.
-        let overtaker = known.filter(|&(_, it)| it.1 > sent && now_by(it) < date_seconds);
-        *known = Some((kept.map_or(last, |(best, _)| best), overtaker.map_or(last, |(_, it)| it)));
+        let kept = known.filter(|&best| delay_seconds > 0 && explained.contains(&now_by(best)));
+        *known = kept.or(Some((date_seconds, Instant::now())));
     }
 }
 
@@ -55,23 +47,10 @@ mod tests {
             clock.note_reply(1000, sent);
             tokio::time::sleep(Duration::from_secs(30)).await;
             clock.note_reply(date, sent);
-            assert_eq!((clock.seconds(), clock.least_seconds()), (Some(expected), Some(date)));
+            assert_eq!(clock.seconds(), Some(expected));
             clock.note_reply(expected - 1, Instant::now());
             assert_eq!(clock.seconds(), Some(expected - 1), "a prompt reply is always believed");
         }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_reply_from_before_a_step_back_does_not_hide_the_step() {
-        let (clock, sent) = (StoreClock::default(), Instant::now());
-        clock.note_reply(1000, sent);
-        tokio::time::sleep(Duration::from_secs(8)).await;
-        // The store's clock has gone back by 20 s since it dated the slow reply.
-        clock.note_reply(988, Instant::now());
-        clock.note_reply(1000, sent);
-        assert_eq!(clock.least_seconds(), Some(988));
-        clock.note_reply(1008, Instant::now());
-        assert_eq!(clock.least_seconds(), Some(1008), "the clock has been put right");
     }
 
     #[tokio::test(start_paused = true)]

@@ -37,7 +37,6 @@ pub(crate) use link::Lane;
 pub(crate) use metrics::Operation;
 pub use options::{StoreOptions, WallClock};
 pub use payload::Payload;
-pub(crate) use pins::Pins;
 pub use probe::{Checksums, ProbeError, Trial};
 pub use read::{Priority, ReadError};
 pub use s3::{OpenError, S3Bucket};

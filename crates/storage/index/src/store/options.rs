@@ -37,6 +37,9 @@ pub struct StoreOptions {
     /// A large request is given extra time as if it moved at this rate. The rate halves on each
     /// retry after a timeout.
     pub slowest_bytes_per_second: u64,
+    /// How long an index is kept after its deleter has seen a higher one. A read of the head counts
+    /// only if it took under a quarter of this. All processes that use a bucket must have the same value.
+    pub index_deletion_delay: Duration,
     /// The longest pause between two attempts.
     pub backoff_cap: Duration,
     // The server's `--accept-unverified-uploads` sets this, and says what it gains and why it is off.
@@ -62,6 +65,7 @@ impl StoreOptions {
             hedge_percent: 10,
             timeout: Duration::from_secs(2),
             slowest_bytes_per_second: 2_000_000,
+            index_deletion_delay: Duration::from_mins(2),
             backoff_cap: Duration::from_secs(2),
             accept_unverified_uploads: false,
         }

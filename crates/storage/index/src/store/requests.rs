@@ -16,7 +16,7 @@ use super::turns::REQUEST_BYTES;
 
 impl<'a> Request<'a> {
     /// A request that nobody waits for.
-    pub(super) fn chore(
+    pub(crate) fn chore(
         operation: Operation,
         tenant: Option<&'a TenantName>,
         key: &'a str,
@@ -44,7 +44,11 @@ impl Store {
     }
 
     /// Reads a range that the object must have in full.
-    pub(crate) async fn get_part(&self, request: Request<'_>, range: Range<u64>) -> Result<(Version, Bytes), Failure> {
+    pub(crate) async fn get_part(
+        &self,
+        request: Request<'_>,
+        range: Range<u64>,
+    ) -> Result<(Version, Bytes), Failure> {
         self.send(request, || async {
             let body = self.get_range(request.key, range.clone()).await?;
             let version = body.version.clone();

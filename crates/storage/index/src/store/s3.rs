@@ -386,10 +386,6 @@ impl Bucket for S3Bucket {
     fn clock_seconds(&self) -> Option<u64> {
         self.connector.date.lock().seconds()
     }
-
-    fn least_clock_seconds(&self) -> Option<u64> {
-        self.connector.date.lock().least_seconds()
-    }
 }
 
 /// On a request, asks that the body of a successful reply be kept from the library's decoder. On the

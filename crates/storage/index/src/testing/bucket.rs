@@ -8,11 +8,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
+use tidewell_types::TenantName;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::contents::{Contents, verify};
 use super::faults::{Catch, Faults, Hold, Kind, Logged, Rest, Trap};
+use crate::index::{RootSummary, summarize_root};
 use crate::keys;
 use crate::store::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Store, StoreOptions, StoredPart,
@@ -42,7 +44,6 @@ struct View {
     faults: Faults,
     down: bool,
     signs_payloads: bool,
-    hidden_lag_seconds: u64,
     requests_before_crash: Option<usize>,
     traps: Vec<Arc<Trap>>,
     log: Vec<Logged>,
@@ -138,11 +139,6 @@ impl TestBucket {
         *self.shared.clock.lock() = (unix_seconds, Instant::now());
     }
 
-    /// Lets the store's clock seem so much later than it is, as slow replies do after it was set back.
-    pub fn hide_clock_lag(&self, seconds: u64) {
-        self.view.lock().hidden_lag_seconds = seconds;
-    }
-
     /// The store's clock.
     pub fn seconds(&self) -> u64 {
         self.shared.seconds()
@@ -153,13 +149,20 @@ impl TestBucket {
         self.shared.contents.lock().objects.keys().cloned().collect()
     }
 
-    /// Every key, with 0 for the random number in that of an origin.
-    pub fn plain_keys(&self) -> Vec<String> {
-        let plain = |key: String| match keys::parse_origin(&key) {
-            Some(origin) => key.replace(&origin.to_string(), "0"),
-            None => key,
-        };
-        self.keys().into_iter().map(plain).collect()
+    /// The numbers of a name's indexes, lowest first.
+    pub fn index_numbers(&self, tenant: &TenantName) -> Vec<u64> {
+        let indexes = self.keys().into_iter().rev().filter_map(|key| keys::parse_index(&key));
+        indexes.filter(|(name, _)| name == tenant).map(|(_, number)| number).collect()
+    }
+
+    /// The key of a name's head. It panics if the name has no index.
+    pub fn head_key(&self, tenant: &TenantName) -> String {
+        keys::index(tenant, *self.index_numbers(tenant).last().expect("the name has an index"))
+    }
+
+    /// A name's head, without a request. It panics unless that can be read.
+    pub fn head_of(&self, tenant: &TenantName) -> RootSummary {
+        summarize_root(&self.version(&self.head_key(tenant)).1).expect("the head can be read")
     }
 
     /// An object, without a request.
@@ -216,7 +219,7 @@ impl TestBucket {
         self.shared.contents.lock().ever_dangling.get_or_insert_default();
     }
 
-    /// Objects that an index names and that are missing or of the wrong size, or were when audited.
+    /// Objects that a head or a retired index names and that are missing or of the wrong size, or were when audited.
     pub fn dangling(&self) -> Vec<String> {
         let contents = self.shared.contents.lock();
         let ever = contents.ever_dangling.clone().unwrap_or_default();
@@ -421,7 +424,11 @@ impl Bucket for TestBucket {
         };
         let request = logged(Kind::Put, &key, body.len());
         let shared = Arc::downgrade(&self.shared);
+        let conflicts = condition != Condition::None && self.happens(faults.conflict);
         self.serve(request, move |contents| {
+            if conflicts {
+                return Err(Failure::Unsettled("409 ConditionalRequestConflict".into()));
+            }
             verify(&body, checksum)?;
             let version = contents.put(key.clone(), body, &condition)?;
             contents.modified.extend(shared.upgrade().map(|shared| (key, shared.seconds())));
@@ -443,9 +450,13 @@ impl Bucket for TestBucket {
         token: Option<&str>,
         most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
-        let (prefix, after) = (prefix.to_owned(), token.or(after).map(str::to_owned));
-        self.serve(logged(Kind::List, &prefix, 0), move |c| Ok(c.list(&prefix, after, most_keys)))
-            .await
+        let request = logged(Kind::List, prefix, 0);
+        let prefix = prefix.to_owned();
+        let after = token.or(after).map(str::to_owned);
+        let is_atomic = !self.view.lock().faults.non_atomic_listings;
+        let keys_at_start = (!is_atomic).then(|| BTreeSet::from_iter(self.keys()));
+        let is_shown = move |key: &str| keys_at_start.as_ref().is_none_or(|it| it.contains(key));
+        self.serve(request, move |c| Ok(c.list(&prefix, after, most_keys, is_shown))).await
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
@@ -503,10 +514,6 @@ impl Bucket for TestBucket {
     }
 
     fn clock_seconds(&self) -> Option<u64> {
-        Some(self.seconds() + self.view.lock().hidden_lag_seconds)
-    }
-
-    fn least_clock_seconds(&self) -> Option<u64> {
         Some(self.seconds())
     }
 }

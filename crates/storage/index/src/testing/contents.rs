@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::index::{NamedObject, summarize_chunk, summarize_root};
+use crate::index::{NamedObject, Retired, summarize_chunk, summarize_root};
 use crate::keys;
 use crate::store::{Condition, Failure, Listed, StoredPart, UnfinishedUpload, Version};
 
@@ -62,9 +62,10 @@ impl Contents {
         prefix: &str,
         after: Option<String>,
         most_keys: Option<usize>,
+        is_shown: impl Fn(&str) -> bool,
     ) -> (Vec<Listed>, Option<String>) {
         let objects = self.objects.range(after.clone().unwrap_or_else(|| prefix.to_owned())..);
-        let objects = objects.filter(|(key, _)| Some(*key) != after.as_ref());
+        let objects = objects.filter(|(key, _)| Some(*key) != after.as_ref() && is_shown(key));
         let objects = objects.take_while(|(key, _)| key.starts_with(prefix));
         let objects = objects.map(|(key, (version, body))| Listed {
             key: key.clone(),
@@ -107,23 +108,49 @@ impl Contents {
         self.put(upload.key, body.into(), &Condition::None).map(drop)
     }
 
-    /// Every object that a readable index reaches.
+    /// Every object that a readable head reaches, directly or through a retired index.
     pub(super) fn reached(&self) -> Vec<NamedObject> {
-        let indexes = self.objects.range(keys::INDEXES.to_owned()..);
-        let indexes = indexes.take_while(|(key, _)| key.starts_with(keys::INDEXES));
         let mut reached = Vec::new();
-        for root in indexes.filter_map(|(_, (_, body))| summarize_root(body).ok()) {
-            let chunks = root.chunks.iter().filter_map(|chunk| self.objects.get(&chunk.key));
-            reached.extend(chunks.filter_map(|(_, body)| summarize_chunk(body).ok()).flatten());
-            reached.extend(root.chunks.into_iter().chain(root.layers));
+        let mut from = keys::INDEXES.to_owned();
+        while let Some((key, _)) =
+            self.objects.range(from..).next().filter(|(key, _)| key.starts_with(keys::INDEXES))
+        {
+            let Some((tenant, _)) = keys::parse_index(key) else {
+                from = format!("{key}\0");
+                continue;
+            };
+            for retired in self.reach_from(key, &mut reached) {
+                let key = keys::index(&tenant, retired.number);
+                self.reach_from(&key, &mut reached);
+                // An inline layer of no bytes fits an index object of any size.
+                reached.push(NamedObject {
+                    key,
+                    bytes: 0,
+                    inline: Some(String::new()),
+                    layer: None,
+                });
+            }
+            from = keys::indexes_of(&tenant) + "~";
         }
         reached
     }
 
+    /// Adds what the index at `key` names to `reached`, and returns its retired indexes.
+    fn reach_from(&self, key: &str, reached: &mut Vec<NamedObject>) -> Vec<Retired> {
+        let Some(Ok(root)) = self.objects.get(key).map(|(_, body)| summarize_root(body)) else {
+            return Vec::new();
+        };
+        let chunks = root.chunks.iter().filter_map(|chunk| self.objects.get(&chunk.key));
+        reached.extend(chunks.filter_map(|(_, body)| summarize_chunk(body).ok()).flatten());
+        reached.extend(root.chunks.into_iter().chain(root.layers));
+        root.retired
+    }
+
     pub(super) fn dangling(&self) -> BTreeSet<String> {
-        let size = |key: &String| self.objects.get(key).map(|(_, body)| body.len() as u64);
-        let dangling = self.reached().into_iter().filter(|o| size(&o.key) != Some(o.bytes));
-        dangling.map(|object| object.key).collect()
+        let is_there = |named: &NamedObject| {
+            self.objects.get(&named.key).is_some_and(|(_, body)| named.fits(body.len() as u64))
+        };
+        self.reached().into_iter().filter(|named| !is_there(named)).map(|named| named.key).collect()
     }
 
     fn audit(&mut self) {

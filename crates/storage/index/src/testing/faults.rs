@@ -22,6 +22,10 @@ pub struct Faults {
     pub late: f64,
     /// A request is never answered. If it is a write, it lands late.
     pub stall: f64,
+    /// A conditional write gets a 409, and has no effect.
+    pub conflict: f64,
+    /// A listing shows only the keys that exist both when it is sent and when it takes effect.
+    pub non_atomic_listings: bool,
     /// The body of a GET is cut somewhere.
     pub cut: f64,
     /// One bit of the body of a GET is flipped.
@@ -51,9 +55,18 @@ pub struct Faults {
 }
 
 impl Faults {
-    /// Errors, lost replies, late writes and cut bodies, each with this chance.
+    /// Errors, lost replies, late writes, 409s and cut bodies, each with this chance, and listings
+    /// that are not atomic.
     pub fn each(chance: f64) -> Faults {
-        Faults { error: chance, lost_reply: chance, late: chance, cut: chance, ..Faults::default() }
+        Faults {
+            error: chance,
+            lost_reply: chance,
+            late: chance,
+            cut: chance,
+            conflict: chance,
+            non_atomic_listings: true,
+            ..Faults::default()
+        }
     }
 }
 
@@ -94,7 +107,7 @@ pub struct Logged {
 }
 
 impl Logged {
-    /// Whether it would replace an index.
+    /// Whether it would create an index.
     pub fn is_index_put(&self) -> bool {
         self.kind == Kind::Put && self.key.starts_with(keys::INDEXES)
     }

@@ -19,9 +19,12 @@ mod faults;
 use std::sync::Arc;
 
 use tidewell_layer::Layer;
+use tidewell_types::{Generation, TenantName, TenantSettings};
 
-use crate::ledger::NewObject;
-use crate::upload::Uploaded;
+use crate::{
+    AttachError, AttachOptions, ChangeError, Committer, NewObject, Store, TenantChange, Uploaded,
+    attach,
+};
 
 pub use bucket::TestBucket;
 pub use faults::{Faults, Hold, Kind, Logged};
@@ -29,4 +32,24 @@ pub use faults::{Faults, Hold, Kind, Logged};
 /// A proof of upload for a layer that was never uploaded, for measuring indexes without their data.
 pub fn pretend_uploaded(object: NewObject, layer: Arc<Layer>) -> Uploaded {
     Uploaded { object, layer, inline: None }
+}
+
+/// Attaches a name that has no tenant, and creates one.
+pub async fn create_tenant(
+    store: &Store,
+    tenant: &TenantName,
+    generation: Generation,
+    settings: TenantSettings,
+) -> Result<Committer, ChangeError> {
+    let attached = attach(store, tenant, generation, AttachOptions::default()).await?;
+    attached.change(TenantChange::Create(settings), None).await
+}
+
+/// Attaches a name with the default options, and loads its index.
+pub async fn take_over(
+    store: &Store,
+    tenant: &TenantName,
+    generation: Generation,
+) -> Result<Committer, AttachError> {
+    attach(store, tenant, generation, AttachOptions::default()).await?.load().await
 }
