@@ -3,7 +3,6 @@
 mod change;
 mod cursor;
 mod error;
-mod floor;
 mod ids;
 mod index;
 mod lease;
@@ -18,7 +17,6 @@ mod time;
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use cursor::{Cursor, Malformed, put_varint};
 pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
-pub use floor::{Floor, FloorSet, dated_origin, origin_seconds, start_of_era_in};
 pub use ids::{
     ClusterId, Digest, Generation, Incarnation, Lsn, Mark, Nonce, PageNo, RevocationId, ServerId,
     TenantName,
