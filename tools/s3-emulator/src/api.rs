@@ -160,7 +160,8 @@ pub struct FeedFilter {
     /// Such as `.chunk`.
     pub body_suffixes: Vec<String>,
     /// Keeps only the last so many bytes of each body. An index has its root at its end, after an
-    /// inline layer of up to 1 MiB that would soon fill the feed.
+    /// inline layer of up to 1 MiB that would soon fill the feed. Bodies that are chosen by their
+    /// suffix are kept whole.
     pub body_tail_bytes: Option<u64>,
 }
 

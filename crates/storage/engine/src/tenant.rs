@@ -531,7 +531,9 @@ impl Tenant {
             let version = committer.index().version();
             if let Some(expected) = expected_version.filter(|&expected| expected != version) {
                 let name = &attachment.namespace.tenant;
-                return Err(Error::conflict(format!("{name} has version {version}, not {expected}")));
+                return Err(Error::conflict(format!(
+                    "{name} has version {version}, not {expected}"
+                )));
             }
             let edit = Edit { settings: Some(settings), ..Edit::default() };
             attachment.commit_with(&mut committer, edit, || ()).await

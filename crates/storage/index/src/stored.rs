@@ -275,14 +275,17 @@ pub async fn read_newest_undamaged(
     fallback
 }
 
-/// Sets aside the memory for [`read_index`]. `None` if the store shows no index that could be read.
+/// Sets aside the memory for [`read_index`], and gives the head's header too.
+/// `None` if the store shows no index that could be read.
 pub async fn reserve_for_index(
     store: &Store,
     tenant: &TenantName,
     budget: IndexBudget<'_>,
-) -> Result<Option<Charge>, NoRoom> {
+) -> Result<Option<(Charge, Header)>, NoRoom> {
     match (Indexes { store, tenant, tries: Tries::Few }).read_head(None).await {
-        Ok(Some(Head { root: Ok(root), .. })) => budget.reserve(root.memory_bytes()).map(Some),
+        Ok(Some(Head { root: Ok(root), .. })) => {
+            Ok(Some((budget.reserve(root.memory_bytes())?, root.header)))
+        }
         _ => Ok(None),
     }
 }

@@ -115,6 +115,15 @@ fn request<'a>(tenant: &'a TenantName, key: &'a str, bytes: u64) -> Request<'a> 
 }
 
 impl Upload {
+    /// Gives up an upload to which nothing has been pushed, in favour of [`Uploaded::inline`].
+    pub fn into_inline(
+        self,
+        layer: Arc<Layer>,
+        pieces: Vec<Bytes>,
+    ) -> Result<Uploaded, UploadError> {
+        Uploaded::inline(self.object, layer, pieces)
+    }
+
     /// Has no more parts in flight than fit in `bytes`, but at least one.
     #[must_use]
     pub fn sending_at_most(mut self, bytes: u64) -> Upload {

@@ -19,6 +19,8 @@ use crate::plan::Plan;
 use crate::record::Receipts;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Enough for the root of a million layers. A larger root fails the run as unreadable.
+const MOST_ROOT_BYTES: u64 = 128 << 10;
 
 pub struct Indexes {
     follower: Arc<Follower>,
@@ -37,8 +39,12 @@ pub struct Findings {
 impl Indexes {
     /// Starts following a store that holds no tenant yet.
     pub async fn watch(control: Control) -> Result<Indexes, Error> {
-        let (body_prefixes, body_suffixes) = (vec![INDEXES.into()], vec![CHUNK_SUFFIX.into()]);
-        control.start_feed(&FeedFilter { body_prefixes, body_suffixes, body_tail_bytes: None }).await?;
+        let filter = FeedFilter {
+            body_prefixes: vec![INDEXES.into()],
+            body_suffixes: vec![CHUNK_SUFFIX.into()],
+            body_tail_bytes: Some(MOST_ROOT_BYTES),
+        };
+        control.start_feed(&filter).await?;
         let follower = Arc::new(Follower { control, bucket: Mutex::default() });
         let shared = follower.clone();
         let follow = async move {

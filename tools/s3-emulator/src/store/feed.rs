@@ -64,9 +64,10 @@ impl Feed {
         self.record(|unread| {
             let Meta { key, size, .. } = &*object.meta;
             let FeedFilter { body_prefixes, body_suffixes, body_tail_bytes } = &unread.filter;
-            let wanted = body_prefixes.iter().any(|prefix| key.starts_with(prefix))
-                || body_suffixes.iter().any(|suffix| key.ends_with(suffix));
-            let start = body_tail_bytes.map_or(0, |tail| size.saturating_sub(tail));
+            let has_suffix = body_suffixes.iter().any(|suffix| key.ends_with(suffix));
+            let wanted = has_suffix || body_prefixes.iter().any(|prefix| key.starts_with(prefix));
+            let tail_bytes = body_tail_bytes.filter(|_| !has_suffix);
+            let start = tail_bytes.map_or(0, |tail| size.saturating_sub(tail));
             let body = wanted.then(|| object.read(start..*size)).transpose();
             let body = body.map_err(|error| FeedError::Unreadable(error.to_string()))?;
             unread.push(ChangeKind::Put, &object.meta, access_key, body)

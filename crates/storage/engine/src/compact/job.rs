@@ -193,7 +193,8 @@ impl<'a> Job<'a> {
         // A slow link looks like a stall, so the patience must grow for the job to end at all.
         let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
         let patience = if is_patient { self.patience } else { STALL };
-        let turn = &Turn::begin(self.attachment, self.requester, permit.bytes(), self.plan.input_bytes());
+        let turn =
+            &Turn::begin(self.attachment, self.requester, permit.bytes(), self.plan.input_bytes());
         self.output.stride = turn.stride.clone();
         self.output.hold_at_most(turn.buffers.output_bytes);
         let (output, from) = (&mut self.output, self.next_page);

@@ -36,7 +36,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::plan::{
-    MAX_DEPTH, Plan, Postponement, are_images_due, above_damage, leave_room, plan_above,
+    MAX_DEPTH, Plan, Postponement, above_damage, are_images_due, leave_room, plan_above,
     plan_around, plan_thorough,
 };
 use self::policy::{Debt, may_defer};
@@ -280,8 +280,7 @@ async fn next_merge<'a>(
         let damaged = attachment.damage.to_avoid().map(|(place, _)| place.end());
         let is_due = beside.is_job_long || view.deltas_on_top(MAX_DEPTH) == MAX_DEPTH;
         let floor = beside.floor.max(damaged.unwrap_or_default());
-        let plan =
-            is_due.then(|| plan_above(view.compactable(), floor, beside.most_bytes))??;
+        let plan = is_due.then(|| plan_above(view.compactable(), floor, beside.most_bytes))??;
         // It would be abandoned at once, and planned again.
         let is_superseded = beside.first_ended.is_some_and(CancellationToken::is_cancelled)
             && would_be_covered(attachment, plan.inputs().last()?.end());

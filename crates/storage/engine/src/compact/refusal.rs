@@ -43,5 +43,5 @@ async fn is_a_new_layer_given(attachment: &Attachment, like: &Stratum) -> bool {
     output.reach(PageNo(0)).await;
     let written = output.finish(like.start(), like.end()).await;
     let layer = &written.stratum.tiles()[0].layer;
-    attachment.context.store.read(&layer.object, 0..layer.bytes, Priority::Background).await.is_ok()
+    attachment.context.store.read(layer, 0..layer.bytes, Priority::Background).await.is_ok()
 }

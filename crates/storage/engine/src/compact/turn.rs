@@ -205,8 +205,7 @@ impl<'a> Turn<'a> {
             let may_pass = error.unreadable().is_none();
             if may_pass {
                 let probe = || Box::pin(self.attachment.check_owner());
-                failures +=
-                    u32::from(self.requester != Requester::Server || probe().await.is_ok());
+                failures += u32::from(self.requester != Requester::Server || probe().await.is_ok());
             }
             if !may_pass || failures == MOST_FAILURES {
                 return Err(Unreadable { object: layer.object.clone(), error });

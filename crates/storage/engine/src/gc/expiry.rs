@@ -49,6 +49,5 @@ async fn expire_or_wait(attachment: &Attachment, expiry_seconds: u64) -> Result<
 }
 
 fn first_expiry_seconds(attachment: &Attachment) -> Option<u64> {
-    let view = attachment.reader.view.load();
-    view.index.header().retired.iter().map(|retired| retired.expires_seconds).min()
+    attachment.reader.view.load().index.header().next_expiry_seconds()
 }

@@ -16,19 +16,20 @@ use crate::state::attachment::Attachment;
 const AFTER_ATTACH: Duration = Duration::from_secs(15 * 60);
 const AFTER_FAILURE: Duration = AFTER_ATTACH;
 const AFTER_WRITING: Duration = Duration::from_secs(12 * 60 * 60);
-/// A commit leaves to the sweep whatever a retired index or a branch might name, which can be much.
-const AFTER_WRITING_BESIDE_SHARED_LAYERS: Duration = Duration::from_secs(30 * 60);
+/// A commit leaves to the sweep whatever a retired index might name, which can be much.
+const AFTER_WRITING_WITH_RETIRED_INDEXES: Duration = Duration::from_secs(30 * 60);
 
 /// A standing job.
 pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error> {
-    if attachment.reader.view.load().index.header().ancestry.len() > 1 {
+    let has_predecessors = attachment.reader.view.load().index.header().receipt().attach_number > 1;
+    if has_predecessors {
         sleep(stretched(&attachment, AFTER_ATTACH)).await;
         Box::pin(sweep_until_done(&attachment)).await;
     }
     loop {
         attachment.wake.sweeper.notified().await;
-        let wait = match may_share_layers(&attachment) {
-            true => AFTER_WRITING_BESIDE_SHARED_LAYERS,
+        let wait = match has_retired_indexes(&attachment) {
+            true => AFTER_WRITING_WITH_RETIRED_INDEXES,
             false => AFTER_WRITING,
         };
         sleep(stretched(&attachment, wait)).await;
@@ -51,10 +52,8 @@ pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
     })
 }
 
-fn may_share_layers(attachment: &Attachment) -> bool {
-    let view = attachment.reader.view.load();
-    let header = view.index.header();
-    !header.retired.is_empty() || !header.borrowers.is_empty()
+fn has_retired_indexes(attachment: &Attachment) -> bool {
+    !attachment.reader.view.load().index.header().retired.is_empty()
 }
 
 /// Stretches a wait by up to its own length, to spread the tenants out.

@@ -71,14 +71,18 @@ pub async fn warm(
 ) -> Result<(), Error> {
     let store = &context.store;
     let warm = async {
-        let memory = reserve_for_index(store, tenant, context.index_budget_for_newcomer()).await;
-        let Some(_memory) = memory.map_err(NoRoom::refusal)? else { return Ok(()) };
+        let reserved = reserve_for_index(store, tenant, context.index_budget_for_newcomer()).await;
+        let Some((_memory, header)) = reserved.map_err(NoRoom::refusal)? else { return Ok(()) };
+        let (_, map) = read_heat(store, &header.namespace).await.map_err(Error::unavailable)?;
+        let zones = still_hot(&map);
+        if zones.is_empty() {
+            return Ok(());
+        }
         let index = Arc::new(read_index(store, tenant).await.map_err(Error::unavailable)?);
         if index.incarnation() == incarnation {
-            let (_, map) = read_heat(store, index.namespace()).await.map_err(Error::unavailable)?;
             let called_off = CancellationToken::new();
             let _when_dropped = called_off.drop_guard_ref();
-            fetch_zones(context, || index.clone(), still_hot(&map), &called_off).await;
+            fetch_zones(context, || index.clone(), zones, &called_off).await;
         }
         Ok(())
     };

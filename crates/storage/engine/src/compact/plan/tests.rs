@@ -17,7 +17,7 @@ struct Stack {
 }
 
 fn stratum(start: Lsn, end: Lsn, bytes: u64) -> Stratum {
-    let namespace = Namespace { tenant: "a".parse().unwrap(), incarnation: Incarnation(1) };
+    let namespace = Namespace { tenant: "a".parse().unwrap(), created: Generation(1) };
     let (generation, counter) = (Generation(1), end.0);
     let object = ObjectName { namespace: namespace.into(), generation, counter };
     let (id, mask) = (LayerId([0; 16]), PageMask(0));
