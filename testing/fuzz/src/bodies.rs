@@ -13,7 +13,7 @@ use tidewell_protocol::http::{
     ServerInfo, TenantState,
 };
 use tidewell_protocol::json_log::EncodedAppend;
-use tidewell_types::{Entry, Lsn, Mark, Redo, SyntheticRedo, scan_log};
+use tidewell_types::{DatedEntry, LogEntry, Lsn, Mark, Redo, SyntheticRedo, scan_log};
 
 use crate::{Target, parts};
 
@@ -117,9 +117,10 @@ fn log(json: &[u8]) -> bool {
         assert_eq!(servers, None);
         return false;
     };
-    let encode = |mut log, entry| Entry::try_from(entry).ok()?.encode(&mut log).ok().map(|()| log);
+    let encode =
+        |mut log, entry| DatedEntry::try_from(entry).ok()?.encode(&mut log).ok().map(|()| log);
     assert_eq!(servers, entries.iter().cloned().try_fold(Vec::new(), encode));
-    for entry in entries.into_iter().flat_map(Entry::try_from) {
+    for entry in entries.into_iter().flat_map(DatedEntry::try_from) {
         let mut encoded = Vec::new();
         if entry.encode(&mut encoded).is_ok() && entry.lsn > Lsn(0) {
             let mut records = Vec::new();

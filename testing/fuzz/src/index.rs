@@ -49,8 +49,7 @@ async fn use_index(input: &[u8]) -> bool {
 fn search(index: &Index, store: &Store) {
     let (map, retained) = (index.map(), index.horizon()..=index.durable().lsn);
     assert!(retained.contains(&store.retention_horizon(index)));
-    _ = (index.lsn_at(0), index.lsn_at(u64::MAX), map.iter().map(Stratum::bytes).max());
-    _ = (store.lsn_at(index, 0), store.lsn_at(index, u64::MAX));
+    _ = (index.early_times(), map.iter().map(Stratum::bytes).max());
     let ends = map.iter().map(Stratum::end).filter(|end| retained.contains(end));
     for lsn in ends.take(8).chain([index.horizon()]) {
         let mut wanted = lsn;

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewell_layer::{Block, Footer, LayerId, LayerWriter, ObjectName, Table, Version, walk};
-use tidewell_types::{Change, Generation, Lsn, PAGE_BYTES, PageNo, Record, Redo, SyntheticRedo};
+use tidewell_types::{
+    Change, Generation, Lsn, PAGE_BYTES, PageNo, Record, Redo, SyntheticRedo, TimeRun,
+};
 
 use crate::Target;
 use crate::bucket::namespace;
@@ -29,6 +31,8 @@ pub fn reseal(file: &mut [u8]) {
     for block in 0..table.blocks() {
         seal(file, id, span(&table, block));
     }
+    // The seeds have a time list of one block, which follows its length.
+    seal(file, id, 2..table.span(0..0).start as usize);
 }
 
 fn seal(file: &mut [u8], id: LayerId, frame: Range<usize>) {
@@ -39,7 +43,7 @@ fn seal(file: &mut [u8], id: LayerId, frame: Range<usize>) {
 }
 
 fn find_tail(file: &[u8]) -> Option<(LayerId, Range<usize>)> {
-    let Footer { id, tail_bytes } = Footer::decode(file).ok()?;
+    let Footer { id, tail_bytes, .. } = Footer::decode(file).ok()?;
     Some((id, file.len().checked_sub(tail_bytes as usize)?..file.len()))
 }
 
@@ -75,6 +79,9 @@ fn seed(pages: u64, images: u64) -> Vec<u8> {
     let namespace = Arc::new(namespace());
     let object = ObjectName { namespace, generation: Generation(1), counter: 0 };
     let mut writer = LayerWriter::new(object, LayerId([1; 16]));
+    for (end, unix_ms) in [(2, 1_800_000_000_000), (3, 5)].into_iter().take(pages as usize) {
+        writer.add_time(TimeRun { end: Lsn(end), unix_ms });
+    }
     for page in 0..pages {
         let changes = [
             Change::Image { data: &[7; PAGE_BYTES][..] },

@@ -7,8 +7,8 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
-    Change, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, PageNo, ServerId,
-    TenantName, TenantSettings, ThrottleCause,
+    Change, DatedEntry, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, PageNo,
+    ServerId, TenantName, TenantSettings, ThrottleCause,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -170,6 +170,9 @@ pub struct AppendLog {
 pub struct JsonEntry {
     /// Its position.
     pub lsn: Lsn,
+    /// Its time, in milliseconds since 1970. If absent, the server dates the entry as it ingests it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unix_ms: Option<u64>,
     /// Its changes.
     #[serde(deserialize_with = "crate::compact_lists::changes")]
     pub changes: Vec<JsonChange>,
@@ -240,13 +243,13 @@ impl TryFrom<JsonChange> for (PageNo, Change<Bytes>) {
     }
 }
 
-impl TryFrom<JsonEntry> for Entry {
+impl TryFrom<JsonEntry> for DatedEntry {
     type Error = Error;
 
-    fn try_from(JsonEntry { lsn, changes }: JsonEntry) -> Result<Entry, Error> {
+    fn try_from(JsonEntry { lsn, unix_ms, changes }: JsonEntry) -> Result<Self, Error> {
         let changes = changes.into_iter().map(TryInto::try_into).collect::<Result<_, _>>();
         let unfit = |why| Error::invalid(format!("data at {lsn} is not Base64: {why}"));
-        Ok(Entry { lsn, changes: changes.map_err(unfit)? })
+        Ok(DatedEntry { entry: Entry { lsn, changes: changes.map_err(unfit)? }, unix_ms })
     }
 }
 
@@ -277,18 +280,24 @@ pub struct RaiseHorizon {
     pub lsn: Lsn,
 }
 
-/// The query of `GET /v1/tenants/T/lsn-at`.
+/// The query of `GET /v1/tenants/T/lsn-at`, which has exactly one of the two.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 pub struct LsnAtQuery {
-    /// A time, in seconds since 1970 began in UTC.
-    pub unix_seconds: u64,
+    /// A time, in milliseconds since 1970 began in UTC.
+    pub unix_ms: Option<u64>,
+    /// A time in seconds, which includes all of that second.
+    pub unix_seconds: Option<u64>,
 }
 
 /// The answer to `GET /v1/tenants/T/lsn-at`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LsnAt {
-    /// The highest position that is known to have been durable by then.
+    /// The last entry that is dated at or before that time. It may not be durable yet.
     pub lsn: Lsn,
+    /// The attachment whose log has that entry.
+    pub generation: Generation,
+    /// False for history that was stored before entries had times, where `lsn` may be too old.
+    pub exact: bool,
 }
 
 /// The query of `GET /v1/tenants/T/mark-before`.

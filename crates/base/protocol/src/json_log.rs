@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use tidewell_types::{Digest, Lsn};
+use tidewell_types::{Digest, EntryHeader, Lsn};
 
 use crate::compact_lists::Object;
 use crate::http::JsonChange;
@@ -30,6 +30,7 @@ pub struct EncodedAppend {
 #[serde(deny_unknown_fields)]
 struct EncodedEntry {
     lsn: Lsn,
+    unix_ms: Option<u64>,
     /// How many there are, and their encoding.
     #[serde(deserialize_with = "changes")]
     changes: (u32, ReceivedBody),
@@ -37,12 +38,13 @@ struct EncodedEntry {
 
 fn entries<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<u8>, D::Error> {
     let mut log = ReceivedBody::default();
-    let encode = |EncodedEntry { lsn, changes: (count, changes) }| {
-        if count == 0 {
-            return Err("an entry must have at least one change".into());
-        }
-        log.extend(&lsn.0.to_le_bytes());
-        log.extend(&count.to_le_bytes());
+    let mut header = Vec::new();
+    let encode = |EncodedEntry { lsn, unix_ms, changes: (count, changes) }| {
+        header.clear();
+        EntryHeader { lsn, changes: count, unix_ms }
+            .encode(&mut header)
+            .map_err(|why| why.message)?;
+        log.extend(&header);
         changes.pieces.into_iter().for_each(|piece| log.extend(&piece));
         Ok(())
     };
@@ -86,7 +88,7 @@ impl<'de, T: Deserialize<'de>, F: FnMut(T) -> Result<(), String>> Visitor<'de> f
 
 #[cfg(test)]
 mod tests {
-    use tidewell_types::Entry;
+    use tidewell_types::{DatedEntry, LogEntry};
 
     use super::*;
     use crate::http::AppendLog;
@@ -101,13 +103,14 @@ mod tests {
         ]
         .join(",");
         let entries = [1, 200, 3, 300].map(|times| {
-            format!(r#"{{"changes":[{}],"lsn":{times}}}"#, vec![&*changes; times].join(","))
+            let time = if times > 2 { r#","unix_ms":77"# } else { "" };
+            format!(r#"{{"changes":[{}],"lsn":{times}{time}}}"#, vec![&*changes; times].join(","))
         });
         let json = format!(r#"{{"entries":[{}],"prev_lsn":0}}"#, entries.join(","));
         let (mut body, mut expected) = (ReceivedBody::default(), Vec::new());
         body.extend(json.as_bytes());
         for entry in serde_json::from_str::<AppendLog>(&json).unwrap().entries {
-            Entry::try_from(entry).unwrap().encode(&mut expected).unwrap();
+            DatedEntry::try_from(entry).unwrap().encode(&mut expected).unwrap();
         }
         assert!(body.parse::<EncodedAppend>().unwrap().entries == expected);
     }

@@ -87,7 +87,7 @@ fn history(api: &mut Api) {
         .may_take::<Flush>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/horizon", "raiseHorizon", "Gives up old history, for good")
         .takes::<RaiseHorizon>().answers::<TenantState>();
-    api.add(Get, "/v1/tenants/{tenant}/lsn-at", "lsnAt", "The position that was durable at a time")
+    api.add(Get, "/v1/tenants/{tenant}/lsn-at", "lsnAt", "The last entry at or before a time")
         .query::<LsnAtQuery>().answers::<LsnAt>();
     api.add(Get, "/v1/tenants/{tenant}/mark-before", "markBefore", "Where a recent append ended")
         .query::<MarkBeforeQuery>().answers::<MarkBefore>();

@@ -20,13 +20,13 @@ pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
 pub use floor::{Floor, FloorSet, dated_origin, origin_seconds, start_of_era_in};
 pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, TenantName};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};
-pub use log::{Entry, LogRecord, LogScanner, scan_log};
+pub use log::{DatedEntry, Entry, EntryHeader, LogEntry, LogRecord, LogScanner, scan_log};
 pub use packed_page::{PackedPageWriter, TooLong, packed_page_bytes, unpack_page};
 pub use packing::{PACKABLE_BYTES, Record, pack, pack_quickly, was_slow_to_pack, with_unpacked};
 pub use redo::{InvalidRecord, Redo};
 pub use settings::{Retention, TenantSettings};
 pub use throttle::ThrottleCause;
-pub use time::{TimeRun, unix_seconds};
+pub use time::{LATEST_UNIX_MS, TimeRun, end_of_second_ms, last_unix_ms, unix_ms};
 
 /// The size of every page, in bytes.
 pub const PAGE_BYTES: usize = 8192;

@@ -2,18 +2,25 @@
 //!
 //! ```text
 //! entry  = lsn:u64 count:u32 change{count}
+//!        | lsn:u64 (2^31 + count):u32 unix_ms:u64 change{count}
 //! change = page:u64 length:u16 record{length}
 //! ```
+
+use std::ops::Deref;
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Change, Cursor, Digest, Error, Lsn, Mark, PageNo};
+use crate::{Change, Cursor, Digest, Error, LATEST_UNIX_MS, Lsn, Malformed, Mark, PageNo};
 
 /// A larger entry is hashed in pieces as it is read. Hashing 64 MiB in one step takes over 10 ms.
 const HASHED_AT_ONCE_BYTES: usize = 64 << 10;
 
-/// Changes that are applied in order and become visible together.
+/// Set in the count of an entry that has a time.
+const DATED: u32 = 1 << 31;
+
+/// Changes that are applied in order and become visible together. The server dates the entry when it
+/// ingests it, unless the writer does so with [`Entry::at`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry<D = Bytes> {
     /// The entry's position, above that of every entry before it.
@@ -30,19 +37,129 @@ impl<D: AsRef<[u8]>> Entry<D> {
 
     /// Appends the entry's encoding to `out`, or nothing if the entry is invalid.
     pub fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
-        let count = u32::try_from(self.changes.len()).unwrap_or(0);
-        if count == 0 {
-            return Err(no_changes(self.lsn));
-        }
+        self.encode_at(None, out)
+    }
+
+    /// Gives the entry a time, in milliseconds since 1970. The digest covers it.
+    pub fn at(self, unix_ms: u64) -> DatedEntry<D> {
+        DatedEntry { entry: self, unix_ms: Some(unix_ms) }
+    }
+
+    fn encode_at(&self, unix_ms: Option<u64>, out: &mut Vec<u8>) -> Result<(), Error> {
         for (page, change) in &self.changes {
             change.check().map_err(|why| {
                 Error::invalid(format!("the change to page {page} at {}: {why}", self.lsn))
             })?;
         }
-        out.extend_from_slice(&self.lsn.0.to_le_bytes());
-        out.extend_from_slice(&count.to_le_bytes());
+        let changes = u32::try_from(self.changes.len()).unwrap_or(u32::MAX);
+        EntryHeader { lsn: self.lsn, changes, unix_ms }.encode(out)?;
         self.changes.iter().for_each(|(page, change)| change.encode_in_entry(*page, out));
         Ok(())
+    }
+}
+
+/// An entry with the time that its writer gives it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DatedEntry<D = Bytes> {
+    /// The entry.
+    pub entry: Entry<D>,
+    /// Milliseconds since 1970. With `None` the server dates the entry, as it does a plain one.
+    pub unix_ms: Option<u64>,
+}
+
+/// What a writer takes: an [`Entry`] or a [`DatedEntry`].
+pub trait LogEntry {
+    /// The entry's position.
+    fn lsn(&self) -> Lsn;
+    /// The size of the entry's encoding.
+    fn encoded_bytes(&self) -> usize;
+    /// Appends the entry's encoding to `out`, or nothing if the entry is invalid.
+    fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error>;
+}
+
+impl<D: AsRef<[u8]>> LogEntry for Entry<D> {
+    fn lsn(&self) -> Lsn {
+        self.lsn
+    }
+
+    fn encoded_bytes(&self) -> usize {
+        Entry::encoded_bytes(self)
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
+        Entry::encode(self, out)
+    }
+}
+
+impl<D: AsRef<[u8]>> LogEntry for DatedEntry<D> {
+    fn lsn(&self) -> Lsn {
+        self.entry.lsn
+    }
+
+    fn encoded_bytes(&self) -> usize {
+        self.entry.encoded_bytes() + self.unix_ms.map_or(0, |_| size_of::<u64>())
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
+        self.entry.encode_at(self.unix_ms, out)
+    }
+}
+
+impl<P: Deref<Target: LogEntry>> LogEntry for P {
+    fn lsn(&self) -> Lsn {
+        (**self).lsn()
+    }
+
+    fn encoded_bytes(&self) -> usize {
+        (**self).encoded_bytes()
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
+        (**self).encode(out)
+    }
+}
+
+/// What precedes the changes in an entry's encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntryHeader {
+    /// The entry's position.
+    pub lsn: Lsn,
+    /// How many changes follow.
+    pub changes: u32,
+    /// The time that its writer gave it.
+    pub unix_ms: Option<u64>,
+}
+
+impl EntryHeader {
+    /// Appends the header to `out`, or nothing if it is invalid.
+    pub fn encode(self, out: &mut Vec<u8>) -> Result<(), Error> {
+        self.check()?;
+        out.extend_from_slice(&self.lsn.0.to_le_bytes());
+        out.extend_from_slice(&(self.changes | self.unix_ms.map_or(0, |_| DATED)).to_le_bytes());
+        out.extend(self.unix_ms.into_iter().flat_map(u64::to_le_bytes));
+        Ok(())
+    }
+
+    /// Reads a header, and does not judge its values.
+    #[inline]
+    pub fn decode(fields: &mut Cursor<'_>) -> Result<EntryHeader, Malformed> {
+        let lsn = Lsn(fields.u64()?);
+        let count = fields.u32()?;
+        let unix_ms = if count & DATED == 0 { None } else { Some(fields.u64()?) };
+        Ok(EntryHeader { lsn, changes: count & !DATED, unix_ms })
+    }
+
+    #[inline]
+    fn check(self) -> Result<(), Error> {
+        let why = match self {
+            EntryHeader { changes: 0, .. } => "must have at least one change",
+            EntryHeader { changes: DATED.., .. } => "has too many changes",
+            _ if self.unix_ms > Some(LATEST_UNIX_MS) => {
+                "is dated after the year 9999; give its time in milliseconds since 1970"
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::invalid(format!("entry {} {why}", self.lsn)))
     }
 }
 
@@ -72,10 +189,10 @@ impl<'a> LogRecord<'a> {
         10 + self.record.len()
     }
 
-    /// The record of the change at the offset `change` of `encoded`, in the entry whose first change is
-    /// at `first_change`.
-    pub fn at(encoded: &'a [u8], first_change: usize, change: usize) -> Option<LogRecord<'a>> {
-        let lsn = Lsn(Cursor::new(encoded.get(first_change.checked_sub(12)?..)?).u64().ok()?);
+    /// The record of the change at the offset `change` of `encoded`, in the entry that begins at
+    /// the offset `entry`.
+    pub fn at(encoded: &'a [u8], entry: usize, change: usize) -> Option<LogRecord<'a>> {
+        let lsn = Lsn(Cursor::new(encoded.get(entry..)?).u64().ok()?);
         let mut fields = Cursor::new(encoded.get(change..)?);
         let (page, length) = (PageNo(fields.u64().ok()?), fields.u16().ok()?);
         Some(LogRecord { lsn, page, record: fields.take(length.into()).ok()? })
@@ -106,13 +223,14 @@ pub struct LogScanner<'a> {
     hasher: Option<Box<Xxh3>>,
     /// How many changes of the current entry have not been read.
     changes_left: u32,
+    unix_ms: Option<u64>,
 }
 
 impl<'a> LogScanner<'a> {
     /// Starts at the first of the `encoded` entries, which follow `previous`.
     pub fn new(previous: Mark, encoded: &'a [u8]) -> Self {
         let (fields, entry) = (Cursor::new(encoded), (previous.lsn, encoded));
-        LogScanner { fields, mark: previous, entry, hasher: None, changes_left: 0 }
+        LogScanner { fields, mark: previous, entry, hasher: None, changes_left: 0, unix_ms: None }
     }
 
     /// The next record, or `None` at the end. Fails if an entry is malformed or its position does
@@ -120,19 +238,21 @@ impl<'a> LogScanner<'a> {
     #[inline]
     pub fn try_next(&mut self) -> Result<Option<LogRecord<'a>>, Error> {
         let malformed = |why| Error::invalid(format!("an entry is malformed: {why}"));
-        let LogScanner { fields, mark, entry, hasher, changes_left } = self;
+        let LogScanner { fields, mark, entry, hasher, changes_left, unix_ms } = self;
         if *changes_left == 0 {
             if fields.is_empty() {
                 return Ok(None);
             }
-            let (encoded, lsn) = (fields.rest(), Lsn(fields.u64().map_err(malformed)?));
+            let encoded = fields.rest();
+            let header @ EntryHeader { lsn, .. } =
+                EntryHeader::decode(fields).map_err(malformed)?;
             if lsn <= mark.lsn {
                 return Err(Error::invalid(format!("entry {lsn} does not follow {}", mark.lsn)));
             }
-            (*entry, *changes_left) = ((lsn, encoded), fields.u32().map_err(malformed)?);
-            if *changes_left == 0 {
-                return Err(no_changes(lsn));
-            }
+            header.check()?;
+            *entry = (lsn, encoded);
+            *changes_left = header.changes;
+            *unix_ms = header.unix_ms;
         }
         let (lsn, encoded) = *entry;
         let page = PageNo(fields.u64().map_err(malformed)?);
@@ -156,6 +276,12 @@ impl<'a> LogScanner<'a> {
         Ok(Some(LogRecord { lsn, page, record }))
     }
 
+    /// The time that the writer gave to the entry of the last record.
+    #[inline]
+    pub fn unix_ms(&self) -> Option<u64> {
+        self.unix_ms
+    }
+
     /// How many bytes have not been read.
     pub fn bytes_left(&self) -> usize {
         self.fields.rest().len()
@@ -165,10 +291,6 @@ impl<'a> LogScanner<'a> {
     pub fn mark(&self) -> Mark {
         self.mark
     }
-}
-
-fn no_changes(lsn: Lsn) -> Error {
-    Error::invalid(format!("entry {lsn} must have at least one change"))
 }
 
 #[cfg(test)]
@@ -212,6 +334,27 @@ mod tests {
             }
             assert_eq!(scanner.mark().digest, Digest(digest).then(&large).then(&entry(2, 1)));
         }
+    }
+
+    #[test]
+    fn the_digest_covers_a_time_and_a_time_in_the_wrong_unit_is_refused() {
+        let dated = |unix_ms| {
+            let changes = vec![(PageNo(7), Change::<Bytes>::Add { offset: 0, value: 1 })];
+            let entry = Entry { lsn: Lsn(1), changes }.at(unix_ms);
+            let mut encoded = Vec::new();
+            entry.encode(&mut encoded)?;
+            assert_eq!(encoded.len(), entry.encoded_bytes());
+            Ok::<_, Error>(encoded)
+        };
+        let logs = [entry(1, 1), dated(0).unwrap(), dated(LATEST_UNIX_MS).unwrap()];
+        let [plain, early, late] = logs.each_ref().map(|log| scan(Mark::default(), log).unwrap());
+        assert!(plain != early && early != late);
+        assert!((1..logs[1].len()).all(|cut| scan(Mark::default(), &logs[1][..cut]).is_err()));
+
+        assert!(dated(LATEST_UNIX_MS + 1).is_err());
+        let mut too_late = logs[1].clone();
+        too_late[12..20].copy_from_slice(&(LATEST_UNIX_MS + 1).to_le_bytes());
+        assert!(scan(Mark::default(), &too_late).unwrap_err().message.contains("milliseconds"));
     }
 
     #[test]

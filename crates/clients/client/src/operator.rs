@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
     Explanation, LayerInfo, LsnAt, MarkBefore, RaiseHorizon, TenantState,
 };
-use tidewell_types::{Error, Generation, Lsn, Mark, PageNo, TenantSettings};
+use tidewell_types::{Error, Generation, Lsn, Mark, PageNo, TenantSettings, end_of_second_ms};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::http::Call;
@@ -74,10 +74,16 @@ impl Tenant {
         self.ask_owner(call, |answer: &Explanation| Some(answer.generation)).await
     }
 
-    /// The highest position that is known to have been durable at a time.
+    /// The last entry that is dated at or before a time, in milliseconds since 1970. It may not be
+    /// durable yet. If an earlier entry is dated later, this is a `conflict` that names both positions.
+    pub async fn lsn_at_ms(&self, unix_ms: u64) -> Result<LsnAt, Error> {
+        let call = self.call(Method::GET, &format!("/lsn-at?unix_ms={unix_ms}"));
+        self.ask_owner(call, |answer: &LsnAt| Some(answer.generation)).await
+    }
+
+    /// The position that [`Tenant::lsn_at_ms`] finds for the end of a Unix second.
     pub async fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
-        let call = self.call(Method::GET, &format!("/lsn-at?unix_seconds={unix_seconds}"));
-        self.ask_owner(call, |_: &LsnAt| None).await.map(|answer| answer.lsn)
+        Ok(self.lsn_at_ms(end_of_second_ms(unix_seconds)).await?.lsn)
     }
 
     /// The last end of an append below `lsn` that the owner remembers, or else the empty log.

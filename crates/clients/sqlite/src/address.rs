@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use tidewell_auth::Token;
 use tidewell_protocol::peers::Peers;
-use tidewell_types::{Lsn, PAGE_BYTES, TenantName, unix_seconds};
+use tidewell_types::{Lsn, PAGE_BYTES, TenantName, last_unix_ms};
 
 use crate::failure::Failure;
 
@@ -42,7 +42,7 @@ pub enum TokenSource {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Past {
     Position(Lsn),
-    UnixSeconds(u64),
+    UnixMs(u64),
 }
 
 impl Address {
@@ -64,8 +64,8 @@ impl Address {
                 "token_file" => token_file = Some(value.clone()),
                 "tls_ca" => tls_ca = Some(value.clone()),
                 "lsn" => past.push(Past::Position(Lsn(number(key, value)?))),
-                "at" => past.push(Past::UnixSeconds(
-                    unix_seconds(value, now)
+                "at" => past.push(Past::UnixMs(
+                    last_unix_ms(value, now)
                         .ok_or_else(|| unfit("a time like 10m ago or 2030-01-31T12:00:00Z"))?,
                 )),
                 "timeout" => timeout_seconds = number(key, value)?,
@@ -151,7 +151,7 @@ mod tests {
     #[test]
     fn a_doubtful_past_is_refused_and_never_taken_for_the_present() {
         assert_eq!(parse("lsn=0").unwrap().past, Some(Past::Position(Lsn(0))));
-        assert_eq!(parse("at=10m ago").unwrap().past, Some(Past::UnixSeconds(400)));
+        assert_eq!(parse("at=10m ago").unwrap().past, Some(Past::UnixMs(400_000)));
         for query in
             ["lsn=", "lsn=-1", "LSN=5", "at=noon", "lsn=1&at=now", "immutable=1", "cache=shared"]
         {

@@ -144,6 +144,10 @@ impl Connection {
         Ok(self.database.snapshot.lsn())
     }
 
+    pub fn is_exact(&self) -> bool {
+        self.database.is_exact
+    }
+
     pub fn fetched(&self) -> Fetched {
         self.database.snapshot.fetched
     }

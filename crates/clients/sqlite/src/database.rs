@@ -14,11 +14,12 @@ use tidewell_protocol::wire::Marks;
 use tidewell_types::{Change, Error, ErrorCode, Generation, Lsn, Mark, PageNo};
 use tokio::time::{Instant, timeout};
 
-use crate::address::{Address, Past};
+use crate::address::Address;
 use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::layout::{STAMP_PAGE, Stamp, last_commit};
 use crate::link::Link;
+use crate::past;
 use crate::pen::{Fate, Pen, may_pass, now_unix_ms};
 use crate::snapshot::{Snapshot, Witness};
 
@@ -42,6 +43,8 @@ pub struct Database {
     link: Link,
     timeout: Duration,
     is_past: bool,
+    /// False if it was opened at a time from before entries had times, and so may be too old.
+    pub is_exact: bool,
     pub snapshot: Snapshot,
     /// The end of the snapshot's saved history, and who reported it, while there is no pen.
     seen: (Generation, Mark),
@@ -58,14 +61,15 @@ impl Database {
     pub async fn open(address: &Address, may_create: bool) -> Result<Database, Failure> {
         let link = Link::open(address, may_create).await?;
         let marks = link.tenant.marks().await?;
-        let at = match address.past {
-            None => durable(marks),
-            Some(past) => find_past(&link.tenant, marks, past).await?,
+        let (at, is_exact) = match address.past {
+            None => (durable(marks), true),
+            Some(past) => past::find(&link, past, address.timeout).await?,
         };
         Ok(Database {
             snapshot: Snapshot::new(link.tenant.clone(), at, address.cache_pages),
             link,
             timeout: address.timeout,
+            is_exact,
             is_past: address.past.is_some(),
             seen: (marks.generation, marks.durable),
             pen: None,
@@ -406,24 +410,4 @@ fn time_to_send(changes: &[(PageNo, Change<&[u8]>)]) -> Duration {
 
 fn durable(marks: Marks) -> Position {
     Position { lsn: marks.durable.lsn, generation: marks.generation }
-}
-
-/// The durable position that `past` means.
-async fn find_past(tenant: &Tenant, mut marks: Marks, past: Past) -> Result<Position, Failure> {
-    let lsn = match past {
-        Past::Position(lsn) => lsn,
-        Past::UnixSeconds(seconds) => {
-            let lsn = tenant.lsn_at(seconds).await?;
-            marks = tenant.marks().await?;
-            lsn
-        }
-    };
-    if lsn > marks.ingested.lsn {
-        let end = marks.ingested.lsn;
-        return Err(Failure::BadAddress(format!("the log ends at {end}, before {lsn}")));
-    }
-    if lsn > marks.durable.lsn {
-        marks = tenant.save(marks.ingested).await?;
-    }
-    Ok(Position { lsn, generation: marks.generation })
 }

@@ -21,6 +21,7 @@ mod failure;
 mod ffi;
 mod layout;
 mod link;
+mod past;
 mod pen;
 mod read_ahead;
 mod runtime;

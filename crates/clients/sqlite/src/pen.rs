@@ -181,11 +181,13 @@ impl Nib {
         let last = self.writer.progress().appended.lsn;
         let lsn =
             if changes.is_empty() { Lsn(last.0.saturating_add(1)) } else { next_commit(last) };
-        let locked_at_unix_ms = if lock.is_some() { now_unix_ms() } else { 0 };
+        let unix_ms = now_unix_ms();
+        let locked_at_unix_ms = if lock.is_some() { unix_ms } else { 0 };
         let grace_ms = lock.unwrap_or_default().as_millis() as u64;
         let stamp = Stamp { pen: self.id, lsn, locked_at_unix_ms, grace_ms }.encode();
         let mut entry = Entry { lsn, changes };
         entry.changes.push((STAMP_PAGE, Change::Patch { offset: 0, data: &stamp }));
-        self.writer.append(&entry).await.map(|()| lsn)
+        // Locks are dated too, or the times of this clock and the server's would alternate.
+        self.writer.append(&entry.at(unix_ms)).await.map(|()| lsn)
     }
 }

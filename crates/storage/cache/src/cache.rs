@@ -2,6 +2,7 @@
 
 mod bundled;
 mod excerpt;
+mod times;
 
 use std::io;
 use std::ops::Range;

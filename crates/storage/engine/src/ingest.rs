@@ -21,7 +21,7 @@ use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
-use crate::memtable::{Memtable, PageCounter, ParsedBatch, most_bytes_for_record};
+use crate::memtable::{Memtable, PageCounter, ParsedBatch, WriterTimes, most_bytes_for_record};
 use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::{Attachment, Progress};
@@ -99,13 +99,14 @@ pub async fn append(
 
     // The runtime's own budget must not turn an append that can be answered at once into a task.
     let turn = unconstrained(attachment.appending.clone().lock_owned()).await;
-    if let Some(batch) = only_batch {
+    if let Some((batch, times)) = only_batch {
         let open = attachment.log.lock().open.as_ref().map(|open| open.layer.clone());
         if let Some(layer) = open {
             layer.reserve_pages(batch.len()).await;
         }
         let layer = begin_insert(attachment, previous, false)?;
         let long_chains = layer.insert(&batch);
+        layer.add_times(&times, attachment.context.store.unix_ms());
         drop(memory);
         inline_image::cut_within_one_slice(attachment, &layer, long_chains);
         return Ok(finish_insert(attachment, reached, undurable));
@@ -156,8 +157,8 @@ struct Survey {
     need: Need,
     /// About how many pages a large append changes.
     pages: usize,
-    /// The records of an append that is not large.
-    only_batch: Option<ParsedBatch>,
+    /// The records and times of an append that is not large.
+    only_batch: Option<(ParsedBatch, WriterTimes)>,
 }
 
 /// Checks every record.
@@ -171,48 +172,55 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
     };
     PROCESS_MEMORY.wait_for_room().await;
     let mut counter = None;
+    let mut time_bytes = 0;
     let mut start_counter = || PageCounter::for_log(entries.len(), context.config.seed);
     // A batch takes the record that fills it, and the longest record is shorter than this.
     if entries.len() < BATCH_BYTES + usize::from(u16::MAX) {
         let mut batch = ParsedBatch::for_log(entries.len());
-        scan_batch(&mut scanner, |it| {
+        let times = scan_batch(&mut scanner, |it| {
             check(it).map(|()| batch.push(it.page, it.lsn, it.record, redo.is_base(it.record)))
         })?;
+        time_bytes = times.memtable_bytes();
         if scanner.bytes_left() == 0 {
-            let need = Need { log_bytes, memory_bytes, is_large: false };
-            return Ok(Survey { reached: scanner.mark(), need, pages: 0, only_batch: Some(batch) });
+            let need = Need { log_bytes, memory_bytes: memory_bytes + time_bytes, is_large: false };
+            let only_batch = Some((batch, times));
+            return Ok(Survey { reached: scanner.mark(), need, pages: 0, only_batch });
         }
         batch.iter().for_each(|it| counter.get_or_insert_with(&mut start_counter).add(it.page));
     }
     let mut counter = counter.unwrap_or_else(start_counter);
     while scanner.bytes_left() > 0 {
         yield_now().await;
-        scan_batch(&mut scanner, |it| check(it).map(|()| counter.add(it.page)))?;
+        let times = scan_batch(&mut scanner, |it| check(it).map(|()| counter.add(it.page)))?;
+        time_bytes += times.memtable_bytes();
     }
     // The entries are kept until they are inserted, even if their caller has gone.
-    let need = Need { log_bytes, memory_bytes: memory_bytes + log_bytes, is_large: true };
+    let need =
+        Need { log_bytes, memory_bytes: memory_bytes + time_bytes + log_bytes, is_large: true };
     let pages = counter.pages().min(records);
     Ok(Survey { reached: scanner.mark(), need, pages, only_batch: None })
 }
 
-/// Shows `visit` the records of the next batch.
+/// Shows `visit` the records of the next batch, and returns their times.
 fn scan_batch<'a>(
     scanner: &mut LogScanner<'a>,
     mut visit: impl FnMut(LogRecord<'a>) -> Result<(), Error>,
-) -> Result<(), Error> {
+) -> Result<WriterTimes, Error> {
     let (bytes_before, mut records) = (scanner.bytes_left(), 0);
+    let mut times = WriterTimes::default();
     while records < BATCH_RECORDS
         && bytes_before - scanner.bytes_left() < BATCH_BYTES
         && let Some(record) = scanner.try_next()?
     {
         visit(record)?;
+        times.note(record.lsn, scanner.unix_ms());
         records += 1;
     }
     if scanner.bytes_left() == 0 {
         // This fails if the last entry has fewer changes than it announced.
         scanner.try_next()?;
     }
-    Ok(())
+    Ok(times)
 }
 
 /// Returns the layer that the records go to, which stays open until [`finish_insert`]. An append
@@ -246,6 +254,7 @@ async fn insert_in_slices(
         layer.reserve_pages(pages + BATCH_RECORDS).await;
     }
     let (mut batch, mut long_chains) = (ParsedBatch::default(), Vec::new());
+    let now_ms = attachment.context.store.unix_ms();
     while scanner.bytes_left() > 0 {
         PROCESS_MEMORY.wait_for_room().await;
         attachment.check_live()?;
@@ -254,9 +263,10 @@ async fn insert_in_slices(
             batch.push(page, lsn, record, redo.is_base(record));
             Ok(())
         };
-        scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
+        let times = scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
         layer.reserve_pages(batch.len()).await;
         long_chains.extend(layer.insert(&batch));
+        layer.add_times(&times, now_ms);
         let bytes_before = std::mem::replace(&mut layer_bytes, layer.memory_bytes());
         reserved.release(layer_bytes - bytes_before);
         yield_now().await;

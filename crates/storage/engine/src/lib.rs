@@ -19,6 +19,7 @@ mod shared;
 mod state;
 mod sync;
 mod tenant;
+mod times;
 mod write;
 
 pub use host::{AttachFailure, Host, Loss, Usage};
@@ -29,3 +30,4 @@ pub use state::attachment::Progress;
 pub use state::layer_report::{LayerList, LayerReport};
 pub use state::traffic::Traffic;
 pub use tenant::{Tenant, UnfinishedRead};
+pub use times::FoundByTime;

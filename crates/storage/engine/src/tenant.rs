@@ -32,6 +32,7 @@ use crate::state::layer_report::{LayerList, LayerReport};
 use crate::state::lease;
 use crate::state::traffic::Traffic;
 use crate::state::view::View;
+use crate::times::{self, FoundByTime};
 use crate::write::backpressure::{WritePressure, decide};
 use crate::write::flush;
 use crate::write::inline_image;
@@ -170,12 +171,10 @@ impl Tenant {
         self.0.view.load().index.clone()
     }
 
-    /// The newest position that is known to have been durable by the end of this Unix second.
-    pub fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
-        let index = self.index();
-        let found = self.0.context.store.lsn_at(&index, unix_seconds);
-        let kept = found.map_err(Error::unavailable)?.filter(|&lsn| lsn >= index.horizon());
-        kept.ok_or_else(|| Error::below_horizon("that time is before the history that is kept"))
+    /// The last ingested entry that is dated at or before this Unix millisecond. It is a `conflict` if
+    /// an earlier entry is dated later.
+    pub async fn lsn_at(&self, unix_ms: u64) -> Result<FoundByTime, Error> {
+        times::lsn_at(&self.0, unix_ms).await
     }
 
     /// The size of its log that is not durable.

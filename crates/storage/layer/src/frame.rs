@@ -35,6 +35,13 @@ pub fn put(out: &mut Vec<u8>, layer: LayerId, offset: u64, plain: &[u8]) {
     seal(out, start, layer, offset, plain.len(), codec);
 }
 
+/// As [`put`], with no compression.
+pub fn put_plain(out: &mut Vec<u8>, layer: LayerId, offset: u64, plain: &[u8]) {
+    let start = out.len();
+    out.extend_from_slice(plain);
+    seal(out, start, layer, offset, plain.len(), PLAIN);
+}
+
 /// As [`put`], for a block whose first record is a packed base.
 pub fn put_with_packed_base(out: &mut Vec<u8>, layer: LayerId, offset: u64, block: &[u8]) {
     let start = out.len();

@@ -3,13 +3,14 @@
 //! A layer is a list of *versions* (a page, a position and a record) sorted by page and then by
 //! position, cut into checksummed blocks and followed by a table of what each block holds. Delta
 //! and image layers have this one format: an image layer has a single base for each page.
-//! Nothing here does I/O.
+//! The first layer of a delta stratum also lists the times of its entries. Nothing here does I/O.
 
 mod block;
 mod frame;
 mod name;
 mod stratum;
 mod table;
+mod times;
 mod verify;
 mod writer;
 
@@ -17,5 +18,6 @@ pub use block::{Block, Version, Versions};
 pub use name::{Layer, LayerId, Namespace, ObjectName, PageMask};
 pub use stratum::{Stratum, StratumKind, Tile, TimeRange};
 pub use table::{Chain, Footer, Table};
-pub use verify::{checksum, verify, walk};
+pub use times::{LEAST_TIME_WINDOW_BYTES, TimeBlock, TimeWindow};
+pub use verify::{checksum, verify, walk, walk_times};
 pub use writer::{Finished, LayerWriter};

@@ -6,7 +6,8 @@
 //!
 //! ```text
 //! tail   = frame(table) footer
-//! table  = blocks:varint runs:varint block_length:varint{blocks} run{runs}
+//! table  = times_bytes:varint drops_bytes:varint sizes_bytes:varint
+//!          blocks:varint runs:varint block_length:varint{blocks} run{runs}
 //! run    = page_step:varint first_lsn:varint (records << 2 | opens_block << 1 | is_base):varint
 //! footer = layer_id{16} tail_bytes:u32 version:u32 "TIDELAYR"
 //! ```
@@ -29,8 +30,8 @@ use self::runs::{Run, Runs, RunsBuilder};
 use crate::{LayerId, frame};
 
 const MAGIC: &[u8; 8] = b"TIDELAYR";
-/// Version 1 had no packed bases, and is otherwise the same.
-const VERSION: u32 = 2;
+/// Version 2 had no sections before its blocks, and version 1 had no packed bases either.
+const VERSION: u32 = 3;
 
 /// The last bytes of a layer file, which make it readable without the remote index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +40,8 @@ pub struct Footer {
     pub id: LayerId,
     /// The size of the table and this footer.
     pub tail_bytes: u32,
+    /// The version of the layer's format.
+    pub version: u32,
 }
 
 impl Footer {
@@ -51,7 +54,7 @@ impl Footer {
         let id = LayerId(fields.u128()?.to_le_bytes());
         let (tail_bytes, version) = (fields.u32()?, fields.u32()?);
         match (fields.rest() == MAGIC, version) {
-            (true, 1..=VERSION) => Ok(Footer { id, tail_bytes }),
+            (true, 1..=VERSION) => Ok(Footer { id, tail_bytes, version }),
             (true, 0) => Err(Malformed("its version of the layer format is unknown")),
             (true, _) => Err(Malformed::LATER_FORMAT),
             (false, _) => Err(Malformed("it does not end as a layer does")),
@@ -63,6 +66,8 @@ impl Footer {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Table {
     runs: Runs,
+    /// Where the first block begins, which is after the time list.
+    blocks_start: u64,
     /// Where each block ends, and so where the next begins.
     block_ends: Offsets,
 }
@@ -108,8 +113,11 @@ impl Table {
 
     /// Where some of its blocks are in the file.
     pub fn span(&self, blocks: Range<u32>) -> Range<u64> {
-        let start_of =
-            |block: u32| block.checked_sub(1).map_or(0, |last| self.block_ends.get(last as usize));
+        let start_of = |block: u32| {
+            block
+                .checked_sub(1)
+                .map_or(self.blocks_start, |last| self.block_ends.get(last as usize))
+        };
         start_of(blocks.start)..start_of(blocks.end)
     }
 
@@ -126,7 +134,8 @@ impl Table {
     /// Checks the tail of layer `id`, which begins at `offset`, and returns the table's size before
     /// compression. That tells what [`Table::decode`] will cost.
     pub fn check(id: LayerId, offset: u64, tail: &[u8]) -> Result<usize, Malformed> {
-        if Footer::decode(tail)? != (Footer { id, tail_bytes: tail.len() as u32 }) {
+        let footer = Footer::decode(tail)?;
+        if footer.id != id || footer.tail_bytes as usize != tail.len() {
             return Err(Malformed("its footer is another layer's"));
         }
         let framed = &tail[..tail.len() - Footer::BYTES];
@@ -138,20 +147,33 @@ impl Table {
     pub fn decode(id: LayerId, offset: u64, tail: &[u8]) -> Result<Table, Malformed> {
         Self::check(id, offset, tail)?;
         let framed = &tail[..tail.len() - Footer::BYTES];
-        let table = Self::parse(Cursor::new(frame::open(framed, &mut Vec::new())?))?;
+        let mut scratch = Vec::new();
+        let mut fields = Cursor::new(frame::open(framed, &mut scratch)?);
+        let has_sections = Footer::decode(tail)?.version >= 3;
+        let blocks_start = if has_sections { Self::parse_sections(&mut fields)? } else { 0 };
+        let table = Self::parse(fields, blocks_start)?;
         if table.span(0..table.blocks()).end != offset {
             return Err(Malformed("its blocks do not reach its table"));
         }
         Ok(table)
     }
 
-    fn parse(mut fields: Cursor) -> Result<Table, Malformed> {
+    /// The size of the sections before the blocks. Those for range tombstones and logical sizes are
+    /// reserved. A reader that skipped them would bring dropped pages back, so it must refuse them.
+    fn parse_sections(fields: &mut Cursor) -> Result<u64, Malformed> {
+        match [fields.varint()?, fields.varint()?, fields.varint()?] {
+            [times_bytes, 0, 0] => Ok(times_bytes),
+            _ => Err(Malformed::LATER_FORMAT),
+        }
+    }
+
+    fn parse(mut fields: Cursor, blocks_start: u64) -> Result<Table, Malformed> {
         const WRONG: Malformed = Malformed("its table contradicts itself");
         let (blocks, runs) = (fields.varint()? as usize, fields.varint()? as usize);
         if blocks > runs || runs > fields.rest().len() / 3 {
             return Err(WRONG);
         }
-        let (mut block_ends, mut end) = (OffsetsBuilder::default(), 0u64);
+        let (mut block_ends, mut end) = (OffsetsBuilder::default(), blocks_start);
         for _ in 0..blocks {
             end = end.checked_add(fields.varint()?).ok_or(WRONG)?;
             block_ends.push(end);
@@ -173,7 +195,7 @@ impl Table {
         if opened != blocks {
             return Err(WRONG);
         }
-        Ok(Table { runs: builder.finish(), block_ends: block_ends.finish() })
+        Ok(Table { runs: builder.finish(), blocks_start, block_ends: block_ends.finish() })
     }
 }
 
@@ -187,10 +209,17 @@ pub(crate) struct TableBuilder {
     /// The last run of the block being built, which later versions may still extend.
     open_run: Option<Run>,
     last_stored_page: u64,
+    blocks_start: u64,
     last_block_end: u64,
 }
 
 impl TableBuilder {
+    /// Notes that the first block will begin at `offset`.
+    pub fn note_blocks_start(&mut self, offset: u64) {
+        self.blocks_start = offset;
+        self.last_block_end = offset;
+    }
+
     /// How many blocks have ended.
     pub fn blocks(&self) -> u32 {
         self.block_ends.count() as u32
@@ -235,8 +264,9 @@ impl TableBuilder {
     /// Returns the table and the tail of layer `id`, whose last block must have ended.
     pub fn finish(self, id: LayerId) -> (Table, Vec<u8>) {
         let mut counts = Vec::new();
-        put_varint(&mut counts, self.blocks().into());
-        put_varint(&mut counts, self.runs() as u64);
+        for count in [self.blocks_start, 0, 0, self.blocks().into(), self.runs() as u64] {
+            put_varint(&mut counts, count);
+        }
         let plain = [counts, self.stored_block_lengths, self.stored_runs].concat();
 
         let mut tail = Vec::new();
@@ -245,6 +275,7 @@ impl TableBuilder {
         for field in [&id.0[..], &tail_bytes.to_le_bytes(), &VERSION.to_le_bytes(), MAGIC] {
             tail.extend_from_slice(field);
         }
-        (Table { runs: self.runs.finish(), block_ends: self.block_ends.finish() }, tail)
+        let block_ends = self.block_ends.finish();
+        (Table { runs: self.runs.finish(), blocks_start: self.blocks_start, block_ends }, tail)
     }
 }

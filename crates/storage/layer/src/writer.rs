@@ -4,10 +4,11 @@ use std::mem;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use tidewell_types::{Lsn, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, pack};
+use tidewell_types::{Lsn, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, TimeRun, pack};
 
 use crate::block::put_version;
 use crate::table::TableBuilder;
+use crate::times::TimeListWriter;
 use crate::{Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
 
 /// Room for one whole page and a little more, so that reading a page decompresses little else.
@@ -19,6 +20,7 @@ const SPARE_BYTES: usize = 512 << 10;
 pub struct LayerWriter {
     object: ObjectName,
     id: LayerId,
+    times: TimeListWriter,
     table: TableBuilder,
     mask: PageMask,
     last: Option<(PageNo, Lsn)>,
@@ -48,6 +50,7 @@ impl LayerWriter {
         LayerWriter {
             object,
             id,
+            times: TimeListWriter::default(),
             table: TableBuilder::default(),
             mask: PageMask::default(),
             last: None,
@@ -62,6 +65,19 @@ impl LayerWriter {
     /// Makes room for this many bytes to be ready at once, which saves copying them as they grow.
     pub fn reserve(&mut self, bytes: usize) {
         self.ready.reserve_exact(bytes + SPARE_BYTES);
+    }
+
+    /// Adds a run to the time list.
+    ///
+    /// # Panics
+    /// If a version has been added, or the run does not end above the last one.
+    pub fn add_time(&mut self, run: TimeRun) {
+        assert!(self.last.is_none(), "times must be added before versions");
+        if self.times.is_block_full() {
+            let offset = self.bytes();
+            self.times.end_block(&mut self.ready, self.id, offset, false);
+        }
+        self.times.add(run);
     }
 
     /// Adds a version. Those at one position of one page are applied in the order they are added.
@@ -79,6 +95,9 @@ impl LayerWriter {
             let mut packed = Vec::with_capacity(BLOCK_BYTES);
             pack(plain, &mut packed);
             return self.add(Version { record: Record::PackedBase(&packed), ..version }, true);
+        }
+        if self.last.is_none() {
+            self.end_times();
         }
         let is_packed = matches!(record, Record::PackedBase(_));
         if is_packed
@@ -119,6 +138,9 @@ impl LayerWriter {
 
     /// Adds the table and the footer.
     pub fn finish(mut self) -> Finished {
+        if self.last.is_none() {
+            self.end_times();
+        }
         self.end_block();
         let (table, tail) = mem::take(&mut self.table).finish(self.id);
         self.ready.extend_from_slice(&tail);
@@ -133,6 +155,12 @@ impl LayerWriter {
             mask: self.mask,
         };
         Finished { layer, table, rest: self.ready.into() }
+    }
+
+    fn end_times(&mut self) {
+        let offset = self.bytes();
+        self.times.end_block(&mut self.ready, self.id, offset, true);
+        self.table.note_blocks_start(self.bytes());
     }
 
     fn end_block(&mut self) {

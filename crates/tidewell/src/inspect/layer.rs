@@ -1,7 +1,7 @@
 //! What is in a layer. Every block's checksum is checked on the way.
 
 use serde::Serialize;
-use tidewell_layer::{Footer, checksum, walk};
+use tidewell_layer::{Footer, checksum, walk, walk_times};
 use tidewell_types::{Change, Lsn, Malformed, PageNo};
 
 use crate::output::{fields, size, table};
@@ -18,6 +18,9 @@ pub struct Summary {
     /// The lowest and the highest, unless the layer is empty.
     page_range: Option<(PageNo, PageNo)>,
     lsn_range: Option<(Lsn, Lsn)>,
+    /// The runs of its time list, and their lowest and highest time.
+    time_runs: u64,
+    unix_ms_range: Option<(u64, u64)>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     versions: Vec<Version>,
 }
@@ -45,18 +48,25 @@ impl Summary {
                 summary.versions.push(Version { page, lsn, change: describe_change(record) });
             }
         })?;
+        walk_times(file, &table, |run| {
+            summary.time_runs += 1;
+            widen(&mut summary.unix_ms_range, run.unix_ms);
+        })?;
         Ok(Summary { blocks: table.blocks(), ..summary })
     }
 
     pub fn describe(&self) -> String {
         let pages = self.page_range.map(|(first, last)| format!(", from {first} to {last}"));
         let positions = self.lsn_range.map(|(first, last)| format!("{first} to {last}"));
+        let times = (self.unix_ms_range)
+            .map(|(low, high)| format!("{}, from Unix ms {low} to {high}", self.time_runs));
         let head = fields([
             ("layer", self.id.clone()),
             ("size", format!("{} (CRC-32C {:08x})", size(self.bytes), self.checksum)),
             ("blocks", format!("{}, all intact", self.blocks)),
             ("pages", format!("{}{}", self.pages, pages.unwrap_or_default())),
             ("positions", positions.unwrap_or("none".into())),
+            ("times", times.unwrap_or("none".into())),
             ("records", format!("{} ({} uncompressed)", self.records, size(self.record_bytes))),
         ]);
         if self.versions.is_empty() {

@@ -6,13 +6,16 @@ use std::fmt::Display;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::ArgGroup;
 use serde_json::json;
 use tidewell_client::{Tenant, WriterOptions};
 use tidewell_protocol::http::JsonEntry;
-use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, Mark, PageNo, TenantName};
+use tidewell_types::{
+    Change, DatedEntry, Entry, Error, ErrorCode, LogEntry, Lsn, Mark, PageNo, TenantName, unix_ms,
+};
 
 use super::connect::Connect;
 use crate::output::{ReaderLeft, doing, say};
@@ -23,7 +26,7 @@ pub struct Args {
     /// The tenant
     tenant: TenantName,
     /// Entries as JSON objects like those of the HTTP API, one after another; - for standard input
-    #[arg(long, group = "what", conflicts_with_all = ["page", "offset", "lsn"])]
+    #[arg(long, group = "what", conflicts_with_all = ["page", "offset", "lsn", "time"])]
     file: Option<PathBuf>,
     /// Overwrite the bytes at --offset with this text
     #[arg(long, group = "what", value_name = "TEXT")]
@@ -46,8 +49,15 @@ pub struct Args {
     /// The entry's position [default: one above the newest]
     #[arg(long)]
     lsn: Option<Lsn>,
+    /// The entry's time, as for `tenant lsn-at` [default: when the server takes it]
+    #[arg(long, value_parser = parse_time)]
+    time: Option<u64>,
     #[command(flatten)]
     connect: Connect,
+}
+
+fn parse_time(text: &str) -> Result<u64, &'static str> {
+    unix_ms(text, SystemTime::now()).ok_or("try \"now\", 2030-01-31T12:00:00.250Z or Unix seconds")
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -75,12 +85,14 @@ async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
     };
     let start = writer.progress().appended;
     let mut entries = args.entries(start.lsn)?;
-    if is_named && entries.first().is_some_and(|first| (Lsn(1)..=start.lsn).contains(&first.lsn)) {
+    if is_named && entries.first().is_some_and(|first| (Lsn(1)..=start.lsn).contains(&first.lsn()))
+    {
         let marks = marks_if_appended(tenant, &entries).await?;
         let Some(last_taken) = marks.iter().position(|&mark| mark == start) else {
             let taken = format!(
                 "position {} is taken, and the log is not known to hold these entries; it ends at {}",
-                entries[0].lsn, start.lsn
+                entries[0].lsn(),
+                start.lsn
             );
             return save_if_equal(tenant, &marks, Error::conflict(taken)).await;
         };
@@ -111,9 +123,9 @@ async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
 }
 
 /// The mark that each entry has in the log, if another command has appended equal ones.
-async fn marks_if_appended(tenant: &Tenant, entries: &[Entry]) -> Result<Vec<Mark>> {
+async fn marks_if_appended(tenant: &Tenant, entries: &[DatedEntry]) -> Result<Vec<Mark>> {
     let Some(first) = entries.first() else { return Ok(Vec::new()) };
-    let asked = tenant.mark_before(first.lsn).await;
+    let asked = tenant.mark_before(first.lsn()).await;
     let mut mark =
         asked.with_context(|| format!("cannot tell what position {} holds", first.lsn))?;
     let advance = |entry| mark_after(mark, entry).inspect(|&next| mark = next);
@@ -164,10 +176,10 @@ async fn settle(tenant: &Tenant, start: Mark, first: Mark, end: Mark, rival: Err
     }
 }
 
-fn mark_after(previous: Mark, entry: &Entry) -> Result<Mark> {
+fn mark_after(previous: Mark, entry: &DatedEntry) -> Result<Mark> {
     let mut bytes = Vec::new();
     entry.encode(&mut bytes)?;
-    Ok(Mark { lsn: entry.lsn, digest: previous.digest.then(&bytes) })
+    Ok(Mark { lsn: entry.lsn(), digest: previous.digest.then(&bytes) })
 }
 
 fn in_doubt(why: impl Display) -> anyhow::Error {
@@ -181,7 +193,7 @@ fn signature(page: PageNo) -> Result<[(PageNo, Change); 2]> {
 }
 
 impl Args {
-    fn entries(&self, newest: Lsn) -> Result<Vec<Entry>> {
+    fn entries(&self, newest: Lsn) -> Result<Vec<DatedEntry>> {
         let offset = self.offset;
         let change = match self {
             Args { file: Some(file), .. } => return read_entries(file),
@@ -199,11 +211,11 @@ impl Args {
             None => (Lsn(newest.0.saturating_add(1)), signature(page)?.into()),
         };
         changes.push((page, change));
-        Ok(vec![Entry { lsn, changes }])
+        Ok(vec![DatedEntry { entry: Entry { lsn, changes }, unix_ms: self.time }])
     }
 }
 
-fn read_entries(path: &Path) -> Result<Vec<Entry>> {
+fn read_entries(path: &Path) -> Result<Vec<DatedEntry>> {
     let text = read(path)?;
     let entries = serde_json::Deserializer::from_slice(&text).into_iter::<JsonEntry>();
     let shape = r#"entries must look like {"lsn": 10, "changes": [...]}"#;

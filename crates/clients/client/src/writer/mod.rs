@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_protocol::wire::{Marks, Operation};
-use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark};
+use tidewell_types::{Error, ErrorCode, LogEntry, Lsn, Mark};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -120,7 +120,9 @@ impl Tenant {
 
 impl LogWriter {
     /// Takes one entry, waiting while the writer is full. It is sent in the background.
-    pub async fn append<D: AsRef<[u8]>>(&self, entry: &Entry<D>) -> Result<(), Error> {
+    ///
+    /// The server dates the entry, unless it has a time from [`Entry::at`](tidewell_types::Entry::at).
+    pub async fn append(&self, entry: &impl LogEntry) -> Result<(), Error> {
         self.state.push(std::slice::from_ref(entry)).await
     }
 
@@ -128,12 +130,12 @@ impl LogWriter {
     ///
     /// It takes all or none: none if one is `invalid`, which leaves the writer usable, and none if
     /// the future is dropped. They may become readable and durable in parts, but never an entry.
-    pub async fn append_all<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<(), Error> {
+    pub async fn append_all(&self, entries: &[impl LogEntry]) -> Result<(), Error> {
         self.state.push(entries).await
     }
 
     /// [`LogWriter::append_all`] without the wait: returns `false`, and takes nothing, if it is full.
-    pub fn try_append_all<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<bool, Error> {
+    pub fn try_append_all(&self, entries: &[impl LogEntry]) -> Result<bool, Error> {
         self.state.try_push(entries)
     }
 

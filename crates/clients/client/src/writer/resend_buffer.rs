@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidewell_protocol::wire::{MAX_APPEND_BYTES, Marks, Operation};
-use tidewell_types::{Entry, Error, Generation, Lsn, Mark};
+use tidewell_types::{Error, Generation, LogEntry, Lsn, Mark};
 
 use crate::read::Position;
 
@@ -108,11 +108,11 @@ impl ResendBuffer {
     }
 
     /// Takes all of the entries, or none if one is invalid.
-    pub fn push<D: AsRef<[u8]>>(&mut self, entries: &[Entry<D>]) -> Result<(), Error> {
+    pub fn push(&mut self, entries: &[impl LogEntry]) -> Result<(), Error> {
         let before = self.open.len();
         // A buffer that grew by doubling would be copied at each step, and again when it is sealed.
         self.open
-            .reserve(entries.iter().map(Entry::encoded_bytes).sum::<usize>().min(APPEND_BYTES));
+            .reserve(entries.iter().map(LogEntry::encoded_bytes).sum::<usize>().min(APPEND_BYTES));
         let (mut end, mut cuts, mut last_cut) = (self.appended, Vec::new(), 0);
         for entry in entries {
             let start = self.open.len();
@@ -263,12 +263,8 @@ impl ResendBuffer {
 }
 
 /// Appends the entry's encoding to `out`, and returns the mark that it leads to from `previous`.
-fn encode<D: AsRef<[u8]>>(
-    entry: &Entry<D>,
-    previous: Mark,
-    out: &mut Vec<u8>,
-) -> Result<Mark, Error> {
-    let (lsn, start) = (entry.lsn, out.len());
+fn encode(entry: &impl LogEntry, previous: Mark, out: &mut Vec<u8>) -> Result<Mark, Error> {
+    let (lsn, start) = (entry.lsn(), out.len());
     if lsn <= previous.lsn {
         return Err(Error::invalid(format!("entry {lsn} does not follow {}", previous.lsn)));
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_protocol::wire::{Marks, Operation};
-use tidewell_types::{Entry, Error, Mark};
+use tidewell_types::{Error, LogEntry, Mark};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -131,14 +131,14 @@ impl WriterState {
     }
 
     /// Takes the entries if there is room, and says whether there was.
-    pub fn try_push<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<bool, Error> {
+    pub fn try_push(&self, entries: &[impl LogEntry]) -> Result<bool, Error> {
         self.change(|buffer| {
             let has_room = buffer.held_bytes() < self.capacity_bytes && self.share.has_room();
             if has_room { buffer.push(entries).map(|()| true) } else { Ok(false) }
         })
     }
 
-    pub async fn push<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<(), Error> {
+    pub async fn push(&self, entries: &[impl LogEntry]) -> Result<(), Error> {
         let mut refusals = None;
         loop {
             let (own, shared) = (self.progressed.notified(), self.share.room().notified());

@@ -144,7 +144,12 @@ fn connect(
     if address.past.is_some() {
         flags = flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY;
     }
-    Ok((Connection::open(&address, flags & SQLITE_OPEN_CREATE != 0, block_sigpipe)?, flags))
+    let connection = Connection::open(&address, flags & SQLITE_OPEN_CREATE != 0, block_sigpipe)?;
+    if !connection.is_exact() {
+        let why = "the commits of that time were stored without times";
+        host::log(SQLITE_WARNING, &format!("tidewell: {tenant}: this state may be too old: {why}"));
+    }
+    Ok((connection, flags))
 }
 
 /// A Rust program ignores this signal, but the one that loaded us may die of it. HTTP and TLS raise

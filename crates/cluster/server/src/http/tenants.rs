@@ -21,7 +21,9 @@ use tidewell_protocol::http::{
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
-use tidewell_types::{Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
+use tidewell_types::{
+    Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName, end_of_second_ms,
+};
 use tokio::time::{Instant, timeout};
 
 use super::offload::run_json_work;
@@ -271,8 +273,14 @@ fn own_url(server: &Server, headers: &HeaderMap) -> String {
 }
 
 pub async fn lsn_at(asked: Asked, uri: Uri) -> Result<Json<LsnAt>, Refusal> {
-    let LsnAtQuery { unix_seconds } = query(&uri)?;
-    Ok(Json(LsnAt { lsn: asked.find().await?.lsn_at(unix_seconds)? }))
+    let unix_ms = match query(&uri)? {
+        LsnAtQuery { unix_ms: Some(unix_ms), unix_seconds: None } => unix_ms,
+        LsnAtQuery { unix_ms: None, unix_seconds: Some(seconds) } => end_of_second_ms(seconds),
+        _ => return Err(Error::invalid("give either unix_ms or unix_seconds").into()),
+    };
+    let tenant = asked.find().await?;
+    let found = tenant.lsn_at(unix_ms).await?;
+    Ok(Json(LsnAt { lsn: found.lsn, generation: tenant.generation(), exact: found.is_exact }))
 }
 
 pub async fn mark_before(asked: Asked, uri: Uri) -> Result<Json<MarkBefore>, Refusal> {

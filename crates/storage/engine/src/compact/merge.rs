@@ -4,7 +4,8 @@
 //! grows one unnoticed, until they are brought together here. A chain stays uncut if its start
 //! [cannot be had](super::beneath): the merge needs only its own inputs.
 
-use tidewell_layer::{Stratum, Version};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_layer::{Stratum, TimeWindow, Version};
 use tidewell_types::{PAGE_BYTES, PageNo, Record};
 
 use super::beneath::Beneath;
@@ -13,10 +14,13 @@ use super::scan::{Scan, layers_from};
 use super::turn::{Turn, Unreadable};
 use crate::memtable::LONG_CHAIN;
 use crate::state::view::View;
+use crate::times::TimeList;
 use crate::write::run_writer::RunWriter;
 
 /// A little longer than ingest allows, so that a chain is not cut just before its next base.
 const MAX_CHAIN: u32 = LONG_CHAIN as u32 + 8;
+/// How many inputs load the start of their time list at once.
+const CONCURRENT_TIME_LISTS: usize = 16;
 
 /// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
 pub async fn write_merged(
@@ -30,6 +34,9 @@ pub async fn write_merged(
     let mut scan = Scan::open(turn, layers, from, turn.buffers.windows_bytes).await?;
     let mut beneath = Beneath::new(turn, view, deltas[0].start());
     output.reach(from).await;
+    if from == PageNo(0) {
+        Box::pin(copy_times(turn, output, deltas)).await?;
+    }
     while let Some(page) = scan.next_page() {
         if page > from && turn.ends_before(output, page) {
             return Ok(Some(page));
@@ -39,6 +46,39 @@ pub async fn write_merged(
         merge_page(turn, &mut beneath, page, &mut scan, output).await?;
     }
     Ok(None)
+}
+
+/// Joins the time lists of `deltas`.
+async fn copy_times(
+    turn: &Turn<'_>,
+    output: &mut RunWriter<'_>,
+    deltas: &[&Stratum],
+) -> Result<(), Unreadable> {
+    let lists = Vec::from_iter(deltas.iter().map(|delta| TimeList::of(delta)));
+    let loads = Vec::from_iter(lists.iter().map(|list| load_times(turn, list)));
+    let first_windows: Vec<_> =
+        stream::iter(loads).buffered(CONCURRENT_TIME_LISTS).try_collect().await?;
+    for (mut list, mut next) in lists.into_iter().zip(first_windows) {
+        let object = &list.layer().object;
+        while let Some(window) = next {
+            for runs in list.decode(window) {
+                let runs = runs.map_err(|error| Unreadable { object: object.clone(), error })?;
+                output.add_times(&runs).await;
+                turn.note_progress();
+            }
+            next = load_times(turn, &list).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn load_times(
+    turn: &Turn<'_>,
+    list: &TimeList<'_>,
+) -> Result<Option<TimeWindow>, Unreadable> {
+    let Some(range) = list.next_window() else { return Ok(None) };
+    let load = || turn.attachment.context.cache.time_window(list.layer(), range.clone());
+    turn.load(list.layer(), load).await.map(Some)
 }
 
 async fn merge_page(

@@ -1,10 +1,10 @@
-//! Moves the horizon of a tenant that makes no commits of its own to carry it along, saves the
-//! time that its owner has measured, and dates its last commit if that was slow or met wrong clocks.
+//! Moves the horizon of a tenant that makes no commits of its own to carry it along, and saves the
+//! time that its owner has measured.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_index::{Dating, Edit};
+use tidewell_index::Edit;
 use tidewell_types::Error;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -13,13 +13,10 @@ use crate::state::attachment::Attachment;
 /// The horizon of an idle tenant moves in about this many steps, each costing a request.
 const STEPS: u64 = 30;
 const LONGEST_STEP_SECONDS: u64 = 24 * 60 * 60;
-/// The pause between two looks at wrong clocks doubles up to this.
-const LONGEST_CLOCK_PAUSE: Duration = Duration::from_secs(60);
 
-/// A standing job. It sleeps for good once there is no history left to expire or to date.
+/// A standing job. It sleeps for good once there is no history left to expire.
 pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error> {
     loop {
-        date_last_commit(&attachment).await?;
         let committed = attachment.wake.retention.notified();
         let progress = attachment.progress();
         let retention = attachment.view.load().index.settings().retention;
@@ -36,26 +33,6 @@ pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error>
             Box::pin(attachment.commit(Edit::default())).await?;
         }
     }
-}
-
-/// Returns once `lsn-at` finds the durable position. History that has expired goes meanwhile.
-async fn date_last_commit(attachment: &Attachment) -> Result<(), Error> {
-    let dating = || attachment.context.store.dating(&attachment.view.load().index);
-    let mut pause = Duration::from_secs(1);
-    while dating() != Dating::Done {
-        let is_idle = timeout(pause, attachment.wake.retention.notified()).await.is_err();
-        if is_idle {
-            if dating() == Dating::AwaitsAgreement {
-                // Any request brings the store's time. One that fails is repeated after the pause.
-                _ = Box::pin(attachment.check_owner()).await;
-            }
-            if dating() == Dating::Due || needs_commit(attachment) {
-                Box::pin(attachment.commit(Edit::default())).await?;
-            }
-            pause = LONGEST_CLOCK_PAUSE.min(2 * pause);
-        }
-    }
-    Ok(())
 }
 
 /// Whether history has expired, or has aged by more than a change of owner should forget.

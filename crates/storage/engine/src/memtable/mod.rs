@@ -14,6 +14,7 @@ mod records;
 mod sorted_pages;
 #[cfg(test)]
 mod tests;
+mod times;
 mod versions;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -24,7 +25,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tidewell_layer::Version;
 use tidewell_resources::{Charge, ChunkPool, Meter};
-use tidewell_types::{Lsn, Page, PageNo, Redo};
+use tidewell_types::{Lsn, Page, PageNo, Redo, TimeRun};
 
 use self::arena::{Arena, Fill};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
@@ -32,6 +33,7 @@ use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
 pub use self::records::ParsedBatch;
 use self::records::{ParsedRecord, Place};
 use self::sorted_pages::SortedPages;
+pub use self::times::WriterTimes;
 pub use self::versions::{Slot, VersionList};
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::sync::{ArcSwap, Mutex};
@@ -100,6 +102,8 @@ struct Writer {
     owed: BTreeSet<(PageNo, Lsn)>,
     /// The part of `memory` that the bases of cuts take.
     cut_bytes: u64,
+    /// The times of its entries, in chunks.
+    times: Vec<Vec<TimeRun>>,
     memory: Charge,
 }
 
@@ -156,6 +160,7 @@ impl Memtable {
                 postponed: Vec::new(),
                 owed: BTreeSet::new(),
                 cut_bytes: 0,
+                times: Vec::new(),
                 memory,
             })),
         }

@@ -221,6 +221,9 @@ async fn write(
     output.skip_the_disk_if_cached(sorted.sample.iter().copied());
     attachment.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;
+    for runs in layer.times() {
+        output.add_times(&runs).await;
+    }
     while let Some(pages) = sorted.next_batch() {
         for (at, &(page, history)) in pages.iter().enumerate() {
             layer.prefetch_after(&pages[at..]);

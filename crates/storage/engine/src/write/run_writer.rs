@@ -7,9 +7,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tidewell_cache::{EXTENT_BYTES, Provisional, Staged, Staging};
 use tidewell_index::{Upload, UploadError, Uploaded};
-use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, Version};
+use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, TimeRange, Version};
 use tidewell_resources::PROCESS_MEMORY;
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{Lsn, PageNo, TimeRun};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memtable::{Memtable, Slot};
@@ -74,6 +74,8 @@ pub struct RunWriter<'a> {
     bytes_this_turn: usize,
     pub stride: Arc<Stride>,
     tiles: Vec<Tile>,
+    /// The range of the times in its first layer.
+    times: Option<TimeRange>,
     /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
     begun: Vec<PageNo>,
     /// The end of the last layer's upload, which goes on while the next is made.
@@ -98,6 +100,7 @@ impl<'a> RunWriter<'a> {
             bytes_this_turn: 0,
             stride: Arc::default(),
             tiles: Vec::new(),
+            times: None,
             begun: Vec::new(),
             finishing: None,
             finishing_bytes: 0,
@@ -157,6 +160,18 @@ impl<'a> RunWriter<'a> {
                 upload: context.store.upload(object).sending_at_most(sent_bytes),
             })
         });
+    }
+
+    /// Adds to the stratum's time list, after page 0 has been reached and before any version.
+    pub async fn add_times(&mut self, runs: &[TimeRun]) {
+        let writer = &mut self.current.as_mut().expect("page 0 was reached").writer;
+        for &run in runs {
+            writer.add_time(run);
+            let own = TimeRange { lowest_ms: run.unix_ms, highest_ms: run.unix_ms };
+            self.times = Some(self.times.map_or(own, |times| times.union(own)));
+        }
+        self.bytes_this_turn += size_of_val(runs);
+        self.drain().await;
     }
 
     /// Adds a version of the page that was reached last. [`RunWriter::drain`] should follow soon.
@@ -237,6 +252,7 @@ impl<'a> RunWriter<'a> {
     pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
         self.upload_all().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
+        let stratum = stratum.with_times(self.times);
         Written { stratum, uploaded: self.uploaded, waiting: self.waiting, copies: self.copies }
     }
 

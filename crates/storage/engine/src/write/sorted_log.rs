@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tidewell_types::{LogRecord, LogScanner, Mark};
+use tidewell_types::{Cursor, EntryHeader, LogRecord, LogScanner, Mark, TimeRun};
 
 use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
@@ -14,25 +14,30 @@ pub const BYTES_PER_SLICE: usize = 256 << 10;
 /// Encoded entries that have been checked, with the offsets of their changes.
 pub struct SortedLog<'a> {
     pub entries: &'a [u8],
-    /// The first change of each entry.
-    first_changes: Vec<u32>,
+    /// Where each entry begins.
+    entry_starts: Vec<u32>,
+    /// The time of the entries that their writer has not dated.
+    received_ms: u64,
     /// Each is sorted by itself, in one time slice.
     runs: Vec<Box<[u32]>>,
 }
 
 impl<'a> SortedLog<'a> {
     pub async fn of(context: &Context, previous: Mark, entries: &'a [u8]) -> SortedLog<'a> {
-        let mut sorted = SortedLog { entries, first_changes: Vec::new(), runs: Vec::new() };
+        let received_ms = context.store.unix_ms();
+        let mut sorted =
+            SortedLog { entries, entry_starts: Vec::new(), received_ms, runs: Vec::new() };
         let (mut scanner, mut lsn) = (LogScanner::new(previous, entries), previous.lsn);
         while scanner.bytes_left() > 0 {
             let (bytes_before, mut run) = (scanner.bytes_left(), Vec::new());
             while run.len() < RECORDS_PER_SLICE
                 && bytes_before - scanner.bytes_left() < BYTES_PER_SLICE
+                && let start = entries.len() - scanner.bytes_left()
                 && let Some(record) = scanner.try_next().expect("the entries have been checked")
             {
                 let offset = (entries.len() - scanner.bytes_left() - record.change_bytes()) as u32;
                 if std::mem::replace(&mut lsn, record.lsn) != record.lsn {
-                    sorted.first_changes.push(offset);
+                    sorted.entry_starts.push(start as u32);
                 }
                 run.push((record.page, offset));
             }
@@ -57,9 +62,22 @@ impl<'a> SortedLog<'a> {
         })
     }
 
+    /// The times of the entries in the order of the log, for one time slice of entries at a time.
+    pub fn times(&self) -> impl Iterator<Item = Vec<TimeRun>> + Send {
+        let run_at = |&start: &u32| {
+            let header = EntryHeader::decode(&mut Cursor::new(&self.entries[start as usize..]));
+            let EntryHeader { lsn, unix_ms, .. } = header.expect("a scanner has found it there");
+            TimeRun { end: lsn, unix_ms: unix_ms.unwrap_or(self.received_ms) }
+        };
+        self.entry_starts.chunks(RECORDS_PER_SLICE).map(move |starts| {
+            let entries = Vec::from_iter(starts.iter().map(run_at));
+            entries.chunk_by(|a, b| a.unix_ms == b.unix_ms).map(|run| run[run.len() - 1]).collect()
+        })
+    }
+
     fn record_at(&self, offset: u32) -> LogRecord<'a> {
-        let entry = self.first_changes.partition_point(|&first| first <= offset) - 1;
-        LogRecord::at(self.entries, self.first_changes[entry] as usize, offset as usize)
+        let entry = self.entry_starts.partition_point(|&start| start <= offset) - 1;
+        LogRecord::at(self.entries, self.entry_starts[entry] as usize, offset as usize)
             .expect("a scanner has found it there")
     }
 }

@@ -304,6 +304,10 @@ async fn write(
     let (context, mut packed) = (&attachment.context, Vec::new());
     let mut output = RunWriter::new(attachment, Destination::Store, sorted.entries.len() as u64);
     output.reach(PageNo(0)).await;
+    for runs in sorted.times() {
+        output.add_times(&runs).await;
+        context.give_way().await;
+    }
     let (mut reached, mut turn_records, mut turn_bytes) = (PageNo(0), 0, 0);
     let (mut chain, mut is_uncut) = (0u8, false);
     for LogRecord { lsn, page, record } in sorted.records() {

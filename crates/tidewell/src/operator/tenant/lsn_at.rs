@@ -4,8 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use tidewell_client::Client;
-use tidewell_protocol::http::LsnAt;
-use tidewell_types::{TenantName, unix_seconds};
+use tidewell_types::{TenantName, last_unix_ms};
 
 use crate::output::Format;
 
@@ -13,14 +12,17 @@ use crate::output::Format;
 pub struct Args {
     /// The tenant
     tenant: TenantName,
-    /// "now", "10m ago", 2030-01-31T12:00:00Z, or seconds since 1970
+    /// "now", "10m ago", 2030-01-31T12:00:00.250Z, or seconds since 1970
     time: String,
 }
 
 pub async fn run(client: &Client, Args { tenant, time }: Args, format: Format) -> Result<()> {
-    let seconds = unix_seconds(&time, SystemTime::now()).with_context(|| {
-        format!("{time:?} is not a time; try \"10m ago\" or 2030-01-31T12:00:00Z")
+    let unix_ms = last_unix_ms(&time, SystemTime::now()).with_context(|| {
+        format!("{time:?} is not a time; try \"10m ago\", 2030-01-31T12:00:00Z or Unix seconds")
     })?;
-    let lsn = client.tenant(&tenant).lsn_at(seconds).await?;
-    format.print(&LsnAt { lsn }, lsn)
+    let found = client.tenant(&tenant).lsn_at_ms(unix_ms).await?;
+    if !found.exact {
+        eprintln!("tidewell: this position may be too old: its entries were stored without times");
+    }
+    format.print(&found, found.lsn)
 }

@@ -1,5 +1,5 @@
 use proptest::prelude::*;
-use tidewell_types::{Change, Digest, ErrorCode, PAGE_BYTES, PageNo, scan_log};
+use tidewell_types::{Change, Digest, Entry, ErrorCode, PAGE_BYTES, PageNo, scan_log};
 
 use super::*;
 

@@ -1,0 +1,101 @@
+//! Finds the position for a time: that of the last entry dated at or before it.
+//!
+//! The times of a tenant's entries lie in three places, oldest first: the early times of its index,
+//! the time list of each delta stratum, and its memtables. The index has each stratum's lowest and
+//! highest time, so a search reads one list if the times are in order, and otherwise at most three.
+
+mod list;
+mod search;
+
+use std::time::Duration;
+
+use tidewell_layer::Stratum;
+use tidewell_types::{Error, Lsn, TimeRun};
+use tokio::task::yield_now;
+use tokio::time::timeout;
+
+pub use self::list::TimeList;
+use self::search::Search;
+use crate::shared::load_memory::Borrower;
+use crate::state::attachment::Attachment;
+use crate::state::view::{Unsaved, View};
+
+/// How long the reading of one time list may take.
+const LIST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The position that a time means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FoundByTime {
+    /// The position, which has been ingested but may not be durable.
+    pub lsn: Lsn,
+    /// False if it comes from the stamps of history that was stored before entries had times.
+    pub is_exact: bool,
+}
+
+pub async fn lsn_at(attachment: &Attachment, unix_ms: u64) -> Result<FoundByTime, Error> {
+    let view = attachment.reader.view.load_full();
+    // A memtable has the times of an append before the append can be read.
+    let ingested = attachment.progress().ingested.lsn;
+    let mut search = Search::new(unix_ms, view.horizon);
+    let early_times = view.index.early_times();
+    early_times.iter().for_each(|&run| search.visit(run));
+
+    let has_candidate = |it: &&Stratum| it.times().is_some_and(|times| times.lowest_ms <= unix_ms);
+    let last_candidate = view.strata().filter(has_candidate).last().map(Stratum::end);
+    let needs_list = |search: &mut Search, stratum: &Stratum| {
+        !search.pass(stratum.end(), stratum.times(), Some(stratum.end()) < last_candidate)
+    };
+    for stratum in view.index.map().iter() {
+        if needs_list(&mut search, stratum) {
+            search_list(attachment, &view, stratum, &mut search).await?;
+        }
+    }
+    for unsaved in &view.unsaved {
+        match unsaved {
+            Unsaved::Flushed(stratum) if needs_list(&mut search, stratum) => {
+                search_list(attachment, &view, stratum, &mut search).await?;
+            }
+            Unsaved::Flushed(_) => {}
+            Unsaved::InMemory(memtable) => {
+                for runs in memtable.times() {
+                    let readable = |run: TimeRun| TimeRun { end: run.end.min(ingested), ..run };
+                    runs.into_iter().for_each(|run| search.visit(readable(run)));
+                    yield_now().await;
+                }
+            }
+        }
+    }
+    attachment.check_live()?;
+    let lsn = search.finish()?;
+    let is_early = early_times.last().is_some_and(|last| lsn <= last.end);
+    Ok(FoundByTime { lsn, is_exact: !(is_early && view.index.has_old_stamps()) })
+}
+
+async fn search_list(
+    attachment: &Attachment,
+    view: &View,
+    stratum: &Stratum,
+    search: &mut Search,
+) -> Result<(), Error> {
+    let context = &attachment.context;
+    let borrower = (&attachment.namespace.tenant, Borrower::Request);
+    let mut list = TimeList::of(stratum);
+    let visit = async {
+        while let Some(range) = list.next_window() {
+            // The window's blocks are copied out of the bytes that were read.
+            let bytes = 2 * (range.end - range.start);
+            let _loan = context.load_memory.borrow(borrower, bytes, || false).await;
+            let window = context.cache.time_window(list.layer(), range).await?;
+            for runs in list.decode(window) {
+                runs?.into_iter().for_each(|run| search.visit(run));
+                yield_now().await;
+            }
+        }
+        Ok(())
+    };
+    match timeout(LIST_TIMEOUT, visit).await {
+        Ok(Ok(())) => Ok(()),
+        Ok(Err(error)) => Err(attachment.explain(view, error).await),
+        Err(_) => Err(Error::unavailable("the times of the entries could not be read in time")),
+    }
+}
