@@ -9,7 +9,7 @@
 use std::mem;
 use std::time::Duration;
 
-use tidewell_client::{Position, Progress, Tenant};
+use tidewell_client::{Position, Progress};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Change, Error, ErrorCode, Generation, Lsn, Mark, PageNo};
 use tokio::time::{Instant, timeout};

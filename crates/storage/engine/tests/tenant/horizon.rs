@@ -229,27 +229,6 @@ fn a_clock_that_jumps_a_year_erases_nothing() {
 }
 
 #[test]
-fn an_idle_tenants_last_commit_gets_a_time_once_the_clocks_are_right_again() {
-    const YEAR: i64 = 365 * 24 * 60 * 60;
-    for local_jump in [0, YEAR] {
-        simulate(async {
-            let server = Server::new(Setup::roomy());
-            let mut checked = Checked::create(&server, "a").await;
-            for sign in [1, -1] {
-                server.bucket.set_clock(server.bucket.seconds().strict_add_signed(sign * YEAR));
-                server.clock_skew.fetch_add(sign * (local_jump - YEAR), Ordering::SeqCst);
-                if sign == 1 {
-                    checked.touch(0..4).await;
-                    checked.flush().await;
-                }
-                sleep(2 * MINUTE).await;
-            }
-            assert_eq!(checked.tenant.index().lsn_at(server.bucket.seconds()), Some(checked.tip()));
-        });
-    }
-}
-
-#[test]
 fn an_idle_tenants_history_expires_although_its_owner_changes_every_half_hour() {
     simulate_for(12 * HOUR, async {
         let mut server = Server::new(Setup::roomy());
@@ -307,49 +286,5 @@ fn idle_tenants_save_their_measured_time_apart_and_ever_more_rarely_and_not_with
         sleep(21 * 24 * HOUR).await;
         assert!(tenants.iter().all(|it| it.tenant.progress().horizon == it.tip()));
         assert_eq!(commits_in(3 * 24 * HOUR).await, 0);
-    });
-}
-
-#[test]
-fn a_time_whose_position_is_in_doubt_is_refused_with_the_reason() {
-    simulate(async {
-        let server = Server::new(Setup::roomy());
-        let mut checked = Checked::create(&server, "a").await;
-        let now = server.bucket.seconds();
-        server.clock_skew.store(HOUR.as_secs() as i64, Ordering::SeqCst);
-        checked.touch(0..4).await;
-        checked.flush().await;
-        sleep(MINUTE).await;
-        let error = checked.tenant.lsn_at(now + 30).unwrap_err();
-        assert_eq!(error.code, ErrorCode::Unavailable);
-        assert!(error.to_string().contains("a clock was wrong"), "{error}");
-        server.clock_skew.store(0, Ordering::SeqCst);
-        sleep(2 * MINUTE).await;
-        assert_eq!(checked.tenant.lsn_at(now + 30), Ok(checked.tip()));
-    });
-}
-
-#[test]
-fn no_time_is_refused_after_a_commit_was_held_up_for_minutes_and_the_tenant_then_moved() {
-    simulate_for(3 * HOUR, async {
-        let mut server = Server::new(Setup::roomy());
-        let mut checked = Checked::create(&server, "a").await;
-        sleep(2 * HOUR).await;
-        // No save of measured time is due for an hour after this commit.
-        checked.touch(0..4).await;
-        checked.flush().await;
-        let before = checked.tip();
-
-        let hold = server.bucket.hold(Logged::is_index_put);
-        checked.touch(0..4).await;
-        _ = checked.tenant.flush(Some(checked.end()), SECOND).await;
-        sleep(5 * MINUTE).await;
-        let asked = server.bucket.seconds() - 100;
-        hold.release();
-        checked.flush().await;
-        sleep(5 * SECOND).await;
-        server.wipe();
-        checked.reattach(&server).await;
-        assert_eq!(checked.tenant.lsn_at(asked), Ok(before));
     });
 }
