@@ -122,14 +122,14 @@ fn log(json: &[u8]) -> bool {
     assert_eq!(servers, entries.iter().cloned().try_fold(Vec::new(), encode));
     for entry in entries.into_iter().flat_map(DatedEntry::try_from) {
         let mut encoded = Vec::new();
-        if entry.encode(&mut encoded).is_ok() && entry.lsn > Lsn(0) {
+        if entry.encode(&mut encoded).is_ok() && entry.lsn() > Lsn(0) {
             let mut records = Vec::new();
             let end = scan_log(Mark::default(), &encoded, |it| {
                 records.push(SyntheticRedo.check(it.record));
                 Ok(())
             });
-            assert_eq!(end.unwrap().lsn, entry.lsn);
-            assert_eq!(records, vec![Ok(()); entry.changes.len()]);
+            assert_eq!(end.unwrap().lsn, entry.lsn());
+            assert_eq!(records, vec![Ok(()); entry.entry.changes.len()]);
         }
     }
     parses::<AppendLog>(json)

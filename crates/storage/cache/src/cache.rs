@@ -210,7 +210,7 @@ impl LayerCache {
             return Ok(Sourced { value, waited_on_store: false });
         }
         let _counted = self.fetcher.join_stampede(layer, Place::Table);
-        let load = || self.clone().load_table(layer.clone(), Priority::Reader);
+        let load = || self.clone().load_table(layer.clone(), Priority::Reader, |_| {});
         let is_large = layer.tail_bytes > INLINE_TABLE_BYTES;
         let runtime = if is_large { self.background.clone() } else { Handle::current() };
         self.metrics.table_misses.inc();
@@ -230,7 +230,7 @@ impl LayerCache {
         self: &Arc<Self>,
         layer: &Arc<Layer>,
     ) -> Result<Arc<CachedIndex>, Error> {
-        Ok(self.clone().load_table(layer.clone(), Priority::Background).await?.value)
+        Ok(self.clone().load_table(layer.clone(), Priority::Background, |_| {}).await?.value)
     }
 
     /// An empty set of materialized pages.
@@ -437,10 +437,12 @@ impl LayerCache {
         registry.register("damaged_cache_items", help, self.memory.damaged_items());
     }
 
+    /// If the layer is so small that it is read whole, `see_whole` is shown its bytes.
     async fn load_table(
         self: Arc<Self>,
         layer: Arc<Layer>,
         priority: Priority,
+        see_whole: impl FnOnce(&[u8]),
     ) -> Result<Sourced<Arc<CachedIndex>>, Error> {
         if let Some(value) = self.table_cached(&layer) {
             return Ok(Sourced { value, waited_on_store: false });
@@ -460,6 +462,7 @@ impl LayerCache {
         let table = table.map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
         let table = self.memory.insert_table(layer.id, table);
         if start == 0 {
+            see_whole(&bytes);
             // A damaged block is left for the read that needs it to find.
             let blocks = check_blocks(&layer, &table, 0..table.blocks(), &bytes);
             for (number, block) in (0..).zip(blocks.unwrap_or_default()) {

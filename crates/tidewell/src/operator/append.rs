@@ -127,7 +127,7 @@ async fn marks_if_appended(tenant: &Tenant, entries: &[DatedEntry]) -> Result<Ve
     let Some(first) = entries.first() else { return Ok(Vec::new()) };
     let asked = tenant.mark_before(first.lsn()).await;
     let mut mark =
-        asked.with_context(|| format!("cannot tell what position {} holds", first.lsn))?;
+        asked.with_context(|| format!("cannot tell what position {} holds", first.lsn()))?;
     let advance = |entry| mark_after(mark, entry).inspect(|&next| mark = next);
     entries.iter().map(advance).collect()
 }

@@ -9,8 +9,20 @@ use tidewell_layer::{Layer, TimeWindow};
 
 use super::LayerCache;
 use crate::error::Error;
+use crate::memory::cache::CachedIndex;
 
 impl LayerCache {
+    /// As [`LayerCache::table_for_scan`], with the layer's time list if the same read has brought it.
+    pub async fn table_and_times_for_scan(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+    ) -> Result<(Arc<CachedIndex>, Option<TimeWindow>), Error> {
+        let mut times = None;
+        let see_whole = |file: &[u8]| times = TimeWindow::check(layer.id, 0, file).ok();
+        let table = self.clone().load_table(layer.clone(), Priority::Background, see_whole).await?;
+        Ok((table.value, times))
+    }
+
     /// The whole blocks of a layer's time list that lie in `range`, which begins with one.
     pub async fn time_window(
         &self,

@@ -35,7 +35,7 @@ pub async fn write_merged(
     let mut beneath = Beneath::new(turn, view, deltas[0].start());
     output.reach(from).await;
     if from == PageNo(0) {
-        Box::pin(copy_times(turn, output, deltas)).await?;
+        Box::pin(copy_times(turn, output, deltas, scan.take_times())).await?;
     }
     while let Some(page) = scan.next_page() {
         if page > from && turn.ends_before(output, page) {
@@ -48,14 +48,17 @@ pub async fn write_merged(
     Ok(None)
 }
 
-/// Joins the time lists of `deltas`.
+/// Joins the time lists of `deltas`, some of which have been `loaded` already.
 async fn copy_times(
     turn: &Turn<'_>,
     output: &mut RunWriter<'_>,
     deltas: &[&Stratum],
+    loaded: Vec<Option<TimeWindow>>,
 ) -> Result<(), Unreadable> {
     let lists = Vec::from_iter(deltas.iter().map(|delta| TimeList::of(delta)));
-    let loads = Vec::from_iter(lists.iter().map(|list| load_times(turn, list)));
+    let loads = Vec::from_iter(lists.iter().zip(loaded).map(|(list, loaded)| async move {
+        if loaded.is_some() { Ok(loaded) } else { load_times(turn, list).await }
+    }));
     let first_windows: Vec<_> =
         stream::iter(loads).buffered(CONCURRENT_TIME_LISTS).try_collect().await?;
     for (mut list, mut next) in lists.into_iter().zip(first_windows) {
@@ -64,7 +67,6 @@ async fn copy_times(
             for runs in list.decode(window) {
                 let runs = runs.map_err(|error| Unreadable { object: object.clone(), error })?;
                 output.add_times(&runs).await;
-                turn.note_progress();
             }
             next = load_times(turn, &list).await?;
         }
@@ -78,7 +80,9 @@ async fn load_times(
 ) -> Result<Option<TimeWindow>, Unreadable> {
     let Some(range) = list.next_window() else { return Ok(None) };
     let load = || turn.attachment.context.cache.time_window(list.layer(), range.clone());
-    turn.load(list.layer(), load).await.map(Some)
+    let window = turn.load(list.layer(), load).await?;
+    turn.note_progress();
+    Ok(Some(window))
 }
 
 async fn merge_page(

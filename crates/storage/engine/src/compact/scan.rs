@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewell_cache::{CachedIndex, Error, TableExcerpt};
-use tidewell_layer::{Block, Layer, Stratum, Version};
+use tidewell_layer::{Block, Layer, Stratum, TimeWindow, Version};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Lsn, Malformed, PageNo, Record};
 use tokio_util::task::AbortOnDropHandle;
@@ -61,6 +61,11 @@ impl<'a> Scan<'a> {
             stream::iter(opens).buffered(CONCURRENT_OPENS).try_collect().await?;
         inputs.reverse();
         Ok(Scan { inputs, current: 0 })
+    }
+
+    /// Takes the time list of each input whose first layer was small, and has been read whole.
+    pub fn take_times(&mut self) -> Vec<Option<TimeWindow>> {
+        self.inputs.iter_mut().map(|input| input.times.take()).collect()
     }
 
     /// The lowest page that has versions left. Those of the page before must all have been taken.
@@ -110,6 +115,7 @@ struct Input<'a> {
     window_bytes: u64,
     unopened: std::vec::IntoIter<Arc<Layer>>,
     open: Option<OpenLayer>,
+    times: Option<TimeWindow>,
     window: VecDeque<Block>,
     next_window: Option<Window>,
     /// The rest of the current block, with the place of each record in `records`.
@@ -136,6 +142,7 @@ impl<'a> Input<'a> {
             window_bytes,
             unopened: layers.into_iter(),
             open: None,
+            times: None,
             window: VecDeque::new(),
             next_window: None,
             versions: VecDeque::new(),
@@ -192,7 +199,11 @@ impl<'a> Input<'a> {
                 turn.pace().await;
                 self.ask_for_next_window();
             } else if let Some((layer, next)) = self.next_stretch() {
-                let table = turn.load(&layer, || context.cache.table_for_scan(&layer)).await?;
+                let load = || context.cache.table_and_times_for_scan(&layer);
+                let (table, times) = turn.load(&layer, load).await?;
+                if self.open.is_none() {
+                    self.times = times;
+                }
                 self.take_excerpt(layer, &table, next);
                 _table = Some(table);
                 self.ask_for_next_window();

@@ -9,7 +9,7 @@ use tidewell_types::{ErrorCode, Lsn, PAGE_BYTES, PageNo, Retention, TenantSettin
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, settle, simulate, simulate_for};
+use crate::server::{HOUR, MINUTE, Server, Setup, settle, simulate, simulate_for};
 use crate::timed_disk::TimedDisk;
 
 async fn retaining(server: &Server, retention: Retention) -> Checked {

@@ -274,7 +274,10 @@ async fn no_single_wrong_clock_lets_a_late_note_refuse_a_new_tenant() {
             let (local, remote) = if is_the_stores { (now, wrong) } else { (wrong, now) };
             remove_all(&bucket, 0);
             bucket.set_clock(remote);
-            let options = StoreOptions { wall_clock: Arc::new(move || local), ..bucket.options() };
+            let options = StoreOptions {
+                wall_clock: Arc::new(move || std::time::Duration::from_secs(local)),
+                ..bucket.options()
+            };
             let owner = Owner::attach(Store::new(bucket.clone(), options), generation).await;
             notes.extend(note_of(&owner.store));
         }
@@ -327,7 +330,10 @@ async fn copy_over(seconds: i64, are_dated: bool) -> Arc<TestBucket> {
     let bucket = TestBucket::new(1);
     let create = async || {
         let local = bucket.seconds() + if are_dated { 0 } else { 9000 };
-        let options = StoreOptions { wall_clock: Arc::new(move || local), ..bucket.options() };
+        let options = StoreOptions {
+            wall_clock: Arc::new(move || std::time::Duration::from_secs(local)),
+            ..bucket.options()
+        };
         Owner::attach(Store::new(bucket.clone(), options), 1).await.flush(1).await;
     };
     create().await;
