@@ -56,7 +56,7 @@ fn parse(runs: &[Run], ends: &[u64]) -> Table {
     }
     let mut stored = Vec::new();
     fields.into_iter().for_each(|field| put_varint(&mut stored, field));
-    Table::parse(Cursor::new(&stored)).unwrap()
+    Table::parse(Cursor::new(&stored), 0).unwrap()
 }
 
 fn parse_runs(runs: &[Run]) -> Table {
