@@ -51,6 +51,28 @@ async fn a_read_is_explained_by_its_layers_and_where_they_were() {
 }
 
 #[tokio::test]
+async fn an_entry_is_found_by_the_time_that_it_was_appended_with() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    for _ in ["appended", "repeated"] {
+        shell.text("append a --page 7 --add 1 --lsn 10 --time 2020-01-01T00:00:00.250Z").await;
+    }
+    shell.fails("append a --page 7 --add 1 --lsn 10 --time now", "is taken").await;
+    shell.fails("append a --page 7 --add 1 --time teatime", "Unix seconds").await;
+    let entry = br#"{"lsn": 20, "unix_ms": 1577836800251,
+        "changes": [{"page": 7, "kind": "add", "offset": 0, "value": 1}]}"#;
+    assert!(shell.run("append a --file -", entry).await.status.success());
+    shell.text("append a --page 7 --add 1").await;
+    for (time, lsn) in [("1577836800.25", "10\n"), ("1577836800", "20\n"), ("now", "21\n")] {
+        assert_eq!(shell.text(&format!("tenant lsn-at a {time}")).await, lsn);
+    }
+    shell.fails("tenant lsn-at a 2020-01-01T00:00:00.249Z", "below_horizon").await;
+    shell.fails("tenant lsn-at a 1577836800251", "Unix seconds").await;
+    shell.text("append a --page 7 --add 1 --time 2021-01-01T00:00:00Z").await;
+    shell.fails("tenant lsn-at a 2022-01-01T00:00:00Z", "position 20 or position 22").await;
+}
+
+#[tokio::test]
 async fn a_tenant_lives_its_whole_life_by_commands() {
     let Site { shell, cluster, .. } = &Site::new(2).await;
     let created = shell.json("tenant create a --server 1 --keep 7d").await;
