@@ -9,7 +9,7 @@ use tidewell_auth::serving::{AccessConfig, HTTP_CONNECTION_BYTES};
 use tidewell_cache::FileSystem;
 use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
 use tidewell_protocol::peers::Peers;
-use tidewell_types::ServerId;
+use tidewell_types::{ClusterId, ServerId};
 
 const MB: u64 = 1_000_000;
 /// With a smaller budget, the process cannot keep to it.
@@ -32,7 +32,10 @@ pub struct Config {
     /// The bucket, as s3://BUCKET[/PREFIX]; the AWS_* variables say how to reach it
     #[arg(long)]
     pub store: String,
-    /// A name for the cluster, the same on all its servers, which keeps other clusters off its bucket
+    /// The cluster's id, as `tidewell init` printed it
+    #[arg(long, value_name = "ID")]
+    pub cluster_id: ClusterId,
+    /// The cluster's name, which the bucket's label must then have too
     #[arg(long, value_name = "NAME", value_parser = cluster_name)]
     pub cluster: Option<String>,
     /// The address to listen on for the binary protocol
@@ -89,6 +92,12 @@ pub struct Config {
     /// For tests: the memory for indexes, which --memory-mb never makes less than 250 MB
     #[arg(long, hide = true)]
     pub index_limit_bytes: Option<u64>,
+    // This lets tests see old indexes and deleted tenants go within seconds. It is off because a
+    // read of a head must then finish in a quarter of this time, and data can be lost unless every
+    // role has the same value. Turn it on only in tests. See journal/leases-and-revocations.md.
+    /// For tests: how long a superseded index is kept, in milliseconds
+    #[arg(long, hide = true)]
+    pub index_deletion_delay_ms: Option<u64>,
     // This lets a replaced owner answer beside its successor, so that tests reach the defences
     // behind the lease. It is not for speed, and no gain was measured. It is off because such an
     // owner gives stale answers. Turn it on only in those tests. See journal/serving-lease.md.

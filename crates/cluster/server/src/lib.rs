@@ -4,7 +4,6 @@ mod admission;
 mod cache_directory;
 mod cluster;
 mod config;
-mod heartbeat;
 mod http;
 mod metrics;
 mod run;

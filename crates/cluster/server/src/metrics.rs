@@ -69,6 +69,11 @@ impl Collector for Gauges {
         let waiting_bytes = self.1.used().bytes_of_requests();
         for (name, help, value) in [
             ("attached_tenants", "Tenants being served.", usage.attached_tenants),
+            (
+                "unreported_receipts",
+                "Receipts that the leader has yet to hear of.",
+                usage.unreported_receipts,
+            ),
             ("undurable_bytes", "Log acknowledged and not yet durable.", usage.undurable_bytes),
             ("log_memory_bytes", "Memory that holds log.", usage.log_memory_bytes),
             ("retained_log_bytes", "The part of that for late reads.", usage.retained_log_bytes),

@@ -8,29 +8,29 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use prometheus_client::registry::Registry;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
 use tidewell_cache::{FileSystem, LayerCache};
 use tidewell_engine::Host;
-use tidewell_index::{OpenError, ProbeError, Store, StoreOptions};
+use tidewell_index::{
+    LabelError, Membership, OpenError, ProbeError, Store, StoreOptions, check_label,
+};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
-use tidewell_protocol::control::Register;
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::caller::Admission;
 use crate::cache_directory::{self, Lock};
-use crate::cluster::health_report::Visits;
-use crate::cluster::leader_check::LeaderCheck;
-use crate::cluster::membership::{Membership, WrongBucket};
+use crate::cluster::controllers::Controllers;
+use crate::cluster::directory_note::keep_note;
+use crate::cluster::health_report::{StoreWatch, Visits};
+use crate::cluster::session::{ClusterLink, NotAdmitted};
 use crate::config::Config;
-use crate::heartbeat::HeartbeatLoop;
 use crate::http::router;
 use crate::metrics::{Gauges, register_limits, register_refusals};
 use crate::runtime::reclaimer::{Reclaimer, StartReclaimer, resident_bytes};
@@ -75,7 +75,10 @@ pub enum StartError {
     Unfit(#[from] ProbeError),
     /// The bucket is not the cluster's.
     #[error(transparent)]
-    WrongBucket(#[from] WrongBucket),
+    WrongBucket(#[from] LabelError),
+    /// The controller is of another cluster.
+    #[error(transparent)]
+    NotAdmitted(#[from] NotAdmitted),
 }
 
 /// All that a server takes from the world around it. A simulation supplies its own.
@@ -164,6 +167,9 @@ fn this_machine(
     }
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     options.accept_unverified_uploads = config.accept_unverified_uploads;
+    if let Some(delay_ms) = config.index_deletion_delay_ms {
+        options.index_deletion_delay = Duration::from_millis(delay_ms);
+    }
     let budget_bytes = config.memory_bytes();
     // The cache may have whatever the reclaimer finds to be free.
     let mut tenants = config.tenants(threads.background.metrics().num_workers(), boot);
@@ -198,22 +204,13 @@ pub async fn serve(
     let Threads { ingest, background, .. } = threads;
     let binary = listen(network, config.listen, ingest).await?;
     let http = listen(network, config.http_listen, &threads.http).await?;
-    let identity = Register {
-        server: config.id,
-        boot: *boot,
-        attempt: 0,
-        address: config.advertise.clone().unwrap_or_else(|| binary.address().to_string()),
-        url: match &config.advertise_url {
-            Some(url) => url.trim_end_matches('/').to_owned(),
-            None => keys.url_of(http.address()),
-        },
-        holding: Vec::new(),
+    let address = config.advertise.clone().unwrap_or_else(|| binary.address().to_string());
+    let url = match &config.advertise_url {
+        Some(url) => url.trim_end_matches('/').to_owned(),
+        None => keys.url_of(http.address()),
     };
     // The store is tried out while the directory is listed.
-    let proof = background.spawn({
-        let store = store.clone();
-        async move { store.probe().await }
-    });
+    let proof = background.spawn(check_store(store.clone(), config.clone()));
     let cache = config.cache(&environment.tenants, environment.files.clone(), *open_files);
     let cache = cache_directory::open_cache(cache, store, background).await;
     let server = {
@@ -237,26 +234,40 @@ pub async fn serve(
     background.spawn(keys.clone().keep_renewing());
     start_reclaimer(server.host.clone(), server.admission.arriving.clone())
         .map_err(StartError::Threads)?;
-    on_ready(&identity.url);
+    on_ready(&url);
 
     let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;
-    let heartbeat = HeartbeatLoop { server: server.clone(), http, identity };
+    let peers = server.config.controller.clone();
+    let controllers = Controllers { peers, http, credentials: keys.credentials.clone() };
+    let link = ClusterLink::new(server.clone(), controllers, address, url);
     let serving = async {
-        let proof = async { Ok(proof.await.map_err(|why| StartError::Threads(why.into()))??) };
-        let membership =
-            Membership::new(server.clone(), network.clone(), environment.note_path.clone());
-        let (_, membership) = tokio::try_join!(proof, membership.map(Ok::<_, StartError>))?;
+        let note = environment.note_path.clone();
+        let note = note.map(|(path, lock)| keep_note(server.clone(), path, lock));
+        let _keeping_note = OptionFuture::from(note).await;
+        proof.await.map_err(|why| StartError::Threads(why.into()))??;
         let store = store.clone();
         background.spawn(async move { store.abort_abandoned_probes().await });
-        Ok(heartbeat.keep_in_touch(membership).await?)
+        Ok(link.run().await?)
     };
-    let served = shutdown.run_until_cancelled(serving).await.unwrap_or(Ok(()));
-
-    let tenants = server.host.tenants();
-    join_all(tenants.iter().map(|tenant| tenant.flush(None, LAST_FLUSH_LIMIT))).await;
+    // The last flushes need their leases, so the heartbeats go on meanwhile.
+    let stopping = async {
+        shutdown.cancelled().await;
+        let tenants = server.host.tenants();
+        join_all(tenants.iter().map(|tenant| tenant.flush(None, LAST_FLUSH_LIMIT))).await;
+    };
+    let served = tokio::select! { biased; () = stopping => Ok(()), served = serving => served };
     server.host.stop();
-    heartbeat.report_floors(LAST_REPORT_LIMIT).await;
+    link.report_last_receipts().await;
     served
+}
+
+/// Tests the store (rule 18), and that the bucket is this cluster's (rule 17).
+async fn check_store(store: Store, config: Config) -> Result<(), StartError> {
+    store.probe().await?;
+    let name = config.cluster.as_deref();
+    let membership = Membership { cluster_id: config.cluster_id, url: &config.store, name };
+    check_label(&store, &membership).await?;
+    Ok(())
 }
 
 pub(crate) fn assemble(
@@ -291,12 +302,6 @@ pub(crate) fn assemble(
         admission.keys.clone(),
         environment.resident_bytes,
     )));
-    let (registered, leader_check) = (SetOnce::new(), Arc::<LeaderCheck>::default());
-    let asked = leader_check.clone();
-    store.floors().check_acceptances_with(Arc::new(move |tenant| {
-        let asked = asked.clone();
-        Box::pin(async move { asked.is_accepting(&tenant).await })
-    }));
     Arc::new(Server {
         started: tokio::time::Instant::now(),
         boot: *boot,
@@ -307,9 +312,10 @@ pub(crate) fn assemble(
         metrics,
         admission,
         visits: Visits::default(),
-        registered,
-        attempt: 0.into(),
-        leader_check,
+        registered: SetOnce::new(),
+        session: None.into(),
+        session_began: Notify::new(),
+        store_watch: StoreWatch::default(),
     })
 }
 

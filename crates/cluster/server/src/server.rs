@@ -3,22 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::registry::Registry;
 use tidewell_engine::{Host, Tenant};
 use tidewell_index::Store;
+use tidewell_protocol::control::{Attach, Outcome, Session};
 use tidewell_protocol::http::{ServerStatus, ThrottledTenant};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout};
 
 use crate::admission::caller::Admission;
-use crate::cluster::health_report::Visits;
-use crate::cluster::leader_check::LeaderCheck;
+use crate::cluster::health_report::{StoreWatch, Visits};
 use crate::config::Config;
 use crate::runtime::threads::Threads;
 
-/// Every heartbeat carries the status, so it names only a few.
+/// An order can overtake the answer that begins its session, and waits this long for it.
+const SESSION_WAIT: Duration = Duration::from_secs(1);
+/// The leader is sent the status every second, so it names only a few.
 const NAMED_THROTTLED_TENANTS: usize = 8;
 
 /// One connection's hold on the server. Each request counts itself on this, since all the cores
@@ -55,9 +57,10 @@ pub struct Server {
     pub visits: Visits,
     /// Set once the store has proved itself and the controller has said which tenants are here.
     pub registered: SetOnce<()>,
-    /// Its latest attempt to register. It is locked while an attach that names it is begun.
-    pub attempt: Mutex<u64>,
-    pub leader_check: Arc<LeaderCheck>,
+    /// Its session with the leader, if it has one. It is locked while an order is begun.
+    pub session: Mutex<Option<Session>>,
+    pub session_began: Notify,
+    pub store_watch: StoreWatch,
 }
 
 impl Server {
@@ -110,6 +113,35 @@ impl Server {
     pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {
         let starting = |_| Error::unavailable("the server is waiting for the store or controller");
         timeout(wait, self.registered.wait()).await.map(drop).map_err(starting)
+    }
+
+    /// Refuses an order of another session. The session cannot end while the lock is held.
+    pub async fn lock_session(
+        &self,
+        session: Session,
+    ) -> Result<MutexGuard<'_, Option<Session>>, Error> {
+        let began = self.session_began.notified();
+        if self.session.lock().is_none() {
+            _ = timeout(SESSION_WAIT, began).await;
+        }
+        let present = Some(self.session.lock()).filter(|present| **present == Some(session));
+        present.ok_or_else(|| Error::unavailable("that call is for another session"))
+    }
+
+    /// Begins an attach that the leader has ordered, and afterwards a prefetch of what was hot.
+    pub fn attach(&self, order: Attach) -> impl Future<Output = Result<Outcome, Error>> + use<> {
+        let is_starting = !self.registered.initialized();
+        let name = order.tenant.clone();
+        if is_starting {
+            self.host.expect_back(&name);
+        }
+        let is_new = !self.host.has_slot(&name, order.generation);
+        let attached = self.host.attach(order);
+        // What a server is given as it starts was here before, and its disk has kept what it could.
+        if is_new && (!is_starting || self.host.started_empty()) {
+            self.host.prefetch_once_attached(&name);
+        }
+        attached
     }
 
     pub fn status(&self) -> ServerStatus {

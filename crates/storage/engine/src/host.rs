@@ -12,7 +12,6 @@
 mod alone;
 mod attach;
 mod change;
-mod expiry;
 mod leases;
 mod leftovers;
 mod memory;
@@ -23,7 +22,7 @@ mod usage;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crossbeam_utils::sync::ShardedLock;
@@ -64,8 +63,6 @@ pub struct Host {
     unreported_ends: Mutex<BTreeMap<(TenantName, Generation), bool>>,
     /// The last generation of each name that has opened and ended, until a call's answer takes it.
     last_opened: Mutex<HashMap<TenantName, Generation>>,
-    /// The leader's clock at the last renewal, in Unix milliseconds.
-    leader_clock_ms: AtomicU64,
     memory_split: Mutex<MemorySplit>,
     stopped: CancellationToken,
 }
@@ -92,14 +89,12 @@ impl Host {
             awaiting_lease: watch::Sender::new(0),
             unreported_ends: Mutex::default(),
             last_opened: Mutex::default(),
-            leader_clock_ms: AtomicU64::new(0),
             stopped: CancellationToken::new(),
         });
         let context = host.context.clone();
         let stopped = host.stopped.clone();
         urgent.spawn(stopped.clone().run_until_cancelled_owned(host.clone().balance_memory()));
         background.spawn(async move { context.deleter.run(stopped).await });
-        host.spawn(host.clone().keep_expiring_retired_indexes());
         host
     }
 
@@ -111,6 +106,11 @@ impl Host {
     /// The receipts of the indexes that this server has written (rule 13).
     pub fn receipts(&self) -> &Receipts {
         &self.context.receipts
+    }
+
+    /// Notes the leader's clock, without whose consent no retired index expires.
+    pub fn note_leader_clock(&self, unix_ms: u64) {
+        self.context.leader_unix_ms.store(unix_ms, Relaxed);
     }
 
     /// Starts the job that stores the heat maps of busy tenants now and then.

@@ -22,10 +22,11 @@ mod tenant;
 mod times;
 mod write;
 
-pub use host::{AttachFailure, Host, Loss, Usage};
+pub use host::{AttachFailure, Host, Usage};
 pub use read::{Contribution, Trace};
 pub use shared::config::Config;
 pub use shared::memory_split::Fit;
+pub use shared::receipts::Receipts;
 pub use state::layer_report::{LayerList, LayerReport};
 pub use state::reader::Progress;
 pub use state::traffic::Traffic;

@@ -28,7 +28,6 @@ use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::layer_report::{LayerList, LayerReport};
-use crate::state::ownership;
 use crate::state::reader::Progress;
 use crate::state::traffic::Traffic;
 use crate::state::view::View;
@@ -102,7 +101,7 @@ impl Tenant {
         Tenant(attachment)
     }
 
-    /// Its name and incarnation.
+    /// Its name, and the directory of its objects.
     pub fn namespace(&self) -> &Namespace {
         &self.0.namespace
     }
@@ -112,28 +111,26 @@ impl Tenant {
         self.0.generation
     }
 
-    /// Ends the attachment at once, so that it never again passes a check of its index. The end is
-    /// reported as a loss.
-    pub fn resign(&self) {
-        self.0.writer.lease.close();
-        self.0.lose(self.0.generation);
+    /// Which history of the name it is.
+    pub fn incarnation(&self) -> Incarnation {
+        self.0.incarnation
     }
 
     /// Whether its serving lease lets it answer a request now. `arrived` must be no earlier than
     /// the moment at which the request was received.
     pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {
-        ownership::passes(&self.0, arrived)
+        self.0.may_answer(arrived)
     }
 
     /// Waits until it [may answer](Tenant::may_answer): up to `wait` for the attachment to open, and
-    /// up to `wait` or a second, whichever is longer, for its lease to be renewed.
+    /// up to `wait` or two seconds, whichever is longer, for its lease to restart.
     pub async fn wait_for_lease(&self, arrived: Instant, wait: Duration) -> Result<(), Error> {
-        ownership::wait_to_pass(&self.0, arrived, wait).await
+        self.0.wait_for_lease(arrived, wait).await
     }
 
     /// Whether every earlier attachment's lease is known to be over.
     pub fn has_opened(&self) -> bool {
-        self.0.writer.lease.has_opened_by(Instant::now())
+        self.0.writer.lease.has_opened()
     }
 
     /// Fails unless this is the tenant that a request means by `incarnation` and `generation`.
@@ -142,13 +139,14 @@ impl Tenant {
         incarnation: Option<Incarnation>,
         generation: Option<Generation>,
     ) -> Result<Tenant, Error> {
-        let Namespace { tenant: name, incarnation: own } = self.namespace();
-        if generation > Some(self.generation()) || incarnation > Some(*own) {
+        let name = &self.namespace().tenant;
+        let own = self.incarnation();
+        if generation > Some(self.generation()) || incarnation > Some(own) {
             self.0.suspect_replacement();
             return Err(Error::moved(format!("{name} has generation {} here", self.generation())));
         }
-        if incarnation.is_some_and(|incarnation| incarnation < *own) {
-            return Err(Error::no_such_tenant(format!("that {name} has been deleted")));
+        if incarnation.is_some_and(|incarnation| incarnation < own) {
+            return Err(Error::no_such_tenant(format!("that {name} has been deleted or restored")));
         }
         Ok(self)
     }

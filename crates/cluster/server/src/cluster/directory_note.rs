@@ -1,93 +1,123 @@
-//! What a server's directory remembers for its next run: which bucket it had, and its floors.
+//! The file in which a server's directory keeps its receipts for the next run (rule 13).
 //!
-//! The note is a hint, for a cluster that has lost its records. Nothing waits for it to be written, a
-//! start waits only briefly for it to be read, and one that is missing or damaged counts as none.
+//! The note is a hint, for a cluster that has lost its records. Nothing waits for it to be written,
+//! and a start waits only briefly for it to be read. A note that is missing, damaged, of an earlier
+//! format or of another cluster counts as empty. `docs/formats.md` has its bytes.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, mem};
 
-use tidewell_index::{Store, keys};
 use tidewell_layer::checksum;
-use tidewell_types::{Floor, TenantName};
-use tokio::task::spawn_blocking;
+use tidewell_types::{ClusterId, Receipt, TenantName};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::cache_directory::Lock;
+use crate::server::Server;
 
 const READ_LIMIT: Duration = Duration::from_secs(1);
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
 
-/// `docs/formats.md` has its bytes.
-#[derive(Debug, PartialEq, Eq)]
-pub struct DirectoryNote {
-    /// The bucket with which the server was last admitted.
-    pub url: String,
-    /// The id in that bucket's label.
-    pub id: String,
-    pub floors: Vec<(TenantName, Floor)>,
+/// Takes in the receipts of the last run, and keeps the note up to date until the handle is dropped.
+/// If the directory is not locked yet, or the disk is slow, the receipts come late.
+pub async fn keep_note(server: Arc<Server>, path: PathBuf, lock: Lock) -> AbortOnDropHandle<()> {
+    let (recalled, has_recalled) = oneshot::channel();
+    let is_locked = lock.initialized();
+    let keeping = server.threads.background.clone().spawn(async move {
+        lock.wait().await;
+        recall(&server, path.clone()).await;
+        _ = recalled.send(());
+        keep_writing(&server, &path).await;
+    });
+    let keeping = AbortOnDropHandle::new(keeping);
+    if is_locked {
+        _ = timeout(READ_LIMIT, has_recalled).await;
+    }
+    keeping
 }
 
-impl DirectoryNote {
-    pub async fn read(path: PathBuf) -> Option<DirectoryNote> {
-        let text = timeout(READ_LIMIT, spawn_blocking(|| fs::read_to_string(path))).await;
-        DirectoryNote::decode(&text.ok()?.ok()?.ok()?)
+async fn recall(server: &Server, path: PathBuf) {
+    let read = server.threads.disk.spawn_blocking(|| fs::read_to_string(path));
+    let Ok(Ok(text)) = read.await else { return };
+    for (tenant, receipt) in decode(&text, server.config.cluster_id).unwrap_or_default() {
+        server.host.receipts().recall(&tenant, receipt);
     }
+}
 
-    /// Writes the note whenever the floors have changed. A disk that hangs holds one thread.
-    pub async fn keep_writing(path: PathBuf, url: String, id: String, store: Store) {
-        let (mut note, mut is_written) = (DirectoryNote { url, id, floors: Vec::new() }, false);
-        loop {
-            let floors = store.floors().to_hand_on();
-            if !is_written || floors != note.floors {
-                note.floors = floors;
-                let (text, new, path) = (note.encode(), path.with_extension("new"), path.clone());
-                let write = move || fs::write(&new, text).and_then(|()| fs::rename(new, path));
-                is_written = matches!(spawn_blocking(write).await, Ok(Ok(())));
+/// A disk that hangs holds one thread.
+async fn keep_writing(server: &Arc<Server>, path: &Path) {
+    let mut written = None;
+    loop {
+        let revision = Some(server.host.receipts().revision());
+        if revision != written {
+            let writer = server.clone();
+            let path = path.to_owned();
+            let write = move || {
+                let text = encode(writer.config.cluster_id, &writer.host.receipts().all());
+                let new = path.with_extension("new");
+                fs::write(&new, text).and_then(|()| fs::rename(new, path))
+            };
+            if let Ok(Ok(())) = server.threads.disk.spawn_blocking(write).await {
+                written = revision;
             }
-            sleep(WRITE_PERIOD).await;
         }
+        sleep(WRITE_PERIOD).await;
     }
+}
 
-    fn encode(&self) -> String {
-        let mut text = format!("{}\n{}\n", self.url, self.id);
-        for (tenant, floor) in &self.floors {
-            let origin = floor.origin.map(|origin| keys::origin(tenant, origin));
-            text.extend(
-                origin.into_iter().chain([keys::floor(tenant, *floor)]).map(|it| it + "\n"),
-            );
-        }
-        format!("{text}crc32c {:08x}\n", checksum(text.as_bytes()))
+fn encode(cluster: ClusterId, receipts: &[(TenantName, Receipt)]) -> String {
+    let mut text = format!("cluster {cluster}\n");
+    for (tenant, Receipt { generation, nonce, attach_number, number }) in receipts {
+        text += &format!("{tenant} {generation} {nonce} {attach_number} {number}\n");
     }
+    format!("{text}crc32c {:08x}\n", checksum(text.as_bytes()))
+}
 
-    fn decode(text: &str) -> Option<DirectoryNote> {
-        let (text, _) = (text.rsplit_once("crc32c "))
-            .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))?;
-        let mut lines = text.lines();
-        let (url, id) = (lines.next()?.into(), lines.next()?.into());
-        let mut line_before = "";
-        let floor = |key| {
-            let origin = keys::parse_origin(mem::replace(&mut line_before, key));
-            let floor = Floor { origin, ..keys::parse_floor(key)? };
-            Some((key.split('/').nth(1)?.parse().ok()?, floor))
-        };
-        Some(DirectoryNote { url, id, floors: lines.filter_map(floor).collect() })
-    }
+fn decode(text: &str, cluster: ClusterId) -> Option<Vec<(TenantName, Receipt)>> {
+    let (text, _) = (text.rsplit_once("crc32c "))
+        .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))?;
+    text.strip_prefix(&format!("cluster {cluster}\n"))?.lines().map(decode_line).collect()
+}
+
+fn decode_line(line: &str) -> Option<(TenantName, Receipt)> {
+    let mut fields = line.split(' ');
+    let tenant = fields.next()?.parse().ok()?;
+    let receipt = Receipt {
+        generation: fields.next()?.parse().ok()?,
+        nonce: fields.next()?.parse().ok()?,
+        attach_number: fields.next()?.parse().ok()?,
+        number: fields.next()?.parse().ok()?,
+    };
+    Some((tenant, receipt))
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewell_types::Generation;
+    use tidewell_types::{Generation, Nonce};
 
     use super::*;
 
+    const CLUSTER: ClusterId = ClusterId(7);
+
     #[test]
-    fn a_note_that_is_cut_short_or_altered_counts_as_none() {
-        let floor = Floor::from((Generation(3), 17));
-        let floors = [("bank", Floor { origin: Some(5), ..floor }), ("shop", floor)];
-        let floors = floors.map(|(name, floor)| (name.parse().unwrap(), floor)).into();
-        let note = DirectoryNote { url: "s3://b/prod".into(), id: "5c0f".into(), floors };
-        let text = note.encode();
-        assert_eq!(DirectoryNote::decode(&text), Some(note));
-        assert_eq!(DirectoryNote::decode(&text.replace("3-17", "3-71")), None);
-        assert!((0..text.len()).all(|end| DirectoryNote::decode(&text[..end]).is_none()));
+    fn a_note_that_is_cut_short_or_altered_or_of_another_cluster_counts_as_none() {
+        let receipt =
+            Receipt { generation: Generation(3), nonce: Nonce(9), attach_number: 5, number: 17 };
+        let receipts = ["bank", "crc32c"].map(|name| (name.parse().unwrap(), receipt));
+        let text = encode(CLUSTER, &receipts);
+        assert_eq!(decode(&text, CLUSTER), Some(receipts.into()));
+        assert_eq!(decode(&text, ClusterId(8)), None);
+        assert_eq!(decode(&text.replace("5 17", "5 71"), CLUSTER), None);
+        assert!((0..text.len()).all(|end| decode(&text[..end], CLUSTER).is_none()));
+    }
+
+    #[test]
+    fn a_note_of_the_earlier_format_counts_as_none() {
+        let text = format!("s3://b/prod\n{CLUSTER}\nfloors/shop/3-17\n");
+        let text = format!("{text}crc32c {:08x}\n", checksum(text.as_bytes()));
+        assert_eq!(decode(&text, CLUSTER), None);
     }
 }

@@ -1,21 +1,61 @@
-//! What heartbeats say of this server beyond its status: its way to the store, whether clients
+//! What a server tells the leader of its health: its status, its way to the store, whether clients
 //! reach it, and its tenants' load.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewell_engine::{Host, Tenant, Traffic};
 use tidewell_index::{Store, Trial};
-use tidewell_protocol::control::{Load, StoreReach};
+use tidewell_protocol::control::{HEALTH_PERIOD, HealthReport, Load, StoreReach};
 use tidewell_types::{ServerId, TenantName};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::server::Server;
 
 const TRIAL_PAUSE: Duration = Duration::from_millis(500);
 const TRIAL_LIMIT: Duration = Duration::from_secs(2);
 /// A trial that has not passed by then is joined by small requests.
 const SMALL_REQUESTS_AFTER: Duration = Duration::from_millis(250);
 const LOAD_PERIOD: Duration = Duration::from_secs(3);
+
+/// Makes a report every second. That takes the tenants' locks, so it is done apart from the heartbeats.
+pub struct HealthReporter {
+    reports: watch::Receiver<HealthReport>,
+    _tasks: [AbortOnDropHandle<()>; 2],
+}
+
+impl HealthReporter {
+    pub fn start(server: &Arc<Server>) -> HealthReporter {
+        let first = HealthReport { status: server.status(), ..HealthReport::default() };
+        let (sender, reports) = watch::channel(first);
+        let reporting = server.threads.memory.spawn(keep_reporting(server.clone(), sender));
+        let watched = server.clone();
+        let watching = server.threads.background.spawn(async move {
+            watched.store_watch.keep_watching(&watched.store, watched.config.id).await;
+        });
+        HealthReporter { reports, _tasks: [reporting, watching].map(AbortOnDropHandle::new) }
+    }
+
+    pub fn reports(&self) -> watch::Receiver<HealthReport> {
+        self.reports.clone()
+    }
+}
+
+async fn keep_reporting(server: Arc<Server>, reports: watch::Sender<HealthReport>) {
+    let mut meter = LoadMeter::start();
+    loop {
+        sleep(HEALTH_PERIOD).await;
+        reports.send_replace(HealthReport {
+            status: server.status(),
+            store: server.store_watch.reach(),
+            has_clients: server.visits.take(),
+            loads: meter.report(&server.host),
+        });
+    }
+}
 
 /// Tries the store out while there is a doubt about it, here or elsewhere, and is idle otherwise.
 #[derive(Default)]
@@ -126,7 +166,7 @@ mod tests {
 
     use super::*;
 
-    async fn started() -> (std::sync::Arc<TestBucket>, Store) {
+    async fn started() -> (Arc<TestBucket>, Store) {
         let bucket = TestBucket::new(1);
         let store = bucket.store();
         store.probe().await.unwrap();

@@ -121,7 +121,7 @@ impl<'a> Heartbeats<'a> {
     }
 
     fn apply(&mut self, sent: Instant, heartbeat: &Heartbeat, renewal: &Renewal) {
-        let Server { host, store, store_watch, .. } = &*self.link.server;
+        let Server { host, store_watch, .. } = &*self.link.server;
         if renewal.serial >= self.serial {
             self.serial = renewal.serial;
             host.renew_leases(sent, &renewal.changes);
@@ -133,7 +133,7 @@ impl<'a> Heartbeats<'a> {
             self.unreported_checks.remove(checked);
         }
         host.mark_ends_reported(&heartbeat.ended);
-        store.receipts().mark_reported(&heartbeat.receipts);
+        host.receipts().mark_reported(&heartbeat.receipts);
     }
 }
 
@@ -152,7 +152,7 @@ fn heartbeat_with_receipts(server: &Server, session: Session) -> Heartbeat {
         serial: 0,
         checked: Vec::new(),
         ended: Vec::new(),
-        receipts: server.store.receipts().unreported(MOST_NEWS),
+        receipts: server.host.receipts().unreported(MOST_NEWS),
         health: None,
     }
 }

@@ -42,7 +42,12 @@ pub struct ClusterLink {
 }
 
 impl ClusterLink {
-    pub fn new(server: Arc<Server>, controllers: Controllers, address: String, url: String) -> Self {
+    pub fn new(
+        server: Arc<Server>,
+        controllers: Controllers,
+        address: String,
+        url: String,
+    ) -> Self {
         let renewed_from = Mutex::new(Instant::now());
         let has_complained = AtomicBool::new(false);
         ClusterLink { server, controllers, address, url, renewed_from, has_complained }
@@ -50,7 +55,8 @@ impl ClusterLink {
 
     /// Ends only if the server is refused before it has ever been admitted.
     pub async fn run(&self) -> Result<(), NotAdmitted> {
-        tokio::try_join!(biased; self.run_sessions(), self.keep_extending_leases().map(Ok)).map(drop)
+        tokio::try_join!(biased; self.run_sessions(), self.keep_extending_leases().map(Ok))
+            .map(drop)
     }
 
     async fn run_sessions(&self) -> Result<(), NotAdmitted> {
@@ -79,7 +85,7 @@ impl ClusterLink {
     }
 
     async fn register(&self, attempt: u64) -> Result<Admission, HttpError> {
-        let Server { config, host, store, .. } = &*self.server;
+        let Server { config, host, .. } = &*self.server;
         // Every order of the last session has begun by now, or will be refused.
         *self.server.session.lock() = None;
         let request = Register {
@@ -91,7 +97,7 @@ impl ClusterLink {
             address: self.address.clone(),
             url: self.url.clone(),
             holding: host.leave_session(),
-            receipts: store.receipts().all(),
+            receipts: host.receipts().all(),
         };
         self.controllers.ask_leader(REGISTER_PATH, &request, REGISTER_LIMIT).await
     }

@@ -21,9 +21,9 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_engine::Tenant;
 use tidewell_protocol::control::{
-    ATTACH_PATH, BOOT_HEADER, CENSUS_PATH, DELETE_PATH, DETACH_PATH, ENDED_PATH,
-    FIND_CHALLENGE_PATH, FORCE_DELETE_PATH, INSPECT_PATH, PROBE_PATH, PUBLISH_HEAT_PATH,
-    PURGE_PATH, WARM_PATH,
+    ATTACH_PATH, BOOT_HEADER, COMMIT_PATH, DETACH_PATH, HAND_OVER_PATH, INSPECT_PATH,
+    LIST_REVOCATIONS_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, REMOVE_REVOCATIONS_PATH,
+    SCAN_PATH, STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
@@ -60,16 +60,18 @@ pub fn router(server: Arc<Server>) -> Router {
         .layer(from_fn_with_state(server.clone(), redirect_moved))
         .route(ATTACH_PATH, post(control::attach))
         .route(DETACH_PATH, post(control::detach))
-        .route(ENDED_PATH, post(control::ended))
-        .route(DELETE_PATH, post(control::delete))
-        .route(FORCE_DELETE_PATH, post(control::force_delete))
+        .route(STOP_PATH, post(control::stop))
+        .route(COMMIT_PATH, post(control::commit))
+        .route(HAND_OVER_PATH, post(control::hand_over))
         .route(PUBLISH_HEAT_PATH, post(control::publish_heat))
         .route(WARM_PATH, post(control::warm))
         .route(PURGE_PATH, post(control::purge))
         .route(PROBE_PATH, get("ok\n"))
         .route(INSPECT_PATH, post(control::inspect))
-        .route(CENSUS_PATH, post(control::census))
-        .route(FIND_CHALLENGE_PATH, post(control::find_challenge))
+        .route(SCAN_PATH, post(control::scan))
+        .route(WRITE_REVOCATION_PATH, post(control::write_revocation))
+        .route(LIST_REVOCATIONS_PATH, post(control::list_revocations))
+        .route(REMOVE_REVOCATIONS_PATH, post(control::remove_revocations))
         .route("/v1/status", get(status))
         .route("/v1/compaction", put(set_compaction))
         .route("/healthz", get("ok\n"))

@@ -1,7 +1,7 @@
 //! What users ask of a tenant over HTTP.
 
 use std::fmt::Display;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -17,7 +17,7 @@ use tidewell_auth::{Scope, highest_lsn_for_writer};
 use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery,
-    PageQuery, RaiseHorizon, SettingsQuery, TargetQuery, TenantState, ThrottledTenant,
+    PageQuery, RaiseHorizon, TargetQuery, TenantState, VersionQuery,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -96,11 +96,11 @@ impl Asked {
     fn state(&self, tenant: &Tenant, progress: Option<Progress>) -> TenantState {
         let Progress { ingested, durable, horizon } = progress.unwrap_or_else(|| tenant.progress());
         let index = tenant.index();
-        let throttled = tenant.throttled_by().map(|it| ThrottledTenant::new(self.name.clone(), it));
         TenantState {
             tenant: self.name.clone(),
             server: self.server.config.id,
-            incarnation: tenant.namespace().incarnation,
+            incarnation: tenant.incarnation(),
+            version: index.version(),
             generation: tenant.generation(),
             ingested_lsn: ingested.lsn,
             digest: ingested.digest,
@@ -108,8 +108,7 @@ impl Asked {
             durable_digest: durable.digest,
             horizon_lsn: horizon,
             undurable_bytes: tenant.undurable_bytes(),
-            throttled_by: throttled.as_ref().map(|it| it.cause),
-            held_for_indexes: throttled.is_some_and(|it| it.held_for_indexes),
+            throttled_by: tenant.throttled_by(),
             layers: index.map().layer_count() as u64,
             layer_bytes: index.map().bytes(),
             settings: index.settings(),
@@ -209,16 +208,15 @@ pub async fn raise_horizon(
 ) -> Result<Response, Refusal> {
     let RaiseHorizon { lsn } = parse_body(body, SMALL_BODY_BYTES).await?;
     if asked.target.incarnation.is_none() {
-        let present = asked.find().await?.namespace().incarnation;
+        let present = asked.find().await?.incarnation();
         return Ok(redirect_with(&asked.server, &headers, &uri, "incarnation", present));
     }
     let raise = async |tenant: Tenant, wait| commit(wait, tenant.raise_horizon(lsn, wait)).await;
     Ok(asked.run(raise).await?.into_response())
 }
 
-/// A request with an old ticket may have been delayed past a later one. It is redirected to the present
-/// ticket, so it takes effect only if its sender is still waiting. Earlier clients send no ticket, and
-/// would not follow that redirect.
+/// A request that names no version may have been delayed past a later one (rule 16). It is redirected
+/// to one that names the present version, so it takes effect only if its sender is still waiting.
 pub async fn configure(
     asked: Asked,
     uri: Uri,
@@ -231,18 +229,14 @@ pub async fn configure(
         return Err(Error::invalid("the body must be a JSON object with the new settings").into());
     }
     let settings = body.parse()?;
-    let SettingsQuery { ticket } = query(&uri)?;
-    let (server, present) = (asked.server.clone(), &OnceLock::new());
-    let configure = |tenant: Tenant| async move {
-        let Some(ticket) = ticket else { return tenant.configure(settings).await };
-        if let Some(other) = tenant.configure_with_ticket(settings, ticket).await? {
-            _ = present.set(other);
-        }
-        Ok(())
-    };
-    let state = asked.run(|tenant, wait| commit(wait, configure(tenant))).await?;
-    let Some(present) = present.get() else { return Ok(state.into_response()) };
-    Ok(redirect_with(&server, &headers, &uri, "ticket", present))
+    let VersionQuery { version } = query(&uri)?;
+    if version.is_none() {
+        let present = asked.find().await?.index().version();
+        return Ok(redirect_with(&asked.server, &headers, &uri, "version", present));
+    }
+    let configure =
+        async |tenant: Tenant, wait| commit(wait, tenant.configure(settings, version)).await;
+    Ok(asked.run(configure).await?.into_response())
 }
 
 /// Redirects a request to this server again, with `value` for the parameter `key`.

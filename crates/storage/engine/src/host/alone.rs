@@ -85,8 +85,9 @@ impl AttachFailure {
     fn of(outcome: Outcome) -> AttachFailure {
         AttachFailure::Failed(match outcome {
             Outcome::Superseded { stored } => return AttachFailure::Superseded(stored),
-            Outcome::Blocked(Obstacle::NoRoom { why }) => Error::overloaded(why),
-            Outcome::Blocked(Obstacle::Format { why }) => Error::unavailable(why),
+            Outcome::Blocked(Obstacle::NoRoom { why } | Obstacle::Format { why }) => {
+                Error::unavailable(why)
+            }
             Outcome::Blocked(Obstacle::Corrupt { why, .. }) => Error::corrupt(why),
             Outcome::Refused { code, message } => Error { code, message },
             other => Error::unavailable(format!("the attach ended with {other:?}")),

@@ -10,6 +10,9 @@ use tidewell_types::{Error, IndexState, TenantName};
 use super::Host;
 use super::slot::{Confirmed, Slot};
 
+/// After this many, the leader is asked to revoke the owner that keeps committing.
+const MOST_LOST_RACES: u32 = 3;
+
 /// Why the last attach of a name failed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Setback {
@@ -55,6 +58,7 @@ impl Host {
             receipts: &slot.receipts,
             budget: self.index_budget(slot),
             force: slot.force.as_deref().map(force),
+            most_lost_races: Some(MOST_LOST_RACES),
         };
         let attached = attach(store, &slot.name, slot.generation, options).await?;
         self.setbacks.lock().remove(&slot.name);
@@ -123,12 +127,6 @@ impl Host {
         let found = lookup(&self.context.store, &tenant, &receipts).await;
         let found = found.map_err(Error::unavailable)?;
         Ok(match found.head {
-            Ok(Some(header)) if header.state == IndexState::Damaged => {
-                Outcome::Blocked(Obstacle::Corrupt {
-                    why: format!("a forced change of {tenant} was begun, and has not finished"),
-                    etag: found.etag.unwrap_or_default(),
-                })
-            }
             Ok(header) => Outcome::Read(header.as_ref().map(head_of)),
             Err(corruption) => blocked_by(corruption, found.etag),
         })

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewell_index::{
     Attached, ChangeError, Committer, Header, Index, IndexError, Store, TenantChange, read_index,
-    read_index_at,
+    read_index_at, read_newest_undamaged,
 };
 use tidewell_protocol::control::{Change, Commit, Outcome, RestoreSource};
 use tidewell_types::Error;
@@ -43,12 +43,7 @@ impl Host {
         Ok(match &order.change {
             Change::Create(settings) => TenantChange::Create(*settings),
             Change::Delete { grace_ms } => TenantChange::Delete { grace: grace_ms.map(grace) },
-            Change::Undelete { index } => {
-                let retired = header.retired.iter().find(|retired| retired.number == *index);
-                let gone = format!("index {index} of {} is no longer kept", order.tenant);
-                let retired = retired.ok_or_else(|| Error::no_such_tenant(gone))?;
-                TenantChange::Undelete(Some(retired.incarnation))
-            }
+            Change::Undelete { index } => TenantChange::Undelete(Some(*index)),
             Change::Restore { source, grace_ms } => {
                 let (store, index) = self.read_restore_source(header, source).await?;
                 let grace = Some(grace(*grace_ms));
@@ -72,7 +67,7 @@ impl Host {
                 read_index(&store, header.tenant()).await
             }
             RestoreSource::Index(number) => read_index_at(&store, header.tenant(), *number).await,
-            RestoreSource::Newest => read_newest_sound_index(&store, header).await,
+            RestoreSource::Newest => read_newest_undamaged(&store, header.tenant()).await,
         };
         let index = index.map_err(|error| match error {
             IndexError::Corrupt(corruption) => corruption.refusal(),
@@ -80,19 +75,5 @@ impl Host {
             _ => Error::invalid(error),
         })?;
         Ok((store, index))
-    }
-}
-
-/// Goes down from the attach index, which has the strata of the former head if that could be read.
-async fn read_newest_sound_index(store: &Store, header: &Header) -> Result<Index, IndexError> {
-    const MOST_TRIED: u64 = 1000;
-    let mut number = header.number;
-    loop {
-        let is_last = number <= 1 || header.number - number == MOST_TRIED;
-        match read_index_at(store, header.tenant(), number).await {
-            Ok(index) if index.durable().lsn.0 == 0 && !is_last => number -= 1,
-            Err(IndexError::Corrupt(_)) if !is_last => number -= 1,
-            result => return result,
-        }
     }
 }

@@ -1,7 +1,6 @@
 //! Renews, extends and checks the leases of all of a host's attachments (S2 to S4).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, future};
@@ -20,11 +19,11 @@ const MOST_BACKOFF: u32 = 8;
 impl Host {
     /// Prepares a registration: it empties the leader's list, and ends every attachment that has
     /// not opened (S2). It returns the others.
-    pub fn leave_session(self: &Arc<Self>) -> Vec<Held> {
+    pub fn leave_session(&self) -> Vec<Held> {
         let mut holding = Vec::new();
         for slot in self.all_slots() {
             slot.lease.unlist();
-            match slot.tenant.get().filter(|_| slot.lease.has_opened() && !slot.has_ended()) {
+            match slot.tenant().filter(|_| slot.lease.has_opened() && !slot.has_ended()) {
                 Some(tenant) => holding.push(Held {
                     tenant: slot.name.clone(),
                     incarnation: tenant.incarnation(),
@@ -91,7 +90,7 @@ impl Host {
         let mut ids = answer.known;
         for revocation in answer.new {
             ids.push(revocation.id);
-            cache.insert(revocation);
+            cache.insert(revocation.id, Some(revocation));
         }
         cache.resolve(sent, &ids).inspect(|read| self.extend_leases(read));
     }
@@ -113,7 +112,7 @@ impl Slot {
         let mut backoff = 1;
         loop {
             let since = *self.unchecked_since.lock();
-            let Some((since, tenant)) = since.zip(self.tenant.get()) else { return };
+            let Some((since, tenant)) = since.zip(self.tenant()) else { return };
             match Box::pin(tenant.0.restart_lease(since, urgency)).await {
                 Ok(()) => _ = self.unchecked_since.lock().take_if(|present| *present == since),
                 Err(setback) => {

@@ -15,7 +15,8 @@ use tidewell_types::TenantName;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
-use super::{Host, Slot};
+use super::Host;
+use super::slot::Slot;
 use crate::tenant::{EVICTED_AT_ONCE, Tenant};
 
 const ARRIVAL_POLL: Duration = Duration::from_millis(50);
@@ -32,7 +33,7 @@ impl Host {
     pub(super) fn evict_after_replacement(self: &Arc<Self>, older: &Arc<Slot>) {
         let (host, older) = (self.clone(), older.clone());
         self.context.background.spawn(async move {
-            if let Ok(tenant) = older.outcome.wait().await {
+            if let Some(tenant) = older.tenant.wait().await {
                 host.evict_leftovers(tenant, |_| true);
             }
         });
@@ -72,16 +73,16 @@ impl Host {
                 yield_now().await;
             }
         };
-        self.context.background.spawn(self.stopped.clone().run_until_cancelled_owned(job));
+        self.spawn(job);
     }
 
     /// The layers of the name's attachment, if it has one once the attaches under way have ended.
     async fn layers_in_use(&self, name: &TenantName) -> HashSet<LayerId> {
         loop {
-            let Some(slot) = self.slots().get(name).cloned() else { return HashSet::new() };
-            let outcome = slot.outcome.wait().await;
+            let Some(slot) = self.slot(name) else { return HashSet::new() };
+            let tenant = slot.tenant.wait().await;
             if self.slots().get(name).is_none_or(|current| Arc::ptr_eq(current, &slot)) {
-                let live = outcome.as_ref().ok().filter(|_| !slot.ended.is_cancelled());
+                let live = tenant.as_ref().filter(|_| !slot.ended.is_cancelled());
                 let view = live.map(|tenant| tenant.0.reader.view.load_full());
                 return view.iter().flat_map(|view| view.layers()).map(|it| it.id).collect();
             }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use tidewell_index::Ownership;
+use tidewell_index::{Ownership, SweepError};
 use tidewell_protocol::control::{Attach, Commit, HAND_OVER_PAUSE, ORDER_LIMIT, Outcome};
 use tidewell_types::{Error, ErrorCode, Generation, Receipt, TenantName};
 use tokio::sync::oneshot;
@@ -154,7 +154,8 @@ impl Host {
             host.take_ended(&name)
         };
         let stopping = self.context.background.spawn(async { timeout(ORDER_LIMIT, stop).await });
-        let too_slow = |_| refused(Error::unavailable("the tenant's log could not be saved in time"));
+        let too_slow =
+            |_| refused(Error::unavailable("the tenant's log could not be saved in time"));
         async move { Ok(stopping.await.map_err(Error::unavailable)?.unwrap_or_else(too_slow)) }
     }
 
@@ -177,7 +178,6 @@ impl Host {
 
     /// Sweeps a tombstone once.
     pub async fn purge(&self, name: &TenantName, generation: Generation) -> Result<Outcome, Error> {
-        use tidewell_index::SweepError;
         let ended = Outcome::Ended { opened: None };
         let Some(slot) = self.slot_of(name, generation) else { return Ok(ended) };
         let sweeping = self.context.background.spawn(async move {

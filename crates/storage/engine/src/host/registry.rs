@@ -55,6 +55,17 @@ impl Host {
         self.slots().values().filter_map(|slot| slot.tenant().cloned()).collect()
     }
 
+    /// Whether an attach in this generation, or a higher one, has begun.
+    pub fn has_slot(&self, name: &TenantName, generation: Generation) -> bool {
+        self.slots().get(name).is_some_and(|slot| slot.generation >= generation)
+    }
+
+    /// Has the tenant that is being attached [prefetch](Tenant::prefetch) as soon as it can.
+    pub fn prefetch_once_attached(&self, name: &TenantName) {
+        let Some(slot) = self.slot(name) else { return };
+        self.spawn(async move { drop(slot.tenant.wait().await.as_ref().map(Tenant::prefetch)) });
+    }
+
     /// Whether no attach is under way.
     pub fn is_settled(&self) -> bool {
         self.slots().values().all(|slot| slot.tenant.initialized())

@@ -16,9 +16,9 @@ use std::time::Duration;
 
 use tidewell_index::{Attached, Committer, HeadChecker, Sweeper};
 use tidewell_protocol::control::{Attach, Commit, Outcome, Purpose};
-use tidewell_types::{Generation, IndexState, Receipt, TenantName};
+use tidewell_types::{Error, Generation, IndexState, Receipt, TenantName};
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Host;
@@ -42,7 +42,7 @@ pub(super) struct Slot {
     pub receipts: Vec<Receipt>,
     pub lease: Arc<Lease>,
     /// When the present session began, if the attachment has yet to be checked in it (S2).
-    pub unchecked_since: parking_lot::Mutex<Option<tokio::time::Instant>>,
+    pub unchecked_since: parking_lot::Mutex<Option<Instant>>,
     /// A request is waiting, so the attach should not wait behind those that have none.
     pub wanted: Notify,
     pub attach_outcome: SetOnce<Outcome>,
@@ -51,6 +51,8 @@ pub(super) struct Slot {
     /// It is set to `None` once it is certain that the slot will have no tenant.
     pub tenant: SetOnce<Option<Tenant>>,
     pub tombstone: OnceLock<(Sweeper, HeadChecker)>,
+    /// Held during a sweep of the tombstone.
+    pub purging: tokio::sync::Mutex<()>,
     pub ended: CancellationToken,
 }
 
@@ -74,6 +76,7 @@ impl Slot {
             change_outcome: SetOnce::new(),
             tenant: SetOnce::new_with((order.purpose == Purpose::Remove).then_some(None)),
             tombstone: OnceLock::new(),
+            purging: tokio::sync::Mutex::default(),
             ended: host.stopped.child_token(),
         })
     }
@@ -170,12 +173,18 @@ impl Host {
         self.context.settle_index(&slot.name);
         let follows_other_tenant = slot.change_outcome.initialized()
             && committer.index().header().receipt().attach_number > 1;
-        let attachment =
-            Attachment::new(self.context.clone(), committer, slot.lease.clone(), slot.ended.clone());
+        let attachment = Attachment::new(
+            self.context.clone(),
+            committer,
+            slot.lease.clone(),
+            slot.ended.clone(),
+        );
         let tenant = Tenant::start(attachment);
         if follows_other_tenant {
             // This attach may have cut the purge of that tenant short.
-            tenant.purge_in_background();
+            drop(tenant.0.spawn(|attachment| async move {
+                Box::pin(attachment.writer.sweeper.purge()).await.map_err(Error::unavailable)
+            }));
         }
         _ = slot.tenant.set(Some(tenant));
     }

@@ -17,6 +17,8 @@ use crate::tenant::Tenant;
 pub struct Usage {
     /// Tenants that it is serving.
     pub attached_tenants: u64,
+    /// Receipts that the leader has yet to hear of.
+    pub unreported_receipts: u64,
     /// Log that has been acknowledged and is not durable.
     pub undurable_bytes: u64,
     /// Memory that holds log.
@@ -71,6 +73,7 @@ impl Host {
             throttled: throttled.into_iter().map(name).collect(),
             read_p99: metrics.reads.recent_p99(Instant::now()),
             waiting_compactions: self.context.compactions.waiting_jobs() as u64,
+            unreported_receipts: self.receipts().unreported_count() as u64,
             attached_tenants: tenants.len() as u64,
             durable_lag: tenants.iter().map(|tenant| tenant.0.lag.time()).max().unwrap_or_default(),
             reads: metrics.reads.by_source(),

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::time::Instant;
 
 use crate::compact::scheduler::CompactionScheduler;
+use crate::shared::check_window::CheckWindow;
 use crate::shared::config::Config;
 use crate::shared::core_yield::yield_core;
 use crate::shared::index_memory::Residents;
@@ -20,11 +21,11 @@ use crate::shared::load_memory::LoadMemory;
 use crate::shared::metrics::Metrics;
 use crate::shared::overdraft::Overdraft;
 use crate::shared::pace::DiskPressure;
+use crate::shared::receipts::Receipts;
+use crate::shared::revocations::RevocationCache;
 
 /// A failover asks for thousands of heat maps at once, and readers need the connections more.
 const CONCURRENT_HEAT_READS: usize = 16;
-/// Reads of indexes that renew leases. At 30 ms each, these keep 4,000 tenants served without a leader.
-const CONCURRENT_LEASE_RENEWALS: usize = 128;
 /// Cuts that wait for the disk or the store. Each holds a page, and the blocks that it has read.
 const CONCURRENT_COLD_CUTS: usize = 256;
 
@@ -38,8 +39,9 @@ pub struct Context {
     pub background: Handle,
     pub started: Instant,
     pub metrics: Metrics,
-    /// The server's last attempt to register that a leader has answered.
-    pub registration: AtomicU64,
+    pub receipts: Receipts,
+    pub revocations: RevocationCache,
+    pub check_window: CheckWindow,
 
     /// Memory in layers that have not been flushed yet, open or frozen.
     pub layer_memory: Meter,
@@ -74,7 +76,6 @@ pub struct Context {
     pub disk_pressure: DiskPressure,
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
-    pub lease_turns: Semaphore,
     pub cold_cut_turns: Semaphore,
     /// Whether the tenants' tallies of heat take all the memory that they may.
     pub heat_is_crowded: AtomicBool,
@@ -100,7 +101,9 @@ impl Context {
             background,
             started: Instant::now(),
             metrics: Metrics::default(),
-            registration: AtomicU64::new(0),
+            receipts: Receipts::default(),
+            revocations: RevocationCache::default(),
+            check_window: CheckWindow::default(),
             layer_memory: Meter::default(),
             overdraft: Overdraft::default(),
             reserved_memory: Meter::default(),
@@ -119,7 +122,6 @@ impl Context {
             disk_pressure: DiskPressure::new(config.busy_disk_queue),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
-            lease_turns: Semaphore::new(CONCURRENT_LEASE_RENEWALS),
             cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
             heat_is_crowded: AtomicBool::new(false),
             leader_unix_ms: AtomicU64::new(0),

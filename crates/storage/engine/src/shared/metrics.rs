@@ -14,6 +14,8 @@ pub struct Metrics {
     pub ingested_bytes: Counter,
     pub held_appends: Counter,
     pub refused_attaches: Counter,
+    pub head_checks: Counter,
+    pub lease_extensions: Counter,
     /// By [`ThrottleCause`].
     pub throttled_appends: [Counter; ThrottleCause::ALL.len()],
     pub inline_images: Counter,
@@ -49,6 +51,12 @@ impl Metrics {
             ("ingested_bytes", "Bytes of log accepted", &self.ingested_bytes),
             ("held_appends", "Appends that had to wait for room", &self.held_appends),
             ("refused_attaches", "Attaches whose index did not fit", &self.refused_attaches),
+            ("head_checks", "Checks that an attachment still owns its tenant", &self.head_checks),
+            (
+                "lease_extensions",
+                "Reads of the revocations that stood in for a late renewal",
+                &self.lease_extensions,
+            ),
             ("inline_images", "Records replaced by their page", &self.inline_images),
             ("flushes", "Memtables flushed", &self.flushes),
             ("flushed_bytes", "Bytes of layers made by flushes", &self.flushed_bytes),

@@ -1,5 +1,6 @@
 //! What all the tenants of one server share: budgets, schedulers and metrics.
 
+pub mod check_window;
 pub mod config;
 pub mod context;
 mod core_yield;
@@ -10,5 +11,7 @@ pub mod metrics;
 pub mod overdraft;
 pub mod pace;
 pub mod read_metrics;
+pub mod receipts;
+pub mod revocations;
 pub mod stride;
 pub mod time_slice;

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_index::{Store, list_revocations, read_revocation};
+use tidewell_index::{Store, StoredRevocation, list_revocations, read_revocation};
 use tidewell_types::{Error, Generation, Revocation, RevocationId, TenantName};
 use tokio::time::Instant;
 
@@ -26,8 +26,11 @@ pub struct RevocationCache {
     last_shared_read: tokio::sync::Mutex<Option<RevocationRead>>,
 }
 
+/// A revocation, or `None` if it cannot be read, and so is taken to cover every attachment.
+type Contents = Option<Arc<Revocation>>;
+
 struct Seen {
-    revocation: Arc<Revocation>,
+    contents: Contents,
     first: Instant,
     last: Instant,
 }
@@ -36,12 +39,12 @@ struct Seen {
 #[derive(Clone)]
 pub struct RevocationRead {
     pub sent: Instant,
-    in_force: Vec<Arc<Revocation>>,
+    in_force: Vec<Contents>,
 }
 
 impl RevocationRead {
     pub fn covers(&self, tenant: &TenantName, generation: Generation) -> bool {
-        self.in_force.iter().any(|revocation| revocation.covers(tenant, generation))
+        self.in_force.iter().any(|it| it.as_ref().is_none_or(|it| it.covers(tenant, generation)))
     }
 }
 
@@ -51,10 +54,10 @@ impl RevocationCache {
         self.seen.lock().keys().copied().collect()
     }
 
-    pub fn insert(&self, revocation: Revocation) {
+    pub fn insert(&self, id: RevocationId, revocation: Option<Revocation>) {
         let now = Instant::now();
-        let seen = Seen { revocation: Arc::new(revocation), first: now, last: now };
-        self.seen.lock().entry(seen.revocation.id).or_insert(seen);
+        let seen = Seen { contents: revocation.map(Arc::new), first: now, last: now };
+        self.seen.lock().entry(id).or_insert(seen);
     }
 
     /// Completes a read that was sent at `sent` and found `ids`. It is `None` if one is not known.
@@ -65,7 +68,7 @@ impl RevocationCache {
             let seen = all_seen.get_mut(id)?;
             seen.last = Instant::now();
             if sent < seen.first + REVOCATION_LIFE {
-                in_force.push(seen.revocation.clone());
+                in_force.push(seen.contents.clone());
             }
         }
         all_seen.retain(|_, seen| seen.last.elapsed() < FORGOTTEN_AFTER);
@@ -92,13 +95,18 @@ impl RevocationCache {
         let known = self.known();
         let (mut ids, new): (Vec<_>, Vec<_>) =
             listed.into_iter().partition(|id| known.binary_search(id).is_ok());
-        let fetches = stream::iter(new).map(|id| read_revocation(store, id));
+        let fetches =
+            stream::iter(new).map(|id| read_revocation(store, id).map_ok(move |it| (id, it)));
         let fetched: Vec<_> =
             fetches.buffered(CONCURRENT_FETCHES).try_collect().await.map_err(Error::unavailable)?;
-        // One that has been removed since the listing is no longer relied on.
-        for revocation in fetched.into_iter().flatten() {
-            ids.push(revocation.id);
-            self.insert(revocation);
+        for (id, stored) in fetched {
+            match stored {
+                StoredRevocation::Whole(revocation) => self.insert(id, Some(revocation)),
+                StoredRevocation::Unreadable => self.insert(id, None),
+                // No leader relies on one that has been removed.
+                StoredRevocation::Removed => continue,
+            }
+            ids.push(id);
         }
         self.resolve(sent, &ids).ok_or_else(|| Error::unavailable("a revocation was forgotten"))
     }

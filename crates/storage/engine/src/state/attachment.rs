@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
 use tidewell_resources::Charge;
-use tidewell_types::{Error, Generation, Lsn, Mark};
+use tidewell_types::{Error, Generation, Incarnation, Lsn, Mark};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -34,6 +34,7 @@ const MAX_LAYER_BYTES: u64 = 4 << 30;
 pub struct Attachment {
     pub context: Arc<Context>,
     pub namespace: Arc<Namespace>,
+    pub incarnation: Incarnation,
     pub generation: Generation,
     pub reader: Reader,
     pub writer: Writer,
@@ -73,12 +74,13 @@ impl Attachment {
     pub fn new(
         context: Arc<Context>,
         committer: Committer,
-        lease: Lease,
+        lease: Arc<Lease>,
         ended: CancellationToken,
     ) -> Self {
         let index = committer.index().clone();
         Attachment {
             namespace: index.namespace().clone(),
+            incarnation: index.incarnation(),
             generation: index.generation(),
             heat: Heat::new(&index, &ended),
             backlog_end: Mutex::new(index.durable().lsn),

@@ -135,7 +135,9 @@ impl Lease {
     pub fn changed(&self) -> impl Future<Output = ()> {
         let own = self.changed.notified();
         let shared = self.shared.restarted.notified();
-        async { tokio::select! { biased; () = own => {}, () = shared => {} } }
+        async {
+            tokio::select! { biased; () = own => {}, () = shared => {} }
+        }
     }
 
     /// Resolves once the attachment has opened.

@@ -137,7 +137,11 @@ impl Attachment {
 
     /// Makes the check of S4, with a read of the revocations that was sent after `since`, unless
     /// such a check has passed already. The attachment must have opened.
-    pub async fn restart_lease(&self, since: Instant, urgency: Urgency) -> Result<(), NotRestarted> {
+    pub async fn restart_lease(
+        &self,
+        since: Instant,
+        urgency: Urgency,
+    ) -> Result<(), NotRestarted> {
         let context = &self.context;
         let permit = context.check_window.enter(urgency).await;
         let mut checks = self.writer.head_checks.lock().await;
@@ -180,11 +184,11 @@ impl Attachment {
         self.check_live()?;
         let began = Instant::now();
         self.context.metrics.head_checks.inc();
-        let ownership = self.writer.owner.check_head().await;
+        let ownership = self.writer.head_checker.check_head().await;
         permit.finish(ownership.is_ok(), began.elapsed());
         match ownership.map_err(Error::unavailable)? {
             Ownership::Current => Ok(began),
-            Ownership::Fenced { stored, .. } => Err(self.fenced(stored)),
+            Ownership::Fenced { stored } => Err(self.fenced(stored)),
             Ownership::Corrupt(why) => {
                 self.abandon(&why);
                 Err(Error::corrupt(why))

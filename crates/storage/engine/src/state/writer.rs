@@ -1,9 +1,10 @@
 //! What only a tenant's owner has: the log that is not durable, the committer and the lease.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use tidewell_index::{Committer, Edit, Names, Sweeper};
+use tidewell_index::{Committer, Edit, HeadChecker, Names, Sweeper};
 use tidewell_resources::Meter;
 use tokio::time::Instant;
 
@@ -26,13 +27,27 @@ pub struct Writer {
     pub deferred_edit: Mutex<Option<Box<Edit>>>,
     pub names: Names,
     pub sweeper: Sweeper,
-    pub lease: Lease,
-    /// When the last successful look at the stored index began.
-    pub owner_checked: tokio::sync::Mutex<Option<Instant>>,
+    pub lease: Arc<Lease>,
+    pub head_checker: HeadChecker,
+    /// Locked during a head check.
+    pub head_checks: tokio::sync::Mutex<PassedChecks>,
+    /// Held by the one head check, apart from the lease's, that may queue for its turn.
+    pub checking_owner: tokio::sync::Mutex<()>,
+    /// Whether a job is restarting the lease for the requests that wait.
+    pub is_restarting_lease: AtomicBool,
+}
+
+/// What is remembered of the head checks that have passed, so that callers can share them.
+#[derive(Default)]
+pub struct PassedChecks {
+    /// When the last began.
+    pub last_began: Option<Instant>,
+    /// From when the lease runs that the last check by rule S4 has earned.
+    pub lease_from: Option<Instant>,
 }
 
 impl Writer {
-    pub fn new(committer: Committer, lease: Lease) -> Writer {
+    pub fn new(committer: Committer, lease: Arc<Lease>) -> Writer {
         Writer {
             log: Mutex::new(Log { ingested: committer.index().durable(), ..Log::default() }),
             appending: Arc::default(),
@@ -42,9 +57,12 @@ impl Writer {
             deferred_edit: Mutex::default(),
             names: committer.names(),
             sweeper: committer.sweeper(),
+            head_checker: committer.head_checker(),
             committer: tokio::sync::Mutex::new(committer),
             lease,
-            owner_checked: tokio::sync::Mutex::default(),
+            head_checks: tokio::sync::Mutex::default(),
+            checking_owner: tokio::sync::Mutex::default(),
+            is_restarting_lease: AtomicBool::new(false),
         }
     }
 }
