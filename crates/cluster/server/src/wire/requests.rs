@@ -396,8 +396,12 @@ impl Requests {
             self.outbox.push_answer(read.answer(id, &tenant, begun, &[]), was_active);
             return Ok(());
         };
-        let bytes = if read.reserved.is_some() { 0 } else { active_bytes(&read.pages) };
-        let bytes = bytes + unfinished.extra_bytes(read.pages.len());
+        let mut bytes = unfinished.extra_bytes(read.pages.len());
+        if read.reserved.is_none() {
+            // A read of cached pages begins without room, but a long chain can still make it wait.
+            self.check_room(WaitKind::ActiveRead, name)?;
+            bytes += active_bytes(&read.pages);
+        }
         let reservation = self.reserve(WaitKind::ActiveRead, &read.target.tenant, bytes);
         let steps = self.steps.clone();
         self.waiting_reads.push(Box::pin(async move {

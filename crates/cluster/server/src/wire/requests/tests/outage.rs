@@ -192,3 +192,22 @@ async fn a_modest_callers_reads_may_wait_beside_floods_that_began_one_after_anot
     }
     assert!(admits_a_modest_callers_waits(&mut scene), "floods shut out a modest caller");
 }
+
+/// The cached page is of no use under a chain that cannot be cut, so these reads need the store.
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_cached_page_that_have_to_wait_keep_to_their_budget() {
+    let mut scene = Scene::with_budgets_of(Some(BUDGET_BYTES)).await;
+    let (saved, page) = SAVED;
+    scene.tenant.evict().await;
+    scene.tenant.read(saved, &mut [(page, &mut [0; PAGE_BYTES], false)], SECOND).await.unwrap();
+    scene.bucket.set_down(true);
+    let mut log = Vec::new();
+    for lsn in (2..=1000).map(Lsn) {
+        let patch = Change::Patch { offset: 0, data: vec![1] };
+        Entry { lsn, changes: vec![(page, patch)] }.encode(&mut log).unwrap();
+    }
+    scene.tenant.append(saved, None, &log, SECOND).await.unwrap();
+    assert!(scene.tenant.has_cached(Lsn(1000), &[page]));
+    scene.flood((Lsn(1000), page));
+    assert!(scene.queued_bytes() <= BUDGET_BYTES);
+}
