@@ -38,6 +38,7 @@ use crate::sync::{ArcSwap, Mutex};
 
 /// A chain of this many records is due to be cut by a base.
 pub const LONG_CHAIN: u8 = 112;
+const HOT_VERSIONS: usize = (LONG_CHAIN as usize).next_power_of_two();
 /// A longer chain is not collected or applied in one step. There is such a chain only while its
 /// cuts are waiting, for the store or for the end of a very large entry.
 const MAX_SHORT_CHAIN: usize = RECORDS_PER_SLICE / 4;
@@ -95,7 +96,7 @@ struct Writer {
     /// The versions at which long chains have yet to be cut, oldest first.
     cuts: VecDeque<(PageNo, Lsn)>,
     /// Those that wait for the end of a burst of reads.
-    postponed: Vec<(PageNo, Lsn)>,
+    postponed: BTreeSet<(PageNo, Lsn)>,
     /// Those that have ever waited for that, and have not been made.
     owed: BTreeSet<(PageNo, Lsn)>,
     /// The part of `memory` that the bases of cuts take.
@@ -153,7 +154,7 @@ impl Memtable {
                 pages: 0,
                 inherited,
                 cuts,
-                postponed: Vec::new(),
+                postponed: BTreeSet::new(),
                 owed: BTreeSet::new(),
                 cut_bytes: 0,
                 memory,
@@ -376,15 +377,22 @@ impl Memtable {
         }
     }
 
-    /// Leaves a version to be replaced by a base later.
+    /// Whether `page` has more versions in this memtable alone than a read should have to apply.
+    pub fn is_hot(&self, page: PageNo) -> bool {
+        self.history(page).has_at_least(HOT_VERSIONS)
+    }
+
+    /// Leaves a version to be replaced by a base later, after the page's postponed ones.
     pub fn defer_cut(&self, page: PageNo, lsn: Lsn) {
-        self.writer.lock().cuts.push_back((page, lsn));
+        let Writer { cuts, postponed, .. } = &mut *self.writer.lock();
+        cuts.extend(postponed.extract_if((page, Lsn(0))..(page, lsn), |_| true));
+        cuts.push_back((page, lsn));
     }
 
     /// As [`Memtable::defer_cut`], but not before [`Memtable::resume_cuts`].
     pub fn postpone_cut(&self, page: PageNo, lsn: Lsn) {
         let Writer { postponed, owed, .. } = &mut *self.writer.lock();
-        postponed.push((page, lsn));
+        postponed.insert((page, lsn));
         owed.insert((page, lsn));
     }
 

@@ -14,6 +14,8 @@
 //! A cut that needs files is postponed during a burst of reads. On a busy disk its flush would come
 //! first, and the next memtable would begin the same cut again. Those wasted reads can keep the disk
 //! busy by themselves. If the flush comes before the burst ends, [a merge](crate::compact::uncut) makes the cut.
+//! The cuts of a [hot](Memtable::is_hot) page are never postponed. One read of its base lets all its
+//! later cuts be made in memory, and without them its readers would keep the disk busy.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -70,12 +72,17 @@ fn cut_or_defer(
     slice.charge(own_slice.records().max(LONG_CHAIN.into()));
     if !is_made {
         // The flush may come before the job has looked at it.
-        match attachment.context.disk_pressure.is_burst() && !is_in_memory(attachment, page, lsn) {
+        match may_postpone(&attachment.context, layer, page) && !is_in_memory(attachment, page, lsn)
+        {
             true => layer.postpone_cut(page, lsn),
             false => layer.defer_cut(page, lsn),
         }
         attachment.wake.inline_images.notify_one();
     }
+}
+
+fn may_postpone(context: &Context, layer: &Memtable, page: PageNo) -> bool {
+    context.disk_pressure.is_burst() && !layer.is_hot(page)
 }
 
 fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
@@ -146,7 +153,7 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
-    if is_cold && context.disk_pressure.is_burst() {
+    if is_cold && may_postpone(context, layer, page) {
         return layer.postpone_cut(page, lsn);
     }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };

@@ -12,6 +12,7 @@ mod depth;
 mod durability;
 mod footprint;
 mod horizon;
+mod hot_pages;
 mod images;
 mod index_memory;
 mod large_requests;

@@ -168,11 +168,11 @@ fn a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards() {
         checked.tenant.evict().await;
         sleep(SECOND).await;
         server.host.pause_compaction(false);
-        checked.touch([7; 1000]).await;
+        checked.touch([7; 120]).await;
         sleep(2 * MINUTE).await;
         let calls = server.redo.calls();
         checked.check_at(checked.tip()).await;
-        assert!(server.redo.calls() - calls < 300, "the chain is still uncut");
+        assert!(server.redo.calls() - calls < 20, "the chain is still uncut");
     });
 }
 
@@ -185,7 +185,7 @@ fn a_chain_that_was_flushed_uncut_in_a_burst_of_reads_is_cut_once_the_burst_is_o
             checked.fill([7]).await;
             checked.flush().await;
             sleep(SECOND).await;
-            checked.touch([7; 1000]).await;
+            checked.touch([7; 120]).await;
             let end_of_chain = checked.tip();
             checked.flush().await;
             if is_covered {
@@ -201,7 +201,7 @@ fn a_chain_that_was_flushed_uncut_in_a_burst_of_reads_is_cut_once_the_burst_is_o
             assert!(server.metric("compactions_total") <= compactions + 1);
             let calls = server.redo.calls();
             checked.try_check(PageNo(7), end_of_chain).await.unwrap();
-            assert!(server.redo.calls() - calls < 300, "the chain is still uncut");
+            assert!(server.redo.calls() - calls < 20, "the chain is still uncut");
             checked.check_history().await;
             server.assert_bucket_is_tidy().await;
         });
@@ -301,12 +301,12 @@ fn a_flush_whose_postponed_cuts_were_all_made_is_not_written_again() {
         checked.flush().await;
         server.host.pause_compaction(false);
         sleep(SECOND).await;
-        checked.touch([7; 1000]).await;
+        checked.touch([7; 120]).await;
         sleep(2 * MINUTE).await;
         checked.flush().await;
         sleep(10 * MINUTE).await;
         let counts = ["inline_images_total", "compactions_total"].map(|it| server.metric(it));
-        assert_eq!(counts, [8, 0]);
+        assert_eq!(counts, [1, 0]);
         checked.check_history().await;
     });
 }
