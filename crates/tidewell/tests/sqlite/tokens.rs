@@ -48,6 +48,21 @@ async fn a_read_token_sees_what_is_saved_and_neither_writes_nor_locks() {
 }
 
 #[tokio::test]
+async fn a_read_token_waits_for_the_commit_of_its_time_to_be_saved() {
+    let (rig, shop) = start().await;
+    let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
+    let past = issue(&rig, "read", Scope::Read(shop), AN_HOUR) + "&at=now";
+    writer.ok("CREATE TABLE t AS SELECT 1 AS n;").await;
+    writer.ok("PRAGMA synchronous=NORMAL; UPDATE t SET n = 2;").await;
+    let save = async {
+        sleep(Duration::from_secs(1)).await;
+        writer.quit().await;
+    };
+    let (mut reader, ()) = tokio::join!(rig.open(&past), save);
+    assert_eq!(reader.ok("SELECT n FROM t;").await, "2");
+}
+
+#[tokio::test]
 async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_token() {
     let (rig, shop) = start().await;
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;

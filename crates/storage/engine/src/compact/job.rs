@@ -136,11 +136,11 @@ pub async fn run<'a>(
 impl<'a> Job<'a> {
     /// Notes what has ended the job, and says what to report.
     async fn give_up(&mut self, Unreadable { object, error }: Unreadable) -> Error {
-        let Job { attachment, requester, plan, view, .. } = *self;
+        let Job { attachment, requester, plan, .. } = *self;
         // No commit will say that there may be orphans.
         attachment.wake.sweeper.notify_one();
         let is_refused = error.unreadable().is_none() && requester == Requester::Server;
-        let error = attachment.explain(view, error).await;
+        let error = attachment.explain(error).await;
         let has_it =
             |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == object);
         if let Some(stratum) = plan.inputs().find(has_it)
@@ -193,7 +193,8 @@ impl<'a> Job<'a> {
         // A slow link looks like a stall, so the patience must grow for the job to end at all.
         let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
         let patience = if is_patient { self.patience } else { STALL };
-        let turn = &Turn::begin(self.attachment, self.requester, &permit, self.plan.input_bytes());
+        let turn =
+            &Turn::begin(self.attachment, self.requester, permit.bytes(), self.plan.input_bytes());
         self.output.stride = turn.stride.clone();
         self.output.hold_at_most(turn.buffers.output_bytes);
         let (output, from) = (&mut self.output, self.next_page);

@@ -113,7 +113,8 @@ fn old_history_is_found_by_time_and_expires_a_whole_period_after_the_upgrade() {
         let written = server.bucket.seconds();
         server.bucket.set_clock(written + 100 * 24 * HOUR.as_secs());
         let checked = attach_old_tenant(&server).await;
-        assert_eq!(checked.tenant.lsn_at(written + 60), Ok(checked.tip()));
+        let found = checked.tenant.lsn_at(1000 * (written + 60)).await.unwrap();
+        assert_eq!((found.lsn, found.is_exact), (checked.tip(), false));
         sleep(29 * 24 * HOUR).await;
         assert_eq!(checked.tenant.progress().horizon, Lsn(0));
         sleep(2 * 24 * HOUR).await;

@@ -21,8 +21,6 @@ use super::pace::Pace;
 use super::pins::Pins;
 use super::s3::{OpenError, S3Bucket};
 use super::turns::Turns;
-use crate::clock::Clock;
-use crate::floors::Floors;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
@@ -48,8 +46,6 @@ pub(super) struct Shared {
     pub(super) hedging: Mutex<Hedging>,
     pub(super) metrics: Metrics,
     pins: Pins,
-    clock: Clock,
-    floors: Floors,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -108,8 +104,6 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
-            clock: Clock::new(),
-            floors: Floors::default(),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
         }))
@@ -118,8 +112,6 @@ impl Store {
     /// Adds the `store_*` metrics.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.0.metrics.register(registry);
-        let help = "Tenants whose latest commit the controller has yet to hear of";
-        registry.register("store_unreported_floors", help, self.0.floors.unreported_count.clone());
     }
 
     /// Whether reads or writes have been failing without exception.
@@ -148,7 +140,7 @@ impl Store {
     }
 
     /// As [`Bucket::endpoint`].
-    pub fn endpoint(&self) -> Option<u32> {
+    pub fn endpoint(&self) -> Option<&str> {
         self.0.bucket.endpoint()
     }
 
@@ -156,21 +148,8 @@ impl Store {
         &*self.0.bucket
     }
 
-    /// How far this process knows indexes to have got.
-    pub fn floors(&self) -> &Floors {
-        &self.0.floors
-    }
-
     pub(crate) fn pins(&self) -> &Pins {
         &self.0.pins
-    }
-
-    pub(crate) fn clock(&self) -> &Clock {
-        &self.0.clock
-    }
-
-    pub(crate) fn note_undated_commit(&self) {
-        self.0.metrics.undated_commits.inc();
     }
 
     pub(crate) fn nonce(&self) -> u128 {
@@ -196,6 +175,19 @@ impl Store {
                     self.back_off(request, &mut setbacks, failure).await?;
                 }
             }
+        }
+    }
+
+    /// Repeats a whole operation, with a pause, until it succeeds.
+    pub(crate) async fn retry_forever<T, E, F>(&self, operation: impl Fn() -> F) -> T
+    where
+        F: Future<Output = Result<T, E>>,
+    {
+        loop {
+            if let Ok(value) = operation().await {
+                return value;
+            }
+            self.pause(u32::MAX).await;
         }
     }
 
@@ -248,8 +240,8 @@ impl Store {
         }
         if result.is_ok() && request.operation == Operation::Put {
             self.0.metrics.written_bytes.inc_by(request.bytes);
-            // From the probe on, so that a step is seen even by a server that has no tenant yet.
-            self.read_clocks();
+            let skew = self.bucket().clock_seconds().map(|it| it.abs_diff(self.unix_ms() / 1000));
+            self.0.metrics.clock_skew_seconds.set(skew.unwrap_or(0) as i64);
         }
         result
     }

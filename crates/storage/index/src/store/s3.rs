@@ -25,7 +25,7 @@ use tokio::time::Instant;
 
 use super::answer::{ExpectedHeader, classify, status_of, unsettled, was_redirected};
 use super::bucket::{
-    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
 use super::date::StoreClock;
 use super::http_client;
@@ -56,13 +56,22 @@ pub struct S3Bucket {
     /// Empty, or ends in `/`.
     prefix: String,
     region: Arc<str>,
-    /// A checksum, since the URL may hold a password.
-    endpoint: u32,
+    endpoint: String,
     connector: Connector,
     signs_payloads: AtomicBool,
     /// S3's reply to a write repeats its checksum. A store may do so for PUTs and not for parts.
     put_echo: ExpectedHeader,
     part_echo: ExpectedHeader,
+}
+
+/// The one spelling of an endpoint. It leaves out any user and password, since it is stored and shown.
+fn endpoint_name(url: Option<&str>, region: &str) -> String {
+    let Some(url) = url else { return format!("AWS ({region})") };
+    let address = match reqwest::Url::parse(url) {
+        Ok(url) if url.has_host() => url.origin().ascii_serialization() + url.path(),
+        _ => url.rsplit('@').next().unwrap_or_default().escape_default().to_string(),
+    };
+    format!("{} ({region})", address.trim_end_matches('/'))
 }
 
 impl S3Bucket {
@@ -98,7 +107,7 @@ impl S3Bucket {
         }
         let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
         let region: Arc<str> = region.as_deref().unwrap_or("us-east-1").into();
-        let endpoint = format!("{region} {}", endpoint.unwrap_or_default());
+        let endpoint = endpoint_name(endpoint.as_deref(), &region);
         let s3 = builder
             .with_region(&*region)
             .with_bucket_name(bucket)
@@ -110,7 +119,7 @@ impl S3Bucket {
             s3,
             prefix,
             region,
-            endpoint: tidewell_layer::checksum(endpoint.as_bytes()),
+            endpoint,
             connector,
             signs_payloads: false.into(),
             put_echo: ExpectedHeader::default(),
@@ -205,8 +214,8 @@ fn split_url(url: &str) -> Option<(&str, String)> {
 
 #[async_trait]
 impl Bucket for S3Bucket {
-    fn endpoint(&self) -> Option<u32> {
-        Some(self.endpoint)
+    fn endpoint(&self) -> Option<&str> {
+        Some(&self.endpoint)
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
@@ -307,10 +316,12 @@ impl Bucket for S3Bucket {
         prefix: &str,
         after: Option<&str>,
         token: Option<&str>,
+        most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
         let options = PaginatedListOptions {
             offset: after.map(|key| format!("{}{key}", self.prefix)),
             page_token: token.map(str::to_owned),
+            max_keys: most_keys,
             ..PaginatedListOptions::default()
         };
         let page = self.list_page(&format!("{}{prefix}", self.prefix), options).await?;
@@ -329,23 +340,23 @@ impl Bucket for S3Bucket {
         upload: &UnfinishedUpload,
         part: usize,
         payload: Payload,
-    ) -> Result<Receipt, Failure> {
+    ) -> Result<StoredPart, Failure> {
         let (path, body) = (self.path(&upload.key)?, payload.pieces.iter().cloned().collect());
         let put = self.s3.put_part(&path, &upload.id, part, body).map_err(classify);
         let tag = self.write(&payload, &self.part_echo, put).await?.content_id;
-        Ok(Receipt { tag, checksum: payload.checksum })
+        Ok(StoredPart { tag, checksum: payload.checksum })
     }
 
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         checksum: u32,
     ) -> Result<(), Failure> {
         let adding =
             self.adding(&[(CHECKSUM_HEADER, &encode_checksum(checksum)), FULL_OBJECT]).await?;
-        let amendment = Amendment { body: Some(completion(receipts)), ..adding };
-        let parts = receipts.iter().map(|it| PartId { content_id: it.tag.clone() }).collect();
+        let amendment = Amendment { body: Some(completion(parts)), ..adding };
+        let parts = parts.iter().map(|it| PartId { content_id: it.tag.clone() }).collect();
         let path = self.path(&upload.key)?;
         let reply = amendment.during(self.s3.complete_multipart(&path, &upload.id, parts)).await;
         reply.map(drop).map_err(classify)
@@ -374,10 +385,6 @@ impl Bucket for S3Bucket {
 
     fn clock_seconds(&self) -> Option<u64> {
         self.connector.date.lock().seconds()
-    }
-
-    fn least_clock_seconds(&self) -> Option<u64> {
-        self.connector.date.lock().least_seconds()
     }
 }
 
@@ -420,8 +427,8 @@ impl S3Bucket {
 }
 
 /// The body that completes an upload. The library's own would leave out the parts' checksums.
-fn completion(receipts: &[Receipt]) -> String {
-    let parts = receipts.iter().zip(1..).map(|(Receipt { tag, checksum }, number)| {
+fn completion(parts: &[StoredPart]) -> String {
+    let parts = parts.iter().zip(1..).map(|(StoredPart { tag, checksum }, number)| {
         let (tag, checksum) = (quick_xml::escape::escape(tag), encode_checksum(*checksum));
         format!(
             "<Part><PartNumber>{number}</PartNumber><ETag>{tag}</ETag>\

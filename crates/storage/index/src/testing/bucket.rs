@@ -3,19 +3,22 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
+use tidewell_types::TenantName;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::contents::{Contents, verify};
 use super::faults::{Catch, Faults, Hold, Kind, Logged, Rest, Trap};
+use crate::index::{RootSummary, summarize_root};
 use crate::keys;
 use crate::store::{
-    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Receipt, Store, StoreOptions,
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Store, StoreOptions, StoredPart,
     UnfinishedUpload, Version, WallClock,
 };
 
@@ -42,7 +45,6 @@ struct View {
     faults: Faults,
     down: bool,
     signs_payloads: bool,
-    hidden_lag_seconds: u64,
     requests_before_crash: Option<usize>,
     traps: Vec<Arc<Trap>>,
     log: Vec<Logged>,
@@ -71,7 +73,7 @@ impl TestBucket {
     /// The default options, with a new seed and a local clock that agrees with the store's.
     pub fn options(&self) -> StoreOptions {
         let (shared, seed) = (self.shared.clone(), self.shared.random.lock().u64(..));
-        let wall_clock: WallClock = Arc::new(move || shared.seconds());
+        let wall_clock: WallClock = Arc::new(move || shared.time());
         StoreOptions { wall_clock, ..StoreOptions::new(seed) }
     }
 
@@ -138,11 +140,6 @@ impl TestBucket {
         *self.shared.clock.lock() = (unix_seconds, Instant::now());
     }
 
-    /// Lets the store's clock seem so much later than it is, as slow replies do after it was set back.
-    pub fn hide_clock_lag(&self, seconds: u64) {
-        self.view.lock().hidden_lag_seconds = seconds;
-    }
-
     /// The store's clock.
     pub fn seconds(&self) -> u64 {
         self.shared.seconds()
@@ -153,13 +150,20 @@ impl TestBucket {
         self.shared.contents.lock().objects.keys().cloned().collect()
     }
 
-    /// Every key, with 0 for the random number in that of an origin.
-    pub fn plain_keys(&self) -> Vec<String> {
-        let plain = |key: String| match keys::parse_origin(&key) {
-            Some(origin) => key.replace(&origin.to_string(), "0"),
-            None => key,
-        };
-        self.keys().into_iter().map(plain).collect()
+    /// The numbers of a name's indexes, lowest first.
+    pub fn index_numbers(&self, tenant: &TenantName) -> Vec<u64> {
+        let indexes = self.keys().into_iter().rev().filter_map(|key| keys::parse_index(&key));
+        indexes.filter(|(name, _)| name == tenant).map(|(_, number)| number).collect()
+    }
+
+    /// The key of a name's head. It panics if the name has no index.
+    pub fn head_key(&self, tenant: &TenantName) -> String {
+        keys::index(tenant, *self.index_numbers(tenant).last().expect("the name has an index"))
+    }
+
+    /// A name's head, without a request. It panics unless that can be read.
+    pub fn head_of(&self, tenant: &TenantName) -> RootSummary {
+        summarize_root(&self.version(&self.head_key(tenant)).1).expect("the head can be read")
     }
 
     /// An object, without a request.
@@ -216,7 +220,7 @@ impl TestBucket {
         self.shared.contents.lock().ever_dangling.get_or_insert_default();
     }
 
-    /// Objects that an index names and that are missing or of the wrong size, or were when audited.
+    /// Objects that a head or a retired index names and that are missing or of the wrong size, or were when audited.
     pub fn dangling(&self) -> Vec<String> {
         let contents = self.shared.contents.lock();
         let ever = contents.ever_dangling.clone().unwrap_or_default();
@@ -354,8 +358,12 @@ impl TestBucket {
 
 impl Shared {
     fn seconds(&self) -> u64 {
+        self.time().as_secs()
+    }
+
+    fn time(&self) -> Duration {
         let (seconds, set_at) = *self.clock.lock();
-        seconds + set_at.elapsed().as_secs()
+        Duration::from_secs(seconds) + set_at.elapsed()
     }
 
     fn land_later(&self, rest: Rest) {
@@ -417,7 +425,11 @@ impl Bucket for TestBucket {
         };
         let request = logged(Kind::Put, &key, body.len());
         let shared = Arc::downgrade(&self.shared);
+        let conflicts = condition != Condition::None && self.happens(faults.conflict);
         self.serve(request, move |contents| {
+            if conflicts {
+                return Err(Failure::Unsettled("409 ConditionalRequestConflict".into()));
+            }
             verify(&body, checksum)?;
             let version = contents.put(key.clone(), body, &condition)?;
             contents.modified.extend(shared.upgrade().map(|shared| (key, shared.seconds())));
@@ -437,9 +449,15 @@ impl Bucket for TestBucket {
         prefix: &str,
         after: Option<&str>,
         token: Option<&str>,
+        most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
-        let (prefix, after) = (prefix.to_owned(), token.or(after).map(str::to_owned));
-        self.serve(logged(Kind::List, &prefix, 0), move |c| Ok(c.list(&prefix, after))).await
+        let request = logged(Kind::List, prefix, 0);
+        let prefix = prefix.to_owned();
+        let after = token.or(after).map(str::to_owned);
+        let is_atomic = !self.view.lock().faults.non_atomic_listings;
+        let keys_at_start = (!is_atomic).then(|| BTreeSet::from_iter(self.keys()));
+        let is_shown = move |key: &str| keys_at_start.as_ref().is_none_or(|it| it.contains(key));
+        self.serve(request, move |c| Ok(c.list(&prefix, after, most_keys, is_shown))).await
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
@@ -452,13 +470,13 @@ impl Bucket for TestBucket {
         upload: &UnfinishedUpload,
         part: usize,
         payload: Payload,
-    ) -> Result<Receipt, Failure> {
-        let receipt = Receipt { tag: part.to_string(), checksum: payload.checksum };
+    ) -> Result<StoredPart, Failure> {
+        let stored_part = StoredPart { tag: part.to_string(), checksum: payload.checksum };
         let (upload, (body, checksum)) = (upload.clone(), self.receive(Kind::PutPart, payload));
         self.serve(logged(Kind::PutPart, &upload.key, body.len()), move |contents| {
             verify(&body, checksum)?;
             contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
-            Ok(receipt)
+            Ok(stored_part)
         })
         .await
     }
@@ -466,13 +484,13 @@ impl Bucket for TestBucket {
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         checksum: u32,
     ) -> Result<(), Failure> {
-        let (upload, receipts) = (upload.clone(), receipts.to_vec());
+        let (upload, parts) = (upload.clone(), parts.to_vec());
         let checksum = self.unless_ignored(Kind::CompleteUpload, checksum);
         let request = logged(Kind::CompleteUpload, &upload.key, 0);
-        self.serve(request, move |contents| contents.complete_upload(upload, &receipts, checksum))
+        self.serve(request, move |contents| contents.complete_upload(upload, &parts, checksum))
             .await
     }
 
@@ -497,10 +515,6 @@ impl Bucket for TestBucket {
     }
 
     fn clock_seconds(&self) -> Option<u64> {
-        Some(self.seconds() + self.view.lock().hidden_lag_seconds)
-    }
-
-    fn least_clock_seconds(&self) -> Option<u64> {
         Some(self.seconds())
     }
 }

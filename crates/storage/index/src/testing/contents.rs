@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::index::{NamedObject, summarize_chunk, summarize_root};
+use crate::index::{NamedObject, Retired, summarize_chunk, summarize_root};
 use crate::keys;
-use crate::store::{Condition, Failure, Listed, Receipt, UnfinishedUpload, Version};
+use crate::store::{Condition, Failure, Listed, StoredPart, UnfinishedUpload, Version};
 
 /// Small, so that tests reach a second page.
 const PAGE: usize = 100;
@@ -61,13 +61,18 @@ impl Contents {
         &self,
         prefix: &str,
         after: Option<String>,
+        most_keys: Option<usize>,
+        is_shown: impl Fn(&str) -> bool,
     ) -> (Vec<Listed>, Option<String>) {
         let objects = self.objects.range(after.clone().unwrap_or_else(|| prefix.to_owned())..);
-        let objects = objects.filter(|(key, _)| Some(*key) != after.as_ref());
+        let objects = objects.filter(|(key, _)| Some(*key) != after.as_ref() && is_shown(key));
         let objects = objects.take_while(|(key, _)| key.starts_with(prefix));
-        let objects =
-            objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 });
-        let (objects, last) = page(objects);
+        let objects = objects.map(|(key, (version, body))| Listed {
+            key: key.clone(),
+            bytes: body.len() as u64,
+            version: version.clone(),
+        });
+        let (objects, last) = page(objects, most_keys.unwrap_or(PAGE).min(PAGE));
         (objects, last.map(|object| object.key))
     }
 
@@ -76,7 +81,10 @@ impl Contents {
         prefix: &str,
         after: Option<&UnfinishedUpload>,
     ) -> (Vec<UnfinishedUpload>, Option<UnfinishedUpload>) {
-        page(self.uploads.keys().filter(|u| u.key.starts_with(prefix) && Some(*u) > after).cloned())
+        page(
+            self.uploads.keys().filter(|u| u.key.starts_with(prefix) && Some(*u) > after).cloned(),
+            PAGE,
+        )
     }
 
     pub(super) fn begin_upload(&mut self, key: String) -> UnfinishedUpload {
@@ -89,34 +97,60 @@ impl Contents {
     pub(super) fn complete_upload(
         &mut self,
         upload: UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         expected: Option<u32>,
     ) -> Result<(), Failure> {
-        let parts = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
-        let part = |it: &Receipt| it.tag.parse().ok().and_then(|at| parts.get(&at)).cloned();
-        let pieces = receipts.iter().map(part).collect::<Option<Vec<_>>>();
+        let held = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
+        let part = |it: &StoredPart| it.tag.parse().ok().and_then(|at| held.get(&at)).cloned();
+        let pieces = parts.iter().map(part).collect::<Option<Vec<_>>>();
         let body = pieces.ok_or_else(|| Failure::Denied("no such part".into()))?.concat();
         verify(&body, expected)?;
         self.put(upload.key, body.into(), &Condition::None).map(drop)
     }
 
-    /// Every object that a readable index reaches.
+    /// Every object that a readable head reaches, directly or through a retired index.
     pub(super) fn reached(&self) -> Vec<NamedObject> {
-        let indexes = self.objects.range(keys::INDEXES.to_owned()..);
-        let indexes = indexes.take_while(|(key, _)| key.starts_with(keys::INDEXES));
         let mut reached = Vec::new();
-        for root in indexes.filter_map(|(_, (_, body))| summarize_root(body).ok()) {
-            let chunks = root.chunks.iter().filter_map(|chunk| self.objects.get(&chunk.key));
-            reached.extend(chunks.filter_map(|(_, body)| summarize_chunk(body).ok()).flatten());
-            reached.extend(root.chunks.into_iter().chain(root.layers));
+        let mut from = keys::INDEXES.to_owned();
+        while let Some((key, _)) =
+            self.objects.range(from..).next().filter(|(key, _)| key.starts_with(keys::INDEXES))
+        {
+            let Some((tenant, _)) = keys::parse_index(key) else {
+                from = format!("{key}\0");
+                continue;
+            };
+            for retired in self.reach_from(key, &mut reached) {
+                let key = keys::index(&tenant, retired.number);
+                self.reach_from(&key, &mut reached);
+                // An inline layer of no bytes fits an index object of any size.
+                reached.push(NamedObject {
+                    key,
+                    bytes: 0,
+                    inline: Some(String::new()),
+                    layer: None,
+                });
+            }
+            from = keys::indexes_of(&tenant) + "~";
         }
         reached
     }
 
+    /// Adds what the index at `key` names to `reached`, and returns its retired indexes.
+    fn reach_from(&self, key: &str, reached: &mut Vec<NamedObject>) -> Vec<Retired> {
+        let Some(Ok(root)) = self.objects.get(key).map(|(_, body)| summarize_root(body)) else {
+            return Vec::new();
+        };
+        let chunks = root.chunks.iter().filter_map(|chunk| self.objects.get(&chunk.key));
+        reached.extend(chunks.filter_map(|(_, body)| summarize_chunk(body).ok()).flatten());
+        reached.extend(root.chunks.into_iter().chain(root.layers));
+        root.retired
+    }
+
     pub(super) fn dangling(&self) -> BTreeSet<String> {
-        let size = |key: &String| self.objects.get(key).map(|(_, body)| body.len() as u64);
-        let dangling = self.reached().into_iter().filter(|o| size(&o.key) != Some(o.bytes));
-        dangling.map(|object| object.key).collect()
+        let is_there = |named: &NamedObject| {
+            self.objects.get(&named.key).is_some_and(|(_, body)| named.fits(body.len() as u64))
+        };
+        self.reached().into_iter().filter(|named| !is_there(named)).map(|named| named.key).collect()
     }
 
     fn audit(&mut self) {
@@ -138,8 +172,8 @@ pub(super) fn verify(body: &[u8], expected: Option<u32>) -> Result<(), Failure> 
 }
 
 /// A page, and its last item if more follow.
-fn page<T: Clone>(mut items: impl Iterator<Item = T>) -> (Vec<T>, Option<T>) {
-    let page: Vec<_> = items.by_ref().take(PAGE).collect();
+fn page<T: Clone>(mut items: impl Iterator<Item = T>, most: usize) -> (Vec<T>, Option<T>) {
+    let page: Vec<_> = items.by_ref().take(most).collect();
     let last = items.next().and(page.last().cloned());
     (page, last)
 }
