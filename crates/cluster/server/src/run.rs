@@ -40,7 +40,6 @@ use crate::wire::connection::accept_connections;
 
 /// A stopping server tries for this long to save its log, which spares the writers a resend.
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
-const LAST_REPORT_LIMIT: Duration = Duration::from_millis(500);
 /// Each carries one request at a time, so this also bounds the HTTP requests that wait.
 const MOST_HTTP_CONNECTIONS: u64 = 4096;
 /// A table for this many takes half a megabyte.
@@ -199,7 +198,7 @@ pub async fn serve(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    let Environment { boot, threads, network, keys, store, open_files, start_reclaimer, .. } =
+    let Environment { threads, network, keys, store, open_files, start_reclaimer, .. } =
         &environment;
     let Threads { ingest, background, .. } = threads;
     let binary = listen(network, config.listen, ingest).await?;

@@ -168,7 +168,7 @@ impl Server {
             waiting_compactions: usage.waiting_compactions,
             throttled_tenants: usage.throttled.len() as u64,
             throttled: (usage.throttled.into_iter().take(NAMED_THROTTLED_TENANTS))
-                .map(|(tenant, cause)| ThrottledTenant::new(tenant, cause))
+                .map(|(tenant, cause)| ThrottledTenant { tenant, cause })
                 .collect(),
         }
     }

@@ -40,10 +40,17 @@ pub fn ignore_lease(options: &mut Options) {
     options.servers[0].args.push("--unsafe-ignore-lease".into());
 }
 
-/// Waits until the note in a server's directory has this line.
-pub async fn await_note(cluster: &Cluster, node: Node, line: &str) {
+/// Has every server keep a superseded index for eight seconds, and not for two minutes.
+pub fn delete_indexes_soon(options: &mut Options) {
+    for server in &mut options.servers {
+        server.args.push("--index-deletion-delay-ms=8000".into());
+    }
+}
+
+/// Waits until the note in a server's directory has a line that begins with `start`.
+pub async fn await_note(cluster: &Cluster, node: Node, start: &str) {
     let note = || fs::read_to_string(cluster.dir_of(node).join("note")).unwrap_or_default();
-    eventually("the note was written", async || note().lines().any(|it| it == line)).await;
+    eventually("the note was written", async || note().lines().any(|it| it.starts_with(start))).await;
 }
 
 pub fn outage() -> Faults {
@@ -105,6 +112,16 @@ impl Rig {
         Control::new(&self.cluster.url_of(Node::Emulator)).unwrap()
     }
 
+    /// The key of a name's newest index.
+    pub async fn head_key(&self, name: &str) -> String {
+        self.store().list(&format!("index/{name}/")).await.unwrap().remove(0).key
+    }
+
+    /// Overwrites a name's newest index with garbage.
+    pub async fn damage_head(&self, name: &str) {
+        self.store().put(&self.head_key(name).await, vec![7; 500]).await.unwrap();
+    }
+
     /// Creates a tenant with small layers. No two tenants of a test get the same log.
     pub async fn create(&self, name: &str, server: u32) -> Subject {
         let settings = TenantSettings { layer_bytes: Some(64 << 10), ..Default::default() };
@@ -151,6 +168,7 @@ impl Rig {
         let mut command = Command::new(TIDEWELL);
         command.args(["server", "--shared-cores", "--memory-mb=256", "--id", &id.to_string()]);
         command.args(["--controller", &self.cluster.url(), "--store", &store.cluster.store_url()]);
+        command.args(["--cluster-id", &store.cluster.id().to_string()]);
         command.arg("--dir").arg(tempfile::tempdir_in(&self.dir).unwrap().keep()).args(flags);
         command.env_clear().envs(store.cluster.store_env(&name)).stdout(Stdio::null());
         command.env("AWS_ENDPOINT_URL", endpoint);

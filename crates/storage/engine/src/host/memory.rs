@@ -71,7 +71,7 @@ impl Host {
     fn freeze_largest(&self, target_bytes: u64, size: fn(&ActiveMemtable) -> u64) {
         let now = Instant::now();
         let weigh = |tenant: Tenant| {
-            let log = tenant.0.log.lock();
+            let log = tenant.0.writer.log.lock();
             let open = log.open.as_ref()?;
             let (bytes, pages) = (size(open), open.layer.page_count());
             let age = now.saturating_duration_since(open.opened_at) + BALANCE_PERIOD;

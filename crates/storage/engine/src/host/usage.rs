@@ -75,7 +75,11 @@ impl Host {
             waiting_compactions: self.context.compactions.waiting_jobs() as u64,
             unreported_receipts: self.receipts().unreported_count() as u64,
             attached_tenants: tenants.len() as u64,
-            durable_lag: tenants.iter().map(|tenant| tenant.0.lag.time()).max().unwrap_or_default(),
+            durable_lag: tenants
+                .iter()
+                .map(|tenant| tenant.0.writer.lag.time())
+                .max()
+                .unwrap_or_default(),
             reads: metrics.reads.by_source(),
             ingested_bytes: metrics.ingested_bytes.get(),
             undurable_bytes: self.context.undurable.bytes(),

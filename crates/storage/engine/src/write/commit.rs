@@ -65,6 +65,7 @@ impl Attachment {
         };
         self.confirm_lease().await?;
         let index = committed.index().clone();
+        self.context.receipts.record(index.header(), &[]);
         saved();
         if is_backlog(self) {
             *self.backlog_end.lock() = index.durable().lsn;
