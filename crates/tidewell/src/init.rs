@@ -4,11 +4,11 @@ mod leader_lock;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tidewell_index::{Label, adopt_label, init_label};
+use tidewell_index::{Label, LabelError, Store, StoreOptions, UpgradeReport, Upgraded, adopt_label, init_label, read_label, upgrade};
 
 use self::leader_lock::LeaderLock;
-use crate::bucket_args::BucketArgs;
-use crate::output::{Format, doing};
+use crate::bucket_args::{BucketArgs, store_options};
+use crate::output::{Format, bar, doing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +23,10 @@ pub struct Args {
     /// Give a copied or abandoned bucket a new cluster id; no cluster may be running on it
     #[arg(long)]
     adopt: bool,
+    // The server's flag of this name says what it gains, and why it is off.
+    /// Upgrade even on a store that verifies no upload, where one that is garbled loses a tenant
+    #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
+    accept_unverified_uploads: bool,
     #[command(flatten)]
     lock: LeaderLock,
     #[command(flatten)]
@@ -35,6 +39,8 @@ struct Answer {
     label: Label,
     /// Whether this command made the id.
     is_new: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    upgraded: Option<UpgradeReport>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -44,18 +50,56 @@ pub async fn run(args: Args) -> Result<()> {
         (1..=200).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_graphic())
     };
     ensure!(name.is_none_or(is_fit), "a name has 1 to 200 printable characters, and no spaces");
-    let store = args.bucket.open()?;
+    let accept_unverified_uploads = args.accept_unverified_uploads;
+    let store = Store::open(url, StoreOptions { accept_unverified_uploads, ..store_options()? })?;
 
-    let answer = if args.adopt {
-        let adopt = async { Ok(adopt_label(&store, url, name).await?) };
-        Answer { label: args.lock.hold_during(adopt).await?, is_new: true }
-    } else {
-        let (label, is_new) =
-            doing(format!("reading {url}"), init_label(&store, url, name)).await?;
-        Answer { label, is_new }
+    let found = doing(format!("reading {url}"), read_label(&store, url)).await;
+    let answer = match found {
+        Err(error @ LabelError::Unavailable(_)) => return Err(error.into()),
+        _ if args.adopt => {
+            let adopt = async { Ok(adopt_label(&store, url, name).await?) };
+            Answer { label: args.lock.hold_during(adopt).await?, is_new: true, upgraded: None }
+        }
+        // A mistyped prefix must not pass for an upgraded bucket that has no tenants.
+        Err(error @ LabelError::Empty { .. }) if args.upgrade => return Err(error.into()),
+        _ if args.upgrade => upgrade_bucket(&store, url, name, &args.lock).await?,
+        _ => {
+            let (label, is_new) = init_label(&store, url, name).await?;
+            Answer { label, is_new, upgraded: None }
+        }
     };
-    if let Err(refusal) = answer.label.check_endpoint(&store) {
-        eprintln!("a server with these AWS_* variables would be refused: {refusal}");
-    }
     args.format.print(&answer, answer.label.id)
+}
+
+async fn upgrade_bucket(
+    store: &Store,
+    url: &str,
+    name: Option<&str>,
+    lock: &LeaderLock,
+) -> Result<Answer> {
+    ensure!(lock.is_given(), "give the controller's --dir or --etcd, so that none can lead meanwhile");
+    // Each root is the only copy, and is overwritten. So the store must honour conditions and checksums.
+    doing("testing the store", store.probe()).await?;
+    let bar = bar(format!("upgrading {url}"), "names");
+    let progress = move |done, total| {
+        bar.set_length(total as u64);
+        bar.set_position(done as u64);
+    };
+    let upgrade = async { Ok(upgrade(store, url, name, progress).await?) };
+    let Upgraded { label, is_new, report } = lock.hold_during(upgrade).await?;
+
+    let UpgradeReport { tenants, tombstones, damaged } = &report;
+    if is_new || tenants + tombstones > 0 {
+        eprintln!("upgraded {url}: {tenants} tenants and {tombstones} deleted names");
+    }
+    for (tenant, why) in damaged {
+        eprintln!("{tenant} will not be served, because of its old root indexes/{tenant}: {why}");
+    }
+    if !damaged.is_empty() {
+        eprintln!(
+            "put the right roots back and run `tidewell init --upgrade` again, or give up what they \
+             lack with `tidewell tenant restore --force` or `tidewell tenant delete --force`"
+        );
+    }
+    Ok(Answer { label, is_new, upgraded: Some(report) })
 }

@@ -27,6 +27,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser};
+use tidewell_index::LabelError;
+use tidewell_local::NEEDS_UPGRADE_STATUS;
 
 /// Tidewell's page server: exact pages at any log position, from a disk that is only a cache
 #[derive(Parser)]
@@ -74,7 +76,10 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::ReaderLeft>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("tidewell: {}", advice::one_line(&error));
-            ExitCode::FAILURE
+            match error.downcast_ref() {
+                Some(LabelError::Unlabelled { .. }) => ExitCode::from(NEEDS_UPGRADE_STATUS),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

@@ -10,6 +10,9 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 pub(crate) const PARENT_VARIABLE: &str = "TIDEWELL_LAUNCHED_BY";
 pub(crate) const OPEN_FILES_VARIABLE: &str = "TIDEWELL_OPEN_FILE_LIMIT";
 
+/// The exit status with which `tidewell init` says that a bucket needs `--upgrade`.
+pub const NEEDS_UPGRADE_STATUS: u8 = 3;
+
 /// To be called first in `main`. Raises the limit on open files as far as is allowed and, in a
 /// process that a [`Cluster`](crate::Cluster) started, arranges to be killed when the parent ends.
 pub fn prepare_process() -> io::Result<()> {

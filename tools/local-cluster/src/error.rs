@@ -26,6 +26,9 @@ pub enum LaunchError {
     /// `tidewell init` or `tidewell endpoint` failed, with this message.
     #[error("{0}")]
     Bucket(String),
+    /// The same, because the bucket is of an earlier version.
+    #[error("{0}")]
+    NeedsUpgrade(String),
     #[error(
         "{url} belongs to the cluster {owner}, which this directory does not know; if that cluster \
          has stopped, continue it here with --cluster-id {owner}"

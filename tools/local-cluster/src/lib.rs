@@ -23,7 +23,7 @@ mod options;
 mod port;
 mod process;
 
-pub use child::prepare_process;
+pub use child::{NEEDS_UPGRADE_STATUS, prepare_process};
 pub use cluster::Cluster;
 pub use error::LaunchError;
 pub use etcd::Etcd;

@@ -12,6 +12,7 @@ use tidewell_types::{ClusterId, Malformed};
 
 pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
 pub use self::error::LabelError;
+use self::format::Fields;
 use crate::keys;
 use crate::store::{
     Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
@@ -20,7 +21,7 @@ use crate::store::{
 /// What the key of every label starts with.
 const LABELS: &str = "label/";
 /// The one label of a bucket in the old format.
-pub(crate) const OLD_LABEL: &str = "cluster";
+const OLD_LABEL: &str = "cluster";
 const MOST_BYTES: u64 = 1 << 20;
 
 /// The contents of a label.
@@ -154,7 +155,7 @@ pub(crate) async fn ensure_label(
 }
 
 /// Gives the bucket to a new cluster: a new id, this URL, and only this endpoint. It also replaces a
-/// label that is damaged or lost. The cluster that used this bucket before must have stopped.
+/// damaged label. The cluster that used this bucket before must have stopped.
 pub async fn adopt_label(
     store: &Store,
     url: &str,
@@ -162,11 +163,20 @@ pub async fn adopt_label(
 ) -> Result<Label, LabelError> {
     let former_name = match read_label(store, url).await {
         Ok(label) => label.name,
-        Err(LabelError::Damaged { .. } | LabelError::Unlabelled { .. }) => None,
+        Err(LabelError::Damaged { .. }) => None,
         Err(error) => return Err(error),
     };
     let new = Label::new(store, url, name.or(former_name.as_deref()));
     revise(store, |_| Ok(new.clone())).await
+}
+
+/// The name in the label of the old format, if there is such a label and it can be read.
+pub(crate) async fn read_old_cluster_name(store: &Store) -> Result<Option<String>, ReadError> {
+    let decode = |body: &[u8]| Ok(Fields::verify(body)?.values("name").next().map(str::to_owned));
+    match store.get_decoded(request(Operation::Get, OLD_LABEL), MOST_BYTES, decode).await? {
+        Found::Whole(_, name) => Ok(name),
+        Found::Missing | Found::Unreadable(..) => Ok(None),
+    }
 }
 
 /// The label with the highest number. An unreadable one is never passed over.

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use tidewell_types::ClusterId;
 
 use super::{Cluster, file_error};
-use crate::child::PARENT_VARIABLE;
+use crate::child::{NEEDS_UPGRADE_STATUS, PARENT_VARIABLE};
 use crate::error::LaunchError;
 use crate::options::{Node, Store};
 
@@ -72,19 +72,25 @@ impl Cluster {
     }
 
     async fn init(&self) -> Result<Initialized, LaunchError> {
-        let mut command = self.bucket_command(&["init", "--json"]);
-        match &self.options.etcd {
-            _ if !self.owns_bucket() => {}
-            Some(etcd) => _ = command.args(["--upgrade", "--etcd", etcd]),
-            None => {
-                let dir = self.dir_of(Node::Controller);
-                fs::create_dir_all(&dir).map_err(file_error(&dir))?;
-                command.args(["--upgrade", "--dir"]).arg(dir);
-            }
-        }
-        serde_json::from_slice(&self.run(command).await?).map_err(|why| {
+        let answer = match self.run(self.bucket_command(&["init", "--json"])).await {
+            Err(LaunchError::NeedsUpgrade(_)) if self.owns_bucket() => self.upgrade().await?,
+            answer => answer?,
+        };
+        serde_json::from_slice(&answer).map_err(|why| {
             LaunchError::Bucket(format!("cannot read the answer of `tidewell init`: {why}"))
         })
+    }
+
+    async fn upgrade(&self) -> Result<Vec<u8>, LaunchError> {
+        let mut command = self.bucket_command(&["init", "--json", "--upgrade"]);
+        if let Some(etcd) = &self.options.etcd {
+            command.args(["--etcd", etcd]);
+        } else {
+            let dir = self.dir_of(Node::Controller);
+            fs::create_dir_all(&dir).map_err(file_error(&dir))?;
+            command.arg("--dir").arg(dir);
+        }
+        self.run(command).await
     }
 
     fn owns_bucket(&self) -> bool {
@@ -117,6 +123,10 @@ impl Cluster {
         }
         let failure = said.lines().rev().find_map(|line| line.strip_prefix("tidewell: "));
         let ending = || format!("preparing the bucket ended with {}: {said}", output.status);
-        Err(LaunchError::Bucket(failure.map_or_else(ending, str::to_owned)))
+        let message = failure.map_or_else(ending, str::to_owned);
+        match output.status.code() == Some(NEEDS_UPGRADE_STATUS.into()) {
+            true => Err(LaunchError::NeedsUpgrade(message)),
+            false => Err(LaunchError::Bucket(message)),
+        }
     }
 }

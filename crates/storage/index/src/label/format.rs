@@ -38,10 +38,10 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
 }
 
 /// Lines of the form `FIELD VALUE`, whose checksum has been verified. The old label had them too.
-pub(crate) struct Fields<'a>(&'a str);
+pub(super) struct Fields<'a>(&'a str);
 
 impl<'a> Fields<'a> {
-    pub(crate) fn verify(body: &'a [u8]) -> Result<Self, Malformed> {
+    pub(super) fn verify(body: &'a [u8]) -> Result<Self, Malformed> {
         let sealed = str::from_utf8(body).ok().and_then(|text| text.rsplit_once("crc32c "));
         sealed
             .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))
@@ -49,7 +49,7 @@ impl<'a> Fields<'a> {
             .ok_or(Malformed("its checksum is wrong"))
     }
 
-    pub(crate) fn values(&self, field: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
+    pub(super) fn values(&self, field: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
         self.0.lines().filter_map(move |line| line.strip_prefix(field)?.strip_prefix(' '))
     }
 }

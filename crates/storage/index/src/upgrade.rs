@@ -1,0 +1,252 @@
+//! Converts a bucket in which each name had one mutable root to numbered indexes.
+//!
+//! This module holds the only reader of those roots and of their floor markers. It copies no layer
+//! and no chunk, and deletes nothing. Each name goes through four steps:
+//!
+//! 1. *Freeze* the root: replace it by a name key that holds its bytes. The old owner's next commit
+//!    fails, and no old server can attach the name.
+//! 2. Write the highest possible floor marker, which keeps old servers out if a backup puts the root back.
+//! 3. Wait until any old serving lease has run out.
+//! 4. Test the root for a rollback, and create index 1 from it.
+//!
+//! Every step can be repeated, so a run may be killed at any point. The label is written last, and
+//! no new server starts without it. Old servers may still be running, but the caller must make sure
+//! that no old controller leads, because a leader renews leases without the store.
+
+mod frozen_root;
+mod markers;
+mod old_root;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_types::{Generation, IndexState, Malformed, Nonce, TenantName};
+use tokio::time::sleep;
+
+use self::frozen_root::{Frozen, freeze};
+use self::markers::{FLOORS, Marker, list_markers, write_stop_marker};
+use self::old_root::OldRoot;
+use crate::errors::MISSING;
+use crate::index::{Header, Root};
+use crate::keys;
+use crate::label::{Label, LabelError, ensure_label, read_label, read_old_cluster_name};
+use crate::name_key::list_names;
+use crate::store::{Condition, Failure, Operation, Payload, ReadError, Request, Store, Tries};
+use crate::stored::Indexes;
+
+/// The old versions' serving lease of 2 s, with a margin for clocks that run at different rates.
+const OLD_LEASE_WAIT: Duration = Duration::from_millis(2100);
+/// Each name spends most of its time in that wait, so it takes thousands to keep the store busy.
+const NAMES_IN_FLIGHT: usize = 4096;
+
+const BEHIND_A_MARKER: Malformed = Malformed("a floor marker shows that it has been rolled back");
+const BEHIND_AN_OBJECT: Malformed =
+    Malformed("an object of a later generation shows that it has been rolled back");
+
+/// What one run of the upgrade did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct UpgradeReport {
+    /// How many tenants it converted.
+    pub tenants: usize,
+    /// How many deleted names it converted.
+    pub tombstones: usize,
+    /// The names that will not be served, each with what is wrong with its root.
+    pub damaged: BTreeMap<TenantName, &'static str>,
+}
+
+/// The result of an upgrade.
+#[derive(Clone, Debug)]
+pub struct Upgraded {
+    /// The bucket's label.
+    pub label: Label,
+    /// Whether this run wrote the first label, and so made the cluster's id.
+    pub is_new: bool,
+    /// What became of the names.
+    pub report: UpgradeReport,
+}
+
+/// Upgrades every name of the bucket at `url` that needs it, and then labels the bucket.
+/// `progress` is told how many names are done, and how many there are.
+///
+/// On a bucket that has been upgraded, it takes up the old roots that have been put there since.
+pub async fn upgrade(
+    store: &Store,
+    url: &str,
+    cluster_name: Option<&str>,
+    progress: impl Fn(usize, usize),
+) -> Result<Upgraded, LabelError> {
+    let old_cluster_name = match read_label(store, url).await {
+        Ok(label) => label.check_url(url).map(|()| None)?,
+        Err(LabelError::Empty { .. } | LabelError::Unlabelled { .. }) => {
+            read_old_cluster_name(store).await?
+        }
+        Err(error) => return Err(error),
+    };
+    let names = list_all_names(store).await?;
+    let total = names.len();
+    let upgrade_one = |(tenant, has_index)| async move {
+        let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
+        Box::pin(upgrade_name(indexes, has_index)).await.map(|outcome| (tenant, outcome))
+    };
+    let mut outcomes = stream::iter(names).map(upgrade_one).buffer_unordered(NAMES_IN_FLIGHT);
+
+    let mut report = UpgradeReport::default();
+    let mut done = 0;
+    while let Some((tenant, outcome)) = outcomes.try_next().await? {
+        match outcome {
+            Outcome::UpToDate => {}
+            Outcome::Tenant => report.tenants += 1,
+            Outcome::Tombstone => report.tombstones += 1,
+            Outcome::Damaged(Malformed(why)) => _ = report.damaged.insert(tenant, why),
+        }
+        done += 1;
+        progress(done, total);
+    }
+    let cluster_name = cluster_name.or(old_cluster_name.as_deref());
+    let (label, is_new) = ensure_label(store, url, cluster_name).await?;
+    Ok(Upgraded { label, is_new, report })
+}
+
+/// Every name, and whether it has an index. A name whose root is lost shows by its other keys.
+async fn list_all_names(store: &Store) -> Result<Vec<(TenantName, bool)>, ReadError> {
+    let names_under = async |prefix: &'static str| {
+        let folders = store.list_folders(prefix, Tries::Many).await;
+        let folders = folders.map_err(|why| ReadError::unavailable(prefix, why))?;
+        Ok(BTreeSet::<TenantName>::from_iter(folders.iter().filter_map(|it| it.parse().ok())))
+    };
+    let (with_key, mut names, with_markers, with_index) = tokio::try_join!(
+        biased;
+        list_names(store),
+        names_under(keys::OBJECTS),
+        names_under(FLOORS),
+        names_under(keys::INDEXES),
+    )?;
+    names.extend(with_key.into_iter().chain(with_markers));
+    Ok(names.iter().map(|name| (name.clone(), with_index.contains(name))).collect())
+}
+
+enum Outcome {
+    UpToDate,
+    Tenant,
+    Tombstone,
+    Damaged(Malformed),
+}
+
+async fn upgrade_name(indexes: Indexes<'_>, has_index: bool) -> Result<Outcome, LabelError> {
+    let Some(previous) = header_to_follow(indexes, has_index).await? else {
+        return Ok(Outcome::UpToDate);
+    };
+    let old = match freeze(indexes).await? {
+        Frozen::Root(old) => old,
+        Frozen::NeverHadRoot => return Ok(Outcome::UpToDate),
+        Frozen::LaterFormat => return Ok(Outcome::Damaged(Malformed::LATER_FORMAT)),
+    };
+    write_stop_marker(indexes).await?;
+    sleep(OLD_LEASE_WAIT).await;
+
+    let (markers, newest_object) =
+        tokio::try_join!(biased; list_markers(indexes), indexes.newest_object())?;
+    let evidence = Evidence { markers, newest_object };
+    let (root, outcome) = convert(&previous, old, &evidence, Nonce(indexes.store.nonce()));
+    let is_still_damaged = previous.number > 0 && root.header.state == IndexState::Damaged;
+    if !is_still_damaged {
+        // If the key is taken, an earlier attempt or another run has created the index.
+        put(indexes, &root.header.key(), root.encode(), Condition::Absent).await?;
+    }
+    Ok(outcome)
+}
+
+/// The header that the converted root is to follow, or `None` if the name needs no upgrade.
+///
+/// A name that an upgrade has marked as damaged, and that nobody has attached since, is judged again.
+/// So an operator can still repair it by putting the right root back.
+async fn header_to_follow(
+    indexes: Indexes<'_>,
+    has_index: bool,
+) -> Result<Option<Header>, ReadError> {
+    if !has_index {
+        return Ok(Some(Header::unused(indexes.tenant.clone())));
+    }
+    let head = indexes.read_head(None).await?;
+    let header = head.and_then(|head| head.root.ok()).map(|root| root.header);
+    Ok(header.filter(|it| it.number == 1 && it.is_released && it.state == IndexState::Damaged))
+}
+
+/// What shows how far a name had got. Each marker and object was written after a root that explains it.
+struct Evidence {
+    markers: Vec<Marker>,
+    newest_object: Option<Generation>,
+}
+
+impl Evidence {
+    fn highest_generation(&self) -> Option<Generation> {
+        self.markers.iter().map(|marker| marker.generation).chain(self.newest_object).max()
+    }
+
+    /// Why the name must not be served, if there is a reason.
+    fn find_damage(&self, old: &Result<Box<OldRoot>, Malformed>) -> Option<Malformed> {
+        match old {
+            // A creation that never got as far as its root has lost nothing.
+            Err(why) if *why == MISSING => self.highest_generation().map(|_| *why),
+            Err(why) => Some(*why),
+            Ok(old) if !self.markers.iter().all(|it| it.is_explained_by(old)) => {
+                Some(BEHIND_A_MARKER)
+            }
+            Ok(old) if self.newest_object > Some(old.root.header.generation) => {
+                Some(BEHIND_AN_OBJECT)
+            }
+            Ok(_) => None,
+        }
+    }
+}
+
+/// Makes the released attach index that follows `previous`. A damaged one keeps the strata of a root
+/// that could be read, so that an operator can accept them by a forced restore.
+fn convert(
+    previous: &Header,
+    old: Result<Box<OldRoot>, Malformed>,
+    evidence: &Evidence,
+    nonce: Nonce,
+) -> (Root, Outcome) {
+    let damage = evidence.find_damage(&old);
+    let no_tenant = |_| Root::empty(Header::unused(previous.tenant().clone()));
+    let Root { header: old, chunks, top } = old.map_or_else(no_tenant, |old| old.root);
+    // Like every attach index, it has a higher generation than all that it names.
+    let reached = old.generation.max(previous.generation);
+    let reached = reached.max(evidence.highest_generation().unwrap_or_default());
+    let generation = Generation(reached.0.saturating_add(1));
+    let header = Header {
+        namespace: old.namespace.clone(),
+        incarnation: old.incarnation,
+        state: if damage.is_some() { IndexState::Damaged } else { old.state },
+        is_released: true,
+        version: previous.version + 1,
+        ..previous.attached(generation, nonce).with_tenant_of(&old)
+    };
+    let outcome = match damage {
+        Some(why) => Outcome::Damaged(why),
+        None if old.state == IndexState::Live => Outcome::Tenant,
+        None => Outcome::Tombstone,
+    };
+    (Root { header, chunks, top }, outcome)
+}
+
+/// Writes an object, and returns whether the condition held. Unlike a server's writes it gives up in
+/// an outage, since somebody is waiting and can run the upgrade again.
+async fn put(
+    indexes: Indexes<'_>,
+    key: &str,
+    body: Bytes,
+    condition: Condition,
+) -> Result<bool, LabelError> {
+    let payload = Payload::from(body);
+    let request = indexes.request(Operation::Put, key, payload.bytes());
+    let put = || indexes.store.bucket().put(key, payload.clone(), condition.clone());
+    match indexes.store.send(Request { tries: Tries::Many, ..request }, put).await {
+        Ok(_) => Ok(true),
+        Err(Failure::ConditionFailed) => Ok(false),
+        Err(why) => Err(LabelError::NotWritten { key: key.to_owned(), why }),
+    }
+}

@@ -1,0 +1,64 @@
+//! The floor markers with which old versions detected a rollback.
+//!
+//! After each write of a root, its owner wrote the key `floors/TENANT/GENERATION-SEQUENCE`. A marker
+//! from which the root does not descend therefore proves that an older root has been put back.
+
+use bytes::Bytes;
+use tidewell_types::{Generation, IndexState, TenantName};
+
+use super::old_root::OldRoot;
+use super::put;
+use crate::label::LabelError;
+use crate::store::{Condition, Operation, ReadError};
+use crate::stored::Indexes;
+
+pub(super) const FLOORS: &str = "floors/";
+/// A longer object under such a key is a *seal*, which only kept a marker from being written.
+const BODY: Bytes = Bytes::from_static(b"\n");
+/// No root explains this marker and no attach can go above it, so old servers refuse the name.
+const STOP: Marker = Marker { generation: Generation(u64::MAX), sequence: 0 };
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Marker {
+    pub(super) generation: Generation,
+    sequence: u64,
+}
+
+impl Marker {
+    /// Whether `old` is the root that this marker was written for, or a later one.
+    pub(super) fn is_explained_by(self, old: &OldRoot) -> bool {
+        let header = &old.root.header;
+        let own = Marker { generation: header.generation, sequence: old.sequence };
+        if header.state == IndexState::Tombstone {
+            return self <= own;
+        }
+        // A lower generation alone is not enough: the root may come from an attach of a rolled-back root.
+        self == own
+            || self.generation < header.namespace.created
+            || self.generation <= own.generation && self.sequence < own.sequence
+    }
+
+    fn key(self, tenant: &TenantName) -> String {
+        format!("{FLOORS}{tenant}/{}-{}", self.generation, self.sequence)
+    }
+
+    fn parse(key: &str, tenant: &TenantName) -> Option<Marker> {
+        let (generation, sequence) = key.rsplit_once('/')?.1.split_once('-')?;
+        let marker = Marker { generation: generation.parse().ok()?, sequence: sequence.parse().ok()? };
+        (marker.key(tenant) == key).then_some(marker)
+    }
+}
+
+pub(super) async fn write_stop_marker(indexes: Indexes<'_>) -> Result<(), LabelError> {
+    put(indexes, &STOP.key(indexes.tenant), BODY, Condition::None).await.map(drop)
+}
+
+/// The markers that old versions have written for the name.
+pub(super) async fn list_markers(indexes: Indexes<'_>) -> Result<Vec<Marker>, ReadError> {
+    let prefix = format!("{FLOORS}{}/", indexes.tenant);
+    let listed = indexes.store.list_as(indexes.request(Operation::List, &prefix, 0)).await;
+    let listed = listed.map_err(|why| ReadError::unavailable(&prefix, why))?;
+    let markers = listed.iter().filter(|object| object.bytes <= BODY.len() as u64);
+    let markers = markers.filter_map(|object| Marker::parse(&object.key, indexes.tenant));
+    Ok(markers.filter(|&marker| marker != STOP).collect())
+}
