@@ -30,14 +30,13 @@ pub use bucket::{
 };
 pub use client::Store;
 pub(crate) use client::{Request, Tries};
-pub(crate) use damage::Found;
+pub(crate) use damage::{Found, MOST_INDEX_BYTES};
 pub(crate) use deletion::DELETE_BATCH_KEYS;
 pub use download::Download;
 pub(crate) use link::Lane;
 pub(crate) use metrics::Operation;
 pub use options::{StoreOptions, WallClock};
 pub use payload::Payload;
-pub(crate) use pins::Pins;
 pub use probe::{Checksums, ProbeError, Trial};
 pub use read::{Priority, ReadError};
 pub use s3::{OpenError, S3Bucket};
