@@ -17,7 +17,7 @@ struct Stack {
 }
 
 fn stratum(start: Lsn, end: Lsn, bytes: u64) -> Stratum {
-    let namespace = Namespace { tenant: "a".parse().unwrap(), incarnation: Incarnation(1) };
+    let namespace = Namespace { tenant: "a".parse().unwrap(), created: Generation(1) };
     let (generation, counter) = (Generation(1), end.0);
     let object = ObjectName { namespace: namespace.into(), generation, counter };
     let (id, mask) = (LayerId([0; 16]), PageMask(0));
@@ -362,7 +362,7 @@ fn no_history_of_one_page_above_damage_leaves_a_debt_that_no_job_can_pay() {
                 let merged = of_one_page(start, end, plan.input_bytes());
                 strata.splice(first..first + inputs.len(), [merged]);
             }
-            assert!(compactable(strata.iter(), Some(damaged)).count() < MAX_DEPTH, "seed {seed}");
+            assert!(above_damage(strata.iter(), Some(damaged)).count() < MAX_DEPTH, "seed {seed}");
         }
     }
 }
