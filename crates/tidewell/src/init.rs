@@ -4,7 +4,10 @@ mod leader_lock;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tidewell_index::{Label, LabelError, Store, StoreOptions, UpgradeReport, Upgraded, adopt_label, init_label, read_label, upgrade};
+use tidewell_index::{
+    Label, LabelError, Store, StoreOptions, UpgradeReport, Upgraded, adopt_label, init_label,
+    read_label, upgrade,
+};
 
 use self::leader_lock::LeaderLock;
 use crate::bucket_args::{BucketArgs, store_options};
@@ -77,7 +80,10 @@ async fn upgrade_bucket(
     name: Option<&str>,
     lock: &LeaderLock,
 ) -> Result<Answer> {
-    ensure!(lock.is_given(), "give the controller's --dir or --etcd, so that none can lead meanwhile");
+    ensure!(
+        lock.is_given(),
+        "give the controller's --dir or --etcd, so that none can lead meanwhile"
+    );
     // Each root is the only copy, and is overwritten. So the store must honour conditions and checksums.
     doing("testing the store", store.probe()).await?;
     let bar = bar(format!("upgrading {url}"), "names");

@@ -7,8 +7,6 @@ use tidewell_types::{Generation, RevocationId, TenantName};
 
 pub use tidewell_layer::index_key as index;
 
-/// The key of the bucket's label.
-pub const LABEL: &str = "cluster";
 /// What the key of every index starts with.
 pub const INDEXES: &str = "index/";
 /// What every name key starts with. Before indexes had numbers, these keys held the roots.

@@ -248,10 +248,10 @@ async fn create(store: &Store, key: &str, payload: Payload) -> Result<bool, Labe
 async fn why_unlabelled(store: &Store, url: &str) -> Result<LabelError, ReadError> {
     let url = url.to_owned();
     let (names, old_label) = tokio::join!(
-        store.list_page(None, keys::INDEXES, None, Tries::Many),
+        store.list_page(None, keys::NAMES, None, Tries::Many),
         store.get(request(Operation::Get, OLD_LABEL), 0),
     );
-    let (names, _) = names.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
+    let (names, _) = names.map_err(|why| ReadError::unavailable(keys::NAMES, why))?;
     match old_label {
         Err(Failure::Missing) if names.is_empty() => Ok(LabelError::Empty { url }),
         Ok(_) | Err(Failure::Missing) => Ok(LabelError::Unlabelled { url }),

@@ -37,6 +37,7 @@ mod stored;
 mod sweep;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod upgrade;
 mod upload;
 
 pub use attach::{AttachError, AttachOptions, Attached, Force, attach};
@@ -70,4 +71,5 @@ pub use store::{
 };
 pub use stored::{read_head, read_index, read_index_at, read_newest_undamaged, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept};
+pub use upgrade::{UpgradeReport, Upgraded, upgrade};
 pub use upload::{MOST_INLINE_BYTES, Upload, UploadError, Uploaded};

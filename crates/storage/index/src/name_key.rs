@@ -15,7 +15,7 @@ use crate::stored::Indexes;
 
 pub(crate) const NAME_KEY_VERSION: u8 = 3;
 /// A name key of this kind has no fields.
-const PLAIN: u8 = 0;
+pub(crate) const PLAIN: u8 = 0;
 /// A name key of this kind was written by the upgrade, and holds the root that it replaced.
 pub(crate) const FROZEN_ROOT: u8 = 1;
 

@@ -15,12 +15,13 @@ mod timeline;
 pub use edit::Rejection;
 pub(crate) use edit::{Change, ImageUses, Plan, lay_out, plan};
 pub use footprint::{IndexBudget, NoRoom};
-pub(crate) use format::{Root, decode_chunk, decode_root, encode_root};
+pub(crate) use format::{Root, decode_chunk, decode_root, encode_root, marks, settings};
 pub use header::{
     Ancestor, Header, MOST_RETIRED, RestoredFrom, Retired, RetiredFor, TooManyRetired,
 };
 pub use map::LayerMap;
 pub(crate) use map::{Chunk, ChunkRef};
 pub use snapshot::Index;
+pub(crate) use strata_format::{StrataLayout, strata};
 pub use summary::{NamedObject, RootSummary, summarize_chunk, summarize_root};
 pub(crate) use timeline::{Stamp, Timeline};

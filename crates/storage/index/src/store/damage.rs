@@ -177,27 +177,6 @@ impl Store {
         Ok(None)
     }
 
-    /// Whether `body`, which was read from an object that has no checksum of its own, is what the store
-    /// holds. If the store reports no checksum either, the same bytes must arrive several times in a row.
-    pub(crate) async fn arrived_intact(
-        &self,
-        request: Request<'_>,
-        body: &[u8],
-    ) -> Result<bool, Failure> {
-        // Nothing else that an attach needs takes a HEAD, so a store that refuses them must not hang it.
-        let stored = self.head(Request { tries: Tries::Many, ..request }).await.ok();
-        let bytes = body.len() as u64;
-        if let Some(reported) = stored.filter(|it| it.bytes == bytes).and_then(|it| it.checksum) {
-            return Ok(reported == checksum(body));
-        }
-        for _ in 1..EQUAL_BAD_REPLIES {
-            if self.get(request, bytes).await?.1 != body {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     async fn head(&self, request: Request<'_>) -> Result<ObjectInfo, Failure> {
         self.send(Request { bytes: 0, ..request }, || self.bucket().head(request.key)).await
     }

@@ -37,7 +37,8 @@ pub(super) async fn freeze(indexes: Indexes<'_>) -> Result<Frozen, LabelError> {
         // The store's reader tells damage from garbling in transit, but drops the damaged bytes.
         let last_reply = Mutex::new((Vec::new(), None));
         let decode = |body: &[u8], modified_seconds| {
-            *last_reply.lock() = (body[..body.len().min(MOST_ROOT_BYTES)].to_vec(), modified_seconds);
+            *last_reply.lock() =
+                (body[..body.len().min(MOST_ROOT_BYTES)].to_vec(), modified_seconds);
             decode_name_key(body, tenant)
         };
         let request = indexes.request(Operation::Get, &key, 0);

@@ -44,7 +44,8 @@ impl Marker {
 
     fn parse(key: &str, tenant: &TenantName) -> Option<Marker> {
         let (generation, sequence) = key.rsplit_once('/')?.1.split_once('-')?;
-        let marker = Marker { generation: generation.parse().ok()?, sequence: sequence.parse().ok()? };
+        let marker =
+            Marker { generation: generation.parse().ok()?, sequence: sequence.parse().ok()? };
         (marker.key(tenant) == key).then_some(marker)
     }
 }

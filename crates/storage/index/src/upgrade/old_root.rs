@@ -3,7 +3,9 @@
 use tidewell_types::{Cursor, Generation, Incarnation, IndexState, Lsn, Malformed};
 
 use crate::index::fields::{Envelope, list, namespace, object_name, step, tenant, unseal};
-use crate::index::{ChunkRef, Header, Root, Stamp, StrataLayout, Timeline, marks, settings, strata};
+use crate::index::{
+    ChunkRef, Header, Root, Stamp, StrataLayout, Timeline, marks, settings, strata,
+};
 
 const ROOT: u8 = 0;
 const TOMBSTONE: u8 = 1;

@@ -1,0 +1,8 @@
+//! How a bucket becomes a cluster's: the probe, the label, and the upgrade of an old bucket.
+
+mod fixture;
+mod label;
+mod listings;
+mod roots;
+
+const URL: &str = "s3://bucket/prefix";
