@@ -39,6 +39,7 @@ mod stress;
 mod stuck_loan;
 mod threads;
 mod timed_disk;
+mod times;
 mod tip;
 mod turns;
 mod upgrade;
