@@ -119,20 +119,21 @@ async fn a_damaged_or_missing_index_is_an_error_and_never_an_empty_tenant() {
     shop.save(20).await;
     for harm in HARMS {
         rig.cluster.kill(Node::Server(0)).await;
-        let whole = rig.store().get("indexes/shop").await.unwrap().unwrap();
+        let head = rig.head_key("shop").await;
+        let whole = rig.store().get(&head).await.unwrap().unwrap();
         let damaged = harm(whole.to_vec());
         match damaged.clone() {
-            Some(bytes) => rig.store().put("indexes/shop", bytes).await.unwrap(),
-            None => assert!(rig.store().delete("indexes/shop").await.unwrap()),
+            Some(bytes) => rig.store().put(&head, bytes).await.unwrap(),
+            None => assert!(rig.store().delete(&head).await.unwrap()),
         }
         rig.restart(Node::Server(0)).await;
         let hasty = shop.tenant.with_deadline(Duration::from_secs(10));
         assert_eq!(refusal(hasty.read_page(Lsn(0), PageNo(0)).await), ErrorCode::Corrupt);
         bank.save(10).await;
         bank.assert_exact().await;
-        assert_eq!(rig.store().get("indexes/shop").await.unwrap().map(Vec::from), damaged);
+        assert_eq!(rig.store().get(&head).await.unwrap().map(Vec::from), damaged);
 
-        rig.store().put("indexes/shop", whole).await.unwrap();
+        rig.store().put(&head, whole).await.unwrap();
         rig.restart(Node::Server(0)).await;
         shop.assert_exact().await;
     }
@@ -145,14 +146,16 @@ async fn a_tenant_whose_index_is_damaged_is_deleted_only_by_force() {
         let mut shop = rig.create("shop", 0).await;
         shop.save_layered().await;
         let (name, garbage) = (shop.tenant.name(), vec![7; 500]);
-        rig.store().put("indexes/shop", garbage.clone()).await.unwrap();
+        let head = rig.head_key("shop").await;
+        rig.store().put(&head, garbage.clone()).await.unwrap();
         if loses_records {
             rig.cluster.kill(Node::Server(0)).await;
             rig.wipe(Node::Controller).await;
             rig.wipe(Node::Server(0)).await;
         }
         assert_eq!(refusal(rig.client.delete_tenant(name).await), ErrorCode::Corrupt);
-        assert_eq!(rig.store().get("indexes/shop").await.unwrap().map(Vec::from), Some(garbage));
+        assert_eq!(rig.store().get(&head).await.unwrap().map(Vec::from), Some(garbage));
+        assert_eq!(rig.head_key("shop").await, head);
 
         rig.client.force_delete_tenant(name).await.unwrap();
         let mut next = rig.create("shop", 0).await;

@@ -75,10 +75,11 @@ async fn a_lost_tail_leaves_no_trace_in_the_log_that_replaces_it() {
 async fn nothing_is_reported_durable_before_its_upload_and_its_commit() {
     let rig = Rig::start(1).await;
     let mut shop = rig.create("shop", 0).await;
-    for prefix in ["objects/", "indexes/"] {
+    // Ten entries travel inside the index, and 400 need objects of their own.
+    for (prefix, entries) in [("objects/", 400), ("index/", 400), ("index/", 10)] {
         let before = shop.save(10).await;
         let hold = rig.store().hold(Hold::before(Method::Put, prefix)).await.unwrap();
-        let (owner, tip) = (shop.owner().await, shop.append(10).await);
+        let (owner, tip) = (shop.owner().await, shop.append(entries).await);
         assert!(refusal(owner.waiting(A_MOMENT).flush(tip).await).is_retryable());
         rig.store().wait_until_held(hold, 1).await.unwrap();
         assert_eq!(durable(&shop.state().await), before);

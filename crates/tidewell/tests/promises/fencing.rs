@@ -51,7 +51,7 @@ async fn a_replaced_owners_commit_that_lands_late_is_never_seen() {
         let rig = Rig::start_with_stale_owner(2).await;
         let mut shop = rig.create("shop", 0).await;
         let saved = shop.save_layered().await;
-        let commits = Hold::before(Method::Put, "indexes/").sent_by("server-0");
+        let commits = Hold::before(Method::Put, "index/").sent_by("server-0");
         let hold = rig.store().hold(commits).await.unwrap();
         let (old, doomed) = (shop.owner().await, shop.append(20).await);
 
@@ -77,7 +77,7 @@ async fn a_commit_that_the_new_owner_inherited_keeps_its_objects() {
     let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     shop.save(20).await;
-    let replies = Hold::after(Method::Put, "indexes/").sent_by("server-0");
+    let replies = Hold::after(Method::Put, "index/").sent_by("server-0");
     let hold = rig.store().hold(replies).await.unwrap();
     let (old, tip) = (shop.owner().await, shop.append(20).await);
 
@@ -100,7 +100,7 @@ async fn a_reader_with_a_stale_route_never_gets_a_replaced_owners_tail() {
     let saved = shop.save(20).await;
     let stale = rig.new_client().tenant(shop.tenant.name());
     stale.state().await.unwrap();
-    rig.store().hold(Hold::before(Method::Put, "indexes/").sent_by("server-0")).await.unwrap();
+    rig.store().hold(Hold::before(Method::Put, "index/").sent_by("server-0")).await.unwrap();
     shop.append(40).await;
 
     rig.migrate(&shop, 1, true).await;

@@ -84,7 +84,7 @@ async fn an_owner_answers_nothing_once_its_tenant_has_been_deleted_by_force() {
     let (saved, old) = (shop.save(10).await.lsn, shop.owner().await.waiting(Duration::ZERO));
     old.read(saved, &[PageNo(0)]).await.unwrap();
     rig.store().set_faults_for("server-0", &outage()).await.unwrap();
-    rig.store().put("indexes/shop", vec![7; 500]).await.unwrap();
+    rig.damage_head("shop").await;
     // The attach of a move finds the damage, and never opens.
     let (name, hasty) = (shop.tenant.name(), rig.client.with_deadline(A_MOMENT));
     let away = Migrate { server: ServerId(1), force: true };
@@ -119,7 +119,12 @@ async fn cached_reads_outlast_a_lease_without_the_store_and_without_the_controll
 async fn an_index_that_the_store_does_not_answer_for_keeps_only_its_own_route_unconfirmed() {
     let rig = Rig::start(1).await;
     tokio::join!(rig.create("shop", 0), rig.create("hung", 0));
-    rig.store().hold(Hold::before(Method::Get, "indexes/hung")).await.unwrap();
+    rig.store().hold(Hold::before(Method::List, "index/hung/")).await.unwrap();
+    // Only a lease that has lapsed needs a check.
+    rig.cluster.kill(Node::Controller).await;
+    rig.cluster.pause(Node::Server(0)).await.unwrap();
+    sleep(SERVING_LEASE).await;
+    rig.cluster.resume(Node::Server(0)).unwrap();
     rig.restart(Node::Controller).await;
     confirmed_route(&rig).await;
     let hung = format!("{}/v1/tenants/hung/route", rig.cluster.url_of(Node::Controller));
@@ -137,7 +142,7 @@ async fn an_attach_that_finds_damage_confirms_no_route_from_old_records() {
     }
     let (name, answered) = (shop.tenant.name(), shop.state().await.generation);
     rig.cluster.kill(Node::Server(0)).await;
-    rig.store().put("indexes/shop", vec![7; 500]).await.unwrap();
+    rig.damage_head("shop").await;
     restore(&rig).await;
     rig.restart(Node::Server(0)).await;
 

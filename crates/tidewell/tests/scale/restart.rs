@@ -97,7 +97,7 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     let needed = rig.files();
     assert_eq!(needed.len(), files + 2);
     let mut holds = Vec::new();
-    for (writer, key) in writers.iter().zip(["objects/uploading/", "indexes/committing"]) {
+    for (writer, key) in writers.iter().zip(["objects/uploading/", "index/committing"]) {
         let hold = rig.store.hold(Hold::before(Method::Put, key).first(1)).await.unwrap();
         lost.write(writer, 10..20).await;
         tokio::select! {
@@ -161,7 +161,7 @@ async fn being_killed_while_reconciling_loses_nothing() {
     rig.store.start_log().await.unwrap();
     // Half of the tenants are attached, and the others stop at one step after another.
     let steps = [Hold::before, Hold::after]
-        .map(|at| [Method::Get, Method::Put].map(|method| at(method, "indexes/t1")));
+        .map(|at| [Method::Get, Method::Put].map(|method| at(method, "index/t1")));
     for step in steps.into_iter().flatten() {
         rig.cluster.kill(SERVER).await;
         plant_temporary_files(&fleet.files);
@@ -206,13 +206,13 @@ async fn tenants_that_are_asked_for_are_attached_before_the_rest() {
     // The order in which the indexes are first read.
     let order = async || {
         let (log, mut seen) = (rig.store.log().await.unwrap(), BTreeSet::new());
-        let names = log.iter().filter_map(|request| request.key.strip_prefix("indexes/"));
+        let names = log.iter().filter_map(|request| request.key.strip_prefix("index/"));
         names.filter(|name| seen.insert(*name)).map(String::from).collect::<Vec<_>>()
     };
     let restart = async |asked: &[String]| {
         rig.cluster.kill(SERVER).await;
         rig.store.start_log().await.unwrap();
-        let hold = rig.store.hold(Hold::before(Method::Get, "indexes/")).await.unwrap();
+        let hold = rig.store.hold(Hold::before(Method::Get, "index/")).await.unwrap();
         rig.start().await;
         rig.store.wait_until_held(hold, 100).await.unwrap();
         let is_registered = async || {

@@ -38,7 +38,7 @@ async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
         _ = stuck.flush() => panic!("the flush was not held"),
     }
 
-    let attach = rig.store.hold(Hold::before(Method::Get, "indexes/stuck")).await.unwrap();
+    let attach = rig.store.hold(Hold::before(Method::Get, "index/stuck")).await.unwrap();
     rig.start().await;
     rig.store.wait_until_held(attach, 1).await.unwrap();
     pattern.check(&other, 0..10).await;
@@ -59,7 +59,7 @@ async fn a_wait_for_the_attach_is_taken_out_of_a_requests_wait() {
     // A watch that names an earlier attachment than the coming one would not wait at all.
     route.generation.0 += 1;
     rig.cluster.kill(SERVER).await;
-    let attach = rig.store.hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
+    let attach = rig.store.hold(Hold::before(Method::Put, "index/shop")).await.unwrap();
     rig.start().await;
     rig.store.wait_until_held(attach, 1).await.unwrap();
 

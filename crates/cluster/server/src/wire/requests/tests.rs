@@ -17,7 +17,7 @@ use tidewell_auth::serving::{ConnectionLimiter, ServerKeys};
 use tidewell_cache::{FileSystem, LocalFiles, OpenFile, serve_disk_reads};
 use tidewell_engine::Tenant;
 use tidewell_index::testing::{Logged, TestBucket};
-use tidewell_index::{Expect, Store};
+use tidewell_index::Store;
 use tidewell_net::Network;
 use tidewell_types::{Change, Entry, Generation, Lsn, PAGE_BYTES, TenantSettings};
 use tokio::runtime::Handle;
@@ -100,7 +100,8 @@ impl Scene {
     async fn with_budgets_of(waiting_bytes: Option<u64>) -> Scene {
         tokio::spawn(serve_disk_reads());
         let (directory, bucket) = (TempDir::new().unwrap(), TestBucket::new(1));
-        let line = "--id 0 --store s3://none --controller http://none --dir".split(' ');
+        let line = "--id 0 --cluster-id 00000000000000000000000000000001 --store s3://none \
+                    --controller http://none --dir".split(' ');
         let matches = Config::augment_args(Command::new("").no_binary_name(true))
             .get_matches_from(line.chain(directory.path().to_str()));
         let config = Config::from_arg_matches(&matches).unwrap();
@@ -123,12 +124,12 @@ impl Scene {
         };
         let cache = config.cache(&environment.tenants, environment.files.clone(), 1024);
         let cache = open_cache(cache, &environment.store, &Handle::current()).await;
-        let server = assemble(Config { unsafe_ignore_lease: true, ..config }, &environment, cache);
+        let server = assemble(config, &environment, cache);
         server.registered.set(()).unwrap();
         server.host.pause_compaction(true);
 
-        let expect = Expect::Create { settings: TenantSettings::default(), seen: Generation(1) };
-        let tenant = server.host.attach("shop".parse().unwrap(), Generation(1), expect);
+        let create = Some(TenantSettings::default());
+        let tenant = server.host.attach_alone("shop".parse().unwrap(), Generation(1), create);
         let (tenant, mut log) = (tenant.await.unwrap(), Vec::new());
         let image = |page| {
             let mut data = vec![0; PAGE_BYTES];
