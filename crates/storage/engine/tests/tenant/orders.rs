@@ -7,7 +7,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, refusal};
 use crate::leader::{ask, attach_order, name};
-use crate::model::image;
 use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
 
 const KEEP_FOR_A_DAY: Change = Change::Delete { grace_ms: Some(86_400_000) };
@@ -79,8 +78,8 @@ fn an_undelete_brings_back_every_append_that_was_acknowledged_before_the_deletio
         let flush = server.bucket.hold_replies(Logged::is_index_put);
         let stopping = server.host.stop_tenant(name("a"), Generation(1));
         flush.caught(1).await;
-        let entry = vec![image(0, &mut owner.random)];
-        let (late, ()) = tokio::join!(owner.try_append(vec![entry], WAIT), async {
+        let entries = owner.images(0..1);
+        let (late, ()) = tokio::join!(owner.try_append(entries, WAIT), async {
             sleep(SECOND).await;
             flush.release();
         });
@@ -104,7 +103,7 @@ fn an_undelete_brings_back_every_append_that_was_acknowledged_before_the_deletio
         assert_eq!(refusal(find(1).await.map(drop)), ErrorCode::NoSuchTenant);
         owner.tenant = find(3).await.unwrap();
         assert_eq!(owner.tenant.progress().durable, owner.end());
-        owner.check_everything().await;
+        owner.check_history().await;
     });
 }
 
