@@ -5,22 +5,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::api::{Api, router};
-use crate::census::take_census;
-use crate::config::Timing;
-use crate::converge::Converger;
+use crate::config::Policy;
 use crate::front::Role;
 use crate::lease::Lease;
 use crate::ledger::Ledger;
 use crate::lifecycle::Lifecycle;
+use crate::lookup::Lookups;
 use crate::metrics::Metrics;
-use crate::mover::Mover;
 use crate::placement::Placement;
 use crate::probe::keep_probing;
+use crate::reconciler::Reconciler;
+use crate::revoker::Revoker;
 use crate::servers::Servers;
 use crate::storage::{Standing, Storage, StorageError};
 
@@ -28,9 +29,7 @@ const CAMPAIGN_PAUSE: Duration = Duration::from_millis(200);
 
 pub(crate) struct Candidate {
     pub(crate) url: String,
-    pub(crate) timing: Timing,
-    pub(crate) store: Option<String>,
-    pub(crate) one_endpoint: bool,
+    pub(crate) policy: Policy,
     pub(crate) servers: Servers,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) role: watch::Sender<Role>,
@@ -39,9 +38,15 @@ pub(crate) struct Candidate {
 
 impl Candidate {
     /// Runs until it is stopped. A storage that has failed for good stops it.
-    pub(crate) async fn keep_standing(self, storage: &mut dyn Storage) -> Result<(), StorageError> {
-        let _stop = self.stopped.drop_guard_ref();
+    pub(crate) async fn keep_standing(
+        mut self,
+        storage: &mut dyn Storage,
+    ) -> Result<(), StorageError> {
+        let _stop = self.stopped.clone().drop_guard();
         while !self.stopped.is_cancelled() {
+            // No two terms may give out the same ids.
+            let unix_ms = (self.policy.clock)();
+            self.policy.seed = xxh3_64_with_seed(&unix_ms.to_le_bytes(), self.policy.seed);
             match self.stand(storage).await {
                 Ok(()) => {}
                 Err(StorageError::Interrupted(why)) => self.wait_because(why),
@@ -77,46 +82,45 @@ impl Candidate {
 
     async fn lead(&self, storage: &mut dyn Storage, lease: Lease) -> Result<(), StorageError> {
         self.role.send_replace(Role::Undecided("this one is loading its records".into()));
-        let (timing, servers, closed) = (self.timing, &self.servers, self.stopped.child_token());
+        let timing = self.policy.timing;
+        let servers = &self.servers;
+        let closed = self.stopped.child_token();
         let records = storage.load().await?;
         tracing::info!(tenants = records.tenants.len(), servers = records.servers.len(), "leading");
-        let mut placement = Placement::new(records, timing, Instant::now());
-        placement.name_bucket(self.store.as_deref());
-        placement.assume_one_endpoint(self.one_endpoint);
+        let placement = Placement::new(records, self.policy.clone(), Instant::now());
         let ledger = Arc::new(Ledger::new(placement, lease.clone(), closed.clone()));
 
-        let mover = Mover {
-            ledger: ledger.clone(),
-            servers: servers.clone(),
-            metrics: self.metrics.clone(),
-            timing,
-        };
         let lifecycle = Arc::new(Lifecycle {
             ledger: ledger.clone(),
             servers: servers.clone(),
-            mover: mover.clone(),
+            lookups: Lookups::default(),
+            metrics: self.metrics.clone(),
             timing,
         });
-        let api = router(Api {
-            url: self.url.clone(),
-            lifecycle,
-            metrics: self.metrics.clone(),
-            tickets: Default::default(),
-        });
+        let api = router(Api { url: self.url.clone(), lifecycle: lifecycle.clone() });
         self.role.send_replace(Role::Leading { api, ledger: ledger.clone() });
 
-        let converger = Converger {
+        let revoker = Arc::new(Revoker {
             ledger: ledger.clone(),
             servers: servers.clone(),
+            records: storage.revocation_reader(),
+            metrics: self.metrics.clone(),
+            withdrawn: Notify::new(),
+        });
+        let reconciler = Reconciler {
+            ledger: ledger.clone(),
+            servers: servers.clone(),
+            revoker: revoker.clone(),
             metrics: self.metrics.clone(),
         };
         let working = closed.run_until_cancelled(async {
             let _close = closed.drop_guard_ref();
             tokio::try_join!(
-                converger.run(),
-                mover.keep_balancing(),
+                reconciler.run(),
+                revoker.keep_cleaning(),
+                lifecycle.keep_balancing(),
                 keep_probing(&ledger, servers, timing.silence),
-                take_census(&ledger, servers, timing),
+                lifecycle.keep_scanning(),
             )
         });
         let term = async { tokio::join!(ledger.keep_saving(storage), working).0 };

@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 use std::num::ParseIntError;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_auth::serving::AccessConfig;
 use tidewell_protocol::peers::Peers;
+use tidewell_types::ClusterId;
 
 /// The controller's settings.
 #[derive(Clone, Debug, clap::Args)]
@@ -29,16 +31,12 @@ pub struct Config {
     /// The base URL at which others reach it [default: from --listen]
     #[arg(long)]
     pub advertise_url: Option<String>,
-    /// Admit only servers with this bucket [default: the bucket of the first server]
+    /// The id that `tidewell init` printed for the bucket
+    #[arg(long, value_name = "ID")]
+    pub cluster_id: ClusterId,
+    /// Admit only servers with this bucket [default: any whose label has the cluster's id]
     #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
     pub store: Option<String>,
-    // This spares a new cluster's first server a wait of 3 s. It is off because that wait lets a
-    // server with the right endpoint be heard before one whose endpoint leads to an empty bucket of
-    // the same name. Turn it on only where one program gives every server its endpoint, as `up`
-    // does. See journal/bug-wrong-bucket-admitted.md.
-    /// For `up` and tests: every server has the same endpoint, so an empty --store is admitted at once
-    #[arg(long, hide = true)]
-    pub one_endpoint: bool,
     /// How long it waits for things.
     #[command(flatten)]
     pub timing: Timing,
@@ -47,15 +45,22 @@ pub struct Config {
     pub access: AccessConfig,
 }
 
+/// Gives the time in milliseconds since 1970 began in UTC.
+pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
 /// What a leader goes by.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Policy {
     /// How long it waits for things.
     pub timing: Timing,
     /// As [`Config::store`].
     pub store: Option<String>,
-    /// As [`Config::one_endpoint`].
-    pub one_endpoint: bool,
+    /// As [`Config::cluster_id`].
+    pub cluster_id: ClusterId,
+    /// Seeds the ids of sessions and revocations. Each run of a controller needs another.
+    pub seed: u64,
+    /// Dates the grace periods of deleted tenants.
+    pub clock: WallClock,
 }
 
 /// How long the controller waits for things. Safety depends on none of them.
@@ -73,7 +78,7 @@ pub struct Timing {
     #[arg(long = "hold-ms", value_name = "MS")]
     #[arg(default_value = "5000", value_parser = milliseconds)]
     pub hold: Duration,
-    /// How long a move waits for the old owner to publish its heat, and again to flush
+    /// How long a move waits for the old owner to publish its heat
     #[arg(long = "handover-ms", value_name = "MS")]
     #[arg(default_value = "2000", value_parser = milliseconds)]
     pub handover: Duration,
@@ -89,6 +94,14 @@ pub struct Timing {
     #[arg(long = "second-purge-ms", value_name = "MS")]
     #[arg(default_value = "300000", value_parser = milliseconds)]
     pub second_purge: Duration,
+    /// For how long a deleted or restored tenant's former data is kept, so that it can be brought back
+    #[arg(long = "grace-seconds", value_name = "SECONDS")]
+    #[arg(default_value = "604800", value_parser = seconds)]
+    pub grace: Duration,
+}
+
+fn seconds(text: &str) -> Result<Duration, ParseIntError> {
+    text.parse::<u32>().map(|count| Duration::from_secs(count.into()))
 }
 
 fn milliseconds(text: &str) -> Result<Duration, ParseIntError> {

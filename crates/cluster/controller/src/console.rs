@@ -80,10 +80,10 @@ async fn survey(lifecycle: Shared, uri: Uri) -> Result<Json<Survey>, Refusal> {
 }
 
 async fn portrait(lifecycle: Shared, Named(name): Named) -> Result<Json<Portrait>, Refusal> {
-    let Lifecycle { ledger, servers, .. } = &**lifecycle;
-    let route = ledger.wait_for(&name, Instant::now() + PATIENCE, |it| it.served_route(&name));
-    let route = route.await?;
-    match timeout(PATIENCE, servers.portrait(&route)).await {
+    let deadline = Instant::now() + PATIENCE;
+    let answer = lifecycle.wait_for_tenant(&name, deadline, |it| Ok(it.served_route(&name)));
+    let route = answer.await?.route;
+    match timeout(PATIENCE, lifecycle.servers.portrait(&route)).await {
         Ok(Ok(portrait)) => Ok(Json(portrait)),
         // Neither is the browser's concern: there is nowhere to send it, and its token was good.
         Ok(Err(error)) if matches!(error.code, ErrorCode::Moved | ErrorCode::Unauthorized) => {

@@ -12,18 +12,21 @@ use std::sync::{Arc, Once};
 
 use async_trait::async_trait;
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
-use tidewell_types::ServerId;
+use tidewell_protocol::control::Revocations;
+use tidewell_types::{RevocationId, ServerId};
 
 use crate::lease::Lease;
 use crate::records::Records;
-use crate::storage::{Standing, Storage, StorageError};
+use crate::storage::{RevocationReader, Standing, Storage, StorageError};
 
 const TENANTS: TableDefinition<&str, &[u8]> = TableDefinition::new("tenants");
 const SERVERS: TableDefinition<u32, &[u8]> = TableDefinition::new("servers");
+const REVOCATIONS: TableDefinition<u128, &[u8]> = TableDefinition::new("revocations");
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 /// The storage of a controller on one machine.
+#[derive(Clone)]
 pub struct Embedded {
     path: PathBuf,
     database: Arc<Database>,
@@ -86,6 +89,18 @@ impl Storage for Embedded {
     async fn save(&mut self, records: Records) -> Result<(), StorageError> {
         self.blocking(move |database| save(database, &records)).await
     }
+
+    fn revocation_reader(&self) -> Arc<dyn RevocationReader> {
+        Arc::new(self.clone())
+    }
+}
+
+#[async_trait]
+impl RevocationReader for Embedded {
+    async fn read(&self, known: &[RevocationId]) -> Result<Revocations, StorageError> {
+        let known = known.to_vec();
+        self.blocking(move |database| read_revocations(database, &known)).await
+    }
 }
 
 /// By itself, `redb` verifies its checksums only after a crash. It can panic on a damaged page before
@@ -132,7 +147,20 @@ fn load(database: &Database) -> Result<Records, Cause> {
         let (id, record) = row?;
         records.servers.push((ServerId(id.value()), serde_json::from_slice(record.value())?));
     }
+    records.revocations = read_revocations(database, &[])?.new;
     Ok(records)
+}
+
+fn read_revocations(database: &Database, known: &[RevocationId]) -> Result<Revocations, Cause> {
+    let mut found = Revocations::default();
+    for row in database.begin_read()?.open_table(REVOCATIONS)?.iter()? {
+        let (id, revocation) = row?;
+        match RevocationId(id.value()) {
+            id if known.contains(&id) => found.known.push(id),
+            _ => found.new.push(serde_json::from_slice(revocation.value())?),
+        }
+    }
+    Ok(found)
 }
 
 fn save(database: &Database, records: &Records) -> Result<(), Cause> {
@@ -145,6 +173,13 @@ fn save(database: &Database, records: &Records) -> Result<(), Cause> {
         let mut servers = transaction.open_table(SERVERS)?;
         for (id, record) in &records.servers {
             servers.insert(id.0, serde_json::to_vec(record)?.as_slice())?;
+        }
+        let mut revocations = transaction.open_table(REVOCATIONS)?;
+        for revocation in &records.revocations {
+            revocations.insert(revocation.id.0, serde_json::to_vec(revocation)?.as_slice())?;
+        }
+        for id in &records.removed_revocations {
+            revocations.remove(id.0)?;
         }
     }
     Ok(transaction.commit()?)

@@ -5,14 +5,16 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use axum::Router;
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use tidewell_protocol::control::{READ_REVOCATIONS_PATH, ReadRevocations, Revocations};
 use tidewell_protocol::openapi;
-use tidewell_protocol::serving::Refusal;
-use tidewell_types::Error;
+use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
+use tidewell_types::{ClusterId, Error};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tower::ServiceExt;
@@ -20,6 +22,7 @@ use tower::ServiceExt;
 use crate::api::{discard, moved_to};
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
+use crate::storage::RevocationReader;
 
 /// How long a request waits for an election to end.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -39,6 +42,8 @@ pub(crate) enum Role {
 pub(crate) struct Front {
     pub(crate) role: watch::Receiver<Role>,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) cluster: ClusterId,
+    pub(crate) revocations: Arc<dyn RevocationReader>,
 }
 
 pub(crate) fn router(front: Front) -> Router {
@@ -46,6 +51,7 @@ pub(crate) fn router(front: Front) -> Router {
         .route("/healthz", get("ok\n"))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(openapi_document))
+        .route(READ_REVOCATIONS_PATH, post(revocations))
         .fallback(dispatch)
         .with_state(front)
 }
@@ -63,6 +69,15 @@ async fn metrics(State(front): State<Front>) -> Result<String, Refusal> {
         Role::Following(_) | Role::Undecided(_) => None,
     };
     Ok(front.metrics.render(ledger.as_deref()).await?)
+}
+
+/// Every controller answers this itself, so that leases outlast an election (S3).
+async fn revocations(State(front): State<Front>, body: Body) -> Result<Json<Revocations>, Refusal> {
+    let ReadRevocations { cluster, known } = parse_body(body, SMALL_BODY_BYTES).await?;
+    if cluster != front.cluster {
+        return Err(Error::invalid("this controller belongs to another cluster").into());
+    }
+    Ok(Json(front.revocations.read(&known).await.map_err(Error::unavailable)?))
 }
 
 async fn dispatch(State(Front { mut role, .. }): State<Front>, request: Request) -> Response {
@@ -83,19 +98,14 @@ async fn dispatch(State(Front { mut role, .. }): State<Front>, request: Request)
 
 #[cfg(test)]
 mod tests {
-    use axum::body::{Body, to_bytes};
+    use axum::body::to_bytes;
 
     use super::*;
 
     #[tokio::test]
     async fn the_openapi_document_is_not_built_anew_for_each_stranger() {
-        let role = watch::Sender::new(Role::Undecided(String::new())).subscribe();
-        let router = router(Front { role, metrics: Arc::default() });
-        let get = async || {
-            let request = Request::get("/openapi.json").body(Body::empty()).unwrap();
-            let answer = router.clone().oneshot(request).await.unwrap();
-            to_bytes(answer.into_body(), usize::MAX).await.unwrap()
-        };
+        let get =
+            async || to_bytes(openapi_document().await.into_body(), usize::MAX).await.unwrap();
         let [first, second] = [get().await, get().await];
         assert!(first.starts_with(b"{") && first.as_ptr() == second.as_ptr());
     }

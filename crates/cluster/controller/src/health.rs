@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use tidewell_protocol::control::StoreReach;
+use tidewell_protocol::control::{HEARTBEAT_PERIOD, StoreReach};
 use tidewell_protocol::http::{Health, ServerStatus};
 use tokio::time::Instant;
 
@@ -130,11 +130,20 @@ impl Signs {
         now - self.heard < self.silence
     }
 
-    pub(crate) fn hear(&mut self, store: StoreReach, now: Instant) {
+    /// Whether it has missed at most a few heartbeats. That is no verdict, and only ranks servers.
+    pub(crate) fn is_prompt(&self, now: Instant) -> bool {
+        now - self.heard < 3 * HEARTBEAT_PERIOD
+    }
+
+    pub(crate) fn hear(&mut self, now: Instant) {
         self.note_any_gap(now);
         self.heard = now;
+    }
+
+    pub(crate) fn note_store(&mut self, store: StoreReach, now: Instant) {
         if store != self.store {
-            (self.store, self.store_since) = (store, now);
+            self.store = store;
+            self.store_since = now;
         }
     }
 

@@ -25,7 +25,8 @@ impl Lease {
         self.0.as_ref().is_none_or(|end| Instant::now() < *end.borrow())
     }
 
-    pub(crate) async fn ended(&self) {
+    /// Waits until the lease has run out.
+    pub async fn ended(&self) {
         let Some(mut renewed) = self.0.clone() else { return std::future::pending().await };
         while self.holds() {
             let end = *renewed.borrow_and_update();

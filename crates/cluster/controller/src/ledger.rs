@@ -1,6 +1,6 @@
 //! Shares the placement between tasks, and saves it by group commit.
 //!
-//! Nothing that is learnt from the placement is returned before everything that it could depend on
+//! [`Ledger::with`] returns nothing before everything that it could depend on
 //! is saved. So no generation is ever heard of that a restart could hand out again. A change takes
 //! effect in memory at once and is saved even if its caller goes away; while one batch is being
 //! saved, the next collects. Records are replaced by key, so a batch is never larger than the whole.
@@ -11,7 +11,7 @@ use std::mem;
 use std::pin::pin;
 
 use parking_lot::Mutex;
-use tidewell_types::{Error, ServerId, TenantName};
+use tidewell_types::{Error, Revocation, RevocationId, ServerId, TenantName};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -31,7 +31,7 @@ pub(crate) struct Ledger {
     /// The number of the last batch that is saved.
     saved: watch::Sender<u64>,
     batch_opened: Notify,
-    stirred: Notify,
+    touched: Notify,
     bells: Vec<Notify>,
     waiters: Semaphore,
     lease: Lease,
@@ -40,23 +40,31 @@ pub(crate) struct Ledger {
 
 struct State {
     placement: Placement,
+    batch: Batch,
+    /// The number that `batch` will have.
+    open_batch: u64,
+    /// The names that changed since [`Ledger::touched`] last returned.
+    touched: BTreeSet<TenantName>,
+}
+
+#[derive(Default, PartialEq)]
+struct Batch {
     tenants: BTreeMap<TenantName, TenantRecord>,
     servers: BTreeMap<ServerId, ServerRecord>,
-    /// The number that the batch in `tenants` and `servers` will have.
-    open_batch: u64,
-    /// The names that changed since [`Ledger::stirred`] last returned.
-    stirred: BTreeSet<TenantName>,
+    revocations: Vec<Revocation>,
+    removed_revocations: Vec<RevocationId>,
 }
 
 impl Ledger {
     /// Once `closed` is cancelled, nothing more is saved and every wait fails.
     pub(crate) fn new(placement: Placement, lease: Lease, closed: CancellationToken) -> Ledger {
-        let (tenants, servers, stirred) = Default::default();
+        let state =
+            State { placement, batch: Batch::default(), open_batch: 1, touched: BTreeSet::new() };
         Ledger {
-            state: Mutex::new(State { placement, tenants, servers, open_batch: 1, stirred }),
+            state: Mutex::new(state),
             saved: watch::Sender::new(0),
             batch_opened: Notify::new(),
-            stirred: Notify::new(),
+            touched: Notify::new(),
             bells: (0..BELLS).map(|_| Notify::new()).collect(),
             waiters: Semaphore::new(MOST_WAITERS),
             lease,
@@ -72,6 +80,21 @@ impl Ledger {
             Some(Ok(_)) if self.lease.holds() => Ok(result),
             _ => Err(stopping()),
         }
+    }
+
+    /// Reads or changes the placement, and returns at once if the controller still leads. The
+    /// result must not tell anybody of a generation that may be unsaved.
+    pub(crate) fn without_waiting<T>(
+        &self,
+        work: impl FnOnce(&mut Placement) -> T,
+    ) -> Result<T, Error> {
+        let (result, _) = self.apply(work);
+        (self.lease.holds() && !self.closed.is_cancelled()).then_some(result).ok_or_else(stopping)
+    }
+
+    /// Runs `work` unless the term ends first.
+    pub(crate) async fn until_closed<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        self.closed.run_until_cancelled(work).await.ok_or_else(stopping)
     }
 
     /// Runs `check` whenever `name` changes, until it has an answer or the deadline has passed.
@@ -95,20 +118,10 @@ impl Ledger {
         }
     }
 
-    /// Has the waiters for one name check again, after a change that is in no record.
-    pub(crate) fn wake(&self, name: &TenantName) {
-        self.bell(name).notify_waiters();
-    }
-
-    /// Has every waiter check again, after a change that is in no record.
-    pub(crate) fn wake_everybody(&self) {
-        self.bells.iter().for_each(Notify::notify_waiters);
-    }
-
     /// Waits for names to change, and takes them. For one caller only. Safe to cancel.
-    pub(crate) async fn stirred(&self) -> BTreeSet<TenantName> {
-        self.stirred.notified().await;
-        mem::take(&mut self.state.lock().stirred)
+    pub(crate) async fn touched(&self) -> BTreeSet<TenantName> {
+        self.touched.notified().await;
+        mem::take(&mut self.state.lock().touched)
     }
 
     /// How many batches have been saved.
@@ -132,15 +145,17 @@ impl Ledger {
     fn apply<T>(&self, work: impl FnOnce(&mut Placement) -> T) -> (T, u64) {
         let mut state = self.state.lock();
         let result = work(&mut state.placement);
-        let Records { tenants, servers } = state.placement.take_changed();
-        for (name, record) in tenants {
+        for name in state.placement.take_touched() {
             self.bell(&name).notify_waiters();
-            self.stirred.notify_one();
-            state.stirred.insert(name.clone());
-            state.tenants.insert(name, record);
+            self.touched.notify_one();
+            state.touched.insert(name);
         }
-        state.servers.extend(servers);
-        if state.tenants.is_empty() && state.servers.is_empty() {
+        let changed = state.placement.take_changed();
+        state.batch.tenants.extend(changed.tenants);
+        state.batch.servers.extend(changed.servers);
+        state.batch.revocations.extend(changed.revocations);
+        state.batch.removed_revocations.extend(changed.removed_revocations);
+        if state.batch == Batch::default() {
             return (result, state.open_batch - 1);
         }
         self.batch_opened.notify_one();
@@ -149,13 +164,15 @@ impl Ledger {
 
     fn seal_batch(&self) -> Option<(u64, Records)> {
         let mut state = self.state.lock();
-        if state.tenants.is_empty() && state.servers.is_empty() {
+        if state.batch == Batch::default() {
             return None;
         }
-        let tenants = mem::take(&mut state.tenants).into_iter().collect();
-        let servers = mem::take(&mut state.servers).into_iter().collect();
+        let Batch { tenants, servers, revocations, removed_revocations } =
+            mem::take(&mut state.batch);
+        let tenants = tenants.into_iter().collect();
+        let servers = servers.into_iter().collect();
         state.open_batch += 1;
-        Some((state.open_batch - 1, Records { tenants, servers }))
+        Some((state.open_batch - 1, Records { tenants, servers, revocations, removed_revocations }))
     }
 
     fn bell(&self, name: &TenantName) -> &Notify {

@@ -19,6 +19,7 @@ pub(crate) struct Metrics {
     pub(crate) failed_calls: Counter,
     pub(crate) failed_over: Counter,
     pub(crate) balanced: Counter,
+    pub(crate) revocations: Counter,
     pub(crate) redirects: Counter,
     pub(crate) registrations: Counter,
 }
@@ -60,6 +61,7 @@ impl Metrics {
             ("failed_calls", "Those that settled nothing", self.failed_calls.get()),
             ("failed_over_tenants", "Tenants taken from failed servers", self.failed_over.get()),
             ("balanced_tenants", "Tenants moved to drain, fill or rebalance", self.balanced.get()),
+            ("revocations", "Revocations of leases that it has made", self.revocations.get()),
             ("redirects", "Requests sent on to an owner", self.redirects.get()),
             ("registrations", "Registrations answered", self.registrations.get()),
         ] {

@@ -1,91 +1,119 @@
 //! Moves tenants while they are in use.
 //!
 //! The owner publishes what is hot, the target fetches that, the owner flushes, and the target fetches
-//! that too; all the while the owner serves. Only then does the record change. The target's attach
-//! fences the old owner, which is told next and sends its clients on, and the writer sends again the
-//! little log that came after the flush.
-//! The steps before the record changes only make the pause short, so any of them may fail. But a target
-//! that does not take this controller's calls, or has no room, will not take the attach either, and the
-//! move then ends there.
+//! that too. The target then attaches, and all the while the owner serves. Only then is the owner told
+//! to end, which opens the target. The writer sends again the little log that came after the flush.
+//!
+//! The warming only makes the pause short, so it may fail. But the move is called off if the flush
+//! fails, since the store is probably down, or if the target takes no calls or has no room.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_protocol::control::WARM_LIMIT;
-use tidewell_protocol::http::Migrate;
-use tidewell_types::{Error, ErrorCode, TenantName};
+use tidewell_protocol::control::{Obstacle, WARM_LIMIT};
+use tidewell_protocol::http::{Migrate, Route, TenantState};
+use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::config::Timing;
 use crate::health::Probed;
-use crate::ledger::Ledger;
-use crate::metrics::Metrics;
-use crate::placement::{Balancer, Move, Placement, is_lack_of_room};
-use crate::servers::Servers;
+use crate::lifecycle::Lifecycle;
+use crate::placement::{Balancer, Move, Placement};
+use crate::roster::Run;
+use crate::tenant::{Tenant, obstacle_error};
 
 /// Log gathers meanwhile, and will have to be sent again.
 const LAST_WARM_LIMIT: Duration = Duration::from_secs(1);
 const ORDER_POLL: Duration = Duration::from_millis(100);
 const REBALANCE_PAUSE: Duration = Duration::from_secs(1);
 
-#[derive(Clone)]
-pub(crate) struct Mover {
-    pub(crate) ledger: Arc<Ledger>,
-    pub(crate) servers: Servers,
-    pub(crate) metrics: Arc<Metrics>,
-    pub(crate) timing: Timing,
-}
+impl Lifecycle {
+    /// Answers once the target serves the tenant.
+    pub(crate) async fn migrate(
+        &self,
+        name: &TenantName,
+        request: &Migrate,
+    ) -> Result<TenantState, Error> {
+        let is_movable =
+            |it: &mut Placement| Ok(it.tenant(name).filter(|it| it.is_movable()).map(drop));
+        self.wait_for_tenant(name, Instant::now() + self.timing.hold, is_movable).await?;
+        self.prepare_move(name, request).await?;
+        let deadline = Instant::now() + self.timing.operation;
+        loop {
+            let moved = self.ledger.with(|placement| {
+                let was_unconfirmed = placement.tenant(name).is_some_and(Tenant::is_unconfirmed);
+                placement.migrate(name, request, Instant::now()).map(|()| was_unconfirmed)
+            });
+            let was_unconfirmed = moved.await??;
+            match self.state_once_served(name, deadline).await? {
+                state if state.server == request.server => return Ok(state),
+                // The record was old, and mending it undid the move.
+                _ if was_unconfirmed => {}
+                state => {
+                    let pin = self.ledger.with(|it| it.tenant(name)?.pin).await?;
+                    return Err(ended_elsewhere(name, request.server, state.server, pin));
+                }
+            }
+        }
+    }
 
-impl Mover {
-    /// Does what comes before the record changes. Fails only if the tenant cannot move there.
-    pub(crate) async fn prepare(&self, name: &TenantName, to: &Migrate) -> Result<(), Error> {
+    /// Does what comes before the attach.
+    async fn prepare_move(&self, name: &TenantName, to: &Migrate) -> Result<(), Error> {
         let look = || {
             self.ledger.with(|placement| {
-                let owner = placement.prepare_move(name, to, Instant::now())?;
-                Ok::<_, Error>(owner.zip(placement.roster().run(to.server)))
+                let route = placement.prepare_move(name, to, Instant::now())?;
+                let run = |server| placement.roster().run(server);
+                Ok::<_, Error>(route.and_then(|it| Some((run(it.server)?, run(to.server)?, it))))
             })
         };
-        let Some((owner, target)) = look().await?? else { return Ok(()) };
-        let (owner, target) = (&owner, &target);
+        let Some((owner, target, route)) = look().await?? else { return Ok(()) };
         // A run that has just ended still counts as alive, as when a fill follows a restart at once.
-        let probed = self.servers.probe(target, self.timing.silence).await;
+        let probed = self.servers.probe(&target, self.timing.silence).await;
         if !matches!(probed, Probed::Answered | Probed::Late) {
             return Err(Error::unavailable(format!("server {} takes no calls", to.server)));
         }
-        let warm = |limit| async move {
-            match timeout(limit, self.servers.warm(target, owner)).await {
-                // It is not the user's token that is refused, so the user may try again.
-                Ok(Err(why)) if why.code == ErrorCode::Unauthorized => Err(Error::unavailable(
-                    format!("server {} refuses the controller's calls: {why}", to.server),
-                )),
-                Ok(Err(why)) if is_lack_of_room(&why) => {
-                    let now = Instant::now();
-                    self.ledger.with(|it| it.note_lack_of_room(name, to.server, now)).await?;
-                    Err(why)
-                }
-                _ => Ok(()),
-            }
-        };
-        let mut is_flushed = false;
-        // An owner that does not even refuse is serving nobody, so there is no time to lose.
-        if timeout(self.timing.handover, self.servers.publish_heat(owner)).await.is_ok() {
-            warm(WARM_LIMIT + self.timing.handover).await?;
-            let flushed = timeout(self.timing.handover, self.servers.flush(owner)).await;
-            is_flushed = matches!(flushed, Ok(Ok(_)));
-        }
-        if is_flushed {
+        _ = timeout(self.timing.handover, self.servers.publish_heat(&route)).await;
+        self.warm(&target, &route, WARM_LIMIT + self.timing.handover).await?;
+        let flushed = self.while_in_touch(&owner, self.servers.hand_over(&owner, &route)).await;
+        if flushed.is_ok() {
             // Every page that has changed lately needs the new layer, so nearly every first read does.
-            warm(LAST_WARM_LIMIT).await?;
-        } else {
-            tracing::warn!(tenant = %name, from = %owner.server, "moving without a flush");
+            self.warm(&target, &route, LAST_WARM_LIMIT).await?;
         }
-        look().await?.map(drop)
+        match (flushed, look().await??) {
+            (Ok(()), _) => {}
+            (Err(_), None) => {
+                tracing::warn!(tenant = %name, from = %owner.server, "moving without a flush");
+            }
+            (Err(why), Some(_)) => {
+                let owner = owner.server;
+                return Err(Error::unavailable(format!(
+                    "server {owner} could not flush {name} ({why}); only force moves it without that"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails only if the target would refuse the attach too.
+    async fn warm(&self, target: &Run, route: &Route, limit: Duration) -> Result<(), Error> {
+        let server = target.server;
+        match timeout(limit, self.servers.warm(target, route)).await {
+            // It is not the user's token that is refused, so the user may try again.
+            Ok(Err(why)) if why.code == ErrorCode::Unauthorized => Err(Error::unavailable(
+                format!("server {server} refuses the controller's calls: {why}"),
+            )),
+            Ok(Ok(Some(obstacle @ Obstacle::NoRoom { .. }))) => {
+                let now = Instant::now();
+                self.ledger.with(|it| it.note_lack_of_room(&route.tenant, server, now)).await?;
+                Err(obstacle_error(&obstacle))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Drains, fills and rebalances, one round of moves after another, until the ledger is closed.
     pub(crate) async fn keep_balancing(&self) -> Result<(), Error> {
-        let (mut balancer, mut rebalance_at) = (Balancer::default(), Instant::now());
+        let mut balancer = Balancer::default();
+        let mut rebalance_at = Instant::now();
         loop {
             let moves = self.ledger.with(|placement| {
                 let now = Instant::now();
@@ -101,23 +129,38 @@ impl Mover {
                 balancer.rebalancing_moves(placement, now)
             });
             // A move that fails is chosen again if it is still wanted.
-            join_all(moves.await?.iter().map(|planned| self.make(planned))).await;
+            join_all(moves.await?.iter().map(|planned| self.make_move(planned))).await;
             sleep(ORDER_POLL).await;
         }
     }
 
-    async fn make(&self, planned: &Move) -> Result<(), Error> {
+    async fn make_move(&self, planned: &Move) -> Result<(), Error> {
         let Move { tenant, to, .. } = planned;
-        self.prepare(tenant, &Migrate { server: *to, force: false }).await?;
+        self.prepare_move(tenant, &Migrate { server: *to, force: false }).await?;
         if self.ledger.with(|placement| placement.make(planned, Instant::now())).await? {
             self.metrics.balanced.inc();
             let deadline = Instant::now() + self.timing.operation;
             // The next round waits for this one, and an unreadable index may never be attached.
-            let has_ended = |it: &mut Placement| {
-                Ok((it.is_unattachable(tenant) || it.served_route(tenant)?.is_some()).then_some(()))
-            };
+            let is_moving = |it: &Tenant| it.is_between_owners() && !it.is_unattachable();
+            let has_ended =
+                |it: &mut Placement| Ok((!it.tenant(tenant).is_some_and(is_moving)).then_some(()));
             self.ledger.wait_for(tenant, deadline, has_ended).await?;
         }
         Ok(())
+    }
+}
+
+/// Only a request changes the pin. A failover or a drain leaves it.
+fn ended_elsewhere(
+    name: &TenantName,
+    target: ServerId,
+    owner: ServerId,
+    pin: Option<ServerId>,
+) -> Error {
+    match pin.filter(|&pin| pin != target) {
+        Some(pin) => Error::conflict(format!("another request moved {name} to server {pin}")),
+        None => Error::unavailable(format!(
+            "server {target} failed or was drained during the move, and {name} is on server {owner}"
+        )),
     }
 }

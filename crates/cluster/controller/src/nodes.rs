@@ -28,26 +28,37 @@ impl Lifecycle {
 
     /// Drains the server and forgets it. Repeating it is harmless.
     pub(crate) async fn remove(&self, id: ServerId) -> Result<(), Error> {
-        let drain = |placement: &mut Placement| {
-            let roster = placement.roster();
-            let is_removed = roster.record(id).is_some() && roster.duty(id).is_none();
-            if is_removed { Ok(()) } else { placement.dismiss(id) }
+        // A removal is void for any other run, so it is made again if the server restarts meanwhile.
+        let mut dismissed = None;
+        let step = |placement: &mut Placement| {
+            let run = placement.roster().run(id);
+            if run.is_some() && placement.roster().duty(id).is_none() {
+                return Ok(true);
+            }
+            if run.is_none() || run != dismissed {
+                placement.dismiss(id)?;
+                dismissed = run;
+            }
+            placement.remove_if_drained(id, Instant::now())
         };
-        self.ledger.with(drain).await??;
-        self.until(id, |placement| placement.remove_if_drained(id, Instant::now())).await
+        self.until(id, step).await
     }
 
     async fn until(
         &self,
         id: ServerId,
-        is_done: impl Fn(&mut Placement) -> Result<bool, Error>,
+        mut is_done: impl FnMut(&mut Placement) -> Result<bool, Error>,
     ) -> Result<(), Error> {
         let deadline = Instant::now() + self.timing.operation;
-        while !self.ledger.with(&is_done).await?? {
+        while !self.ledger.with(&mut is_done).await?? {
             if Instant::now() >= deadline {
                 let ServerInfo { tenants, .. } = self.describe(id).await?;
-                let state = format!("server {id} has {tenants} tenants so far, and moves go on");
-                return Err(Error::unavailable(state));
+                let has_registered =
+                    self.ledger.with(|it| it.roster().session(id)).await?.is_some();
+                return Err(Error::unavailable(match has_registered {
+                    true => format!("server {id} has {tenants} tenants so far, and moves go on"),
+                    false => format!("server {id} has not told this controller what it holds"),
+                }));
             }
             sleep(POLL).await;
         }

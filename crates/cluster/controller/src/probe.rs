@@ -33,7 +33,7 @@ pub(crate) async fn keep_probing(
             let (id, ledger, servers) = (run.server, ledger.clone(), servers.clone());
             let question = async move {
                 let probed = servers.probe(&run, patience).await;
-                ledger.with(|placement| placement.probed(&run, probed, Instant::now())).await
+                ledger.with(|it| it.roster_mut().probed(&run, probed, Instant::now())).await
             };
             open.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(question)));
         }
@@ -43,7 +43,11 @@ pub(crate) async fn keep_probing(
             let (id, ledger, servers) = (run.server, ledger.clone(), servers.clone());
             let probe = async move {
                 let has_greeted = servers.probe_client_port(&address, patience).await;
-                ledger.with(|it| it.probed_client_port(&run, has_greeted, Instant::now())).await
+                ledger
+                    .with(|it| {
+                        it.roster_mut().probed_client_port(&run, has_greeted, Instant::now())
+                    })
+                    .await
             };
             connecting.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(probe)));
         }
@@ -53,7 +57,9 @@ pub(crate) async fn keep_probing(
             let (id, ledger, servers) = (run.server, ledger.clone(), servers.clone());
             let check = async move {
                 let is_wrong = servers.leads_to_another(&address, &run, patience).await;
-                ledger.with(|it| it.checked_address(&run, is_wrong, Instant::now())).await
+                ledger
+                    .with(|it| it.roster_mut().checked_address(&run, is_wrong, Instant::now()))
+                    .await
             };
             checking.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(check)));
         }

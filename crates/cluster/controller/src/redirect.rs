@@ -1,18 +1,17 @@
 //! Sends tenant traffic on to the owner, and never round in a circle.
 //!
 //! A server that does not have a tenant redirects to the controller. So a request is sent only to
-//! an owner that has confirmed or undertaken the attach, and its URL says in which generation it
+//! an owner that has opened, and its URL says in which generation it
 //! was routed. If it comes back, it waits for a newer generation or is refused as `unavailable`.
-
-use std::time::Duration;
 
 use axum::extract::Query;
 use axum::http::Uri;
 use serde::Deserialize;
+use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::Instant;
 
-use crate::ledger::Ledger;
+use crate::lifecycle::Lifecycle;
 
 /// The parameters that the controller writes. The rest of the query passes through untouched.
 #[derive(Deserialize)]
@@ -26,22 +25,23 @@ const ROUTING_KEYS: [&str; 3] = ["incarnation", "generation", "routed"];
 
 /// The URL at the owner for a request to `uri`.
 pub(crate) async fn locate(
-    ledger: &Ledger,
+    lifecycle: &Lifecycle,
     name: &TenantName,
     uri: &Uri,
-    hold: Duration,
 ) -> Result<String, Error> {
     let Query(asked) = Query::<Routing>::try_from_uri(uri).map_err(Error::invalid)?;
     // The generation in the new URL is all that keeps a read from a replaced owner's log.
     let is_read = uri.path().split('/').nth(4) == Some("pages");
-    let route = ledger.wait_for(name, Instant::now() + hold, |placement| {
-        let route = placement.served_route(name)?.filter(|route| {
+    let deadline = Instant::now() + lifecycle.timing.hold;
+    let route = lifecycle.wait_for_tenant(name, deadline, |placement| {
+        placement.check_sound(name)?;
+        let answer = placement.served_route(name).filter(|RouteAnswer { route, unconfirmed }| {
             // An old record knows nothing of the later tenants of its name. Its incarnation is
             // neither put in a URL nor held against one, unless the request names it or an earlier one.
             let may_be_for_later = asked.incarnation.is_none_or(|it| it > route.incarnation);
-            !(is_read || may_be_for_later) || placement.is_confirmed(name)
+            !(is_read || may_be_for_later) || !unconfirmed
         });
-        Ok(route.filter(|route| Some(route.generation) != asked.routed))
+        Ok(answer.map(|it| it.route).filter(|route| Some(route.generation) != asked.routed))
     });
     let route = route.await?;
     if let Some(other) = asked.incarnation.filter(|&asked| asked != route.incarnation) {
@@ -54,12 +54,7 @@ pub(crate) async fn locate(
             location.extend([pair, "&"]);
         }
     }
-    // Whoever follows this redirect will follow the owner's too, which gives the present ticket.
-    let has_ticket = uri.query().unwrap_or("").split('&').any(|pair| pair.starts_with("ticket="));
-    if uri.path().split('/').nth(4) == Some("settings") && !has_ticket {
-        location.push_str("ticket=0&");
-    }
-    let (incarnation, routed) = (route.incarnation, route.generation);
+    let Route { incarnation, generation: routed, .. } = route;
     let generation = routed.max(asked.generation.unwrap_or_default());
     Ok(format!("{location}incarnation={incarnation}&generation={generation}&routed={routed}"))
 }

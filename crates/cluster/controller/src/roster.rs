@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use tidewell_protocol::control::{Heartbeat, Register, StoreReach};
+use tidewell_protocol::control::{Heartbeat, Register, Session, StoreReach};
 use tidewell_protocol::http::{Duty, Health, ServerInfo, ServerStatus};
 use tidewell_types::{Error, ServerId};
 use tokio::time::Instant;
 
 use crate::config::Timing;
 use crate::health::{Probed, Signs};
-use crate::records::{BucketRecord, ServerRecord};
+use crate::records::ServerRecord;
 use crate::weight::{IDLE, Weight};
 
 const REPLACED_BOOTS_KEPT: usize = 8;
@@ -31,8 +31,14 @@ struct Server {
     record: ServerRecord,
     signs: Signs,
     status: ServerStatus,
-    /// The attempt in which it told this controller what it holds, if it has.
-    registration: Option<u64>,
+    /// Its latest registration with this leader, if it has made any.
+    registration: Option<Registration>,
+}
+
+#[derive(Clone, Copy)]
+struct Registration {
+    attempt: u64,
+    session: Session,
 }
 
 /// What a server is to own.
@@ -64,26 +70,37 @@ impl Roster {
         &mut self,
         id: ServerId,
         record: ServerRecord,
-        registration: Option<u64>,
+        registration: Option<Registration>,
         signs: Signs,
     ) {
         let status = ServerStatus::default();
         self.servers.insert(id, Server { record, signs, status, registration });
     }
 
-    /// Makes the sender its server's current run, and says whether it was not that already.
+    /// Makes the sender its server's current run, and returns its session. That is the
+    /// `offered` one, unless the message is a duplicate.
     ///
     /// A run that was replaced must wait for its replacement to fall silent. Refusing it for ever
     /// would be wrong: the "replacement" may be a late message from a run that died before it.
-    pub(crate) fn register(&mut self, message: &Register, now: Instant) -> Result<bool, Error> {
-        let &Register { server: id, boot, attempt, ref address, ref url, .. } = message;
+    pub(crate) fn register(
+        &mut self,
+        message: &Register,
+        offered: Session,
+        now: Instant,
+    ) -> Result<Session, Error> {
+        let &Register { server: id, boot, attempt, .. } = message;
+        let fresh = Registration { attempt, session: offered };
         let alive = self.servers.get(&id).is_some_and(|server| server.signs.is_heard(now));
         let mut replaced_boots = Vec::new();
         if let Some(Server { record, signs, registration, .. }) = self.servers.get_mut(&id) {
             if record.boot == boot {
-                signs.hear(StoreReach::Untested, now);
-                *registration = Some(attempt);
-                return Ok(false);
+                if registration.is_some_and(|it| it.attempt > attempt) {
+                    return Err(Error::unavailable(format!("server {id} has registered since")));
+                }
+                signs.hear(now);
+                signs.note_store(StoreReach::Untested, now);
+                registration.take_if(|it| it.attempt < attempt);
+                return Ok(registration.get_or_insert(fresh).session);
             }
             if alive && record.replaced_boots.contains(&boot) {
                 let url = &record.url;
@@ -93,21 +110,16 @@ impl Roster {
             replaced_boots.push(record.boot);
             replaced_boots.drain(..replaced_boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
         }
-        let (address, url) = (address.clone(), url.clone());
-        // Only a run that is new ends a removal.
-        let earlier = self.record(id).filter(|record| record.replaced_boots.contains(&boot));
-        let duty = earlier.map(|record| record.duty).or(self.duty(id)).unwrap_or(Duty::Serving);
-        let is_leaving = self.record(id).is_some_and(|record| record.is_leaving);
+        // A removal is void for any run but the one that it named.
+        let earlier = self.record(id).filter(|it| it.duty != Duty::Removed && !it.is_leaving);
         let record = ServerRecord {
+            cluster: Some(message.cluster),
             boot,
             replaced_boots,
-            address,
-            url,
-            duty,
-            is_leaving,
-            was_removed_unseen: false,
-            bucket: self.bucket().cloned(),
-            endpoint: None,
+            address: message.address.clone(),
+            url: message.url.clone(),
+            duty: earlier.map_or(Duty::Serving, |record| record.duty),
+            is_leaving: false,
         };
         let signs = match self.servers.get(&id) {
             Some(earlier) => earlier.signs.after_restart(&self.timing, now),
@@ -116,70 +128,27 @@ impl Roster {
         if signs.is_in_crash_loop(now) {
             tracing::warn!(server = %id, "a server keeps restarting, and counts as silent");
         }
-        self.enter(id, record, Some(attempt), signs);
+        self.enter(id, record, Some(fresh), signs);
         self.unsaved.insert(id);
-        Ok(true)
+        Ok(offered)
     }
 
-    /// The cluster's bucket, if any server has been admitted that said which it has.
-    pub(crate) fn bucket(&self) -> Option<&BucketRecord> {
-        self.servers.values().find_map(|server| server.record.bucket.as_ref())
-    }
-
-    pub(crate) fn set_bucket(&mut self, bucket: BucketRecord) {
-        for (&id, Server { record, .. }) in &mut self.servers {
-            if record.bucket.replace(bucket.clone()).as_ref() != Some(&bucket) {
-                self.unsaved.insert(id);
-            }
-        }
-    }
-
-    pub(crate) fn set_endpoint(&mut self, id: ServerId, endpoint: Option<u32>) {
-        if let Some(server) = self.servers.get_mut(&id).filter(|it| it.record.endpoint != endpoint)
-        {
-            server.record.endpoint = endpoint;
-            self.unsaved.insert(id);
-        }
-    }
-
-    /// The runs that have said which endpoint they have, whether or not they still run.
-    pub(crate) fn endpoints(&self) -> impl Iterator<Item = (Run, u32)> {
-        self.members().filter_map(|(id, it)| Some((self.run(id)?, it.record.endpoint?)))
-    }
-
-    /// Notes a heartbeat if it comes from a current run, and says whether that has registered here.
+    /// Notes a heartbeat if it is of its server's present session, and says whether it is.
     pub(crate) fn hear(&mut self, heartbeat: &Heartbeat, now: Instant) -> bool {
-        match self.servers.get_mut(&heartbeat.server) {
-            Some(server) if server.record.boot == heartbeat.boot => {
-                server.signs.hear(heartbeat.store, now);
-                server.signs.note_disk(&heartbeat.status, now);
-                if heartbeat.has_clients {
-                    server.signs.note_visit(now);
-                }
-                server.status = heartbeat.status.clone();
-                server.registration == Some(heartbeat.attempt)
+        let is_current = self.session(heartbeat.server) == Some(heartbeat.session);
+        let Some(server) = self.servers.get_mut(&heartbeat.server).filter(|_| is_current) else {
+            return false;
+        };
+        server.signs.hear(now);
+        if let Some(health) = &heartbeat.health {
+            server.signs.note_store(health.store, now);
+            server.signs.note_disk(&health.status, now);
+            if health.has_clients {
+                server.signs.note_visit(now);
             }
-            // A run sends heartbeats only once it has registered.
-            _ => {
-                self.note_earlier_registration(heartbeat.server, heartbeat.boot);
-                false
-            }
+            server.status = health.status.clone();
         }
-    }
-
-    /// Notes that a run has registered with some leader. If its server is removed, the run is older
-    /// than the removal, which a later registration would have ended. The records may lack it.
-    pub(crate) fn note_earlier_registration(&mut self, id: ServerId, boot: u64) {
-        if let Some(Server { record, .. }) = self.servers.get_mut(&id)
-            && record.was_removed_unseen
-            && record.boot != boot
-            && !record.replaced_boots.contains(&boot)
-        {
-            let boots = &mut record.replaced_boots;
-            boots.push(boot);
-            boots.drain(..boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
-            self.unsaved.insert(id);
-        }
+        true
     }
 
     pub(crate) fn probed(&mut self, run: &Run, probed: Probed, now: Instant) {
@@ -264,14 +233,14 @@ impl Roster {
         self.record(server).map(|record| Run { server, boot: record.boot, url: record.url.clone() })
     }
 
-    /// The attempt in which it registered here, or 0, which no server makes.
-    pub(crate) fn attempt(&self, id: ServerId) -> u64 {
-        self.servers.get(&id).and_then(|server| server.registration).unwrap_or(0)
+    /// Its current run's session, if that run has told this leader what it holds.
+    pub(crate) fn session(&self, id: ServerId) -> Option<Session> {
+        Some(self.servers.get(&id)?.registration?.session)
     }
 
-    /// Whether its current run has told this leader what it holds.
-    pub(crate) fn has_registered(&self, id: ServerId) -> bool {
-        self.servers.get(&id).is_some_and(|server| server.registration.is_some())
+    /// Whether it is sending heartbeats to this leader, even if it has been removed.
+    pub(crate) fn is_running(&self, id: ServerId, now: Instant) -> bool {
+        self.session(id).is_some() && self.servers[&id].signs.is_heard(now)
     }
 
     pub(crate) fn runs(&self) -> Vec<Run> {
@@ -417,14 +386,26 @@ impl Roster {
         all.filter(|&(id, _)| self.burden(id).tenants > 0)
     }
 
-    /// The servers that are well.
-    pub(crate) fn helpers(&self, now: Instant) -> impl Iterator<Item = ServerId> {
-        self.members().map(|(id, _)| id).filter(move |&id| self.is_well(id, now))
+    /// The runs that can be asked to read or write the bucket for the leader, the likeliest first.
+    pub(crate) fn errand_runs(&self, now: Instant) -> Vec<Run> {
+        let mut runs = self.runs();
+        runs.retain(|it| self.session(it.server).is_some() && self.may_take_calls(it.server, now));
+        runs.sort_by_key(|it| {
+            (!self.is_well(it.server, now), !self.servers[&it.server].signs.is_prompt(now))
+        });
+        runs
     }
 
-    /// Those of them that may be given tenants. One whose disk has stalled is the last resort.
+    /// One of those. A caller whose errand has failed takes the next `turn`.
+    pub(crate) fn errand_run(&self, turn: usize, now: Instant) -> Result<Run, Error> {
+        let runs = self.errand_runs(now);
+        let run = runs.get(turn % runs.len().max(1)).cloned();
+        run.ok_or_else(|| Error::unavailable("no server is in touch with this controller"))
+    }
+
+    /// The servers that are well and may be given tenants. One whose disk has stalled is the last resort.
     pub(crate) fn takers(&self, now: Instant) -> impl Iterator<Item = ServerId> {
-        let open = move || self.helpers(now).filter(|&id| self.duty(id) != Some(Duty::Draining));
+        let open = move || self.open_servers().filter(move |&id| self.is_well(id, now));
         let is_any_sound = open().any(|id| !self.is_disk_stalled(id));
         open().filter(move |&id| !(is_any_sound && self.is_disk_stalled(id)))
     }
@@ -433,17 +414,9 @@ impl Roster {
         self.servers[&id].signs.is_disk_stalled()
     }
 
-    pub(crate) fn lightest_taker(&self, now: Instant) -> Option<ServerId> {
-        self.takers(now).min_by_key(|&id| self.burden(id).weight)
-    }
-
-    /// Where a tenant goes that has no owner. A server that is not well may recover, but one that
-    /// is drained may be stopped at any moment, so it is never chosen.
-    pub(crate) fn first_owner(&self, now: Instant) -> Option<ServerId> {
-        let open = self.members().filter(|(_, it)| it.record.duty != Duty::Draining);
-        open.map(|(id, _)| id).min_by_key(|&id| {
-            (!self.is_well(id, now), self.is_disk_stalled(id), self.burden(id).weight)
-        })
+    /// The servers that are neither drained nor removed.
+    pub(crate) fn open_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.members().filter(|(_, it)| it.record.duty != Duty::Draining).map(|(id, _)| id)
     }
 
     pub(crate) fn has_been_well(&self, id: ServerId, time: Duration, now: Instant) -> bool {

@@ -1,5 +1,6 @@
 //! Starts a controller and stops it.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -78,8 +79,13 @@ pub async fn run(
     let listener = listener.map_err(|why| RunError::Listen(config.listen, why))?;
     let url = config.advertise_url.unwrap_or_else(|| keys.url_of(listener.address()));
     on_ready(&url);
-    let policy =
-        Policy { timing: config.timing, store: config.store, one_endpoint: config.one_endpoint };
+    let policy = Policy {
+        timing: config.timing,
+        store: config.store,
+        cluster_id: config.cluster_id,
+        seed: RandomState::new().hash_one(&url),
+        clock: Arc::new(|| tidewell_auth::system_clock().as_millis() as u64),
+    };
     serve(storage, network, keys, listener, url, policy, shutdown).await
 }
 
@@ -90,25 +96,21 @@ pub async fn serve(
     keys: ServerKeys,
     listener: Listener,
     url: String,
-    Policy { timing, store, one_endpoint }: Policy,
+    policy: Policy,
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
     let role = watch::Sender::new(Role::Undecided("it is starting".into()));
     let metrics = Arc::new(Metrics { keys: keys.clone(), ..Metrics::default() });
-    let front = Front { role: role.subscribe(), metrics: Arc::clone(&metrics) };
+    let front = Front {
+        role: role.subscribe(),
+        metrics: Arc::clone(&metrics),
+        cluster: policy.cluster_id,
+        revocations: storage.revocation_reader(),
+    };
     let servers = Servers::new(&network, keys.credentials.clone()).map_err(RunError::Http)?;
     let stopped = shutdown.child_token();
     let url = url.trim_end_matches('/').to_owned();
-    let candidate = Candidate {
-        url,
-        timing,
-        store,
-        one_endpoint,
-        servers,
-        metrics,
-        role,
-        stopped: stopped.clone(),
-    };
+    let candidate = Candidate { url, policy, servers, metrics, role, stopped: stopped.clone() };
 
     // The other half is for its calls to servers, and for its records.
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);

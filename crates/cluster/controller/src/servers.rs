@@ -11,32 +11,27 @@ use reqwest::{RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use tidewell_auth::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
-use tidewell_protocol::bucket::FindChallenge;
 use tidewell_protocol::control::{
-    ATTACH_PATH, Attach, BOOT_HEADER, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete,
-    Detach, ENDED_PATH, Ended, FIND_CHALLENGE_PATH, FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH,
-    Inspect, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge, WARM_PATH,
-    Warm,
+    ATTACH_PATH, Attach, BOOT_HEADER, COMMIT_PATH, Commit, DETACH_PATH, Detach, HAND_OVER_PATH,
+    HandOver, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH, Obstacle, Outcome, PROBE_PATH,
+    PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
+    STOP_PATH, Stop, WARM_PATH, WRITE_REVOCATION_PATH, Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
 use tidewell_protocol::wire::{Frame, GREETING, Request, Response};
-use tidewell_types::{Error, ErrorCode, Floor, ServerId};
+use tidewell_types::{Error, ErrorCode, Receipt, Revocation, RevocationId, ServerId, TenantName};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::health::Probed;
-use crate::placement::{Action, Call, Sighting};
-use crate::records::Forced;
+use crate::lookup::Reading;
 use crate::roster::Run;
+use crate::tenant::{Action, Call};
 
 /// TCP takes longer than this to make up for two lost packets, and less for one.
 const PROMPT_ANSWER: Duration = Duration::from_millis(400);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
-/// A new owner that is not told of its predecessor's end opens by itself about two seconds later.
-const ENDED_LIMIT: Duration = Duration::from_millis(500);
-/// A registration waits for this, and its server gives that up after 3 s.
-const CHALLENGE_LIMIT: Duration = Duration::from_millis(1500);
 const LISTING_LIMIT: Duration = Duration::from_secs(600);
 /// Whatever listens at a wrong address may send anything.
 const MOST_PONG_BYTES: u64 = 1024;
@@ -61,100 +56,77 @@ impl Servers {
         })
     }
 
-    /// Makes a call. A purge has no outcome, and a detach may have none. `floor` is `None` if a
-    /// rollback has been accepted.
     pub(crate) async fn call(
         &self,
+        name: &TenantName,
         call: &Call,
-        (floor, other_floors): (Option<Floor>, Vec<Floor>),
-    ) -> Result<Option<Outcome>, Error> {
-        let Call { tenant, generation, action, run: Run { server, boot, .. }, attempt } =
-            call.clone();
+        receipts: &[Receipt],
+        unix_ms: u64,
+    ) -> Result<Outcome, Error> {
+        let tenant = name.clone();
+        let generation = call.generation;
+        let receipts = receipts.to_vec();
         let post = |path| self.post_to(&call.run, path);
-        let request = match action {
-            Action::Attach(intent) => post(ATTACH_PATH).json(&Attach {
+        let request = match call.action.clone() {
+            Action::Inspect => {
+                post(INSPECT_PATH).json(&Inspect { tenant, receipts }).timeout(LISTING_LIMIT)
+            }
+            Action::Attach { session, purpose, force } => post(ATTACH_PATH).json(&Attach {
                 tenant,
                 generation,
-                boot,
-                attempt,
-                intent,
-                floor,
-                other_floors,
+                session,
+                purpose,
+                receipts,
+                force,
             }),
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
-            Action::Delete(incarnation) => {
-                post(DELETE_PATH).json(&Delete { tenant, incarnation, generation, boot, attempt })
+            Action::Stop { session } => post(STOP_PATH).json(&Stop { tenant, generation, session }),
+            Action::Commit { session, change } => {
+                post(COMMIT_PATH).json(&Commit { tenant, generation, session, change, unix_ms })
             }
-            Action::ForceDelete(forced) => {
-                let (incarnation, is_unfit) = match forced {
-                    Forced::Unreadable(latest) => (latest, false),
-                    Forced::Unfit(meant) => (Some(meant), true),
-                };
-                let floor = floor.unwrap_or_default();
-                post(FORCE_DELETE_PATH)
-                    .json(&ForceDelete {
-                        tenant,
-                        incarnation,
-                        is_unfit,
-                        generation,
-                        floor,
-                        other_floors,
-                        boot,
-                        attempt,
-                    })
-                    .timeout(LISTING_LIMIT)
-            }
-            Action::Purge { .. } => {
-                let floors = other_floors.into_iter().chain(floor).collect();
-                post(PURGE_PATH).json(&Purge { tenant, floors }).timeout(LISTING_LIMIT)
-            }
-            Action::Inspect { fence } => {
-                let (fence, is_accepted) = (fence.then_some(generation), floor.is_none());
-                let floors = other_floors.into_iter().chain(floor).collect();
-                post(INSPECT_PATH)
-                    .json(&Inspect { tenant, fence, is_accepted, floors })
-                    .timeout(LISTING_LIMIT)
+            Action::Purge => {
+                post(PURGE_PATH).json(&Purge { tenant, generation }).timeout(LISTING_LIMIT)
             }
         };
-        let outcome = self.send(server, request).await?;
-        let fits = match outcome {
-            None => matches!(action, Action::Detach | Action::Purge { .. }),
-            Some(Outcome::Attached { .. }) => matches!(action, Action::Attach(_)),
-            Some(Outcome::Ended { .. }) => action == Action::Detach,
-            Some(Outcome::Superseded { .. }) => !matches!(action, Action::Inspect { .. }),
-            Some(Outcome::Deleted { .. } | Outcome::Found { .. }) => true,
-        };
-        let misfit =
-            || Error::unavailable(format!("server {server} answered {outcome:?} to {action:?}"));
-        fits.then_some(outcome).ok_or_else(misfit)
+        self.send(call.run.server, request).await
     }
 
-    pub(crate) async fn tell_ended(&self, owner: &Run, ended: &Ended) -> Result<(), Error> {
-        let request = self.post_to(owner, ENDED_PATH).timeout(ENDED_LIMIT);
-        self.send(owner.server, request.json(ended)).await
-    }
-
-    pub(crate) async fn census(&self, run: &Run) -> Result<Census, Error> {
-        self.send(run.server, self.post_to(run, CENSUS_PATH).timeout(LISTING_LIMIT)).await
-    }
-
-    /// Has all of `witnesses` look for a challenge, until one finds it.
-    pub(crate) async fn find_challenge(&self, witnesses: &[Run], challenge: u64) -> Sighting {
-        let deadline = Instant::now() + CHALLENGE_LIMIT;
-        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(|run| async move {
-            let request = self.post_to(run, FIND_CHALLENGE_PATH).json(&FindChallenge { challenge });
-            (run.server, self.send(run.server, request).await)
-        }));
-        let mut missed = None;
-        loop {
-            match timeout_at(deadline, answers.next()).await {
-                Ok(Some((_, Ok(true)))) => return Sighting::Found,
-                Ok(Some((witness, Ok(false)))) => missed = Some(Sighting::MissedBy(witness)),
-                Ok(Some((_, Err(why)))) => tracing::info!(%why, "cannot look for a challenge"),
-                Ok(None) => return missed.unwrap_or(Sighting::Unknown),
-                Err(_) => return missed.unwrap_or(Sighting::Late),
-            }
+    pub(crate) async fn inspect(
+        &self,
+        run: &Run,
+        name: &TenantName,
+        receipts: Vec<Receipt>,
+    ) -> Result<Reading, Error> {
+        let inspect = Inspect { tenant: name.clone(), receipts };
+        match self.send(run.server, self.post_to(run, INSPECT_PATH).json(&inspect)).await? {
+            Outcome::Read(head) => Ok(Ok(head)),
+            Outcome::Blocked(obstacle) => Ok(Err(obstacle)),
+            other => Err(Error::unavailable(format!("server {} answered {other:?}", run.server))),
         }
+    }
+
+    pub(crate) async fn scan(&self, run: &Run) -> Result<Vec<TenantName>, Error> {
+        self.send(run.server, self.post_to(run, SCAN_PATH).timeout(LISTING_LIMIT)).await
+    }
+
+    pub(crate) async fn write_revocation(
+        &self,
+        run: &Run,
+        revocation: &Revocation,
+    ) -> Result<(), Error> {
+        self.send(run.server, self.post_to(run, WRITE_REVOCATION_PATH).json(revocation)).await
+    }
+
+    pub(crate) async fn list_revocations(&self, run: &Run) -> Result<Vec<RevocationId>, Error> {
+        self.send(run.server, self.post_to(run, LIST_REVOCATIONS_PATH)).await
+    }
+
+    pub(crate) async fn remove_revocations(
+        &self,
+        run: &Run,
+        ids: &[RevocationId],
+    ) -> Result<(), Error> {
+        self.send(run.server, self.post_to(run, REMOVE_REVOCATIONS_PATH).json(ids)).await
     }
 
     /// A probe takes the token, as every call does, so a server that refuses it is given no tenant.
@@ -163,10 +135,7 @@ impl Servers {
         let request = self.credentials.authorize(request.header(BOOT_HEADER, run.boot), None);
         let answer = async {
             let response = self.prober.send(request).await?;
-            // A server that is not upgraded yet lacks the path, and says so only to a good token.
-            if response.status() != StatusCode::BAD_REQUEST {
-                response.error_for_status_ref()?;
-            }
+            response.error_for_status_ref()?;
             // The body is read so that the connection is kept.
             Ok(response.bytes().await?)
         };
@@ -234,14 +203,18 @@ impl Servers {
         self.send(owner.server, request.json(&PublishHeat { tenant: owner.tenant.clone() })).await
     }
 
-    pub(crate) async fn warm(&self, target: &Run, route: &Route) -> Result<(), Error> {
+    pub(crate) async fn warm(
+        &self,
+        target: &Run,
+        route: &Route,
+    ) -> Result<Option<Obstacle>, Error> {
         let warm = Warm { tenant: route.tenant.clone(), incarnation: route.incarnation };
         self.send(target.server, self.post_to(target, WARM_PATH).json(&warm)).await
     }
 
-    pub(crate) async fn flush(&self, route: &Route) -> Result<TenantState, Error> {
-        let url = format!("{}/v1/tenants/{}/flush", route.url, route.tenant);
-        self.send(route.server, self.post(url).query(&target(route))).await
+    pub(crate) async fn hand_over(&self, owner: &Run, route: &Route) -> Result<(), Error> {
+        let order = HandOver { tenant: route.tenant.clone(), generation: route.generation };
+        self.send(owner.server, self.post_to(owner, HAND_OVER_PATH).json(&order)).await
     }
 
     fn post_to(&self, run: &Run, path: &str) -> RequestBuilder {
@@ -297,8 +270,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_server_that_refuses_the_controllers_token_has_not_answered_its_probe() {
-        // A server of an earlier version takes the token, and then finds no such path.
-        for (status, counts) in [(401, false), (400, true)] {
+        for (status, counts) in [(401, false), (400, false)] {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let url = format!("http://{}", listener.local_addr().unwrap());
             tokio::spawn(async move {
@@ -337,7 +309,7 @@ mod tests {
         });
         let servers = Servers::new(&Network::default(), Credentials::default()).unwrap();
         let run = Run { server: ServerId(0), boot: 1, url };
-        let calls = join_all((0..CALLS).map(|_| servers.census(&run)));
+        let calls = join_all((0..CALLS).map(|_| servers.scan(&run)));
         let is_answer = |probed: &Probed| matches!(probed, Probed::Answered | Probed::Late);
         assert!(is_answer(&tokio::join!(calls, servers.probe(&run, PATIENCE)).1));
 

@@ -1,8 +1,11 @@
 //! The interface between a controller and whatever keeps its records and makes it the leader.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use async_trait::async_trait;
+use tidewell_protocol::control::Revocations;
+use tidewell_types::RevocationId;
 
 use crate::lease::Lease;
 use crate::records::Records;
@@ -25,6 +28,17 @@ pub trait Storage: Send + 'static {
     /// Only each single record needs to be atomic, provided that no server's is saved before all
     /// the tenants' are: a run that counts as registered must have had its generations raised.
     async fn save(&mut self, records: Records) -> Result<(), StorageError>;
+
+    /// A handle that reads the revocations, whether or not this controller leads.
+    fn revocation_reader(&self) -> Arc<dyn RevocationReader>;
+}
+
+/// Reads the revocations in the records, for servers (S3) and for the leader (S5).
+#[async_trait]
+pub trait RevocationReader: Send + Sync + 'static {
+    /// The read is linearizable: it finds every revocation that was saved before the call, unless
+    /// that has been removed. It leaves out the contents of the `known` ones.
+    async fn read(&self, known: &[RevocationId]) -> Result<Revocations, StorageError>;
 }
 
 /// How a campaign ended.

@@ -65,14 +65,24 @@ pub struct Undelete {
     pub index: Option<u64>,
 }
 
-/// The query of `POST /v1/tenants/T/restore`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
-pub struct RestoreQuery {
+/// What a change must name: the answer to `GET /v1/tenants/T/version`, and the query of
+/// `POST /v1/tenants/T/restore`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, ToSchema)]
+pub struct Precondition {
     /// The version that the name must have, or the answer is `conflict`. A request without it is
     /// redirected to one that names the present version. Repeat that one to wait for a long restore.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,
-    /// Takes the place of `version` when the index is `corrupt`. The redirect adds it.
+    /// Takes the place of `version` when the index is `corrupt`.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub etag: Option<String>,
+}
+
+impl Precondition {
+    /// The query string that names it.
+    pub fn to_query(&self) -> String {
+        serde_urlencoded::to_string(self).expect("a number and a string can be encoded")
+    }
 }
 
 /// The body of `POST /v1/tenants/T/restore`.

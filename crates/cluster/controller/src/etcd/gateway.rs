@@ -16,7 +16,7 @@ use tidewell_protocol::peers::Peers;
 use crate::storage::StorageError;
 
 /// The most that etcd lets one transaction do, by default.
-pub(super) const PUTS_IN_A_TRANSACTION: usize = 128;
+pub(super) const WRITES_IN_A_TRANSACTION: usize = 128;
 const KEYS_IN_A_PAGE: usize = 5000;
 /// For what an election waits on: a member that is frozen must be given up well within a lease.
 const QUICK_LIMIT: Duration = Duration::from_secs(1);
@@ -26,6 +26,12 @@ const BULK_LIMIT: Duration = Duration::from_secs(10);
 pub(super) struct Gateway {
     pub(super) members: Peers,
     pub(super) http: Http,
+}
+
+pub(super) struct Write {
+    pub(super) key: String,
+    /// `None` deletes the key.
+    pub(super) value: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -82,8 +88,7 @@ impl Gateway {
 
     /// Everything in `folder`, whose name ends with a slash. It must not be written meanwhile.
     pub(super) async fn list(&self, folder: &str) -> Result<Vec<Entry>, StorageError> {
-        // The character after '/' is '0'.
-        let end = bytes(&format!("{}0", &folder[..folder.len() - 1]));
+        let end = end_of(folder);
         let mut all: Vec<Entry> = Vec::new();
         loop {
             let start = all.last().map_or(folder.into(), |last| format!("{}\0", last.key));
@@ -94,6 +99,13 @@ impl Gateway {
                 return Ok(all);
             }
         }
+    }
+
+    /// The keys in `folder` at one moment. Like every read here, it goes through a quorum.
+    pub(super) async fn keys(&self, folder: &str) -> Result<Vec<String>, StorageError> {
+        let range = json!({"key": bytes(folder), "range_end": end_of(folder), "keys_only": true});
+        let page: Page = self.call("kv/range", range, QUICK_LIMIT).await?;
+        Ok(page.kvs.into_iter().map(|entry| entry.key).collect())
     }
 
     /// Makes a key that lasts as long as `lease`. False if it exists.
@@ -108,17 +120,20 @@ impl Gateway {
         self.transact(absent, vec![json!({"request_put": put})], QUICK_LIMIT).await
     }
 
-    /// Writes `puts` if `guard` still belongs to `lease`, and says whether it does.
-    pub(super) async fn put_while(
+    /// Makes `writes` if `guard` still belongs to `lease`, and says whether it does.
+    pub(super) async fn write_while(
         &self,
         guard: &str,
         lease: i64,
-        puts: &[(String, String)],
+        writes: &[Write],
         limit: Duration,
     ) -> Result<bool, StorageError> {
         let held = json!({"key": bytes(guard), "target": "LEASE", "lease": lease.to_string()});
-        let put = |(key, value): &(String, String)| json!({"request_put": {"key": bytes(key), "value": bytes(value)}});
-        self.transact(held, puts.iter().map(put).collect(), limit.min(BULK_LIMIT)).await
+        let request = |Write { key, value }: &Write| match value {
+            Some(value) => json!({"request_put": {"key": bytes(key), "value": bytes(value)}}),
+            None => json!({"request_delete_range": {"key": bytes(key)}}),
+        };
+        self.transact(held, writes.iter().map(request).collect(), limit.min(BULK_LIMIT)).await
     }
 
     pub(super) async fn grant(&self, time: Duration) -> Result<i64, StorageError> {
@@ -166,6 +181,11 @@ impl Gateway {
             StorageError::Interrupted(format!("etcd at {member} failed: {why}"))
         })
     }
+}
+
+/// The key after all those in `folder`. The character after '/' is '0'.
+fn end_of(folder: &str) -> String {
+    bytes(&format!("{}0", &folder[..folder.len() - 1]))
 }
 
 fn bytes(text: &str) -> String {

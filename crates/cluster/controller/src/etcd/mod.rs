@@ -9,6 +9,7 @@ mod gateway;
 mod vacancy;
 
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -16,19 +17,22 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_net::{HttpError, HttpOptions, Network};
+use tidewell_protocol::control::Revocations;
 use tidewell_protocol::peers::Peers;
+use tidewell_types::RevocationId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::gateway::{Entry, Gateway, PUTS_IN_A_TRANSACTION};
+use self::gateway::{Entry, Gateway, WRITES_IN_A_TRANSACTION, Write};
 use self::vacancy::Vacancy;
 use crate::lease::Lease;
 use crate::records::Records;
-use crate::storage::{Standing, Storage, StorageError};
+use crate::storage::{RevocationReader, Standing, Storage, StorageError};
 
 const RENEWAL_PAUSE: Duration = Duration::from_millis(250);
 const TRANSACTIONS_AT_ONCE: usize = 8;
+const REVOKED: &str = "revoked/";
 
 /// The storage of controllers on several machines.
 pub struct Etcd {
@@ -79,33 +83,29 @@ impl Etcd {
         let folder = self.key(folder);
         let decode = |Entry { key, value, .. }| {
             let name = key.strip_prefix(&folder).and_then(|name| name.parse().ok());
-            name.zip(serde_json::from_str(&value).ok()).ok_or_else(|| StorageError::Failed {
-                location: self.gateway.members.to_string(),
-                why: format!("{key} is not a record").into(),
-            })
+            name.zip(serde_json::from_str(&value).ok())
+                .ok_or_else(|| not_a_record(&self.gateway, &key))
         };
         self.gateway.list(&folder).await?.into_iter().map(decode).collect()
     }
 
+    fn write(&self, folder: &str, name: impl ToString, record: Option<&impl Serialize>) -> Write {
+        let value = record.map(|it| serde_json::to_string(it).expect("records are plain JSON"));
+        Write { key: self.key(folder) + &name.to_string(), value }
+    }
+
     async fn save_all(
         &self,
-        folder: &str,
-        records: Vec<(impl ToString, impl Serialize)>,
+        writes: Vec<Write>,
+        per_transaction: usize,
     ) -> Result<(), StorageError> {
         let deposed = || StorageError::Interrupted("this controller no longer leads".into());
-        let (lease, guard) = (self.term.as_ref().ok_or_else(deposed)?.0, self.key("leader"));
-        let puts = records.into_iter().map(|(name, record)| {
-            let json = serde_json::to_string(&record).expect("records are plain JSON");
-            (self.key(folder) + &name.to_string(), json)
-        });
-        let puts: Vec<_> = puts.collect();
-        // A leader answers nothing while a save hangs, so that must end its term as a freeze would.
-        let batches = puts.chunks(PUTS_IN_A_TRANSACTION).map(|puts| async {
-            self.gateway
-                .put_while(&guard, lease, puts, self.lease_time)
-                .await?
-                .then_some(())
-                .ok_or_else(deposed)
+        let lease = self.term.as_ref().ok_or_else(deposed)?.0;
+        let guard = self.key("leader");
+        // A leader answers little while a save hangs, so that must end its term as a freeze would.
+        let batches = writes.chunks(per_transaction).map(|writes| async {
+            let is_held = self.gateway.write_while(&guard, lease, writes, self.lease_time).await?;
+            is_held.then_some(()).ok_or_else(deposed)
         });
         let batches: Vec<_> = batches.collect();
         stream::iter(batches).buffer_unordered(TRANSACTIONS_AT_ONCE).try_collect().await
@@ -148,15 +148,59 @@ impl Storage for Etcd {
     }
 
     async fn load(&mut self) -> Result<Records, StorageError> {
-        let (tenants, servers) =
-            tokio::try_join!(self.load_all("tenants/"), self.load_all("servers/"))?;
-        Ok(Records { tenants, servers })
+        let reader = self.revocation_reader();
+        let (tenants, servers, revocations) = tokio::try_join!(
+            self.load_all("tenants/"),
+            self.load_all("servers/"),
+            reader.read(&[])
+        )?;
+        Ok(Records { tenants, servers, revocations: revocations.new, ..Records::default() })
     }
 
-    async fn save(&mut self, Records { tenants, servers }: Records) -> Result<(), StorageError> {
-        self.save_all("tenants/", tenants).await?;
-        self.save_all("servers/", servers).await
+    async fn save(&mut self, records: Records) -> Result<(), StorageError> {
+        let tenants =
+            records.tenants.iter().map(|(name, it)| self.write("tenants/", name, Some(it)));
+        self.save_all(tenants.collect(), WRITES_IN_A_TRANSACTION).await?;
+        let servers = records.servers.iter().map(|(id, it)| self.write("servers/", id, Some(it)));
+        self.save_all(servers.collect(), WRITES_IN_A_TRANSACTION).await?;
+        // A revocation has up to 350 KB, and etcd takes 1.5 MB in a request.
+        let added = records.revocations.iter().map(|it| self.write(REVOKED, it.id, Some(it)));
+        self.save_all(added.collect(), 1).await?;
+        let removed =
+            records.removed_revocations.iter().map(|id| self.write(REVOKED, id, None::<&()>));
+        self.save_all(removed.collect(), WRITES_IN_A_TRANSACTION).await
     }
+
+    fn revocation_reader(&self) -> Arc<dyn RevocationReader> {
+        Arc::new(EtcdRevocations { gateway: self.gateway.clone(), folder: self.key(REVOKED) })
+    }
+}
+
+struct EtcdRevocations {
+    gateway: Gateway,
+    folder: String,
+}
+
+#[async_trait]
+impl RevocationReader for EtcdRevocations {
+    async fn read(&self, known: &[RevocationId]) -> Result<Revocations, StorageError> {
+        let mut found = Revocations::default();
+        for key in self.gateway.keys(&self.folder).await? {
+            let id = key.strip_prefix(&self.folder).and_then(|id| id.parse().ok());
+            if let Some(id) = id.filter(|id| known.contains(id)) {
+                found.known.push(id);
+            } else if let (Some(entry), _) = self.gateway.get(&key).await? {
+                let revocation = serde_json::from_str(&entry.value);
+                found.new.push(revocation.map_err(|_| not_a_record(&self.gateway, &key))?);
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn not_a_record(gateway: &Gateway, key: &str) -> StorageError {
+    let why = format!("{key} is not a record").into();
+    StorageError::Failed { location: gateway.members.to_string(), why }
 }
 
 /// Counts each renewal from when it was sent, so the lease ends here before it does in etcd.
@@ -186,8 +230,6 @@ mod tests {
     use std::future::pending;
     use std::net::TcpListener;
 
-    use tidewell_types::ServerId;
-
     use super::*;
     use crate::records::TenantRecord;
 
@@ -198,9 +240,9 @@ mod tests {
         let members = format!("http://{}", frozen.local_addr().unwrap()).parse().unwrap();
         let mut etcd = Etcd::new(&Network::default(), members, "/test", 2).unwrap();
         etcd.term = Some((1, AbortOnDropHandle::new(tokio::spawn(pending()))));
-        let tenants = vec![("a".parse().unwrap(), TenantRecord::blank(ServerId(0)))];
+        let tenants = vec![("a".parse().unwrap(), TenantRecord::default())];
         let began = Instant::now();
-        let saved = etcd.save(Records { tenants, servers: Vec::new() }).await;
+        let saved = etcd.save(Records { tenants, ..Records::default() }).await;
         assert!(matches!(saved, Err(StorageError::Interrupted(_))));
         assert!(began.elapsed() <= etcd.lease_time, "it waited for {:?}", began.elapsed());
     }

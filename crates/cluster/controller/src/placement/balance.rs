@@ -7,7 +7,7 @@
 //! only if it weighs at most half the gap, so no move makes another necessary.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use tidewell_protocol::http::Duty;
@@ -15,7 +15,8 @@ use tidewell_types::{Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
-use crate::records::{Life, TenantRecord};
+use crate::scheduler::Scheduler;
+use crate::tenant::{Event, Tenant};
 use crate::weight::{IDLE, Weight};
 
 const MOVES_FOR_AN_OPERATOR: usize = 64;
@@ -31,7 +32,7 @@ const MOVES_FOR_CLIENTS: usize = 256;
 /// A tenant's clients can have it moved at most once in this time, whether or not they are honest.
 const REST_AFTER_A_REPORT: Duration = Duration::from_secs(60);
 
-/// A move, and the record that it was chosen for.
+/// A move, and the state that it was chosen for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Move {
     pub(crate) tenant: TenantName,
@@ -51,7 +52,7 @@ pub(crate) struct Balancer {
 /// Moves that have been chosen, and the weights of the servers that take tenants once they are made.
 struct Plan<'a> {
     placement: &'a Placement,
-    weights: BTreeMap<ServerId, Weight>,
+    scheduler: Scheduler,
     moves: Vec<Move>,
     chosen: BTreeSet<&'a TenantName>,
 }
@@ -62,7 +63,7 @@ impl Balancer {
         let mut plan = Plan::new(placement, placement.roster.takers(now));
         placement.roster.with_duty(Duty::Draining).into_iter().for_each(|id| plan.drain(id));
         let mut filled = placement.roster.with_duty(Duty::Filling);
-        filled.retain(|&id| plan.weights.contains_key(&id) && !plan.fill(id));
+        filled.retain(|&id| plan.scheduler.weights().contains_key(&id) && !plan.fill(id));
         let moves = plan.moves;
         filled.into_iter().for_each(|id| placement.roster.set_duty(id, Duty::Serving));
         moves
@@ -77,13 +78,12 @@ impl Balancer {
         placement: &mut Placement,
         now: Instant,
     ) -> Vec<Move> {
-        let silence = placement.timing.silence;
+        let silence = placement.policy.timing.silence;
         placement.reports.retain(|_, &mut (_, at)| now - at < silence);
         self.moved_for_clients_at.retain(|_, &mut at| now - at < REST_AFTER_A_REPORT);
         let mut plan = Plan::new(placement, placement.roster.visited_takers(now));
         for (name, &(reported, _)) in &placement.reports {
-            let is_there =
-                |it: &TenantRecord| it.server == reported && matches!(it.life, Life::Attached(_));
+            let is_there = |it: &Tenant| it.server() == reported && it.is_at_rest();
             if placement.tenants.get(name).is_some_and(is_there)
                 && placement.roster.is_well_but_reported(reported, now)
                 && !self.moved_for_clients_at.contains_key(name)
@@ -103,7 +103,7 @@ impl Balancer {
 
     /// The moves that even out the load, if it is time for any.
     pub(crate) fn rebalancing_moves(&mut self, placement: &Placement, now: Instant) -> Vec<Move> {
-        let (roster, patience) = (&placement.roster, placement.timing.rebalance);
+        let (roster, patience) = (&placement.roster, placement.policy.timing.rebalance);
         let settled = roster.takers(now).filter(|&id| roster.has_been_well(id, patience, now));
         // Otherwise it would refill a server that tenants have just left for their clients' sake.
         let settled = settled.filter(|&id| !roster.is_missed(id, now));
@@ -117,7 +117,7 @@ impl Balancer {
         } else {
             self.moved_at.retain(|_, &mut at| now - at < patience * REST_FACTOR);
             while plan.moves.len() < MOVES_TO_REBALANCE
-                && let Some(lightest) = plan.lightest()
+                && let Some(lightest) = plan.scheduler.pick(|_| true)
                 && plan.level(lightest, |name| !self.moved_at.contains_key(name))
             {}
             self.moved_at.extend(plan.moves.iter().map(|it| (it.tenant.clone(), now)));
@@ -129,12 +129,13 @@ impl Balancer {
 
 impl<'a> Plan<'a> {
     fn new(placement: &'a Placement, takers: impl Iterator<Item = ServerId>) -> Self {
-        let weights = takers.map(|id| (id, placement.roster.burden(id).weight)).collect();
-        Plan { placement, weights, moves: Vec::new(), chosen: BTreeSet::new() }
+        let scheduler = Scheduler::among(&placement.roster, takers);
+        Plan { placement, scheduler, moves: Vec::new(), chosen: BTreeSet::new() }
     }
 
     fn drain(&mut self, id: ServerId) {
         let mut tenants: Vec<_> = self.placement.owned.get(&id).into_iter().flatten().collect();
+        tenants.retain(|(name, _)| self.placement.tenants[*name].is_movable());
         tenants.sort_by_key(|&(_, &weight)| Reverse(weight));
         for (name, _) in tenants {
             if !self.has_room() {
@@ -149,8 +150,8 @@ impl<'a> Plan<'a> {
     /// Brings back what is pinned to the server, and then its share. False if it has all that.
     fn fill(&mut self, id: ServerId) -> bool {
         let before = self.moves.len();
-        for (name, record) in &self.placement.tenants {
-            let is_away = record.pin == Some(id) && record.server != id && record.life.is_wanted();
+        for (name, tenant) in &self.placement.tenants {
+            let is_away = tenant.pin == Some(id) && tenant.server() != id && tenant.is_movable();
             let may_come = is_away && self.placement.may_have_room(name, id);
             if may_come && self.has_room() && !self.chosen.contains(name) {
                 self.choose(name, id);
@@ -162,17 +163,17 @@ impl<'a> Plan<'a> {
 
     /// Chooses a tenant for `to` from the heaviest server that can spare one. False if none can.
     fn level(&mut self, to: ServerId, may_move: impl Fn(&TenantName) -> bool) -> bool {
-        let (placement, own) = (self.placement, self.weights[&to]);
+        let (placement, own) = (self.placement, self.scheduler.weights()[&to]);
         let mut donors: Vec<_> =
-            self.weights.iter().map(|(&id, &weight)| (Reverse(weight), id)).collect();
+            self.scheduler.weights().iter().map(|(&id, &weight)| (Reverse(weight), id)).collect();
         donors.retain(|&(Reverse(weight), _)| weight > own + self.share_of_mean(SMALL_GAP));
         donors.sort();
         let spare = |(Reverse(weight), id)| {
             let fits = |&(name, &of_tenant): &(&TenantName, &Weight)| {
-                let record = &placement.tenants[name];
+                let tenant = &placement.tenants[name];
                 2 * of_tenant <= weight - own
-                    && record.pin.is_none()
-                    && matches!(record.life, Life::Attached(_))
+                    && tenant.pin.is_none()
+                    && tenant.is_at_rest()
                     && !self.chosen.contains(name)
                     && placement.may_have_room(name, to)
                     && may_move(name)
@@ -184,14 +185,13 @@ impl<'a> Plan<'a> {
     }
 
     fn choose(&mut self, name: &'a TenantName, to: ServerId) {
-        let (record, weight) = (&self.placement.tenants[name], self.placement.weight(name));
-        self.weights.entry(record.server).and_modify(|total| *total -= weight);
-        self.weights.entry(to).and_modify(|total| *total += weight);
+        let tenant = &self.placement.tenants[name];
+        self.scheduler.note_move(tenant.server(), to, self.placement.weight(name));
         self.moves.push(Move {
             tenant: name.clone(),
             to,
-            generation: record.generation,
-            pin: record.pin,
+            generation: tenant.generation(),
+            pin: tenant.pin,
         });
         self.chosen.insert(name);
     }
@@ -200,21 +200,19 @@ impl<'a> Plan<'a> {
         self.moves.len() < MOVES_FOR_AN_OPERATOR
     }
 
-    fn lightest(&self) -> Option<ServerId> {
-        self.weights.iter().min_by_key(|&(_, &weight)| weight).map(|(&id, _)| id)
-    }
-
     fn lightest_for(&self, name: &TenantName) -> Option<ServerId> {
-        let open = self.weights.iter().filter(|&(&id, _)| self.placement.may_have_room(name, id));
-        open.min_by_key(|&(_, &weight)| weight).map(|(&id, _)| id)
+        self.scheduler.pick(|id| self.placement.may_have_room(name, id))
     }
 
     fn gap(&self) -> Weight {
-        self.weights.values().max().unwrap_or(&0) - self.weights.values().min().unwrap_or(&0)
+        self.scheduler.weights().values().max().unwrap_or(&0)
+            - self.scheduler.weights().values().min().unwrap_or(&0)
     }
 
     fn share_of_mean(&self, hundredths: Weight) -> Weight {
-        self.weights.values().sum::<Weight>() / self.weights.len().max(1) as Weight * hundredths
+        self.scheduler.weights().values().sum::<Weight>()
+            / self.scheduler.weights().len().max(1) as Weight
+            * hundredths
             / 100
     }
 }
@@ -226,9 +224,12 @@ impl Placement {
         Move { tenant, to, generation, pin }: &Move,
         now: Instant,
     ) -> bool {
-        let record =
-            self.wanted(tenant).ok().filter(|it| (it.generation, it.pin) == (*generation, *pin));
-        let record = record.cloned().filter(|_| self.roster.takers(now).any(|id| id == *to));
-        record.map(|record| self.transfer(tenant, record, *to)).is_some()
+        let is_unchanged = |it: &Tenant| it.generation() == *generation && it.pin == *pin;
+        let is_due = self.movable(tenant).is_ok_and(is_unchanged)
+            && self.roster.takers(now).any(|id| id == *to);
+        if is_due {
+            self.apply(tenant, Event::Moved { to: *to, is_planned: true }, now);
+        }
+        is_due
     }
 }

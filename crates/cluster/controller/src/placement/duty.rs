@@ -5,7 +5,7 @@ use tidewell_types::{Error, ServerId};
 use tokio::time::Instant;
 
 use super::Placement;
-use crate::records::TenantRecord;
+use crate::tenant::{Event, Tenant};
 
 impl Placement {
     /// Wants a server without tenants. That is refused if they, or the next new one, would have
@@ -42,25 +42,35 @@ impl Placement {
         Ok(())
     }
 
-    /// Whether a server may be stopped: its tenants are served elsewhere, and it has let go of them,
-    /// which is what sends their clients on. The records may be old, so one that is in touch must
-    /// have told this leader what it holds.
+    /// Whether a server may be stopped. The records may be old, so it must have told this leader
+    /// what it holds (S9).
     pub(crate) fn is_drained(&self, id: ServerId, now: Instant) -> Result<bool, Error> {
+        Ok(self.has_nothing_on_record(id, now)? && self.roster.session(id).is_some())
+    }
+
+    /// Whether a server has let go of all its known tenants, which is what sends their clients on.
+    /// One that is out of touch cannot say so, but it serves nothing once its successors have opened.
+    fn has_nothing_on_record(&self, id: ServerId, now: Instant) -> Result<bool, Error> {
         if self.roster.duty(id).is_some_and(|duty| duty != Duty::Draining) {
             return Err(Error::conflict(format!(
                 "another request has ended the drain of server {id}"
             )));
         }
-        let must_let_go = |record: &TenantRecord| record.former.iter().any(|&(it, _)| it == id);
-        let mut unfinished = self.unfinished().filter_map(|name| self.record(name));
-        let mut may_hold_any = || !self.roster.has_registered(id) || unfinished.any(must_let_go);
+        let is_in_touch = self.roster.is_in_touch(id, now);
+        let may_hold = |tenant: &Tenant| {
+            let has_no_successor = tenant.is_between_owners() && tenant.obstacle().is_none();
+            tenant.former_servers().any(|it| it == id) && (is_in_touch || has_no_successor)
+        };
         Ok(self.roster.burden(id).tenants == 0
-            && !(self.roster.is_in_touch(id, now) && may_hold_any()))
+            && !self.unfinished().any(|name| may_hold(&self.tenants[name])))
     }
 
-    /// Wants a server to have its share now, and the tenants that are pinned to it.
+    /// Wants a server to have its share now, and the tenants that are pinned to it. That readmits
+    /// a removed server if it is still running.
     pub(crate) fn fill(&mut self, id: ServerId, now: Instant) -> Result<(), Error> {
-        self.roster.check_registered(id)?;
+        if !self.roster.is_running(id, now) {
+            self.roster.check_registered(id)?;
+        }
         self.roster.set_duty(id, Duty::Filling);
         self.roster.forget_misses(id, now);
         Ok(())
@@ -73,20 +83,20 @@ impl Placement {
         }
     }
 
-    /// Forgets a server if it is drained, and says whether it was.
+    /// Forgets a server if it is drained, and says whether it was. A dead server can tell this
+    /// leader nothing, and must still be removable, so for one that is out of touch the records do.
     pub(crate) fn remove_if_drained(&mut self, id: ServerId, now: Instant) -> Result<bool, Error> {
-        if !self.is_drained(id, now)? {
+        let is_empty = match self.roster.is_in_touch(id, now) {
+            true => self.is_drained(id, now)?,
+            false => self.has_nothing_on_record(id, now)?,
+        };
+        if !is_empty {
             return Ok(false);
         }
-        let names_it = |record: &TenantRecord| {
-            record.pin == Some(id) || record.former.iter().any(|&(former, _)| former == id)
-        };
-        let stale = self.tenants.iter().filter(|(_, record)| names_it(record));
-        let stale: Vec<_> = stale.map(|(name, record)| (name.clone(), record.clone())).collect();
-        for (name, mut record) in stale {
-            record.pin.take_if(|pin| *pin == id);
-            record.former.retain(|&(former, _)| former != id);
-            self.put(&name, record);
+        let names_it = |it: &Tenant| it.pin == Some(id) || it.former_servers().any(|it| it == id);
+        let stale = self.tenants.iter().filter(|(_, tenant)| names_it(tenant));
+        for name in Vec::from_iter(stale.map(|(name, _)| name.clone())) {
+            self.apply(&name, Event::ServerRemoved(id), now);
         }
         self.roster.set_duty(id, Duty::Removed);
         Ok(true)

@@ -17,6 +17,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::Placement;
+use crate::scheduler::Scheduler;
+use crate::tenant::Event;
 use crate::weight::Weight;
 
 const BATCH: usize = 1024;
@@ -33,7 +35,7 @@ impl Placement {
             failed.keys().chain(&diskless).filter_map(|id| self.owned.get(id)).flatten().collect();
         stranded.retain(|&(name, _)| {
             self.crash_loops_left.get(name).is_none_or(|&(left, _)| left < MOST_CRASH_LOOPS_LEFT)
-                || !self.roster.is_in_crash_loop(self.tenants[name].server, now)
+                || !self.roster.is_in_crash_loop(self.tenants[name].server(), now)
         });
         stranded.sort_by_key(|&(_, &weight)| Reverse(weight));
         let batch = stranded.into_iter().take(BATCH).map(|(name, &weight)| (name.clone(), weight));
@@ -42,20 +44,22 @@ impl Placement {
         let mut taken: BTreeMap<_, Weight> = self.roster.takers(now).map(|id| (id, 0)).collect();
         let total: Weight = batch.iter().map(|(_, weight)| weight).sum();
         let enough = 2 * total / taken.len().max(1) as Weight;
+        let mut scheduler = Scheduler::among(&self.roster, self.roster.takers(now));
         let mut moved = 0;
         for (name, weight) in batch {
-            let with_room = taken.iter().filter(|&(_, &taken)| taken < enough).map(|(&id, _)| id);
-            let lightest = with_room.min_by_key(|&id| self.roster.burden(id).weight);
+            let within_share = scheduler.pick(|id| taken[&id] < enough);
             // If every server that is well is drained, the tenants wait for a fill.
-            let Some(survivor) = lightest.or_else(|| self.roster.lightest_taker(now)) else {
-                break;
-            };
+            let Some(survivor) = within_share.or_else(|| scheduler.pick(|_| true)) else { break };
+            let from = self.tenants[&name].server();
+            scheduler.note_move(from, survivor, weight);
             taken.entry(survivor).and_modify(|taken| *taken += weight);
-            if self.roster.is_in_crash_loop(self.tenants[&name].server, now) {
+            if self.roster.is_in_crash_loop(from, now) {
                 let (left, at) = self.crash_loops_left.entry(name.clone()).or_insert((0, now));
                 (*left, *at) = (*left + 1, now);
             }
-            self.transfer(&name, self.tenants[&name].clone(), survivor);
+            // An owner that still takes calls can report its end, which spares the revocation.
+            let is_planned = self.roster.is_in_touch(from, now);
+            self.apply(&name, Event::Moved { to: survivor, is_planned }, now);
             moved += 1;
         }
         if moved > 0 {

@@ -7,7 +7,6 @@ use tidewell_protocol::survey::{MOST_TENANTS, Survey, SurveyQuery, TenantLoad};
 use tidewell_types::TenantName;
 
 use super::Placement;
-use crate::records::Life;
 use crate::weight::Weight;
 
 impl Placement {
@@ -36,15 +35,15 @@ impl Placement {
     }
 
     fn describe(&self, name: &TenantName) -> TenantLoad {
-        let record = &self.tenants[name];
-        let load = self.loads.get(&record.server).and_then(|loads| loads.get(name));
+        let tenant = &self.tenants[name];
+        let load = self.loads.get(&tenant.server()).and_then(|loads| loads.get(name));
         let Load { reads_per_second, ingest_kb_per_second, stored_mb } =
             load.copied().unwrap_or_default();
         TenantLoad {
             tenant: name.clone(),
-            server: record.server,
-            generation: record.generation,
-            attached: matches!(record.life, Life::Attached(_)),
+            server: tenant.server(),
+            generation: tenant.generation(),
+            attached: tenant.is_at_rest(),
             reads_per_second,
             ingest_kb_per_second,
             stored_mb,

@@ -1,0 +1,165 @@
+//! Deletion, undelete and restore, as a user sees them (rules 11 and 16).
+//!
+//! An attach drops the log that is not durable, so a request is first checked against a mere read
+//! of the head. Only one that passes becomes a job, which checks it again after its attach.
+
+use tidewell_protocol::control::Obstacle;
+use tidewell_types::{Error, TenantName};
+use tokio::time::Instant;
+
+use crate::lifecycle::Lifecycle;
+use crate::lookup::{Reading, is_vacant};
+use crate::placement::Placement;
+use crate::tenant::{Expected, Job, JobId, Request, Retirement, Tenant, obstacle_error};
+
+/// How a request for a change has ended, unless it was refused.
+pub(crate) enum Changed {
+    Done(Option<Retirement>),
+    /// It has changed nothing, and must be sent again with this.
+    MustName(Expected),
+}
+
+enum Decision {
+    WaitFor(JobId),
+    MustName(Expected),
+}
+
+impl Lifecycle {
+    /// Answers once the change is committed.
+    pub(crate) async fn change(
+        &self,
+        name: &TenantName,
+        request: &Request,
+        named: Option<&Expected>,
+        deadline: Instant,
+    ) -> Result<Changed, Error> {
+        let decision = loop {
+            let earlier = self.ledger.wait_for(name, deadline, |placement| {
+                if let Some(earlier) = earlier_job(placement, name, request, named) {
+                    return Ok(Some(Some(earlier)));
+                }
+                placement.call_off_blocked_job(name, Instant::now());
+                Ok(placement.is_ready_for_job(name).then_some(None))
+            });
+            if let Some(decision) = earlier.await? {
+                break decision;
+            }
+            let reading = self.read_head(name, deadline).await?;
+            let decision = self.ledger.with(|it| self.decide(it, name, request, named, reading));
+            if let Some(decision) = decision.await?? {
+                break decision;
+            }
+        };
+        Ok(match decision {
+            Decision::WaitFor(job) => Changed::Done(self.wait_for_job(name, job, deadline).await??),
+            Decision::MustName(expected) => Changed::MustName(expected),
+        })
+    }
+
+    /// What a change must name now. During a job that is what the job has named, so that a user who
+    /// has lost it can still wait for the job.
+    pub(crate) async fn expectation(&self, name: &TenantName) -> Result<Expected, Error> {
+        let running = self.ledger.with(|it| Some(it.tenant(name)?.job()?.expected.clone())).await?;
+        if let Some(expected) = running.filter(|it| *it != Expected::Any) {
+            return Ok(expected);
+        }
+        let reading = self.read_head(name, Instant::now() + self.timing.operation).await?;
+        match self.ledger.with(|placement| with_known_damage(placement, name, reading)).await? {
+            Ok(head) => Ok(Expected::Version(head.map_or(0, |head| head.version))),
+            Err(Obstacle::Corrupt { etag, .. }) => Ok(Expected::Corrupt(etag)),
+            Err(obstacle) => Err(obstacle_error(&obstacle)),
+        }
+    }
+
+    /// Begins the job if `reading` allows it. `None` if the name has to settle first.
+    fn decide(
+        &self,
+        placement: &mut Placement,
+        name: &TenantName,
+        request: &Request,
+        named: Option<&Expected>,
+        reading: Reading,
+    ) -> Result<Option<Decision>, Error> {
+        if let Some(earlier) = earlier_job(placement, name, request, named) {
+            return Ok(Some(earlier));
+        }
+        let is_tombstone = matches!(&reading, Ok(Some(head)) if head.incarnation.is_none());
+        if !placement.is_ready_for_job(name) || is_tombstone && !is_vacant(&reading) {
+            return Ok(None);
+        }
+        let present = match with_known_damage(placement, name, reading) {
+            Err(Obstacle::Corrupt { etag, .. }) if request.is_forced() => {
+                check_forced(placement.tenant(name), name, request, named, &etag)?;
+                Expected::Corrupt(etag)
+            }
+            Err(Obstacle::Corrupt { why, .. }) => {
+                let advice = "only force deletes such a tenant, or restores it";
+                return Err(Error::corrupt(format!("{why}; {advice}")));
+            }
+            Err(obstacle) => return Err(obstacle_error(&obstacle)),
+            Ok(_) if matches!(named, Some(Expected::Corrupt(_))) => {
+                return Err(Error::conflict(format!("the index of {name} is no longer corrupt")));
+            }
+            Ok(head) => {
+                let present = Expected::Version(head.as_ref().map_or(0, |head| head.version));
+                let expected = named.unwrap_or(&present);
+                let unix_ms = placement.unix_ms();
+                request.plan(name, expected, head.as_ref(), self.timing.grace, unix_ms)?;
+                present
+            }
+        };
+        if named != Some(&present) {
+            return Ok(Some(Decision::MustName(present)));
+        }
+        let job = placement.begin_job(name, request.clone(), present, Instant::now())?;
+        Ok(Some(Decision::WaitFor(job)))
+    }
+}
+
+/// Finds the job that a request repeats: one that is running, or the last one if it succeeded.
+fn earlier_job(
+    placement: &Placement,
+    name: &TenantName,
+    request: &Request,
+    named: Option<&Expected>,
+) -> Option<Decision> {
+    let tenant = placement.tenant(name)?;
+    let running = tenant.job().filter(|job| job.request == *request);
+    let Some(named) = named else {
+        return running.map(|job| Decision::MustName(job.expected.clone()));
+    };
+    // Keys that are put back can bring an old version or ETag back, and make the name corrupt.
+    let succeeded =
+        tenant.finished_job().filter(|it| it.result.is_ok() && tenant.obstacle().is_none());
+    let is_same = |job: &&Job| job.request == *request && job.expected == *named;
+    let job = running.into_iter().chain(succeeded.map(|it| &it.job)).find(is_same)?;
+    Some(Decision::WaitFor(job.id))
+}
+
+/// A read looks only at the root, so it misses damage to the chunks that an attach has found.
+fn with_known_damage(placement: &Placement, name: &TenantName, reading: Reading) -> Reading {
+    match placement.tenant(name).and_then(Tenant::obstacle) {
+        Some(damage @ Obstacle::Corrupt { .. }) if reading.is_ok() => Err(damage.clone()),
+        _ => reading,
+    }
+}
+
+fn check_forced(
+    tenant: Option<&Tenant>,
+    name: &TenantName,
+    request: &Request,
+    named: Option<&Expected>,
+    etag: &str,
+) -> Result<(), Error> {
+    if matches!(named, Some(Expected::Corrupt(named)) if named != etag) {
+        return Err(Error::conflict(format!("the index of {name} has changed since the request")));
+    }
+    // A user who names incarnation 0 found no route, and means whichever tenant is corrupt.
+    if let &Request::Delete { incarnation: Some(meant), .. } = request
+        && let Some(known) = tenant.and_then(Tenant::incarnation)
+        && (1..known.0).contains(&meant.0)
+    {
+        return Err(Error::conflict(format!("{name} is now incarnation {known}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! Begins what users ask for: changes to a name, and moves.
+
+use tidewell_protocol::http::{CreateTenant, Migrate, Route};
+use tidewell_types::{Error, TenantName};
+use tokio::time::Instant;
+
+use super::Placement;
+use crate::tenant::{Event, Expected, Job, JobId, Request, Retirement, Tenant};
+
+impl Placement {
+    /// Begins a creation if the name seems vacant, and returns the creation that is under way.
+    pub(crate) fn create(
+        &mut self,
+        name: &TenantName,
+        request: &CreateTenant,
+        now: Instant,
+    ) -> Result<Option<JobId>, Error> {
+        request.server.map(|server| self.roster.check_registered(server)).transpose()?;
+        self.check_sound(name)?;
+        if self.seems_vacant(name) {
+            request.server.map(|server| self.roster.check_open(server)).transpose()?;
+            self.first_server(None, now).ok_or_else(no_open_server)?;
+            self.set_pin(name, request.server);
+            self.begin_job(name, Request::Create(request.settings), Expected::Any, now)?;
+        }
+        Ok(self.tenants[name].job().filter(|job| job.is_creation()).map(|job| job.id))
+    }
+
+    /// Begins a change to a name that is ready for one.
+    pub(crate) fn begin_job(
+        &mut self,
+        name: &TenantName,
+        request: Request,
+        expected: Expected,
+        now: Instant,
+    ) -> Result<JobId, Error> {
+        let server = self.tenant(name).and_then(Tenant::placed_on);
+        server.or_else(|| self.first_server(None, now)).ok_or_else(no_open_server)?;
+        let manner =
+            if matches!(expected, Expected::Corrupt(_)) { "by force" } else { "on request" };
+        tracing::info!(tenant = %name, ?request, ?expected, "{} {manner}", request.activity());
+        let id = JobId(self.random.u64(..));
+        self.apply(name, Event::Requested(Job { id, request, expected }), now);
+        Ok(id)
+    }
+
+    pub(crate) fn is_ready_for_job(&self, name: &TenantName) -> bool {
+        self.tenant(name).is_none_or(Tenant::is_ready_for_job)
+    }
+
+    /// Drops the name's job if no server has room for it, since it could hold up others for ever.
+    pub(crate) fn call_off_blocked_job(&mut self, name: &TenantName, now: Instant) {
+        if self.tenant(name).is_some_and(|it| it.job().is_some() && it.obstacle().is_some()) {
+            let why = Error::conflict(format!("another request to change {name} has taken over"));
+            self.apply(name, Event::CalledOff(why), now);
+        }
+    }
+
+    /// How a job has ended, or `None` while it is running.
+    pub(crate) fn job_result(
+        &self,
+        name: &TenantName,
+        id: JobId,
+    ) -> Option<Result<Option<Retirement>, Error>> {
+        let tenant = self.tenant(name)?;
+        if tenant.job().is_some_and(|job| job.id == id) {
+            return None;
+        }
+        let forgotten = || Err(Error::unavailable(format!("{name} has been changed again since")));
+        let finished = tenant.finished_job().filter(|it| it.job.id == id);
+        Some(finished.map_or_else(forgotten, |it| it.result.clone()))
+    }
+
+    /// Fails unless the tenant can move there. Returns the owner that must hand it over, if any.
+    pub(crate) fn prepare_move(
+        &self,
+        name: &TenantName,
+        &Migrate { server: target, force }: &Migrate,
+        now: Instant,
+    ) -> Result<Option<Route>, Error> {
+        let is_there = self.movable(name)?.server() == target;
+        self.roster.check_open(target)?;
+        if !self.roster.is_in_touch(target, now) {
+            return Err(Error::unavailable(format!("server {target} is out of touch")));
+        }
+        if !is_there && self.roster.is_too_stalled_to_take(target, now) {
+            return Err(Error::unavailable(format!("the disk of server {target} has stalled")));
+        }
+        let owner = self.served_route(name).map(|answer| answer.route);
+        Ok(owner.filter(|it| !force && !is_there && self.roster.is_in_touch(it.server, now)))
+    }
+
+    /// Wants the tenant on a server, and pins it there.
+    pub(crate) fn migrate(
+        &mut self,
+        name: &TenantName,
+        request: &Migrate,
+        now: Instant,
+    ) -> Result<(), Error> {
+        let is_there = self.movable(name)?.server() == request.server;
+        self.roster.check_open(request.server)?;
+        self.set_pin(name, Some(request.server));
+        if !is_there {
+            self.apply(name, Event::Moved { to: request.server, is_planned: true }, now);
+        }
+        Ok(())
+    }
+
+    pub(super) fn movable(&self, name: &TenantName) -> Result<&Tenant, Error> {
+        self.tenant(name).filter(|it| it.is_movable()).ok_or_else(|| self.explain_delay(name))
+    }
+}
+
+fn no_open_server() -> Error {
+    Error::unavailable("no server has registered yet, or every one is drained")
+}

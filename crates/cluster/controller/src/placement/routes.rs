@@ -1,0 +1,118 @@
+//! What clients are told of where tenants are.
+
+use std::collections::BTreeSet;
+
+use tidewell_protocol::control::Obstacle;
+use tidewell_protocol::http::{DeletedTenant, Route, RouteAnswer};
+use tidewell_types::{Error, ServerId, TenantName};
+use tokio::time::Instant;
+
+use super::Placement;
+use crate::tenant::{Owner, Tenant, TenantState, obstacle_error};
+
+impl Placement {
+    /// Whether the name has no tenant as far as the leader knows. Only a read can confirm that.
+    pub(crate) fn seems_vacant(&self, name: &TenantName) -> bool {
+        self.tenant(name).is_none_or(|tenant| tenant.tombstone().is_some())
+    }
+
+    /// Fails if the last attach or read of the name found it corrupt.
+    pub(crate) fn check_sound(&self, name: &TenantName) -> Result<(), Error> {
+        match self.tenant(name).and_then(Tenant::obstacle) {
+            Some(damage @ Obstacle::Corrupt { .. }) => Err(obstacle_error(damage)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The route to the tenant's owner, or to the server that is about to be that.
+    pub(crate) fn route(&self, name: &TenantName) -> Option<RouteAnswer> {
+        let tenant = self.tenant(name)?;
+        self.route_to(name, tenant.serving_owner().unwrap_or(tenant.newest()))
+    }
+
+    /// The route, unless the tenant has no owner that answers.
+    pub(crate) fn served_route(&self, name: &TenantName) -> Option<RouteAnswer> {
+        self.route_to(name, self.tenant(name)?.serving_owner()?)
+    }
+
+    /// The route, if this leader has checked the owner and is neither moving nor changing it.
+    pub(crate) fn settled_route(&self, name: &TenantName) -> Option<Route> {
+        let is_settled = matches!(self.tenant(name)?.state(), TenantState::Serving { .. });
+        Some(self.route(name).filter(|_| is_settled)?.route)
+    }
+
+    fn route_to(&self, name: &TenantName, owner: Owner) -> Option<RouteAnswer> {
+        let tenant = self.tenant(name)?;
+        let run = self.roster.record(owner.server)?;
+        let route = Route {
+            tenant: name.clone(),
+            incarnation: tenant.incarnation()?,
+            generation: owner.generation,
+            server: owner.server,
+            address: run.address.clone(),
+            url: run.url.clone(),
+        };
+        Some(RouteAnswer { route, unconfirmed: tenant.is_unconfirmed() })
+    }
+
+    /// Every route, in order of name.
+    pub(crate) fn routes(&self) -> Vec<Route> {
+        self.tenants.keys().filter_map(|name| Some(self.route(name)?.route)).collect()
+    }
+
+    /// Every deleted tenant that is within its grace period, in order of name.
+    pub(crate) fn deleted_tenants(&self) -> Vec<DeletedTenant> {
+        let unix_ms = self.unix_ms();
+        let describe = |(name, tenant): (&TenantName, &Tenant)| {
+            let mut retired = tenant.tombstone()?.retired.clone();
+            retired.retain(|it| it.expires_unix_ms > unix_ms);
+            retired.sort_by_key(|it| it.index);
+            (!retired.is_empty()).then(|| DeletedTenant { tenant: name.clone(), retired })
+        };
+        self.tenants.iter().filter_map(describe).collect()
+    }
+
+    pub(crate) fn unconfirmed_count(&self) -> usize {
+        self.tenants.values().filter(|tenant| tenant.is_unconfirmed()).count()
+    }
+
+    /// Notes that a client looks for the `wanted` tenants, and cannot reach the `missed` servers.
+    pub(crate) fn note_misses(
+        &mut self,
+        missed: &BTreeSet<ServerId>,
+        wanted: &[TenantName],
+        now: Instant,
+    ) {
+        for name in wanted {
+            let Some(owner) = self.tenant(name).and_then(Tenant::placed_on) else { continue };
+            self.roster.note_lookup(owner, now);
+            if missed.contains(&owner) {
+                self.roster.note_miss(owner, now);
+                self.reports.insert(name.clone(), (owner, now));
+            }
+        }
+    }
+
+    /// Says what a name is waiting for.
+    pub(crate) fn explain_delay(&self, name: &TenantName) -> Error {
+        if let Err(damage) = self.check_sound(name) {
+            return damage;
+        }
+        let tenant = self.tenant(name);
+        let state = match tenant.and_then(|it| Some((it, it.placed_on()?))) {
+            Some((tenant, id)) => match tenant.job() {
+                Some(job) => format!("server {id} is still {} {name}", job.request.activity()),
+                None if tenant.is_at_rest() => {
+                    format!("tenant {name} is not served by server {id} at the moment")
+                }
+                None => format!("tenant {name} is still attaching to server {id}"),
+            },
+            None => format!("tenant {name} is still being looked for in the store"),
+        };
+        let obstacle = tenant.and_then(Tenant::obstacle).map(obstacle_error);
+        Error::unavailable(match obstacle.as_ref().or(tenant.and_then(Tenant::last_failure)) {
+            Some(failure) => format!("{state} ({failure})"),
+            None => state,
+        })
+    }
+}

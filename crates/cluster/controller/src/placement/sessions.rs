@@ -1,0 +1,141 @@
+//! Takes in registrations and heartbeats.
+//!
+//! A leader cannot tell that its records are old, so every registration mends them from what the
+//! server holds. With good records that changes nothing.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use tidewell_protocol::control::{
+    Admission, Attach, Heartbeat, HeartbeatReply, Load, Register, Renewal, Session,
+};
+use tidewell_types::{Error, Receipt, ServerId, TenantName};
+use tokio::time::Instant;
+
+use super::Placement;
+use crate::tenant::{Action, Event, Owner};
+use crate::weight::{IDLE, weigh};
+
+impl Placement {
+    /// Starts a session, and gives a new generation to each of the server's tenants that it lacks.
+    pub(crate) fn register(&mut self, run: &Register, now: Instant) -> Result<Admission, Error> {
+        if let Some(why) = self.objection_to(run) {
+            return Ok(Admission::Refused { why });
+        }
+        let offered = Session(self.random.u64(..));
+        let session = self.roster.register(run, offered, now)?;
+        // A duplicate of the last registration finds its session, and its claims are out of date.
+        if session == offered {
+            self.take_claims(run, now);
+            self.take_receipts(&run.receipts, now);
+        }
+        Ok(Admission::Admitted { session, attach: self.pending_attaches(run.server, now) })
+    }
+
+    fn objection_to(&self, Register { cluster, store, .. }: &Register) -> Option<String> {
+        let own = self.policy.cluster_id;
+        let named = self.policy.store.as_deref().filter(|url| !url.is_empty());
+        match named.map(|url| url.trim_end_matches('/')) {
+            Some(right) if right != store.trim_end_matches('/') => {
+                Some(format!("{store} is not the cluster's bucket, which is {right}"))
+            }
+            _ => (*cluster != own).then(|| {
+                format!("the server has --cluster-id {cluster}, and the controller has {own}")
+            }),
+        }
+    }
+
+    fn take_claims(&mut self, run: &Register, now: Instant) {
+        let server = run.server;
+        let mut held = HashMap::new();
+        for it in &run.holding {
+            let owner = Owner { server, generation: it.generation };
+            self.apply(&it.tenant, Event::Held { owner, incarnation: it.incarnation }, now);
+            held.insert(&it.tenant, owner);
+        }
+        if held.is_empty() {
+            self.note_start(server, now);
+        }
+        let owned = self.owned.get(&server).into_iter().flat_map(|owned| owned.keys());
+        let handing_over = self
+            .unfinished
+            .iter()
+            .filter(|&name| self.tenants[name].predecessor().is_some_and(|it| it.server == server));
+        let names: Vec<_> = owned.chain(handing_over).cloned().collect();
+        for name in &names {
+            let tenant = &self.tenants[name];
+            let (expected, loss) = match tenant.predecessor().filter(|it| it.server == server) {
+                Some(owner) => (owner, Event::Ended { owner, had_opened: false }),
+                None => (tenant.newest(), Event::Moved { to: server, is_planned: false }),
+            };
+            if held.get(name) != Some(&expected) {
+                self.apply(name, loss, now);
+            }
+        }
+        self.leases.reset(server);
+        for name in &names {
+            let holder = self.tenants[name].lease_holder().filter(|it| it.server == server);
+            self.leases.note_change(name, None, holder);
+        }
+    }
+
+    fn take_receipts(&mut self, receipts: &[(TenantName, Receipt)], now: Instant) {
+        for (name, receipt) in receipts {
+            let tenant = self.tenants.get_mut(name);
+            if tenant.as_ref().is_some_and(|it| it.receipts().contains(receipt)) {
+                continue;
+            }
+            if tenant.is_some_and(|it| it.advance_receipt(*receipt)) {
+                self.unsaved.queue_receipt(name);
+            } else {
+                self.apply(name, Event::Receipt(*receipt), now);
+            }
+        }
+    }
+
+    fn pending_attaches(&self, server: ServerId, now: Instant) -> Vec<Attach> {
+        let mut owned: Vec<_> = self.owned.get(&server).into_iter().flatten().collect();
+        owned.sort_by_key(|&(_, &weight)| Reverse(weight));
+        let order = |(name, _): (&TenantName, _)| {
+            let call = self.next_call(name, now)?;
+            let Action::Attach { session, purpose, force } = call.action else { return None };
+            let receipts = self.tenants[name].receipts();
+            let generation = call.generation;
+            Some(Attach { tenant: name.clone(), generation, session, purpose, receipts, force })
+        };
+        owned.into_iter().filter_map(order).collect()
+    }
+
+    /// Notes that a server is alive and what it reports, and renews its leases.
+    pub(crate) fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Instant) -> HeartbeatReply {
+        let server = heartbeat.server;
+        if !self.roster.hear(heartbeat, now) {
+            return HeartbeatReply::Unregistered;
+        }
+        self.take_receipts(&heartbeat.receipts, now);
+        for ended in &heartbeat.ended {
+            let owner = Owner { server, generation: ended.generation };
+            self.apply(&ended.tenant, Event::Ended { owner, had_opened: ended.had_opened }, now);
+        }
+        for &(ref name, generation) in &heartbeat.checked {
+            self.apply(name, Event::Checked(Owner { server, generation }), now);
+        }
+        if let Some(loads) = heartbeat.health.as_ref().and_then(|it| it.loads.as_deref()) {
+            self.reweigh(server, loads);
+        }
+        let (serial, changes) = self.leases.changes_since(server, heartbeat.serial);
+        let try_store = self.roster.wants_store_tried(now);
+        HeartbeatReply::Renewed(Renewal { serial, changes, try_store, unix_ms: self.unix_ms() })
+    }
+
+    fn reweigh(&mut self, server: ServerId, loads: &[(TenantName, Load)]) {
+        let loads: HashMap<_, _> = loads.iter().cloned().collect();
+        for (name, weight) in self.owned.entry(server).or_default() {
+            self.roster.remove_tenant(server, *weight);
+            // Half of the old weight stays, so that one calm or busy moment decides nothing.
+            *weight = weight.midpoint(loads.get(name).map_or(IDLE, |&load| weigh(load)));
+            self.roster.add_tenant(server, *weight);
+        }
+        self.loads.insert(server, loads);
+    }
+}

@@ -1,0 +1,140 @@
+//! Makes the calls and the revocations that the names' states ask for.
+//!
+//! Each name has at most one call under way. The call is repeated for as long as the state asks for
+//! it, and dropped as soon as the state asks for another, so a frozen server holds up nothing that
+//! has moved on. The loop remembers nothing that matters.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_protocol::control::{Obstacle, Outcome};
+use tidewell_types::{Error, ServerId, TenantName};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ledger::Ledger;
+use crate::metrics::Metrics;
+use crate::placement::Placement;
+use crate::revoker::Revoker;
+use crate::servers::Servers;
+use crate::tenant::{Action, Call, Event, obstacle_error};
+
+/// How often to look for servers that have fallen silent or come back.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+const FIRST_RETRY: Duration = Duration::from_millis(5);
+const SLOWEST_RETRY: Duration = Duration::from_secs(2);
+const CALLS_PER_SERVER: usize = 256;
+/// Purges are slow and nobody is waiting, so they queue apart from the other calls.
+const PURGES_PER_SERVER: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct Reconciler {
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) servers: Servers,
+    pub(crate) revoker: Arc<Revoker>,
+    pub(crate) metrics: Arc<Metrics>,
+}
+
+impl Reconciler {
+    /// Runs until the ledger is closed. Dropping it ends every call.
+    pub(crate) async fn run(&self) -> Result<(), Error> {
+        let mut under_way: HashMap<TenantName, (Call, AbortOnDropHandle<_>)> = HashMap::new();
+        let mut lanes: HashMap<(ServerId, bool), Arc<Semaphore>> = HashMap::new();
+        let mut revoking = JoinSet::new();
+        let mut review = interval(REVIEW_INTERVAL);
+        review.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let touched = tokio::select! {
+                biased;
+                _ = review.tick() => {
+                    // A state may ask again for the very call whose task has just ended.
+                    under_way.retain(|_, (_, task)| !task.is_finished());
+                    while revoking.try_join_next().is_some() {}
+                    None
+                }
+                names = self.ledger.touched() => Some(Vec::from_iter(names)),
+            };
+            let plan = self.ledger.with(|placement| {
+                let now = Instant::now();
+                let mut names = touched.unwrap_or_else(|| self.review(placement, now));
+                names.sort_by_cached_key(|name| Reverse(placement.weight(name)));
+                names.iter().for_each(|name| placement.hand_over_if_stuck(name, now));
+                let revocations = placement.make_revocations(&names, now);
+                let with_call = |name| (placement.next_call(&name, now), name);
+                (revocations, Vec::from_iter(names.into_iter().map(with_call)))
+            });
+            let (revocations, calls) = plan.await?;
+            for revocation in revocations {
+                revoking.spawn(self.revoker.clone().carry_out(revocation));
+            }
+            for (call, name) in calls {
+                let Some(call) = call else {
+                    under_way.remove(&name);
+                    continue;
+                };
+                if under_way.get(&name).is_none_or(|(current, _)| *current != call) {
+                    let is_purge = call.action == Action::Purge;
+                    let width = if is_purge { PURGES_PER_SERVER } else { CALLS_PER_SERVER };
+                    let lane = lanes.entry((call.run.server, is_purge));
+                    let lane = lane.or_insert_with(|| Arc::new(Semaphore::new(width))).clone();
+                    let task = tokio::spawn(self.clone().repeat(name.clone(), call.clone(), lane));
+                    under_way.insert(name, (call, AbortOnDropHandle::new(task)));
+                }
+            }
+        }
+    }
+
+    /// Does what has become due, and returns every name that has work left.
+    fn review(&self, placement: &mut Placement, now: Instant) -> Vec<TenantName> {
+        self.metrics.failed_over.inc_by(placement.fail_over(now) as u64);
+        placement.review(now);
+        placement.unfinished().cloned().collect()
+    }
+
+    /// Makes a call again and again, until the name no longer asks for it.
+    async fn repeat(self, name: TenantName, call: Call, lane: Arc<Semaphore>) -> Result<(), Error> {
+        let mut pause = FIRST_RETRY;
+        let mut has_warned = false;
+        loop {
+            let permit = lane.acquire().await;
+            // This also checks that the controller still leads, as a change demands (rule 11).
+            let details = self.ledger.without_waiting(|placement| {
+                placement.next_call(&name, Instant::now()).filter(|wanted| *wanted == call)?;
+                Some((placement.tenant(&name)?.receipts(), placement.unix_ms()))
+            });
+            let Some((receipts, unix_ms)) = details? else { return Ok(()) };
+            let answer = self.servers.call(&name, &call, &receipts, unix_ms).await;
+            drop(permit);
+            self.metrics.calls.inc();
+            let failure = match &answer {
+                Ok(Outcome::Blocked(obstacle)) => Some(obstacle_error(obstacle)),
+                answer => answer.as_ref().err().cloned(),
+            };
+            if let Some(why) = failure {
+                self.metrics.failed_calls.inc();
+                if !has_warned {
+                    let Call { action, run, .. } = &call;
+                    tracing::warn!(tenant = %name, ?action, server = %run.server, "{why}");
+                    has_warned = true;
+                }
+            }
+            self.ledger.without_waiting(|placement| {
+                let now = Instant::now();
+                if matches!(answer, Ok(Outcome::Blocked(Obstacle::NoRoom { .. }))) {
+                    placement.note_lack_of_room(&name, call.run.server, now);
+                }
+                let event = match &answer {
+                    Ok(outcome) => Event::Answered { call: &call, tested: &receipts, outcome },
+                    Err(why) => Event::Failed(why.clone()),
+                };
+                placement.apply(&name, event, now);
+            })?;
+            sleep(pause).await;
+            pause = SLOWEST_RETRY.min(pause * 2);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The bucket scan, which rebuilds records that were lost or set back (rule 12).
+//!
+//! No answer depends on it, since a name that is asked for is read anyway. It makes the lists of
+//! tenants complete, and finds the tombstones that were never purged.
+
+use std::time::Duration;
+
+use tidewell_types::{Error, TenantName};
+use tokio::time::{Instant, sleep};
+
+use crate::lifecycle::Lifecycle;
+use crate::roster::{Roster, Run};
+
+const RETRY: Duration = Duration::from_millis(50);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// The daily reads leave nine tenths of the lookups' budget to users.
+const DAILY_READ_PAUSE: Duration = Duration::from_millis(100);
+
+impl Lifecycle {
+    /// Scans at the start of a term, and then daily. Owners check the heads of their own tenants.
+    pub(crate) async fn keep_scanning(&self) -> Result<(), Error> {
+        loop {
+            let names = self.list_names().await?;
+            let unknown = self.ledger.with(|placement| placement.discover(&names)).await?;
+            if unknown > 0 {
+                tracing::warn!(names = unknown, "the bucket has indexes that the records lack");
+            }
+            sleep(DAY).await;
+            for name in &names {
+                if self.ledger.with(|placement| placement.seems_vacant(name)).await? {
+                    _ = self.confirm_vacant(name, Instant::now() + self.timing.operation).await;
+                    sleep(DAILY_READ_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// Tries one server after another until it works.
+    async fn list_names(&self) -> Result<Vec<TenantName>, Error> {
+        let mut turn = 0;
+        loop {
+            let run = self.ledger.with(|it| it.roster().errand_run(turn, Instant::now())).await?;
+            if let Ok(run) = run
+                && let Ok(names) = self.while_in_touch(&run, self.servers.scan(&run)).await
+            {
+                return Ok(names);
+            }
+            turn += 1;
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Waits for a call that may take long, until its server falls out of touch or restarts. A
+    /// machine that loses power closes no connection, and may be back before it seems ill.
+    pub(crate) async fn while_in_touch<T>(
+        &self,
+        run: &Run,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let is_running = |roster: &Roster| {
+            roster.may_take_calls(run.server, Instant::now())
+                && roster.run(run.server).as_ref() == Some(run)
+        };
+        let lost = async {
+            while self.ledger.without_waiting(|placement| is_running(placement.roster()))? {
+                sleep(RETRY).await;
+            }
+            Err(Error::unavailable(format!("server {} is out of touch", run.server)))
+        };
+        tokio::select! {
+            biased;
+            answer = call => answer,
+            lost = lost => lost,
+        }
+    }
+}

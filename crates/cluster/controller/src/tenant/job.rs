@@ -1,0 +1,164 @@
+//! A change that a user has asked for, and what it means for a given head.
+
+use std::time::Duration;
+
+use tidewell_protocol::control::{Change, Head, Purpose, RestoreSource};
+use tidewell_types::{Error, Incarnation, Lsn, TenantName, TenantSettings};
+
+/// The most retired indexes that an index lists. Knowing it here spares a needless stop of the owner.
+const MOST_RETIRED_INDEXES: usize = 64;
+
+/// Tells the jobs of one term apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct JobId(pub(crate) u64);
+
+/// A request that is being carried out. It outlasts the HTTP request, but not the leader's term.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Job {
+    pub(crate) id: JobId,
+    pub(crate) request: Request,
+    pub(crate) expected: Expected,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Request {
+    Create(TenantSettings),
+    Delete { incarnation: Option<Incarnation>, purge: bool, force: bool },
+    Undelete { index: Option<u64> },
+    Restore { source: RestoreSource, force: bool },
+}
+
+/// The head that a request is meant for (rule 16).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Expected {
+    /// Any head. Only a creation has this, since it replaces no tenant.
+    Any,
+    Version(u64),
+    /// A corrupt head with this ETag, which is to be replaced by force (rule 15).
+    Corrupt(String),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct FinishedJob {
+    pub(crate) job: Job,
+    pub(crate) result: Result<Option<Retirement>, Error>,
+}
+
+/// What a change has kept of the tenant that it replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Retirement {
+    pub(crate) lsn: Lsn,
+    pub(crate) expires_unix_ms: u64,
+}
+
+impl Retirement {
+    /// What the commit from `before` to `after` has retired, if anything.
+    pub(super) fn between(before: &Head, after: &Head) -> Option<Retirement> {
+        let new = after.retired.iter().find(|it| !before.retired.contains(it))?;
+        Some(Retirement { lsn: before.durable_lsn, expires_unix_ms: new.expires_unix_ms })
+    }
+}
+
+impl Job {
+    pub(super) fn purpose(&self) -> Purpose {
+        match self.request {
+            Request::Delete { .. } => Purpose::Remove,
+            _ => Purpose::Replace,
+        }
+    }
+
+    /// The ETag for a forced attach.
+    pub(super) fn forced_etag(&self) -> Option<&String> {
+        match &self.expected {
+            Expected::Corrupt(etag) => Some(etag),
+            Expected::Any | Expected::Version(_) => None,
+        }
+    }
+
+    pub(crate) fn is_creation(&self) -> bool {
+        matches!(self.request, Request::Create(_))
+    }
+}
+
+impl Request {
+    pub(crate) fn is_forced(&self) -> bool {
+        matches!(self, Request::Delete { force: true, .. } | Request::Restore { force: true, .. })
+    }
+
+    /// What the leader is doing, for its log and for users who wait in vain.
+    pub(crate) fn activity(&self) -> &'static str {
+        match self {
+            Request::Create(_) => "creating",
+            Request::Delete { .. } => "deleting",
+            Request::Undelete { .. } => "undeleting",
+            Request::Restore { .. } => "restoring",
+        }
+    }
+
+    /// The change that carries the request out, or the reason to refuse it.
+    ///
+    /// It is asked twice: of a head that was only read, so that a bad request disturbs no owner,
+    /// and then of the attach index, which decides.
+    pub(crate) fn plan(
+        &self,
+        name: &TenantName,
+        expected: &Expected,
+        head: Option<&Head>,
+        grace: Duration,
+        unix_ms: u64,
+    ) -> Result<Change, Error> {
+        let grace_ms = u64::try_from(grace.as_millis()).unwrap_or(u64::MAX);
+        let live = head.and_then(|head| head.incarnation);
+        let retired = head.iter().flat_map(|head| &head.retired);
+        let kept: Vec<u64> =
+            retired.filter(|it| it.expires_unix_ms > unix_ms).map(|it| it.index).collect();
+        let change = match (self, live) {
+            (Request::Create(_) | Request::Undelete { .. }, Some(_)) => {
+                return Err(Error::conflict(format!("tenant {name} exists")));
+            }
+            (&Request::Create(settings), None) => Change::Create(settings),
+            (&Request::Undelete { index }, None) => {
+                let fitting = kept.iter().filter(|&&it| index.is_none_or(|index| index == it));
+                Change::Undelete { index: *fitting.max().ok_or_else(|| not_kept(name, index))? }
+            }
+            (Request::Delete { .. }, _) if matches!(expected, Expected::Corrupt(_)) => {
+                Change::Delete { grace_ms: None }
+            }
+            (&Request::Delete { purge, .. }, None) if !purge || kept.is_empty() => {
+                return Err(Error::no_such_tenant(format!("there is no tenant {name}")));
+            }
+            (&Request::Delete { incarnation: Some(meant), .. }, Some(live)) if meant != live => {
+                return Err(Error::conflict(format!(
+                    "{name} is incarnation {live}, not {meant}; delete again to remove that"
+                )));
+            }
+            (&Request::Delete { purge, .. }, _) => {
+                Change::Delete { grace_ms: (!purge && grace_ms > 0).then_some(grace_ms) }
+            }
+            (Request::Restore { source, .. }, _) => {
+                Change::Restore { source: source.clone(), grace_ms }
+            }
+        };
+        let version = head.map_or(0, |head| head.version);
+        if let &Expected::Version(expected) = expected
+            && expected != version
+        {
+            return Err(Error::conflict(format!("{name} has version {version}, not {expected}")));
+        }
+        let retires = live.is_some() && change != Change::Delete { grace_ms: None };
+        if retires && kept.len() >= MOST_RETIRED_INDEXES {
+            return Err(Error::conflict(format!(
+                "{name} already keeps {MOST_RETIRED_INDEXES} earlier states; \
+                 wait until one expires, or delete it with purge"
+            )));
+        }
+        Ok(change)
+    }
+}
+
+fn not_kept(name: &TenantName, index: Option<u64>) -> Error {
+    Error::no_such_tenant(match index {
+        Some(index) => format!("{name} has no retired index {index} within its grace period"),
+        None => format!("there is no deleted tenant {name} within its grace period"),
+    })
+}

@@ -1,0 +1,499 @@
+//! The transitions of a name's state. Nothing here does I/O, reads a clock or chooses a server.
+
+use std::mem;
+
+use tidewell_protocol::control::{Change, Head, Obstacle, Outcome};
+use tidewell_types::{Error, Generation, Incarnation, Receipt, ServerId, TenantName};
+use tokio::time::Instant;
+
+use super::TenantState::{
+    Attaching, Committing, Deleted, Fencing, Purging, Serving, Stopping, Unchecked, Unknown,
+};
+use super::{
+    Action, Call, FinishedJob, Goal, Job, Owner, Predecessor, Request, Retirement, Takeover,
+    Tenant, Tombstone, obstacle_error,
+};
+use crate::config::Timing;
+
+/// One sweep follows the tombstone. Another, much later, finds the writes that were still under way.
+const SWEEPS: u8 = 2;
+const HOUR_MS: u64 = 3_600_000;
+/// A tombstone that has borrowers is purged this often (A9).
+const BORROWED_PURGE_PERIOD_MS: u64 = 7 * 24 * HOUR_MS;
+
+/// Something that has happened to a name.
+#[derive(Clone, Debug)]
+pub(crate) enum Event<'a> {
+    /// A user has asked for a change, and the name is ready for it.
+    Requested(Job),
+    /// The job is to be dropped with this error, because its attach is blocked.
+    CalledOff(Error),
+    /// It is to be attached to this server. Its owner hands it over if that `is_planned`.
+    Moved { to: ServerId, is_planned: bool },
+    /// A server that registers says that it has this attachment.
+    Held { owner: Owner, incarnation: Incarnation },
+    /// A server has checked this attachment (S2).
+    Checked(Owner),
+    /// A server no longer has this attachment.
+    Ended { owner: Owner, had_opened: bool },
+    /// A server has reported a receipt.
+    Receipt(Receipt),
+    /// A server has answered a call, which carried these receipts.
+    Answered { call: &'a Call, tested: &'a [Receipt], outcome: &'a Outcome },
+    /// A call has settled nothing.
+    Failed(Error),
+    /// A read on behalf of a user has found this head, or failed for an obstacle.
+    Read(Result<&'a Head, &'a Obstacle>),
+    /// The leader has begun to rely on a revocation of every lower generation.
+    Revoked,
+    /// A revocation has become effective, or the name's alarm has rung.
+    Tick,
+    /// An operator has removed this server.
+    ServerRemoved(ServerId),
+}
+
+/// What a transition may depend on, apart from the name's own state.
+pub(crate) struct Context<'a> {
+    pub(crate) name: &'a TenantName,
+    pub(crate) timing: &'a Timing,
+    pub(crate) now: Instant,
+    pub(crate) unix_ms: u64,
+    /// The highest generation of the name that an effective revocation covers (S5).
+    pub(crate) revoked: Option<Generation>,
+    /// Gives the server for a name that has none.
+    pub(crate) first_server: &'a dyn Fn() -> Option<ServerId>,
+}
+
+impl Tenant {
+    /// Takes in one event.
+    pub(crate) fn step(&mut self, event: Event<'_>, context: &Context<'_>) {
+        match event {
+            Event::Requested(job) => self.begin(job, context),
+            Event::CalledOff(why) => self.forget_state(why),
+            Event::Moved { to, is_planned } => self.attach_again(to, is_planned, context),
+            Event::Held { owner, incarnation } => self.held(owner, incarnation, context),
+            Event::Checked(owner) => {
+                if let Unchecked { incarnation } = self.state
+                    && owner == self.newest()
+                {
+                    self.state = Serving { incarnation };
+                }
+            }
+            Event::Ended { owner, had_opened } => {
+                self.note_end(owner, had_opened.then_some(owner.generation), context);
+            }
+            Event::Receipt(receipt) => self.receipts.add(receipt),
+            Event::Answered { call, tested, outcome } => {
+                self.answered(call, tested, outcome, context);
+            }
+            Event::Failed(why) => {
+                self.set_obstacle(None);
+                self.last_failure = Some(why);
+            }
+            Event::Read(found) => self.doubt_tombstone(found, context),
+            Event::Revoked => self.drop_predecessor(|_| true),
+            Event::Tick => self.ring_alarm(context),
+            Event::ServerRemoved(server) => {
+                self.pin.take_if(|pin| *pin == server);
+                self.former.retain(|&(former, _)| former != server);
+                self.drop_predecessor(|it| it.server == server);
+            }
+        }
+        self.open_if_fenced(context);
+    }
+
+    fn begin(&mut self, job: Job, context: &Context<'_>) {
+        let is_forced = job.forced_etag().is_some();
+        if let Serving { incarnation } = self.state
+            && !is_forced
+        {
+            self.state = Stopping { incarnation, job: Box::new(job) };
+            return;
+        }
+        if is_forced {
+            // This is above any generation that the bucket has lost (rule 15).
+            self.generation = self.generation.max(Generation(context.unix_ms));
+        }
+        let expects_no_owner = self.placed_on().is_none() && !is_forced;
+        self.attach_anywhere(Goal::Change(job), expects_no_owner, context);
+    }
+
+    fn attach_anywhere(&mut self, goal: Goal, expects_no_owner: bool, context: &Context<'_>) {
+        let server = self.placed_on().or_else(context.first_server).unwrap_or(self.server);
+        let mut takeover = Takeover::new(goal);
+        takeover.expects_no_owner = expects_no_owner;
+        self.attach(server, takeover);
+    }
+
+    /// Orders an attach in a new generation.
+    fn attach(&mut self, server: ServerId, takeover: Box<Takeover>) {
+        if server != self.server {
+            self.dismiss_owner();
+        }
+        let proven = self.receipts.all().iter().map(|it| it.generation).max();
+        let highest = self.generation.max(proven.unwrap_or_default());
+        self.generation = Generation(highest.0.saturating_add(1));
+        self.server = server;
+        self.state = Attaching(takeover);
+        self.last_failure = None;
+    }
+
+    /// Replaces the newest attachment with one on `to` that has the same goal.
+    fn attach_again(&mut self, to: ServerId, is_planned: bool, context: &Context<'_>) {
+        let is_forced = self.job().and_then(Job::forced_etag).is_some();
+        let mut takeover = match &self.state {
+            &Unchecked { incarnation } | &Serving { incarnation } => {
+                let is_checked = !self.is_unconfirmed();
+                let mut takeover = Takeover::new(Goal::Serve { incarnation, is_checked });
+                takeover.predecessor = Some(Predecessor { owner: self.newest(), is_checked });
+                takeover
+            }
+            Attaching(takeover) | Fencing { takeover, .. } if !is_forced => {
+                let expects_no_owner =
+                    takeover.expects_no_owner && matches!(self.state, Attaching(_));
+                let earlier = Takeover::clone(takeover);
+                Box::new(Takeover { expects_no_owner, obstacle: None, has_ended: false, ..earlier })
+            }
+            Stopping { job, .. } => Takeover::new(Goal::Change(Job::clone(job))),
+            // The next attach either finds the change or takes its number (rule 11). A forced
+            // attach cannot be repeated, since it may have replaced the head that it named.
+            Attaching(_) | Fencing { .. } | Committing { .. } => {
+                self.finish_job(Err(interrupted(context.name)));
+                Takeover::new(Goal::Settle)
+            }
+            Purging { .. } => {
+                Box::new(Takeover { expects_no_owner: true, ..*Takeover::new(Goal::Settle) })
+            }
+            Unknown { .. } | Deleted(_) => return,
+        };
+        // An owner that was already handing over goes on, whatever has happened to its successor.
+        let has_failed = |it: &Predecessor| !is_planned && it.owner == self.newest();
+        takeover.predecessor.take_if(|it| it.owner.server == to || has_failed(it));
+        self.attach(to, takeover);
+    }
+
+    /// Notes that the newest attachment, if there is one, must be told to let go.
+    fn dismiss_owner(&mut self) {
+        if !matches!(self.state, Unknown { .. } | Deleted(_)) {
+            self.add_former(self.newest());
+        }
+    }
+
+    fn add_former(&mut self, Owner { server, generation }: Owner) {
+        match self.former.iter_mut().find(|(former, _)| *former == server) {
+            Some((_, known)) => *known = generation.max(*known),
+            None => self.former.push((server, generation)),
+        }
+    }
+
+    /// Drops the job, and has the head read.
+    fn forget_state(&mut self, why: Error) {
+        self.finish_job(Err(why));
+        self.dismiss_owner();
+        self.state = Unknown { obstacle: None };
+    }
+
+    fn finish_job(&mut self, result: Result<Option<Retirement>, Error>) {
+        if let Some(job) = self.job().cloned() {
+            self.finished_job = Some(Box::new(FinishedJob { job, result }));
+        }
+    }
+
+    /// Takes a server's word for a tenant, unless the leader knows of a later attachment.
+    ///
+    /// A generation on record may never have reached the bucket, and a leader with older records
+    /// may since have given it to another server or tenant. The server's has opened, so it counts.
+    fn held(&mut self, owner: Owner, incarnation: Incarnation, context: &Context<'_>) {
+        let is_hearsay = self.is_unconfirmed() || matches!(self.state, Unknown { .. });
+        if owner.generation > self.generation || owner.generation == self.generation && is_hearsay {
+            self.forget_state(interrupted(context.name));
+            self.former.retain(|&(former, _)| former != owner.server);
+            self.server = owner.server;
+            self.generation = owner.generation;
+            self.state = Unchecked { incarnation };
+        } else if self.placed_on() != Some(owner.server) {
+            self.add_former(owner);
+        }
+    }
+
+    /// Notes that a server has no attachment up to `owner`'s generation.
+    fn note_end(&mut self, owner: Owner, opened: Option<Generation>, context: &Context<'_>) {
+        let has_ended = |it: Owner| it.server == owner.server && it.generation <= owner.generation;
+        self.ended = self.ended.max(opened);
+        self.drop_predecessor(has_ended);
+        if !has_ended(self.newest()) {
+            return;
+        }
+        if let Attaching(takeover) = &mut self.state {
+            takeover.has_ended = true;
+        } else {
+            self.generation = owner.generation;
+            self.attach_again(self.server, false, context);
+        }
+    }
+
+    fn drop_predecessor(&mut self, is_meant: impl Fn(Owner) -> bool) {
+        if let Attaching(takeover) | Fencing { takeover, .. } = &mut self.state {
+            takeover.predecessor.take_if(|it| is_meant(it.owner));
+        }
+    }
+
+    fn set_obstacle(&mut self, found: Option<Obstacle>) {
+        match &mut self.state {
+            Unknown { obstacle } => *obstacle = found,
+            Attaching(takeover) => {
+                if matches!(found, Some(Obstacle::NoRoom { .. })) {
+                    takeover.refused_by = Some(self.server);
+                }
+                takeover.obstacle = found;
+            }
+            _ => {}
+        }
+    }
+
+    fn answered(
+        &mut self,
+        call: &Call,
+        tested: &[Receipt],
+        outcome: &Outcome,
+        context: &Context<'_>,
+    ) {
+        let asked = Owner { server: call.run.server, generation: call.generation };
+        let is_attached = matches!(self.state, Attaching(_) | Fencing { .. } | Serving { .. });
+        self.last_failure = None;
+        match (&call.action, outcome) {
+            (action, &Outcome::Ended { opened }) => {
+                if *action == Action::Detach {
+                    self.former.retain(|&former| former != (asked.server, asked.generation));
+                }
+                self.note_end(asked, opened, context);
+            }
+            _ if call.generation != self.generation => {}
+            (Action::Inspect, _) if self.placed_on().is_none() => {
+                self.inspected(tested, outcome, context);
+            }
+            _ if asked != self.newest() => {}
+            (Action::Attach { .. }, _) if is_attached => {
+                self.attach_answered(tested, outcome, context);
+            }
+            (Action::Stop { .. }, Outcome::Refused { code, message }) => {
+                self.stop_refused(Error { code: *code, message: message.clone() }, context);
+            }
+            (Action::Commit { .. }, Outcome::Committed(head)) => self.committed(head, context),
+            (Action::Commit { .. }, Outcome::Refused { code, message })
+                if matches!(self.state, Committing { job: Some(_), .. }) =>
+            {
+                self.refuse_job(Error { code: *code, message: message.clone() });
+            }
+            (Action::Purge, &Outcome::Purged { is_complete }) => self.swept(is_complete, context),
+            _ => {}
+        }
+    }
+
+    fn inspected(&mut self, tested: &[Receipt], outcome: &Outcome, context: &Context<'_>) {
+        match outcome {
+            Outcome::Blocked(obstacle) => {
+                self.dismiss_owner();
+                self.state = Unknown { obstacle: Some(obstacle.clone()) };
+            }
+            Outcome::Read(None) => self.state = Deleted(Tombstone::default()),
+            Outcome::Read(Some(head)) => {
+                let is_known = self.tombstone().is_some() && !self.is_news(head);
+                self.receipts.pass(head.receipt, tested);
+                if is_known {
+                    return;
+                }
+                self.forget_state(interrupted(context.name));
+                self.generation = self.generation.max(head.receipt.generation);
+                if head.is_released && head.incarnation.is_none() {
+                    // Nothing shows that this tombstone has been purged (A9).
+                    let retired = head.retired.clone();
+                    self.state = Deleted(Tombstone { retired, next_purge_unix_ms: Some(0) });
+                    self.pin = None;
+                } else if (context.first_server)().is_some() {
+                    let serve = |incarnation| Goal::Serve { incarnation, is_checked: false };
+                    let goal = head.incarnation.map_or(Goal::Settle, serve);
+                    self.attach_anywhere(goal, head.is_released, context);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A user's read may be older than the leader's knowledge, so it only has the head read again.
+    fn doubt_tombstone(&mut self, found: Result<&Head, &Obstacle>, context: &Context<'_>) {
+        if self.tombstone().is_some() && found.ok().is_none_or(|head| self.is_news(head)) {
+            self.forget_state(interrupted(context.name));
+        }
+        if let (Unknown { obstacle }, Err(found)) = (&mut self.state, found) {
+            *obstacle = Some(found.clone());
+        }
+    }
+
+    fn is_news(&self, head: &Head) -> bool {
+        let order = |receipt: Receipt| (receipt.generation, receipt.number);
+        self.receipts.latest.is_none_or(|latest| order(head.receipt) > order(latest))
+    }
+
+    fn attach_answered(&mut self, tested: &[Receipt], outcome: &Outcome, context: &Context<'_>) {
+        let expects_no_owner = matches!(&self.state, Attaching(it) if it.expects_no_owner);
+        match outcome {
+            Outcome::Attached { head, replaced_released } => {
+                // A forced attach has tested nothing, and only its commit voids the receipts.
+                let is_forced = self.job().and_then(Job::forced_etag).is_some();
+                self.receipts.pass(head.receipt, if is_forced { &[] } else { tested });
+                self.attached(head, *replaced_released, context);
+            }
+            // The name may have an owner that has yet to register, which must not be displaced.
+            Outcome::Superseded { .. } if expects_no_owner => {
+                self.finish_job(Err(interrupted(context.name)));
+                self.state = Unknown { obstacle: None };
+                self.pin = None;
+            }
+            &Outcome::Superseded { stored } => {
+                self.generation = self.generation.max(stored);
+                self.attach_again(self.server, false, context);
+            }
+            Outcome::Contended => {
+                if let Attaching(takeover) = &mut self.state {
+                    takeover.predecessor = None;
+                    takeover.expects_no_owner = false;
+                    takeover.obstacle = None;
+                    takeover.refused_by = None;
+                }
+            }
+            Outcome::Blocked(_) if !matches!(self.state, Attaching(_)) => {
+                self.attach_again(self.server, false, context);
+            }
+            Outcome::Blocked(obstacle) => {
+                if self.job().is_some() && !matches!(obstacle, Obstacle::NoRoom { .. }) {
+                    self.forget_state(obstacle_error(obstacle));
+                }
+                self.set_obstacle(Some(obstacle.clone()));
+            }
+            Outcome::Refused { code, message } if self.job().is_some() => {
+                self.refuse_job(Error { code: *code, message: message.clone() });
+            }
+            _ => {}
+        }
+    }
+
+    fn attached(&mut self, head: &Head, replaced_released: bool, context: &Context<'_>) {
+        let Attaching(takeover) = &self.state else { return };
+        let mut takeover = takeover.clone();
+        takeover.expects_no_owner = replaced_released;
+        takeover.obstacle = None;
+        takeover.refused_by = None;
+        if !matches!(takeover.goal, Goal::Change(_)) {
+            let serve = |incarnation| Goal::Serve { incarnation, is_checked: true };
+            takeover.goal = head.incarnation.map_or(Goal::Settle, serve);
+        }
+        let has_ended = takeover.has_ended;
+        self.state = Fencing { takeover, head: Box::new(head.clone()), since: context.now };
+        if has_ended {
+            self.attach_again(self.server, false, context);
+        }
+    }
+
+    /// Gives the attachment its lease or its change, once no earlier owner can answer (S6).
+    fn open_if_fenced(&mut self, context: &Context<'_>) {
+        let Fencing { takeover, head, .. } = &self.state else { return };
+        let previous = Some(self.previous());
+        let is_fenced =
+            takeover.expects_no_owner || self.ended == previous || context.revoked >= previous;
+        if !is_fenced || self.has_receipts_to_test() {
+            return;
+        }
+        let head = head.clone();
+        if let Some(job) = self.job().cloned() {
+            let Context { name, timing, unix_ms, .. } = *context;
+            let may_serve = matches!(job.request, Request::Create(_) | Request::Undelete { .. });
+            match job.request.plan(name, &job.expected, Some(&head), timing.grace, unix_ms) {
+                Ok(change) => {
+                    self.state = Committing { change, head, job: Some(Box::new(job)) };
+                    return;
+                }
+                Err(_) if job.is_creation() => self.finish_job(Ok(None)),
+                Err(why) if head.incarnation.is_some() && !may_serve => {
+                    return self.refuse_job(why);
+                }
+                Err(why) => self.finish_job(Err(why)),
+            }
+        }
+        self.state = match head.incarnation {
+            Some(incarnation) => Serving { incarnation },
+            None => Committing { change: Change::Release, head, job: None },
+        };
+    }
+
+    /// Ends a job whose attachment can serve nothing, and attaches the name as it is.
+    fn refuse_job(&mut self, why: Error) {
+        self.finish_job(Err(why));
+        self.attach(self.server, Takeover::new(Goal::Settle));
+    }
+
+    fn stop_refused(&mut self, why: Error, context: &Context<'_>) {
+        let Stopping { incarnation, ref job } = self.state else { return };
+        if job.request.is_forced() {
+            self.attach_again(self.server, false, context);
+        } else {
+            self.finish_job(Err(why));
+            self.state = Serving { incarnation };
+        }
+    }
+
+    fn committed(&mut self, after: &Head, context: &Context<'_>) {
+        let Committing { head: before, .. } = &self.state else { return };
+        let retirement = Retirement::between(before, after);
+        if self.job().and_then(Job::forced_etag).is_some() {
+            self.receipts.untested.retain(|it| it.generation > self.generation);
+        }
+        self.receipts.add(after.receipt);
+        self.finish_job(Ok(retirement));
+        if let Some(incarnation) = after.incarnation {
+            self.state = Serving { incarnation };
+            return;
+        }
+        // An index that has outlived its grace has been kept by the server's clock (R4).
+        let now_ms = context.unix_ms;
+        let expiries = after.retired.iter().map(|it| it.expires_unix_ms);
+        let expiries = expiries.map(|at| if at > now_ms { at } else { now_ms + HOUR_MS });
+        let weekly = after.has_borrowers.then_some(now_ms + BORROWED_PURGE_PERIOD_MS);
+        let next_purge_unix_ms = expiries.chain(weekly).min();
+        let tombstone = Tombstone { retired: after.retired.clone(), next_purge_unix_ms };
+        self.state = Purging { tombstone, sweeps_left: SWEEPS, rests_until_unix_ms: None };
+        self.pin = None;
+    }
+
+    fn swept(&mut self, is_complete: bool, context: &Context<'_>) {
+        let Purging { tombstone, sweeps_left, rests_until_unix_ms: rest @ None } = &mut self.state
+        else {
+            return;
+        };
+        if *sweeps_left > 1 || !is_complete {
+            *sweeps_left = 1;
+            *rest = Some(context.unix_ms + context.timing.second_purge.as_millis() as u64);
+        } else {
+            let tombstone = mem::take(tombstone);
+            self.dismiss_owner();
+            self.state = Deleted(tombstone);
+        }
+    }
+
+    fn ring_alarm(&mut self, context: &Context<'_>) {
+        if self.alarm_unix_ms().is_none_or(|at| at > context.unix_ms) {
+            return;
+        }
+        if let Purging { rests_until_unix_ms, .. } = &mut self.state {
+            *rests_until_unix_ms = None;
+        } else if (context.first_server)().is_some() {
+            self.attach_anywhere(Goal::Settle, true, context);
+        }
+    }
+}
+
+fn interrupted(name: &TenantName) -> Error {
+    Error::unavailable(format!(
+        "the change to {name} was interrupted, and may or may not have been made; repeat the request"
+    ))
+}
