@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
@@ -54,6 +54,12 @@ pub fn announce_ready(url: &str) {
 
 pub fn size(bytes: u64) -> String {
     DecimalBytes(bytes).to_string()
+}
+
+pub fn utc_time(unix_ms: u64) -> String {
+    // The format ends with the year 9999.
+    let seconds = (unix_ms / 1000).min(253_402_300_799);
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
 }
 
 pub fn page_range(first: PageNo, last: PageNo) -> String {

@@ -16,8 +16,8 @@ use utoipa::{IntoParams, ToSchema};
 use crate::http::{
     AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, DeletedTenant, ErrorBody,
     Explanation, Flush, LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore,
-    MarkBeforeQuery, Migrate, PageQuery, Precondition, RaiseHorizon, Removed, Restore, Route,
-    RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, Undelete, VersionQuery,
+    MarkBeforeQuery, Migrate, NameVersion, PageQuery, Precondition, RaiseHorizon, Removed, Restore,
+    Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, Undelete, VersionQuery,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -60,8 +60,8 @@ fn tenants(api: &mut Api) {
         .takes::<Migrate>().answers::<TenantState>();
     api.add(Get, "/v1/deleted-tenants", "listDeleted", "The tenants that can be undeleted")
         .lists::<DeletedTenant>();
-    api.add(Get, "/v1/tenants/{tenant}/version", "version", "What a change to the name must name")
-        .answers::<Precondition>();
+    api.add(Get, "/v1/tenants/{tenant}/version", "version", "The version that a change must name")
+        .answers::<NameVersion>();
     api.add(Post, "/v1/tenants/{tenant}/undelete", "undelete", "Brings a deleted tenant back")
         .query::<VersionQuery>().may_take::<Undelete>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/restore", "restore", "Replaces it with a backup's copy")

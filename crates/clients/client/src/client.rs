@@ -1,14 +1,12 @@
 //! The client itself, and the calls that concern the cluster and not one tenant's owner.
 
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use reqwest::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_protocol::http::{Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus};
 use tidewell_protocol::peers::Peers;
-use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
+use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
 
 use crate::http::{Call, Http, network_for, parse_url};
@@ -36,7 +34,7 @@ use crate::tenant::{Context, Tenant};
 /// ```
 #[derive(Clone, Debug)]
 pub struct Client {
-    context: Context,
+    pub(crate) context: Context,
 }
 
 impl Client {
@@ -81,71 +79,11 @@ impl Client {
         Ok(tenant)
     }
 
-    /// Deletes a tenant and, in time, its objects.
-    ///
-    /// Each request names the incarnation, so none that comes late deletes the name's next tenant.
-    /// After a retryable error the tenant may or may not be deleted, so repeat the call.
-    /// After success, and after `no_such_tenant` too, no earlier creation can still take effect.
-    pub async fn delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
-        self.delete(name, false).await
-    }
-
-    /// Deletes a tenant even if its index cannot be read, which [`Client::delete_tenant`] refuses
-    /// as `corrupt`.
-    pub async fn force_delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
-        self.delete(name, true).await
-    }
-
-    async fn delete(&self, name: &TenantName, force: bool) -> Result<(), Error> {
-        let Context { router, backoff, .. } = &self.context;
-        let (whereabouts, meant) = (router.whereabouts(name), OnceLock::new());
-        let attempts = AtomicU32::new(0);
-        let attempt = || async {
-            attempts.fetch_add(1, Relaxed);
-            // Naming none, it waits for a deletion or a creation that is under way, and deletes only
-            // a tenant whose index is unreadable. An unconfirmed route may name an earlier tenant.
-            if meant.get().is_none()
-                && router.look_up(&whereabouts).await.is_ok()
-                && let (Some(owner), true) = whereabouts.last_answer()
-            {
-                meant.get_or_init(|| owner.route.incarnation);
-            }
-            let incarnation = meant.get().copied().unwrap_or_default();
-            let force = if force { "&force=true" } else { "" };
-            let path = format!("/v1/tenants/{name}?incarnation={incarnation}{force}");
-            match router.controllers.ask::<IgnoredAny>(&Call::new(Method::DELETE, path)).await {
-                Err(error) if error.code == ErrorCode::Conflict && meant.get().is_none() => {
-                    Err(Error::unavailable(error.message))
-                }
-                outcome => outcome,
-            }
-        };
-        let deadline = Instant::now() + self.context.work_deadline;
-        match backoff.retry(&router.controllers.name, deadline, attempt).await {
-            // An earlier attempt may have succeeded and lost its answer, if there was a tenant.
-            Err(error)
-                if error.code == ErrorCode::NoSuchTenant
-                    && attempts.into_inner() > 1
-                    && meant.get().is_some() => {}
-            outcome => drop(outcome?),
-        }
-        whereabouts.forget_owner();
-        Ok(())
-    }
-
     /// Moves a tenant, and returns its route once the new owner serves it.
     pub async fn migrate(&self, name: &TenantName, migrate: &Migrate) -> Result<Route, Error> {
         let call = Call::new(Method::POST, format!("/v1/tenants/{name}/migrate"));
         self.ask_controller::<IgnoredAny>(call.with_body(migrate)).await?;
         self.route(name).await
-    }
-
-    /// Has a tenant served from the index that it has now, even if that is an earlier version than
-    /// the cluster has known. What was durable after that version is given up for good. If that
-    /// version is a tombstone, this succeeds and the tenant is deleted.
-    pub async fn accept_rollback(&self, name: &TenantName) -> Result<(), Error> {
-        let call = Call::new(Method::POST, format!("/v1/tenants/{name}/accept-rollback"));
-        self.ask_controller::<IgnoredAny>(call).await.map(drop)
     }
 
     /// Where the controller has the tenant of that name, even if it has yet to check its records.
@@ -192,7 +130,7 @@ impl Client {
         self.ask_server::<IgnoredAny>(server, call).await.map(drop)
     }
 
-    async fn ask_controller<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
+    pub(crate) async fn ask_controller<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
         let Context { router, backoff, .. } = &self.context;
         let attempt = || router.controllers.ask(&call);
         backoff.retry(&router.controllers.name, self.context.deadline_of(&call), attempt).await

@@ -36,6 +36,7 @@
 //! thread a current-thread runtime and a `Client` of its own: clients share nothing.
 
 mod backoff;
+mod changes;
 mod client;
 mod connection;
 mod controllers;
@@ -50,6 +51,7 @@ mod routes;
 mod tenant;
 mod writer;
 
+pub use changes::DeleteOptions;
 pub use client::Client;
 pub use connection::{Connection, ConnectionError};
 pub use options::{ClientOptions, ReadConnections};

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
     Explanation, LayerInfo, LsnAt, MarkBefore, RaiseHorizon, TenantState,
 };
-use tidewell_types::{Error, Generation, Lsn, Mark, PageNo, TenantSettings};
+use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark, PageNo, TenantSettings};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::http::Call;
@@ -51,8 +51,15 @@ impl Tenant {
 
     /// Replaces the tenant's settings. A delayed copy of the request cannot undo a later change.
     pub async fn set_settings(&self, settings: TenantSettings) -> Result<TenantState, Error> {
-        // The owner redirects this to its present ticket, which is good for one change.
-        self.ask_for_state(self.call(Method::POST, "/settings?ticket=0").with_body(&settings)).await
+        let deadline = Instant::now() + self.context.work_deadline;
+        loop {
+            // The owner redirects this to the present version, which another change may then take.
+            let call = self.call(Method::POST, "/settings").with_body(&settings);
+            match self.ask_for_state(call).await {
+                Err(why) if why.code == ErrorCode::Conflict && Instant::now() < deadline => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Deletes the tenant's objects that nothing can reach any more.

@@ -118,7 +118,7 @@ function state({ health, duty, tenants, status }) {
 function throttling({ alive, status }) {
   if (!alive || status.throttled_tenants === 0) return [];
   const reasons = status.throttled.map(
-    ({ tenant, cause, held_for_indexes }) => `${tenant}: ${THROTTLE_CAUSES[held_for_indexes ? "index_memory" : cause]}`,
+    ({ tenant, cause }) => `${tenant}: ${THROTTLE_CAUSES[cause]}`,
   );
   return make("span.pill.warn", { title: reasons.join("\n") }, `throttling ${whole(status.throttled_tenants)}`);
 }

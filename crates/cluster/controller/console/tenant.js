@@ -32,7 +32,7 @@ function showPortrait(portrait) {
     `${counted(state.layers, "layer")}, ${size(state.layer_bytes)}`,
     `keeps ${seconds === undefined ? counted(positions, "position") + minimum : duration(seconds)}`,
   ];
-  const cause = THROTTLE_CAUSES[state.held_for_indexes ? "index_memory" : state.throttled_by];
+  const cause = THROTTLE_CAUSES[state.throttled_by];
   const throttled = cause ? make("p.warn", `Its appends are being slowed: ${cause}.`) : [];
   const mark = (name, lsn, meaning) =>
     make(`div.${name}`, { title: meaning }, make("dt", name), make("dd", whole(lsn)));

@@ -56,13 +56,8 @@ impl Lifecycle {
         })
     }
 
-    /// What a change must name now. During a job that is what the job has named, so that a user who
-    /// has lost it can still wait for the job.
+    /// What a change must name now.
     pub(crate) async fn expectation(&self, name: &TenantName) -> Result<Expected, Error> {
-        let running = self.ledger.with(|it| Some(it.tenant(name)?.job()?.expected.clone())).await?;
-        if let Some(expected) = running.filter(|it| *it != Expected::Any) {
-            return Ok(expected);
-        }
         let reading = self.read_head(name, Instant::now() + self.timing.operation).await?;
         match self.ledger.with(|placement| with_known_damage(placement, name, reading)).await? {
             Ok(head) => Ok(Expected::Version(head.map_or(0, |head| head.version))),

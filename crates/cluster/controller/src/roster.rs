@@ -269,9 +269,8 @@ impl Roster {
     pub(crate) fn set_duty(&mut self, id: ServerId, duty: Duty) {
         if let Some(server) = self.servers.get_mut(&id).filter(|it| it.record.duty != duty) {
             tracing::info!(server = %id, ?duty, "a server's duty changes");
-            (server.record.duty, server.record.is_leaving) = (duty, false);
-            server.record.was_removed_unseen =
-                duty == Duty::Removed && server.registration.is_none();
+            server.record.duty = duty;
+            server.record.is_leaving = false;
             self.unsaved.insert(id);
         }
     }

@@ -5,9 +5,7 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use reqwest::{RequestBuilder, StatusCode};
+use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use tidewell_auth::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
@@ -22,7 +20,7 @@ use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
 use tidewell_protocol::wire::{Frame, GREETING, Request, Response};
 use tidewell_types::{Error, ErrorCode, Receipt, Revocation, RevocationId, ServerId, TenantName};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::health::Probed;
 use crate::lookup::Reading;

@@ -49,7 +49,7 @@ pub async fn run(Args { connect }: Args) -> Result<()> {
 /// A line for each tenant that the server names as throttled, and one for the others.
 fn throttled(ServerInfo { server, status, .. }: &ServerInfo) -> Vec<String> {
     let named = status.throttled.iter().map(|it: &ThrottledTenant| {
-        format!("\nserver {server} is throttling {}: {}", it.tenant, it.true_cause())
+        format!("\nserver {server} is throttling {}: {}", it.tenant, it.cause)
     });
     let others = status.throttled_tenants.saturating_sub(status.throttled.len() as u64);
     let others = (others > 0).then(|| format!("\nserver {server} is throttling {others} more"));

@@ -1,5 +1,6 @@
 //! `tidewell tenant`: one tenant's life. What is a single call is made here.
 
+mod changes;
 mod layers;
 mod list;
 mod lsn_at;
@@ -7,15 +8,14 @@ mod retention;
 mod show;
 
 use anyhow::Result;
-use serde_json::json;
 use tidewell_client::{Client, Tenant};
 use tidewell_protocol::http::{CreateTenant, Migrate};
-use tidewell_types::{ErrorCode, Lsn, ServerId, TenantName, TenantSettings};
+use tidewell_types::{Lsn, ServerId, TenantName, TenantSettings};
 
 use super::confirm::Confirm;
 use super::connect::Connect;
 use super::node;
-use crate::output::{Format, doing};
+use crate::output::doing;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,21 +47,12 @@ enum Action {
     List(list::Args),
     /// Shows a tenant's owner, positions and size
     Show(Name),
-    /// Deletes a tenant and, in time, its objects
-    Delete {
-        /// The tenant
-        tenant: TenantName,
-        // This frees a name that no ordinary deletion can, which is not a gain that can be
-        // measured. It is off because it destroys a tenant that a repair or a larger server might
-        // still save. Turn it on once that has been ruled out. See
-        // journal/bug-generation-fell-after-a-forced-deletion.md and
-        // journal/bug-a-tenant-without-room-could-not-be-deleted.md.
-        /// Delete it even if its index cannot be read, or fits on no server
-        #[arg(long)]
-        force: bool,
-        #[command(flatten)]
-        confirm: Confirm,
-    },
+    /// Deletes a tenant, and keeps its data for a grace period
+    Delete(changes::DeleteArgs),
+    /// Brings a deleted tenant back, within its grace period
+    Undelete(changes::UndeleteArgs),
+    /// Replaces a tenant with its copy in a backup
+    Restore(changes::RestoreArgs),
     /// Makes everything that its server holds durable
     Flush(Name),
     /// Flushes, makes images at the newest position, and collects what is below the horizon
@@ -84,13 +75,6 @@ enum Action {
         /// Do not have the old owner flush first; the writer resends what was not durable
         #[arg(long)]
         force: bool,
-        #[command(flatten)]
-        confirm: Confirm,
-    },
-    /// Serves a tenant whose index has been restored to an earlier version
-    AcceptRollback {
-        /// The tenant
-        tenant: TenantName,
         #[command(flatten)]
         confirm: Confirm,
     },
@@ -117,15 +101,9 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::List(args) => return list::run(&client, args, format).await,
         Action::Layers(name) => return layers::run(&name.at(&client), format).await,
         Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
-        Action::Delete { tenant, force, confirm } => {
-            let consequence = format!("This deletes {tenant} and all of its history, for good.");
-            confirm.ask(&consequence, tenant.as_str())?;
-            match force {
-                true => doing("deleting", client.force_delete_tenant(&tenant)).await?,
-                false => doing("deleting", client.delete_tenant(&tenant)).await?,
-            }
-            return print_deleted(format, &tenant);
-        }
+        Action::Delete(args) => return changes::delete(&client, args, format).await,
+        Action::Undelete(args) => changes::undelete(&client, args).await?,
+        Action::Restore(args) => changes::restore(&client, args).await?,
         Action::Create { tenant, server, keep } => {
             let retention = keep.retention().unwrap_or_default();
             let settings = TenantSettings { retention, ..TenantSettings::default() };
@@ -143,19 +121,6 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
             confirm.ask(&format!("{tenant} will never again be readable below {lsn}."), "yes")?;
             doing("raising the horizon", client.tenant(&tenant).raise_horizon(lsn)).await?
         }
-        Action::AcceptRollback { tenant, confirm } => {
-            let consequence =
-                format!("What {tenant} saved after its present index is lost for good.");
-            confirm.ask(&consequence, tenant.as_str())?;
-            doing("attaching", client.accept_rollback(&tenant)).await?;
-            match client.tenant(&tenant).state().await {
-                // The index had gone back to a tombstone.
-                Err(why) if why.code == ErrorCode::NoSuchTenant => {
-                    return print_deleted(format, &tenant);
-                }
-                state => state?,
-            }
-        }
         Action::Retention(args) => retention::run(&client, args).await?,
         Action::Migrate { tenant, server, force, confirm } => {
             if force {
@@ -169,10 +134,6 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         }
     };
     format.print(&state, show::describe(&state))
-}
-
-fn print_deleted(format: Format, tenant: &TenantName) -> Result<()> {
-    format.print(&json!({"tenant": tenant, "deleted": true}), format!("deleted {tenant}"))
 }
 
 impl Name {

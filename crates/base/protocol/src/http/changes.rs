@@ -65,8 +65,17 @@ pub struct Undelete {
     pub index: Option<u64>,
 }
 
-/// What a change must name: the answer to `GET /v1/tenants/T/version`, and the query of
-/// `POST /v1/tenants/T/restore`.
+/// The answer to `GET /v1/tenants/T/version`. A name that was never used has version 0.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NameVersion {
+    /// What a change must name.
+    #[serde(flatten)]
+    pub precondition: Precondition,
+    /// Whether a deletion, undelete or restore that has named this is under way.
+    pub is_changing: bool,
+}
+
+/// What a change must name, and the query of `POST /v1/tenants/T/restore`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, ToSchema)]
 pub struct Precondition {
     /// The version that the name must have, or the answer is `conflict`. A request without it is

@@ -10,7 +10,7 @@ use axum::http::header::HOST;
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use tidewell_protocol::http::{
-    DeleteQuery, Deleted, DeletedTenant, Precondition, Restore, Undelete, VersionQuery,
+    DeleteQuery, Deleted, DeletedTenant, NameVersion, Precondition, Restore, Undelete, VersionQuery,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
@@ -24,8 +24,16 @@ pub(super) async fn deleted_tenants(api: Shared) -> Answer<Vec<DeletedTenant>> {
     Ok(Json(api.lifecycle.ledger.with(|placement| placement.deleted_tenants()).await?))
 }
 
-pub(super) async fn version(api: Shared, Named(name): Named) -> Answer<Precondition> {
-    Ok(Json(precondition(api.lifecycle.expectation(&name).await?)))
+pub(super) async fn version(api: Shared, Named(name): Named) -> Answer<NameVersion> {
+    // During a job it is what the job has named, so that a user who has lost that can still wait.
+    let running = api.lifecycle.ledger.with(|it| Some(it.tenant(&name)?.job()?.expected.clone()));
+    let running = running.await?.filter(|expected| *expected != Expected::Any);
+    let is_changing = running.is_some();
+    let expected = match running {
+        Some(expected) => expected,
+        None => api.lifecycle.expectation(&name).await?,
+    };
+    Ok(Json(NameVersion { precondition: precondition(expected), is_changing }))
 }
 
 pub(super) async fn delete(

@@ -11,7 +11,7 @@ pub fn describe(state: &TenantState) -> String {
         ("server", format!("{} (generation {})", state.server, state.generation)),
         ("ingested", format!("{} (digest {})", state.ingested_lsn, state.digest)),
         ("durable", format!("{} ({} behind)", state.durable_lsn, size(state.undurable_bytes))),
-        ("throttled", state.throttle_cause().map_or("no".into(), |cause| format!("yes: {cause}"))),
+        ("throttled", state.throttled_by.map_or("no".into(), |cause| format!("yes: {cause}"))),
         ("horizon", state.horizon_lsn.to_string()),
         ("retention", retention::describe(state.settings.retention)),
         ("layers", format!("{} ({})", state.layers, size(state.layer_bytes))),

@@ -1,0 +1,81 @@
+//! `tidewell tenant delete`, `undelete` and `restore`.
+
+use anyhow::Result;
+use tidewell_client::{Client, DeleteOptions};
+use tidewell_protocol::http::{TenantState, Undelete};
+use tidewell_types::TenantName;
+
+use crate::operator::confirm::Confirm;
+use crate::output::{Format, doing, utc_time};
+
+#[derive(clap::Args)]
+pub struct DeleteArgs {
+    /// The tenant
+    tenant: TenantName,
+    /// Remove its data now, for good; this also ends the grace period of a deleted tenant
+    #[arg(long)]
+    purge: bool,
+    // This frees a name that no ordinary deletion can, which is not a gain that can be measured. It
+    // is off because it destroys a tenant that a repair might still save. Turn it on once that has
+    // been ruled out. See journal/controller-state-machine.md.
+    /// Delete it even if its index is corrupt, which cannot be undone
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    confirm: Confirm,
+}
+
+#[derive(clap::Args)]
+pub struct UndeleteArgs {
+    /// The tenant
+    tenant: TenantName,
+    /// Which of its states in `tidewell tenant list --deleted` [default: the newest]
+    #[arg(long, value_name = "NUMBER")]
+    index: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The tenant
+    tenant: TenantName,
+    /// A backup's s3://BUCKET[/PREFIX]; with --force also index:NUMBER or index:newest in the live bucket
+    #[arg(long, value_name = "SOURCE")]
+    from: String,
+    // This ends `corrupt` without the lost objects. It is off because it gives up whatever they
+    // held. Turn it on once they are known to be gone. See journal/controller-state-machine.md.
+    /// Restore it even if its index is corrupt, and give up for good what the source lacks
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    confirm: Confirm,
+}
+
+pub async fn delete(client: &Client, args: DeleteArgs, format: Format) -> Result<()> {
+    let DeleteArgs { tenant, purge, force, confirm } = args;
+    let consequence = match purge || force {
+        true => format!("This deletes {tenant} and all of its history, for good."),
+        false => format!("This deletes {tenant}. It can be undeleted until its grace period ends."),
+    };
+    confirm.ask(&consequence, tenant.as_str())?;
+    let deleting = client.delete_tenant_with(&tenant, DeleteOptions { purge, force });
+    let deleted = doing("deleting", deleting).await?;
+    let mut text = format!("deleted {tenant}");
+    if let Some((lsn, expiry)) = deleted.retired_lsn.zip(deleted.expires_unix_ms.map(utc_time)) {
+        text += &format!(
+            "\n`tidewell tenant undelete {tenant}` brings it back at {lsn} until {expiry}"
+        );
+    }
+    format.print(&deleted, text)
+}
+
+pub async fn undelete(client: &Client, args: UndeleteArgs) -> Result<TenantState> {
+    let UndeleteArgs { tenant, index } = args;
+    Ok(doing("undeleting", client.undelete_tenant_with(&tenant, Undelete { index })).await?)
+}
+
+pub async fn restore(client: &Client, args: RestoreArgs) -> Result<TenantState> {
+    let RestoreArgs { tenant, from, force, confirm } = args;
+    let consequence = format!("This stops the clients of {tenant}, and replaces it from {from}.");
+    confirm.ask(&consequence, tenant.as_str())?;
+    Ok(doing("restoring", client.restore_tenant(&tenant, &from, force)).await?)
+}
