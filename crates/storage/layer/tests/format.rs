@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use tidewell_layer::*;
-use tidewell_types::{Generation, Lsn, PAGE_BYTES, PageNo, Record, SyntheticRedo};
+use tidewell_types::{
+    Generation, Lsn, Malformed, PAGE_BYTES, PageNo, Record, SyntheticRedo, TimeRun,
+};
 
 /// A page, a position, the length of a record, and whether it is a base.
 type Shape = (u64, u64, usize, bool);
@@ -17,9 +19,14 @@ fn record(number: usize, length: usize) -> Vec<u8> {
 }
 
 fn write(id: u8, shapes: &[Shape]) -> (Layer, Table, Vec<u8>) {
+    write_dated(id, &[], shapes)
+}
+
+fn write_dated(id: u8, times: &[TimeRun], shapes: &[Shape]) -> (Layer, Table, Vec<u8>) {
     let namespace = Namespace { tenant: "t".parse().unwrap(), created: Generation(1) };
     let name = ObjectName { namespace: Arc::new(namespace), generation: Generation(1), counter: 0 };
     let (mut writer, mut file) = (LayerWriter::new(name, LayerId([id; 16])), Vec::new());
+    times.iter().for_each(|&run| writer.add_time(run));
     for (number, &(page, lsn, length, is_base)) in shapes.iter().enumerate() {
         let record = record(number, length);
         writer.add(
@@ -87,7 +94,9 @@ let number = u32::from_le_bytes(number) as usize;
 
 #[test]
 fn every_flipped_bit_and_every_truncation_is_noticed() {
-    let (_, _, file) = write(1, &[(1, 1, 300, false), (1, 2, 8192, true), (2, 2, 20, false)]);
+    let times = [1, 2].map(|at| TimeRun { end: Lsn(at), unix_ms: 1000 * at });
+    let (_, _, file) =
+        write_dated(1, &times, &[(1, 1, 300, false), (1, 2, 8192, true), (2, 2, 20, false)]);
     for at in 0..file.len() {
         assert!(walk(&file[..at], |_| {}).is_err(), "cut at {at}");
         for bit in 0..8 {
@@ -108,19 +117,57 @@ fn an_intact_block_is_refused_in_another_layer_or_another_place() {
     assert!(verify(&layer, &write(2, &[(1, 1, 100, false)]).2).is_err());
 }
 
-/// The file was written by the last code that made version 1, whose bases are not packed.
+/// Each file was written by the last code that made its version. The bases of version 1 are not packed.
 #[test]
-fn a_layer_of_version_1_is_still_read() {
-    let (file, mut pages) = (include_bytes!("version-1.layer"), [[0; PAGE_BYTES]; 3]);
-    assert_eq!(file[file.len() - 12..][..4], 1u32.to_le_bytes());
-    let apply = |Version { page, record, .. }: Version| {
-        record.apply(&SyntheticRedo, &mut pages[page.0 as usize]).unwrap();
-    };
-    let table = walk(file, apply).unwrap();
-    let mut expected = [[0; PAGE_BYTES], [7; PAGE_BYTES], [0; PAGE_BYTES]];
-    expected[1..].iter_mut().for_each(|page| page[3..6].copy_from_slice(b"old"));
-    assert!(pages == expected);
-    assert_eq!(table.chain(PageNo(1), Lsn(2)).unwrap().base, Some(Lsn(1)));
+fn layers_of_versions_1_and_2_are_still_read() {
+    let files = [&include_bytes!("version-1.layer")[..], include_bytes!("version-2.layer")];
+    for (version, file) in (1..).zip(files) {
+        assert_eq!(Footer::decode(file).unwrap().version, version);
+        let mut pages = [[0; PAGE_BYTES]; 3];
+        let apply = |Version { page, record, .. }: Version| {
+            record.apply(&SyntheticRedo, &mut pages[page.0 as usize]).unwrap();
+        };
+        let table = walk(file, apply).unwrap();
+        let mut expected = [[0; PAGE_BYTES], [7; PAGE_BYTES], [0; PAGE_BYTES]];
+        expected[1..].iter_mut().for_each(|page| page[3..6].copy_from_slice(b"old"));
+        assert!(pages == expected);
+        assert_eq!(table.chain(PageNo(1), Lsn(2)).unwrap().base, Some(Lsn(1)));
+        walk_times(file, &table, |run| panic!("it lists {run:?}")).unwrap();
+    }
+}
+
+#[test]
+fn a_time_list_comes_back_whole_and_takes_no_room_in_the_table() {
+    let time = |at: u64| [at, u64::MAX - at, 0, 1_800_000_000_000][at as usize % 4];
+    for shapes in [&[][..], &[(1, 1, 300, false), (2, 2, 8192, true)]] {
+        let (plain, plain_table, _) = write(1, shapes);
+        for count in [1, 511, 512, 513, 1024, 50_000] {
+            let times = (1..=count).map(|at| TimeRun { end: Lsn(at << 40), unix_ms: time(at) });
+            let times = Vec::from_iter(times);
+            let (layer, table, file) = write_dated(1, &times, shapes);
+            assert_eq!(verify(&layer, &file), Ok(()));
+            assert_eq!(walk(&file, |_| {}).as_ref(), Ok(&table));
+            let mut found = Vec::new();
+            walk_times(&file, &table, |run| found.push(run)).unwrap();
+            assert!(found == times);
+            assert!(layer.tail_bytes <= plain.tail_bytes + 3);
+            assert_eq!(table.memory_bytes(), plain_table.memory_bytes());
+        }
+    }
+}
+
+#[test]
+fn a_layer_with_range_tombstones_or_logical_sizes_is_refused_as_a_later_format() {
+    let (layer, _, file) = write(1, &[(1, 1, 100, false)]);
+    let table = layer.tail().start as usize..file.len() - 32;
+    for section in [1, 2] {
+        let mut file = file.clone();
+        let (covered, stored) = file[table.clone()].split_last_chunk_mut().unwrap();
+        covered[section] = 1;
+        let place = [&layer.id.0[..], &layer.tail().start.to_le_bytes()].concat();
+        *stored = (checksum(covered) ^ checksum(&place)).to_le_bytes();
+        assert_eq!(walk(&file, |_| {}), Err(Malformed::LATER_FORMAT));
+    }
 }
 
 #[test]
