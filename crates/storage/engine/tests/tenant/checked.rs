@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tidewell_engine::Tenant;
-use tidewell_index::Expect;
 use tidewell_types::{
     Entry, Error, ErrorCode, Generation, Lsn, Mark, PAGE_BYTES, PageNo, TenantSettings,
 };
@@ -32,8 +31,8 @@ impl Checked {
     }
 
     pub async fn create_in(server: &Server, name: &str, generation: Generation) -> Checked {
-        let expect = Expect::Create { settings: TenantSettings::default(), seen: generation };
-        let tenant = server.host.attach(name.parse().unwrap(), generation, expect).await.unwrap();
+        let create = Some(TenantSettings::default());
+        let tenant = server.host.attach_alone(name.parse().unwrap(), generation, create).await.unwrap();
         let random = Rng::with_seed(name.bytes().map(u64::from).sum::<u64>() + generation.0);
         Checked { tenant, model: Model::default(), random, marks: vec![Mark::default()] }
     }
@@ -46,9 +45,8 @@ impl Checked {
 
     pub async fn successor_in(&self, server: &Server, generation: Generation) -> Checked {
         let (namespace, reported) = (self.tenant.namespace(), self.tenant.progress());
-        let expect = Expect::Existing(namespace.incarnation);
         let tenant =
-            server.host.attach(namespace.tenant.clone(), generation, expect).await.unwrap();
+            server.host.attach_alone(namespace.tenant.clone(), generation, None).await.unwrap();
         let found = tenant.progress();
         assert!(found.durable.lsn >= reported.durable.lsn, "{reported:?} fell to {found:?}");
         assert!(found.horizon >= reported.horizon, "{reported:?} fell to {found:?}");

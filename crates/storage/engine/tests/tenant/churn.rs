@@ -6,7 +6,6 @@ use fastrand::Rng;
 use futures::future::join_all;
 use futures::poll;
 use tidewell_engine::Tenant;
-use tidewell_index::Expect;
 use tidewell_types::{Change, Entry, Error, Generation, Lsn, PageNo};
 use tokio::task::yield_now;
 use tokio::time::sleep;
@@ -30,9 +29,8 @@ async fn append(tenant: &Tenant, records: u64, wait: Duration) -> Result<(), Err
 /// Attaches the next generation, which must have all that was reported durable.
 async fn succeed(server: &Server, tenant: &Tenant) -> Tenant {
     let (namespace, durable) = (tenant.namespace(), tenant.progress().durable.lsn);
-    let (generation, expect) =
-        (Generation(tenant.generation().0 + 1), Expect::Existing(namespace.incarnation));
-    let next = server.host.attach(namespace.tenant.clone(), generation, expect).await.unwrap();
+    let generation = Generation(tenant.generation().0 + 1);
+    let next = server.host.attach_alone(namespace.tenant.clone(), generation, None).await.unwrap();
     assert!(next.progress().durable.lsn >= durable);
     next
 }

@@ -18,7 +18,7 @@ pub fn depth(checked: &Checked) -> usize {
 }
 
 fn objects(checked: &Checked) -> BTreeSet<String> {
-    checked.tenant.layers().iter().map(|report| report.layer.object.to_string()).collect()
+    checked.tenant.layers().iter().map(|report| report.layer.key()).collect()
 }
 
 /// Lets a compaction start, and holds it at its first upload.
@@ -236,7 +236,7 @@ fn deltas_of_sizes_that_are_never_similar_do_not_hold_ingest_back_for_ever() {
         let server = Server::new(Setup::roomy().layers_of(1));
         let mut checked = Checked::create(&server, "a").await;
         let settings = TenantSettings { layer_bytes: Some(64 << 20), ..TenantSettings::default() };
-        checked.tenant.configure(settings).await.unwrap();
+        checked.tenant.configure(settings, None).await.unwrap();
         checked.fill(0..100).await;
         checked.compact().await;
         // In any six flushes or more in a row, the largest is over a third of the sum.

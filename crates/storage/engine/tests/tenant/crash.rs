@@ -3,12 +3,12 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidewell_index::testing::{Hold, Kind, Logged, TestBucket};
-use tidewell_index::{delete_tenant, purge};
-use tidewell_types::{ErrorCode, Generation, Incarnation, Lsn, PageNo};
+use tidewell_types::{ErrorCode, Generation, Lsn, PageNo};
 use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT};
-use crate::server::{SECOND, Server, Setup, settle, simulate};
+use crate::inline_layers::commit_small_changes;
+use crate::server::{SECOND, Server, Setup, outlast_old_indexes, simulate};
 use crate::upgrade::attach_old_tenant;
 
 /// What becomes of the requests that a server makes from the cut on.
@@ -48,7 +48,7 @@ impl Cut<'_> {
         };
         let finished = async {
             work.await;
-            settle().await;
+            outlast_old_indexes().await;
         };
         tokio::select! {
             biased;
@@ -156,6 +156,22 @@ fn a_crash_at_any_request_of_a_flush_loses_nothing_durable() {
 }
 
 #[test]
+fn a_crash_at_any_request_of_an_inline_flush_and_the_merge_of_its_run_loses_nothing_durable() {
+    survives_a_crash_after(
+        async |server| Checked::create(server, "crash").await,
+        &[Kind::Get, Kind::Put, Kind::Delete],
+        async |server, checked| {
+            server.host.pause_compaction(false);
+            commit_small_changes(checked, 3).await;
+            checked.tenant.evict().await;
+            commit_small_changes(checked, 28).await;
+            checked.touch(0..3).await;
+        },
+        async |_, checked| checked.flush().await,
+    );
+}
+
+#[test]
 fn a_crash_at_any_request_of_making_images_changes_no_answer() {
     survives_a_crash_in(
         &[Kind::Get, Kind::PutPart, Kind::Put],
@@ -255,22 +271,16 @@ fn a_crash_at_any_request_of_deleting_a_busy_tenant_leaks_nothing_and_spares_its
         let mut old = with_history(&server).await;
         old.fill(0..3).await;
         let (name, bucket) = (old.tenant.namespace().tenant.clone(), server.bucket.clone());
-        let delete = async |server: &Server| {
-            let tombstone =
-                delete_tenant(&server.store, &name, Incarnation(1), Generation(2)).await.unwrap();
-            server.host.detach(&name, Generation(2)).await;
-            purge(&server.store, &tombstone).await;
-        };
         let cut = Cut::after(requests, fate, &bucket);
-        if !cut.interrupts(delete(&server)).await {
+        if !cut.interrupts(async { _ = server.purge(&name).await }).await {
             return false;
         }
         sleep(SECOND).await;
 
         server.restart().await;
-        timeout(WAIT, delete(&server)).await.unwrap();
+        let deleted_in = timeout(WAIT, server.purge(&name)).await.unwrap();
         assert_eq!(server.bucket.orphans(), [""; 0]);
-        let mut new = Checked::create_in(&server, name.as_str(), Generation(3)).await;
+        let mut new = Checked::create_in(&server, name.as_str(), Generation(deleted_in.0 + 1)).await;
         new.touch(0..4).await;
         new.compact().await;
         drop(cut);

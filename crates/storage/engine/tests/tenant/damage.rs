@@ -20,7 +20,7 @@ async fn assert_life_goes_on(is_image: bool, is_lost: bool, deltas: usize) {
         checked.flush().await
     }
     let index = checked.tenant.index();
-    let key = index.map().iter().next_back().unwrap().tiles()[0].layer.object.to_string();
+    let key = index.map().iter().next_back().unwrap().tiles()[0].layer.key();
     for _ in 0..deltas {
         checked.fill(1..3).await;
         checked.flush().await;
@@ -77,7 +77,7 @@ fn deltas_under_a_damaged_one_hold_no_ingest_back_and_are_compacted_once_it_is_p
             checked.flush().await;
         }
         let index = checked.tenant.index();
-        let key = index.map().iter().next_back().unwrap().tiles()[0].layer.object.to_string();
+        let key = index.map().iter().next_back().unwrap().tiles()[0].layer.key();
         let whole = server.bucket.object(&key).unwrap();
         server.bucket.lose(&key);
         server.host.pause_compaction(false);

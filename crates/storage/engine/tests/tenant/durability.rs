@@ -295,7 +295,7 @@ fn a_disk_from_another_bucket_with_the_same_names_and_sizes_is_not_trusted() {
         let (mut other, bucket) = (Server::new(Setup::manual()), TestBucket::new(2));
         other.restart_on(&bucket).await;
         let mut checked = write(&other, 2).await;
-        assert_eq!(stale.bucket.plain_keys(), bucket.plain_keys());
+        assert_eq!(stale.bucket.keys(), bucket.keys());
 
         stale.restart_on(&bucket).await;
         checked.reattach(&stale).await;

@@ -158,7 +158,7 @@ fn tiny_layers_in_an_outage_stay_within_the_logs_memory() {
         let tenants = create(&server, 4).await;
         let settings = TenantSettings { layer_bytes: Some(1), ..TenantSettings::default() };
         for checked in &tenants {
-            checked.tenant.configure(settings).await.unwrap();
+            checked.tenant.configure(settings, None).await.unwrap();
         }
         server.bucket.set_down(true);
         let before = ALLOCATED_BYTES.get();
@@ -184,7 +184,7 @@ fn small_commits_that_outrun_the_disk_stay_within_the_logs_memory_and_are_not_he
         // Retention keeps the bucket small, which is in this thread's memory too.
         let retention = Retention::Positions { positions: 1, min_seconds: 0 };
         let settings = TenantSettings { retention, ..TenantSettings::default() };
-        tenants[0].tenant.configure(settings).await.unwrap();
+        tenants[0].tenant.configure(settings, None).await.unwrap();
         for _ in 0..3000 {
             patch(&tenants[0], [0]).await.unwrap();
             tenants[0].tenant.flush(None, WAIT).await.unwrap();

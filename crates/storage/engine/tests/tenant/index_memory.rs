@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use tidewell_engine::{AttachFailure, Tenant, Usage};
-use tidewell_index::Expect;
 use tidewell_index::testing::Logged;
 use tidewell_types::{Error, ErrorCode, Generation, NO_ROOM_FOR_TENANT, ThrottleCause};
 
@@ -31,9 +30,8 @@ async fn grow(checked: &mut Checked, pages: u64) {
 }
 
 async fn attach(server: &Server, checked: &Checked, generation: u64) -> Result<Tenant, Error> {
-    let namespace = checked.tenant.namespace();
-    let (name, expect) = (namespace.tenant.clone(), Expect::Existing(namespace.incarnation));
-    match server.host.attach(name, Generation(generation), expect).await {
+    let name = checked.tenant.namespace().tenant.clone();
+    match server.host.attach_alone(name, Generation(generation), None).await {
         Ok(tenant) => Ok(tenant),
         Err(AttachFailure::Failed(error)) => Err(error),
         Err(other) => panic!("{other}"),
@@ -141,10 +139,10 @@ fn an_index_that_fills_its_server_is_replaced_there_and_leaves_nothing_when_it_i
         let mut checked = Checked::create(&server, "a").await;
         grow(&mut checked, 20).await;
         let Checked { tenant, .. } = checked;
-        let (name, expect) = (tenant.namespace().tenant.clone(), tenant.namespace().incarnation);
+        let name = tenant.namespace().tenant.clone();
         drop(tenant);
         crate::long_jobs::delay_requests(&server, 10);
-        server.host.attach(name.clone(), Generation(2), Expect::Existing(expect)).await.unwrap();
+        server.host.attach_alone(name.clone(), Generation(2), None).await.unwrap();
         server.host.detach(&name, Generation(2)).await;
         settle().await;
         assert_eq!(server.host.usage().index_memory_bytes, 0);
@@ -185,8 +183,7 @@ fn an_index_that_is_replaced_is_not_kept_while_its_successor_is_read() {
         drop((index, tenant));
         crate::long_jobs::delay_requests(&server, 10);
         let _chunks = server.bucket.hold(|request| request.key.ends_with(".chunk"));
-        let expect = Expect::Existing(namespace.incarnation);
-        drop(server.host.attach(namespace.tenant, Generation(2), expect));
+        server.begin_attach(namespace.tenant, Generation(2), None);
         settle().await;
         assert_eq!(server.metric("refused_attaches_total"), 0);
         let kept = layers.iter().filter(|layer| layer.strong_count() > 0).count();

@@ -8,7 +8,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::poll;
-use tidewell_index::Expect;
 use tidewell_types::{
     Change, Entry, ErrorCode, Generation, Lsn, PAGE_BYTES, PageNo, TenantSettings,
 };
@@ -216,7 +215,7 @@ async fn patch_widely(checked: &mut Checked, pages: u64) {
 
 async fn ask_for_tiny_layers(checked: &Checked) {
     let settings = TenantSettings { layer_bytes: Some(1), ..Default::default() };
-    checked.tenant.configure(settings).await.unwrap();
+    checked.tenant.configure(settings, None).await.unwrap();
 }
 
 #[test]
@@ -305,8 +304,7 @@ fn an_append_that_is_half_inserted_is_not_seen_flushed_or_overtaken_and_outlives
         assert_eq!(durable.lsn, entries[entries.len() - 1].lsn);
         entries.into_iter().for_each(|entry| checked.model.push(entry));
         server.wipe();
-        let expect = Expect::Existing(tenant.namespace().incarnation);
-        let attach = server.host.attach("a".parse().unwrap(), Generation(2), expect);
+        let attach = server.host.attach_alone("a".parse().unwrap(), Generation(2), None);
         checked.tenant = attach.await.unwrap();
         for lsn in [before.lsn, Lsn(durable.lsn.0 / 2), durable.lsn] {
             checked.check_at(lsn).await;

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use tidewell_index::Expect;
 use tidewell_index::testing::{Kind, Logged};
 use tidewell_types::{ErrorCode, Generation, PageNo};
 use tokio::time::{sleep, timeout};
@@ -134,7 +133,7 @@ fn what_a_failed_compaction_uploaded_is_swept_even_if_the_tenant_never_commits_a
         checked.flush().await;
         sleep(DAY).await;
         checked.tenant.evict().await;
-        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.object.to_string());
+        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.key());
         assert_eq!(refusal(checked.tenant.compact(WAIT).await), ErrorCode::Corrupt);
         assert!(!server.bucket.orphans().is_empty());
         sleep(DAY).await;
@@ -184,7 +183,7 @@ fn a_compaction_that_fails_leaves_no_file() {
         checked.fill(0..12).await;
         checked.flush().await;
         checked.tenant.evict().await;
-        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.object.to_string());
+        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.key());
         assert_eq!(refusal(checked.tenant.compact(WAIT).await), ErrorCode::Corrupt);
         settle().await;
         assert!(!server.bucket.orphans().is_empty(), "it failed before it had written a layer");
@@ -207,7 +206,7 @@ fn a_read_that_is_fetching_when_its_tenant_leaves_brings_no_file_back() {
                     let tenant = &checked.tenant;
                     if is_fenced {
                         checked.successor(&next).await;
-                        tenant.configure(tenant.index().settings()).await.unwrap_err();
+                        tenant.configure(tenant.index().settings(), None).await.unwrap_err();
                     } else {
                         server.host.detach(&tenant.namespace().tenant, tenant.generation()).await;
                     }
@@ -248,11 +247,8 @@ fn a_tenant_that_is_detached_while_it_is_being_attached_again_leaves_no_file() {
         let (server, checked) = on_a_slow_disk().await;
         let (namespace, commit) =
             (checked.tenant.namespace(), server.bucket.hold(Logged::is_index_put));
-        let (next, expect) = (
-            Generation(checked.tenant.generation().0 + 1),
-            Expect::Existing(namespace.incarnation),
-        );
-        drop(server.host.attach(namespace.tenant.clone(), next, expect));
+        let next = Generation(checked.tenant.generation().0 + 1);
+        server.begin_attach(namespace.tenant.clone(), next, None);
         commit.caught(1).await;
         server.host.detach(&namespace.tenant, next).await;
         settle().await;

@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_engine::{Config, Tenant};
-use tidewell_index::Expect;
 use tidewell_types::{ErrorCode, Generation, Lsn, TenantSettings};
 use tokio::time::{Instant, sleep};
 
@@ -216,7 +215,7 @@ fn uploads_that_the_store_keeps_refusing_let_no_other_tenants_log_pass_its_age_l
             let mut tenants = Vec::new();
             for number in 0..refused_tenants {
                 let refused = Checked::create(&server, &format!("refused{number}")).await;
-                refused.tenant.configure(settings).await.unwrap();
+                refused.tenant.configure(settings, None).await.unwrap();
                 tenants.push(refused);
             }
             for refused in &mut tenants {
@@ -240,8 +239,8 @@ fn a_tenant_that_is_asked_for_does_not_wait_behind_a_stuck_attach() {
         let server = Server::new(Setup::roomy().with(|config| config.concurrent_attaches = 1));
         let _stuck = server.bucket.hold(|request| request.key == "indexes/stuck");
         for name in ["stuck", "wanted"] {
-            let create = Expect::first(TenantSettings::default());
-            drop(server.host.attach(name.parse().unwrap(), Generation(1), create));
+            let create = Some(TenantSettings::default());
+            server.begin_attach(name.parse().unwrap(), Generation(1), create);
         }
         settle().await;
         assert!(server.host.tenants().is_empty());
@@ -322,7 +321,7 @@ fn a_tenant_that_asks_for_tiny_layers_gets_a_bounded_number_of_them_in_a_stratum
         let server = Server::new(patient().layers_of(64 << 20).without_disk());
         let mut checked = Checked::create(&server, "a").await;
         let settings = TenantSettings { layer_bytes: Some(1), ..TenantSettings::default() };
-        checked.tenant.configure(settings).await.unwrap();
+        checked.tenant.configure(settings, None).await.unwrap();
         checked.fill(0..9000).await;
         checked.flush().await;
         let widest = checked.tenant.index().map().iter().map(|it| it.tiles().len()).max();

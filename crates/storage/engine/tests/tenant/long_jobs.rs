@@ -48,7 +48,7 @@ async fn write_unhindered(checked: &mut Checked, flushes: u64) {
 
 /// The keys of the layers that it has now.
 pub fn keys(checked: &Checked) -> BTreeSet<String> {
-    checked.tenant.layers().iter().map(|report| report.layer.object.to_string()).collect()
+    checked.tenant.layers().iter().map(|report| report.layer.key()).collect()
 }
 
 pub fn reads_of(keys: BTreeSet<String>) -> impl Fn(&Logged) -> bool + Send + Sync {
@@ -110,7 +110,7 @@ fn a_long_job_keeps_its_work_while_one_of_its_inputs_is_refused_for_a_while() {
             pile_up(&mut checked, 6, 100).await;
             let index = checked.tenant.index();
             let last = index.map().iter().next().unwrap().layer_for(PageNo(99));
-            let refused = server.bucket.refuse(reads_of([last.object.to_string()].into()));
+            let refused = server.bucket.refuse(reads_of([last.key()].into()));
             delay_requests(&server, 200);
             server.bucket.take_log();
             let asked = is_asked_for.then(|| ask_to_compact(&checked));
@@ -231,9 +231,9 @@ fn other_tenants_jobs_that_read_much_and_write_little_do_not_stop_a_tenants_comp
         }
         for checked in &mut tenants[..2] {
             let settings = |layer_bytes| TenantSettings { layer_bytes, ..Default::default() };
-            checked.tenant.configure(settings(Some(1))).await.unwrap();
+            checked.tenant.configure(settings(Some(1)), None).await.unwrap();
             pile_up(checked, 1, 600).await;
-            checked.tenant.configure(settings(None)).await.unwrap();
+            checked.tenant.configure(settings(None), None).await.unwrap();
         }
         delay_requests(&server, 200);
         let asked = Vec::from_iter(tenants[..2].iter().map(ask_to_compact));
@@ -342,7 +342,7 @@ fn jobs_are_exact_wherever_their_turns_end() {
                 let mut checked = Checked::create(&server, &format!("t{number}")).await;
                 let layer_bytes = random.choice([None, Some(1), Some(60 << 10)]).unwrap();
                 let settings = TenantSettings { layer_bytes, ..TenantSettings::default() };
-                checked.tenant.configure(settings).await.unwrap();
+                checked.tenant.configure(settings, None).await.unwrap();
                 checked.fill((0..40).chain([u64::MAX])).await;
                 checked.compact().await;
                 tenants.push(checked);

@@ -129,7 +129,7 @@ async fn take(step: Step, server: &mut Server, checked: &mut Checked) {
             tenant.raise_horizon(position(share), WAIT).await.unwrap();
             assert!(tenant.progress().horizon >= position(share));
         }
-        Step::Configure(settings) => tenant.configure(settings).await.unwrap(),
+        Step::Configure(settings) => tenant.configure(settings, None).await.unwrap(),
         Step::Sweep => assert_done_or_unavailable(tenant.sweep().await.map(drop)),
         Step::Reattach => checked.reattach(server).await,
         Step::Restart => {

@@ -94,7 +94,7 @@ fn a_paused_read_is_exact_after_its_layers_are_compacted_collected_and_swept() {
         checked.fill(0..20).await;
         checked.flush().await;
         let (tenant, past) = (checked.tenant.clone(), checked.tip());
-        let needed = tenant.layers()[0].layer.object.to_string();
+        let needed = tenant.layers()[0].layer.key();
         let mut paused = Box::pin(read(&tenant, &[PageNo(7)], past));
         assert!(poll!(&mut paused).is_pending());
 
@@ -124,7 +124,7 @@ fn every_page_at_every_position_of_random_layer_maps_agrees_with_brute_force() {
                 // Strata are cut at different pages, and those 64 apart share a bit of a mask.
                 let layer_bytes = Some(1 << random.u32(6..16));
                 let settings = TenantSettings { layer_bytes, ..TenantSettings::default() };
-                checked.tenant.configure(settings).await.unwrap();
+                checked.tenant.configure(settings, None).await.unwrap();
                 let entries = (0..random.usize(1..8)).map(|_| {
                     let page = PageNo(random.u64(..6) + 64 * random.u64(..4));
                     vec![(page, any_change(&mut random))]
@@ -206,7 +206,7 @@ fn only_an_answer_from_the_store_makes_a_layer_corrupt_and_only_for_its_own_page
         check(0).await.unwrap();
         settle().await;
         checked.tenant.evict().await;
-        let key = |layer: usize| layers[layer].layer.object.to_string();
+        let key = |layer: usize| layers[layer].layer.key();
         server.bucket.lose(&key(0));
         let mut damaged = server.bucket.object(&key(1)).unwrap().to_vec();
         damaged[100] ^= 1;

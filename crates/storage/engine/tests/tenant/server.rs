@@ -1,5 +1,6 @@
 //! A host with the real cache on a temporary directory, which can crash and start again.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -8,10 +9,10 @@ use std::time::Duration;
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
 use tidewell_cache::{self as cache, FileSystem, LayerCache};
-use tidewell_engine::{Config, Host};
+use tidewell_engine::{Config, Host, Tenant};
 use tidewell_index::testing::{Faults, Hold, Kind, Logged, TestBucket};
-use tidewell_index::{Store, StoreOptions};
-use tidewell_types::{InvalidRecord, Page, Redo, SyntheticRedo};
+use tidewell_index::{AttachError, AttachOptions, Store, StoreOptions, TenantChange, attach, keys, summarize_root};
+use tidewell_types::{Generation, InvalidRecord, Page, Redo, SyntheticRedo, TenantName, TenantSettings};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{sleep, timeout};
 
@@ -35,12 +36,19 @@ pub async fn settle() {
     sleep(10 * SECOND).await;
 }
 
+/// Waits until the indexes that are superseded now have been kept for long enough, and are deleted.
+pub async fn outlast_old_indexes() {
+    sleep(3 * MINUTE).await;
+}
+
 pub fn is_layer_write(request: &Logged) -> bool {
     request.is_write() && request.kind != Kind::Delete && is_layer(request)
 }
 
 pub fn is_layer_read(request: &Logged) -> bool {
-    request.kind == Kind::Get && is_layer(request)
+    // An inline layer is read by a range, and a root by the end of its object or with all of it.
+    let is_inline = request.key.starts_with(keys::INDEXES) && request.range.is_some();
+    request.kind == Kind::Get && (is_layer(request) || is_inline)
 }
 
 fn is_layer(request: &Logged) -> bool {
@@ -125,6 +133,11 @@ impl Setup {
 
     pub fn layers_of(self, bytes: u64) -> Setup {
         self.with(|config| config.layer_bytes = bytes)
+    }
+
+    /// Uploads even the smallest flush, so that a test of uploads needs little log.
+    pub fn without_inline_layers(self) -> Setup {
+        self.with(|config| config.inline_layer_bytes = 0)
     }
 
     pub fn without_cache(self) -> Setup {
@@ -279,6 +292,27 @@ impl Server {
         self.host.stop();
     }
 
+    /// Begins an attach, and does not wait for it.
+    pub fn begin_attach(&self, name: TenantName, generation: Generation, create: Option<TenantSettings>) {
+        let host = self.host.clone();
+        tokio::spawn(async move { drop(host.attach_alone(name, generation, create).await) });
+    }
+
+    /// Deletes a tenant for good and removes its objects. Returns the tombstone's generation.
+    pub async fn purge(&self, name: &TenantName) -> Generation {
+        let mut generation = Generation(2);
+        let attached = loop {
+            match attach(&self.store, name, generation, AttachOptions::default()).await {
+                Err(AttachError::Superseded { stored }) => generation = Generation(stored.0 + 1),
+                attached => break attached.unwrap(),
+            }
+        };
+        let tombstone = attached.change(TenantChange::Delete { grace: None }, None).await.unwrap();
+        self.host.detach(name, generation).await;
+        tombstone.sweeper().purge().await.unwrap();
+        generation
+    }
+
     /// Holds every attempt to upload the next layer, and no other.
     pub fn hold_next_upload(&self) -> Hold {
         let next = OnceLock::new();
@@ -308,12 +342,25 @@ impl Server {
         self.bucket.set_faults(Faults::default());
         self.host.pause_compaction(true);
         sleep(MINUTE).await;
+        outlast_old_indexes().await;
         self.bucket.land_late_writes();
         for tenant in self.host.tenants() {
             tenant.sweep().await.unwrap();
+            assert_eq!(self.needless_indexes(&tenant), [""; 0], "indexes have leaked");
         }
         assert_eq!(self.bucket.dangling(), [""; 0], "an index named a missing object");
         assert_eq!(self.bucket.orphans(), [""; 0], "objects have leaked");
+    }
+
+    /// The tenant's indexes that are neither attach indexes nor the newest two, and hold no layer of it.
+    pub fn needless_indexes(&self, tenant: &Tenant) -> Vec<String> {
+        let name = &tenant.namespace().tenant;
+        let named = HashSet::<_>::from_iter(tenant.layers().iter().map(|it| it.layer.key()));
+        let is_attach_index = |key: &str| summarize_root(&self.bucket.object(key).unwrap()).unwrap().is_attach_index();
+        let head = tenant.index().number();
+        let old = self.bucket.index_numbers(name).into_iter().filter(|number| number + 1 < head);
+        let old = old.map(|number| keys::index(name, number));
+        old.filter(|key| !named.contains(key) && !is_attach_index(key)).collect()
     }
 }
 

@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use tidewell_index::{Edit, Expect, attach};
+use tidewell_index::Edit;
+use tidewell_index::testing::take_over;
 use tidewell_layer::{LayerWriter, Stratum, Tile, Version};
 use tidewell_types::{Change, Entry, Generation, Lsn, PAGE_BYTES, PageNo, Record};
 
@@ -32,9 +33,8 @@ async fn tenant_that_ends_inside_a_layer(server: &Server) -> Checked {
     checked.try_append_at((1..=STRATUM_END).map(entry).collect(), WAIT).await.unwrap();
 
     let namespace = checked.tenant.namespace();
-    let expect = Expect::Existing(namespace.incarnation);
     let mut committer =
-        attach(&server.store, &namespace.tenant, Generation(2), expect).await.unwrap();
+        take_over(&server.store, &namespace.tenant, Generation(2)).await.unwrap();
     let object = committer.names().next();
     let mut writer = LayerWriter::new(object.name().clone(), object.id());
     for page in 0..PAGES {

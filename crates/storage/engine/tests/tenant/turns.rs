@@ -37,7 +37,7 @@ fn jobs_whose_inputs_take_a_whole_turn_to_open_do_more_than_a_page_in_each_turn(
                 }
                 let settings =
                     TenantSettings { layer_bytes: Some(layer_bytes), ..Default::default() };
-                checked.tenant.configure(settings).await.unwrap();
+                checked.tenant.configure(settings, None).await.unwrap();
             }
             delay_requests(&server, 700);
             server.host.pause_compaction(false);

@@ -419,7 +419,7 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
             delete_tenant(&server.store, name, Incarnation(1), Generation(2)).await.unwrap();
         server.host.detach(name, Generation(2)).await;
         purge(&server.store, &tombstone).await;
-        assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/2-0", "indexes/t"]);
+        assert_eq!(bucket.keys(), ["floors/t/0-origin-0", "floors/t/2-0", "indexes/t"]);
 
         bucket.plant(&key, body);
         let new = Checked::create_in(&server, "t", Generation(3)).await;
@@ -429,7 +429,7 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
         assert_eq!(orphans, [(&key, true)]);
         new.tenant.sweep().await.unwrap();
         assert_eq!(
-            bucket.plain_keys(),
+            bucket.keys(),
             ["floors/t/0-origin-0", "floors/t/3-0", "heat/t/3", "indexes/t"]
         );
     });

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
-use tidewell_index::Expect;
 use tidewell_index::testing::{Faults, Logged};
 use tidewell_types::{Change, Entry, ErrorCode, Generation, Lsn, PageNo};
 use tokio::time::{Instant, sleep, timeout};
@@ -325,8 +324,7 @@ fn a_successor_finds_it_whole_if_the_reply_to_its_commit_never_came() {
         checked.check_at(checked.tip()).await;
 
         let (other, namespace) = (server.neighbour(), checked.tenant.namespace().clone());
-        let expect = Expect::Existing(namespace.incarnation);
-        checked.tenant = other.host.attach(namespace.tenant, Generation(2), expect).await.unwrap();
+        checked.tenant = other.host.attach_alone(namespace.tenant, Generation(2), None).await.unwrap();
         let copy = checked.try_append_at(entries.clone(), WAIT).await;
         assert_eq!(refusal(copy), ErrorCode::Conflict);
         let end = entries[159].lsn;
