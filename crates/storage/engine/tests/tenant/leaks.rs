@@ -25,18 +25,17 @@ fn an_idle_tenant_makes_no_requests_but_to_save_the_age_of_its_history() {
         written.flush().await;
         server.bucket.take_log();
         sleep(DAY).await;
-        let is_sweep = |it: &Logged| {
-            let is_old_marker = it.kind == Kind::Delete && it.key.starts_with("floors/written/");
-            is_old_marker || !it.is_write() && it.key.contains("written")
-        };
-        // A save is followed by its floor marker and, since no leader gives a lease, by a check.
+        let is_sweep = |it: &Logged| !it.is_write() && it.key.contains("written");
+        // A save is followed by the deletion of the index that it has made too old, unless that has a layer.
         let take_saves = || {
-            let (mut log, mut saves) = (server.bucket.take_log(), Vec::new());
+            let mut log = server.bucket.take_log();
+            let mut saves = Vec::new();
             let is_save = |it: &Logged| it.is_index_put() && it.key.contains("written");
             while let Some(at) = log.iter().position(is_save) {
-                let save: Vec<_> = log.drain(at..at + 4).map(|it| it.kind).collect();
-                assert_eq!(save, [Kind::Put, Kind::Put, Kind::Get, Kind::List]);
-                saves.push(save);
+                saves.push(log.remove(at));
+                if log.get(at).is_some_and(|it| it.kind == Kind::Delete) {
+                    assert!(log.remove(at).key.starts_with("index/written/"));
+                }
             }
             (saves, log)
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewell_index::testing::{Kind, Logged};
-use tidewell_index::{ScrubOptions, delete_tenant, keys, purge, read_heat, scrub};
+use tidewell_index::{ScrubOptions, keys, read_heat, scrub};
 use tidewell_types::{ErrorCode, Generation, Incarnation, Lsn, PageNo};
 use tokio::time::{Instant, sleep};
 
@@ -415,11 +415,9 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
         old.tenant.sweep().await.unwrap();
         assert_eq!(read_heat(&server.store, &namespace).await.unwrap().1.zones.len(), 1);
 
-        let tombstone =
-            delete_tenant(&server.store, name, Incarnation(1), Generation(2)).await.unwrap();
-        server.host.detach(name, Generation(2)).await;
-        purge(&server.store, &tombstone).await;
-        assert_eq!(bucket.keys(), ["floors/t/0-origin-0", "floors/t/2-0", "indexes/t"]);
+        let other_keys = || Vec::from_iter(bucket.keys().into_iter().filter(|key| !key.starts_with(keys::INDEXES)));
+        server.purge(name).await;
+        assert_eq!(other_keys(), ["indexes/t"]);
 
         bucket.plant(&key, body);
         let new = Checked::create_in(&server, "t", Generation(3)).await;
@@ -428,9 +426,6 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
         let orphans: Vec<_> = report.orphans.iter().map(|it| (&it.key, it.garbage)).collect();
         assert_eq!(orphans, [(&key, true)]);
         new.tenant.sweep().await.unwrap();
-        assert_eq!(
-            bucket.keys(),
-            ["floors/t/0-origin-0", "floors/t/3-0", "heat/t/3", "indexes/t"]
-        );
+        assert_eq!(other_keys(), ["heat/t/3", "indexes/t"]);
     });
 }
