@@ -191,7 +191,38 @@ async fn flush_compact_evict_horizon_and_migrate_answer_with_the_state() {
         curl.send(Node::Server(0), "GET /v1/tenants/shop/pages/7?lsn=20", "").await;
     assert!(status == 200 && page.starts_with(b"> hello"), "the old owner did not send it on");
     let at = |seconds: u64| format!("GET /v1/tenants/shop/lsn-at?unix_seconds={seconds}");
-    assert_eq!(curl.ok(&at(1 << 33), "").await, json!({"lsn": 20}));
+    assert_eq!(curl.ok(&at(1 << 33), "").await, json!({"lsn": 20, "generation": 2, "exact": true}));
+}
+
+#[tokio::test]
+async fn entries_are_found_by_the_times_that_their_writer_gave_them() {
+    let curl = Curl::start(1).await;
+    curl.ok("PUT /v1/tenants/shop", "").await;
+    let log = |prev_lsn: u64, times: &[Value]| {
+        let change = json!({"page": 7, "kind": "add", "offset": 0, "value": 1});
+        let entry = |(lsn, time)| json!({"lsn": lsn, "unix_ms": time, "changes": [change]});
+        let entries = Vec::from_iter((prev_lsn + 1..).zip(times).map(entry));
+        json!({"prev_lsn": prev_lsn, "entries": entries}).to_string()
+    };
+    let append = "POST /v1/tenants/shop/log";
+    for time in [json!(-1), json!(1.5), json!("now"), json!(1_800_000_000_000_000_u64)] {
+        curl.refused(append, &log(0, &[json!(5), time]), 400, "invalid").await;
+    }
+    curl.ok(append, &log(0, &[5000, 5001, 9000, 8000].map(Value::from))).await;
+
+    let at = |query| format!("GET /v1/tenants/shop/lsn-at?{query}");
+    for _ in ["ingested", "durable"] {
+        for (query, lsn) in [("unix_ms=5000", 1), ("unix_seconds=5", 2), ("unix_ms=9000", 4)] {
+            assert_has(&curl.ok(&at(query), "").await, json!({"lsn": lsn, "exact": true}));
+        }
+        let refusal = curl.refused(&at("unix_ms=8500"), "", 409, "conflict").await;
+        assert!(refusal["message"].as_str().unwrap().contains("position 2 or position 4"));
+        curl.refused(&at("unix_ms=4999"), "", 410, "below_horizon").await;
+        curl.ok("POST /v1/tenants/shop/flush", "").await;
+    }
+    for query in ["", "unix_ms=x", "unix_ms=5000&unix_seconds=5"] {
+        curl.refused(&at(query), "", 400, "invalid").await;
+    }
 }
 
 #[tokio::test]
