@@ -32,7 +32,8 @@ impl Checked {
 
     pub async fn create_in(server: &Server, name: &str, generation: Generation) -> Checked {
         let create = Some(TenantSettings::default());
-        let tenant = server.host.attach_alone(name.parse().unwrap(), generation, create).await.unwrap();
+        let tenant =
+            server.host.attach_alone(name.parse().unwrap(), generation, create).await.unwrap();
         let random = Rng::with_seed(name.bytes().map(u64::from).sum::<u64>() + generation.0);
         Checked { tenant, model: Model::default(), random, marks: vec![Mark::default()] }
     }

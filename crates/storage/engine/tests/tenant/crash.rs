@@ -280,7 +280,8 @@ fn a_crash_at_any_request_of_deleting_a_busy_tenant_leaks_nothing_and_spares_its
         server.restart().await;
         let deleted_in = timeout(WAIT, server.purge(&name)).await.unwrap();
         assert_eq!(server.bucket.orphans(), [""; 0]);
-        let mut new = Checked::create_in(&server, name.as_str(), Generation(deleted_in.0 + 1)).await;
+        let mut new =
+            Checked::create_in(&server, name.as_str(), Generation(deleted_in.0 + 1)).await;
         new.touch(0..4).await;
         new.compact().await;
         drop(cut);

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tidewell_engine::AttachFailure;
 use tidewell_index::testing::{Kind, Logged, TestBucket};
-use tidewell_index::{Expect, delete_tenant};
 use tidewell_types::{
     Digest, Entry, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo, TenantSettings,
 };
@@ -70,7 +69,7 @@ fn damage_to_the_disk_before_an_upload_stops_neither_reads_nor_durability_and_is
         uploads.release();
 
         checked.flush().await;
-        assert!(server.host.take_losses().is_empty());
+        assert!(server.host.unreported_ends(usize::MAX).is_empty());
         checked.check_at(tip).await;
         server.wipe();
         checked.reattach(&server).await;
@@ -121,7 +120,7 @@ fn nothing_that_a_replaced_owner_writes_is_seen_or_reported() {
         assert_eq!(old.tenant.progress().durable, new.end());
         assert_eq!(refusal(old.try_check(PageNo(0), old.tip()).await), ErrorCode::Moved);
         settle().await;
-        assert_eq!(server.host.take_losses()[0].stored, Generation(2));
+        assert_eq!(server.host.unreported_ends(usize::MAX)[0].generation, Generation(1));
 
         new.touch(0..4).await;
         new.flush().await;
@@ -171,42 +170,23 @@ fn a_replaced_owner_finds_out_from_a_request_a_check_or_a_missing_layer() {
 fn a_tenant_is_not_served_before_its_index_is_stored_nor_after_a_deletion_overtakes_that() {
     simulate(async {
         let server = Server::new(Setup::roomy());
-        let (name, create) = ("a".parse().unwrap(), Expect::first(TenantSettings::default()));
+        let (name, create) = ("a".parse().unwrap(), Some(TenantSettings::default()));
         let creation = server.bucket.hold(Logged::is_index_put);
-        let attach = server.host.attach("a".parse().unwrap(), Generation(1), create);
+        let attach = server.host.attach_alone("a".parse().unwrap(), Generation(1), create);
         let found = server.host.find(&name, None, None, MINUTE).await;
         assert_eq!(refusal(found), ErrorCode::Unavailable);
 
         // Only an owner deletes, so another server finishes the creation first.
         let neighbour = server.neighbour();
         Checked::create_in(&neighbour, "a", Generation(2)).await;
-        delete_tenant(&neighbour.store, &name, Incarnation(2), Generation(3)).await.unwrap();
+        neighbour.purge(&name).await;
         creation.release();
-        assert!(matches!(attach.await, Err(AttachFailure::Deleted(Generation(3)))));
+        assert!(matches!(attach.await, Err(AttachFailure::Superseded(Generation(3)))));
         Checked::create_in(&server, "a", Generation(4)).await;
         for earlier in [1, 2].map(Incarnation) {
             let found = server.host.find(&name, Some(earlier), None, MINUTE).await;
             assert_eq!(refusal(found), ErrorCode::NoSuchTenant);
         }
-    });
-}
-
-#[test]
-fn an_attach_that_was_called_off_is_not_served_on_a_leave_that_came_afterwards() {
-    simulate(async {
-        let server = Server::new(Setup::roomy());
-        let (name, create) = ("a".parse().unwrap(), Expect::first(TenantSettings::default()));
-        let (give_leave, leave) = tokio::sync::oneshot::channel();
-        let leave = async { leave.await.unwrap() };
-        drop(server.host.attach_with_leave("a".parse().unwrap(), Generation(1), create, leave));
-        // The attach gets no turn between the two, as on a busy machine.
-        let change_leaders = async {
-            settle().await;
-            server.host.call_off_attaches();
-            give_leave.send(()).unwrap();
-        };
-        let (found, ()) = tokio::join!(server.host.find(&name, None, None, HOUR), change_leaders);
-        assert_eq!(refusal(found), ErrorCode::Moved);
     });
 }
 

@@ -165,7 +165,11 @@ fn retention_by_position_keeps_its_minimum_period_and_then_expires_only_what_is_
         sleep(55 * MINUTE).await;
         checked.compact().await;
         // That may have had nothing to do, but this commits, which saves the measured time.
-        checked.tenant.configure(TenantSettings { retention, layer_bytes: None }, None).await.unwrap();
+        checked
+            .tenant
+            .configure(TenantSettings { retention, layer_bytes: None }, None)
+            .await
+            .unwrap();
         assert_eq!(checked.tenant.progress().horizon, Lsn(0));
         server.wipe();
         checked.reattach(&server).await;

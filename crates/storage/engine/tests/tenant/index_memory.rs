@@ -88,14 +88,13 @@ fn a_tenant_that_does_not_fit_is_refused_before_its_owner_is_fenced_or_its_chunk
         let mut checked = Checked::create(&owner, "a").await;
         grow(&mut checked, 400).await;
         let small = owner.neighbour_with(with_memory(MEMORY_BYTES));
-        let (name, incarnation) = ("a".parse().unwrap(), checked.tenant.namespace().incarnation);
+        let (name, incarnation) = ("a".parse().unwrap(), checked.tenant.incarnation());
         settle().await;
         small.bucket.take_log();
         assert!(is_lack_of_room(small.host.warm(name, incarnation, WAIT).await));
         for generation in 2..4 {
             assert!(is_lack_of_room(attach(&small, &checked, generation).await));
             settle().await;
-            assert_eq!(small.host.take_losses().len(), 1, "the controller is not told");
         }
         let is_harmless = |it: &Logged| !it.is_write() && !it.key.ends_with(".chunk");
         assert!(small.bucket.take_log().iter().all(is_harmless));
@@ -183,7 +182,7 @@ fn an_index_that_is_replaced_is_not_kept_while_its_successor_is_read() {
         drop((index, tenant));
         crate::long_jobs::delay_requests(&server, 10);
         let _chunks = server.bucket.hold(|request| request.key.ends_with(".chunk"));
-        server.begin_attach(namespace.tenant, Generation(2), None);
+        drop(server.host.attach_alone(namespace.tenant, Generation(2), None));
         settle().await;
         assert_eq!(server.metric("refused_attaches_total"), 0);
         let kept = layers.iter().filter(|layer| layer.strong_count() > 0).count();

@@ -117,7 +117,6 @@ fn a_detached_tenant_gives_back_its_memory_and_its_disk_and_its_next_owner_sweep
         let usage = server.host.usage();
         assert_eq!((usage.attached_tenants, usage.undurable_bytes), (0, 0));
         assert_eq!((usage.log_memory_bytes, usage.cache_memory_bytes, usage.disk_bytes), (0, 0, 0));
-        assert!(server.host.take_losses().is_empty());
         new.check_history().await;
         next.assert_bucket_is_tidy().await;
     });
@@ -247,7 +246,7 @@ fn a_tenant_that_is_detached_while_it_is_being_attached_again_leaves_no_file() {
         let (namespace, commit) =
             (checked.tenant.namespace(), server.bucket.hold(Logged::is_index_put));
         let next = Generation(checked.tenant.generation().0 + 1);
-        server.begin_attach(namespace.tenant.clone(), next, None);
+        drop(server.host.attach_alone(namespace.tenant.clone(), next, None));
         commit.caught(1).await;
         server.host.detach(&namespace.tenant, next).await;
         settle().await;

@@ -240,7 +240,7 @@ fn a_tenant_that_is_asked_for_does_not_wait_behind_a_stuck_attach() {
         let _stuck = server.bucket.hold(|request| request.key == "indexes/stuck");
         for name in ["stuck", "wanted"] {
             let create = Some(TenantSettings::default());
-            server.begin_attach(name.parse().unwrap(), Generation(1), create);
+            drop(server.host.attach_alone(name.parse().unwrap(), Generation(1), create));
         }
         settle().await;
         assert!(server.host.tenants().is_empty());

@@ -115,7 +115,10 @@ fn writes_that_queued_before_the_disk_was_known_to_have_stalled_are_dropped_too(
         let mut checked = Checked::create(&server, "a").await;
         checked
             .tenant
-            .configure(TenantSettings { layer_bytes: Some(64 << 10), ..TenantSettings::default() }, None)
+            .configure(
+                TenantSettings { layer_bytes: Some(64 << 10), ..TenantSettings::default() },
+                None,
+            )
             .await
             .unwrap();
         checked.fill(0..800).await;

@@ -11,8 +11,10 @@ use tempfile::TempDir;
 use tidewell_cache::{self as cache, FileSystem, LayerCache};
 use tidewell_engine::{Config, Host, Tenant};
 use tidewell_index::testing::{Faults, Hold, Kind, Logged, TestBucket};
-use tidewell_index::{AttachError, AttachOptions, Store, StoreOptions, TenantChange, attach, keys, summarize_root};
-use tidewell_types::{Generation, InvalidRecord, Page, Redo, SyntheticRedo, TenantName, TenantSettings};
+use tidewell_index::{
+    AttachError, AttachOptions, Store, StoreOptions, TenantChange, attach, keys, summarize_root,
+};
+use tidewell_types::{Generation, InvalidRecord, Page, Redo, SyntheticRedo, TenantName};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{sleep, timeout};
 
@@ -292,12 +294,6 @@ impl Server {
         self.host.stop();
     }
 
-    /// Begins an attach, and does not wait for it.
-    pub fn begin_attach(&self, name: TenantName, generation: Generation, create: Option<TenantSettings>) {
-        let host = self.host.clone();
-        tokio::spawn(async move { drop(host.attach_alone(name, generation, create).await) });
-    }
-
     /// Deletes a tenant for good and removes its objects. Returns the tombstone's generation.
     pub async fn purge(&self, name: &TenantName) -> Generation {
         let mut generation = Generation(2);
@@ -356,7 +352,9 @@ impl Server {
     pub fn needless_indexes(&self, tenant: &Tenant) -> Vec<String> {
         let name = &tenant.namespace().tenant;
         let named = HashSet::<_>::from_iter(tenant.layers().iter().map(|it| it.layer.key()));
-        let is_attach_index = |key: &str| summarize_root(&self.bucket.object(key).unwrap()).unwrap().is_attach_index();
+        let is_attach_index = |key: &str| {
+            summarize_root(&self.bucket.object(key).unwrap()).unwrap().is_attach_index()
+        };
         let head = tenant.index().number();
         let old = self.bucket.index_numbers(name).into_iter().filter(|number| number + 1 < head);
         let old = old.map(|number| keys::index(name, number));

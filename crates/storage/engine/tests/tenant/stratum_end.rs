@@ -33,8 +33,7 @@ async fn tenant_that_ends_inside_a_layer(server: &Server) -> Checked {
     checked.try_append_at((1..=STRATUM_END).map(entry).collect(), WAIT).await.unwrap();
 
     let namespace = checked.tenant.namespace();
-    let mut committer =
-        take_over(&server.store, &namespace.tenant, Generation(2)).await.unwrap();
+    let mut committer = take_over(&server.store, &namespace.tenant, Generation(2)).await.unwrap();
     let object = committer.names().next();
     let mut writer = LayerWriter::new(object.name().clone(), object.id());
     for page in 0..PAGES {

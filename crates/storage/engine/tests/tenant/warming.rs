@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewell_index::testing::{Kind, Logged};
 use tidewell_index::{ScrubOptions, keys, read_heat, scrub};
-use tidewell_types::{ErrorCode, Generation, Incarnation, Lsn, PageNo};
+use tidewell_types::{ErrorCode, Generation, Lsn, PageNo};
 use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, refusal};
@@ -158,7 +158,7 @@ fn a_server_is_warmed_for_a_tenant_without_attaching_it() {
         let (mut subject, second) = (spread_out(&first, "t").await, first.neighbour());
         make_hot(&subject, &[0, 20_480]).await;
         let namespace = subject.tenant.namespace().clone();
-        second.host.warm(namespace.tenant, namespace.incarnation, MINUTE).await.unwrap();
+        second.host.warm(namespace.tenant, subject.tenant.incarnation(), MINUTE).await.unwrap();
         assert!(!second.bucket.take_log().iter().any(Logged::is_write));
 
         subject.reattach(&second).await;
@@ -415,7 +415,9 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
         old.tenant.sweep().await.unwrap();
         assert_eq!(read_heat(&server.store, &namespace).await.unwrap().1.zones.len(), 1);
 
-        let other_keys = || Vec::from_iter(bucket.keys().into_iter().filter(|key| !key.starts_with(keys::INDEXES)));
+        let other_keys = || {
+            Vec::from_iter(bucket.keys().into_iter().filter(|key| !key.starts_with(keys::INDEXES)))
+        };
         server.purge(name).await;
         assert_eq!(other_keys(), ["indexes/t"]);
 

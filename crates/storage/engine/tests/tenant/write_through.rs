@@ -324,7 +324,8 @@ fn a_successor_finds_it_whole_if_the_reply_to_its_commit_never_came() {
         checked.check_at(checked.tip()).await;
 
         let (other, namespace) = (server.neighbour(), checked.tenant.namespace().clone());
-        checked.tenant = other.host.attach_alone(namespace.tenant, Generation(2), None).await.unwrap();
+        checked.tenant =
+            other.host.attach_alone(namespace.tenant, Generation(2), None).await.unwrap();
         let copy = checked.try_append_at(entries.clone(), WAIT).await;
         assert_eq!(refusal(copy), ErrorCode::Conflict);
         let end = entries[159].lsn;

@@ -21,7 +21,8 @@ fn stratum(start: Lsn, end: Lsn, bytes: u64) -> Stratum {
     let (generation, counter) = (Generation(1), end.0);
     let object = ObjectName { namespace: namespace.into(), generation, counter };
     let (id, mask) = (LayerId([0; 16]), PageMask(0));
-    let layer = Arc::new(Layer { object, place: None.into(), id, bytes, tail_bytes: 0, checksum: 0, mask });
+    let layer =
+        Arc::new(Layer { object, place: None.into(), id, bytes, tail_bytes: 0, checksum: 0, mask });
     Stratum::new(start, end, vec![Tile { first_page: PageNo(0), layer }]).unwrap()
 }
 
