@@ -155,7 +155,8 @@ mod tests {
     {
         let (directory, held, pool) = (TempDir::new().unwrap(), Lock::default(), Handle::current());
         let line = "--id 0 --cluster-id 00000000000000000000000000000001 --store s3://none \
-                    --controller http://none --dir".split(' ');
+                    --controller http://none --dir"
+            .split(' ');
         let matches = Config::augment_args(Command::new("").no_binary_name(true))
             .get_matches_from(line.chain(directory.path().to_str()));
         let config = Config::from_arg_matches(&matches).unwrap();

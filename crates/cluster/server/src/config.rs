@@ -216,7 +216,7 @@ mod tests {
 
         for memory_mb in (500..4000).step_by(50).chain([8000, 56_000]) {
             let flags = format!("server --id 0 --dir . --store s3://b --memory-mb {memory_mb}");
-let flags = format!("{flags} --cluster-id {}", ClusterId(1));
+            let flags = format!("{flags} --cluster-id {}", ClusterId(1));
             let flags =
                 Config::augment_args(Command::new("server")).get_matches_from(flags.split(' '));
             let config = Config::from_arg_matches(&flags).unwrap();

@@ -96,9 +96,7 @@ async fn a_server_that_can_upload_only_a_little_more_than_its_trial_is_failed_ov
     assert_failed_over((true, 100_000), Duration::from_secs(15)).await;
 }
 
-/// Still open: the trial of the store lists nothing, and an attach must.
 #[tokio::test]
-#[should_panic(expected = "it kept its tenant")]
 async fn a_server_whose_listings_hang_is_failed_over() {
     let rig = Rig::start(2).await;
     let shop = rig.create("shop", 0).await;

@@ -34,7 +34,13 @@ impl Checked {
         let create = Some(TenantSettings::default());
         let tenant =
             server.host.attach_alone(name.parse().unwrap(), generation, create).await.unwrap();
-        let random = Rng::with_seed(name.bytes().map(u64::from).sum::<u64>() + generation.0);
+        Checked::of_empty(tenant)
+    }
+
+    pub fn of_empty(tenant: Tenant) -> Checked {
+        let name = tenant.namespace().tenant.as_str();
+        let random =
+            Rng::with_seed(name.bytes().map(u64::from).sum::<u64>() + tenant.generation().0);
         Checked { tenant, model: Model::default(), random, marks: vec![Mark::default()] }
     }
 

@@ -135,7 +135,10 @@ fn a_late_receipt_ends_the_owner_only_if_it_shows_a_rollback() {
             receipts: vec![receipt],
             ..attach_order("a", generation, Purpose::Serve)
         };
-        assert!(matches!(second.host.attach(order(2, receipt)).await, Ok(Outcome::Attached { .. })));
+        assert!(matches!(
+            second.host.attach(order(2, receipt)).await,
+            Ok(Outcome::Attached { .. })
+        ));
 
         let lost = Receipt { number: receipt.number + 1, ..receipt };
         let outcome = second.host.attach(order(2, lost)).await;
@@ -155,7 +158,9 @@ fn a_servers_own_receipt_shows_a_lost_head_until_a_forced_deletion_voids_it() {
         owner.tenant.flush(None, WAIT).await.unwrap();
         server.bucket.lose(&server.bucket.head_key(&name("a")));
         let outcome = server.attach("a", 2, Purpose::Remove).await;
-        let Outcome::Blocked(Obstacle::Corrupt { etag, .. }) = outcome else { panic!("{outcome:?}") };
+        let Outcome::Blocked(Obstacle::Corrupt { etag, .. }) = outcome else {
+            panic!("{outcome:?}")
+        };
 
         let now = server.bucket.seconds() * 1000;
         let forced = Attach { force: Some(etag), ..attach_order("a", now, Purpose::Remove) };
@@ -173,7 +178,9 @@ fn a_forced_change_that_was_cut_short_stays_corrupt_without_gathering_attach_ind
         server.create_leased("a").await;
         server.bucket.plant(&server.bucket.head_key(&name("a")), vec![7; 500]);
         let outcome = server.attach("a", 2, Purpose::Serve).await;
-        let Outcome::Blocked(Obstacle::Corrupt { etag, .. }) = outcome else { panic!("{outcome:?}") };
+        let Outcome::Blocked(Obstacle::Corrupt { etag, .. }) = outcome else {
+            panic!("{outcome:?}")
+        };
         let now = server.bucket.seconds() * 1000;
         let forced = Attach { force: Some(etag), ..attach_order("a", now, Purpose::Remove) };
         server.host.attach(forced).await.unwrap();

@@ -106,18 +106,25 @@ fn wrong_payload() -> Payload {
 }
 
 impl Store {
-    /// Whether the store takes a small write and answers a small read, within a few attempts.
+    /// Whether the store takes a small write, a small read and a listing, within a few attempts.
     pub async fn answers(&self) -> bool {
         let put = || self.bucket().put(KEY, BODY.into(), Condition::None);
-        let (written, read) = tokio::join!(
+        let (written, read, lists) = tokio::join!(
             self.send(probe(Operation::Put, Tries::Few), put),
             self.get(probe(Operation::Get, Tries::Few), 0),
+            self.lists(),
         );
-        written.is_ok() && read.is_ok()
+        written.is_ok() && read.is_ok() && lists
     }
 
-    /// Writes and reads 64 KiB, with a few attempts. Some stores take only one write a second to a
-    /// key, so each server has two keys, and its trials use them in turn by their `number`.
+    /// No tenant can be attached, and no lease restarted, without listings.
+    async fn lists(&self) -> bool {
+        let list = || self.bucket().list(KEY, None, None, Some(1));
+        self.send(probe(Operation::List, Tries::Few), list).await.is_ok()
+    }
+
+    /// Writes and reads 64 KiB, and lists, with a few attempts. Some stores take only one write a
+    /// second to a key, so each server has two keys, and its trials use them in turn by their `number`.
     pub async fn trial(&self, server: ServerId, number: u64) -> Trial {
         let key = &format!("probes/trial-{}-{}", server.0, number % 2);
         let (body, bytes) =
@@ -125,7 +132,10 @@ impl Store {
         let trial = |operation| Request { key, bytes, ..probe(operation, Tries::Few) };
         let put = || self.bucket().put(key, body.clone(), Condition::None);
         let get = || self.get(trial(Operation::Get), bytes);
-        match tokio::join!(self.send(trial(Operation::Put), put), get()) {
+        let (written, read, lists) =
+            tokio::join!(self.send(trial(Operation::Put), put), get(), self.lists());
+        match (written, read) {
+            _ if !lists => Trial::Failed,
             (Ok(_), Ok(_)) => Trial::Passed,
             // This is the key's first trial.
             (Ok(_), Err(Failure::Missing)) if get().await.is_ok() => Trial::Passed,

@@ -16,8 +16,8 @@ use tempfile::TempDir;
 use tidewell_auth::serving::{ConnectionLimiter, ServerKeys};
 use tidewell_cache::{FileSystem, LocalFiles, OpenFile, serve_disk_reads};
 use tidewell_engine::Tenant;
-use tidewell_index::testing::{Logged, TestBucket};
 use tidewell_index::Store;
+use tidewell_index::testing::{Logged, TestBucket};
 use tidewell_net::Network;
 use tidewell_types::{Change, Entry, Generation, Lsn, PAGE_BYTES, TenantSettings};
 use tokio::runtime::Handle;
@@ -101,7 +101,8 @@ impl Scene {
         tokio::spawn(serve_disk_reads());
         let (directory, bucket) = (TempDir::new().unwrap(), TestBucket::new(1));
         let line = "--id 0 --cluster-id 00000000000000000000000000000001 --store s3://none \
-                    --controller http://none --dir".split(' ');
+                    --controller http://none --dir"
+            .split(' ');
         let matches = Config::augment_args(Command::new("").no_binary_name(true))
             .get_matches_from(line.chain(directory.path().to_str()));
         let config = Config::from_arg_matches(&matches).unwrap();
@@ -152,7 +153,7 @@ impl Scene {
     /// Asks for each page in a request of its own.
     async fn ask(&mut self, wait_ms: u32) {
         let namespace = self.tenant.namespace();
-        let (tenant, incarnation) = (namespace.tenant.clone(), namespace.incarnation);
+        let (tenant, incarnation) = (namespace.tenant.clone(), self.tenant.incarnation());
         let target = Target { tenant, incarnation, generation: self.tenant.generation() };
         for page in 0..READS {
             let operation =

@@ -35,7 +35,7 @@ impl Scene {
 
     fn admit(&mut self, (lsn, page): (Lsn, PageNo)) -> bool {
         let namespace = self.tenant.namespace();
-        let (tenant, incarnation) = (namespace.tenant.clone(), namespace.incarnation);
+        let (tenant, incarnation) = (namespace.tenant.clone(), self.tenant.incarnation());
         let target = Target { tenant, incarnation, generation: self.tenant.generation() };
         let (operation, mut frames) = (Operation::Read { lsn, pages: vec![page] }, BytesMut::new());
         Request::Tenant { target, wait_ms: 5000, operation }.encode(1, &mut frames);
