@@ -15,3 +15,4 @@ mod roles;
 mod shell;
 mod terminal;
 mod up;
+mod upgrade;

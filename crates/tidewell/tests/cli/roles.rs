@@ -18,12 +18,21 @@ use crate::shell::{
     Shell, Site, TIDEWELL, eventually, http, lines, next_line, signal, small_cluster,
 };
 
+const ID: &str = "5f0c2b7e9a1d4c38b6e07a92d41f83c5";
+
+#[tokio::test]
+async fn a_role_without_a_cluster_id_says_what_to_run() {
+    for role in ["server --id 0 --dir cache --store s3://b", "controller --dir records"] {
+        Shell::default().fails(role, "`tidewell init --store s3://BUCKET` prints the id").await;
+    }
+}
+
 #[tokio::test]
 async fn a_flag_wins_over_the_environment_and_that_over_the_file() {
     let dir = TempDir::new().unwrap();
     let file = dir.path().join("controller.toml");
     let settings = "listen = '127.0.0.1:0'\nadvertise_url = 'http://file'\nhold_ms = 7";
-    fs::write(&file, format!("dir = {:?}\n{settings}", dir.path())).unwrap();
+    fs::write(&file, format!("dir = {:?}\ncluster_id = '{ID}'\n{settings}", dir.path())).unwrap();
     let with_variable = Shell(vec![("TIDEWELL_ADVERTISE_URL".into(), "http://variable".into())]);
     for (shell, flag, expected) in [
         (&Shell::default(), "", "http://file"),
@@ -91,7 +100,7 @@ async fn a_role_whose_log_hangs_serves_on() {
 async fn serve_and_stop_with_log(log: Stdio) {
     let dir = TempDir::new().unwrap();
     let mut controller = tokio::process::Command::new(TIDEWELL)
-        .args(["controller", "--listen", "127.0.0.1:0", "--dir"])
+        .args(["controller", "--cluster-id", ID, "--listen", "127.0.0.1:0", "--dir"])
         .arg(dir.path())
         .env("RUST_LOG", "trace")
         .stdout(Stdio::piped())
@@ -111,13 +120,14 @@ async fn serve_and_stop_with_log(log: Stdio) {
 async fn a_second_controller_on_one_directory_is_refused() {
     let site = Site::new(0).await;
     let dir = site.cluster.dir_of(Node::Controller);
-    let line = format!("controller --listen 127.0.0.1:0 --dir {}", dir.display());
+    let line = format!("controller --cluster-id {ID} --listen 127.0.0.1:0 --dir {}", dir.display());
     site.shell.fails(&line, "another controller is using").await;
 }
 
 #[tokio::test]
 async fn a_role_waits_for_the_directory_and_the_port_of_a_process_that_is_ending() {
     let mut shell = Shell(vec![("RUST_LOG".into(), "tidewell_net=debug".into())]);
+    shell.0.push(("TIDEWELL_CLUSTER_ID".into(), ID.into()));
     let store = aws_variables("http://127.0.0.1:1", "server");
     shell.0.extend(store.into_iter().map(|(name, value)| (name.into(), value)));
     let server = "server --id 0 --store s3://b --controller http://127.0.0.1:1 --shared-cores";
@@ -166,7 +176,8 @@ async fn redirects_never_carry_a_request_to_a_later_tenant_or_an_earlier_generat
         shell.text(&format!("tenant {line}")).await;
     }
     let former_owner = cluster.url_of(Node::Server(0));
-    for (query, status) in [("incarnation=3", 200), ("incarnation=1", 404), ("generation=9", 503)] {
+    let present = format!("incarnation={}", shell.json("tenant show a").await["incarnation"]);
+    for (query, status) in [(&*present, 200), ("incarnation=1", 404), ("generation=9", 503)] {
         let reply =
             http().get(format!("{former_owner}/v1/tenants/a?{query}")).send().await.unwrap();
         assert_eq!(reply.status(), status, "{query}");

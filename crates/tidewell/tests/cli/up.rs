@@ -14,15 +14,16 @@ use crate::shell::{
     Shell, Site, TIDEWELL, eventually, has_ended, lines, next_line, signal, status,
 };
 
-struct Up {
+pub struct Up {
     process: Child,
-    log: Lines<BufReader<ChildStderr>>,
+    pub log: Lines<BufReader<ChildStderr>>,
     children: Vec<u32>,
-    shell: Shell,
+    pub url: String,
+    pub shell: Shell,
 }
 
 impl Up {
-    async fn start(shell: &Shell, dir: &Path, more: &str, nodes: &[&str]) -> Up {
+    pub async fn start(shell: &Shell, dir: &Path, more: &str, nodes: &[&str]) -> Up {
         let flags = "--port 0 --memory-mb 256 --disk-mb 500";
         let mut process = shell.spawn(&format!("up --dir {} {flags} {more}", dir.display()));
         let (mut log, mut children) = (lines(process.stderr.take()), Vec::new());
@@ -32,7 +33,14 @@ impl Up {
         }
         let url = next_line(&mut lines(process.stdout.take()), "ready ").await;
         assert!(url.starts_with("http://127.0.0.1:"));
-        Up { process, log, children, shell: Shell::at(&url) }
+        Up { process, log, children, shell: Shell::at(&url), url }
+    }
+
+    /// Interrupts it, and demands that it ends in order, with all its children.
+    pub async fn stop(mut self) {
+        signal(self.process.id().unwrap(), Signal::INT);
+        assert!(self.process.wait().await.unwrap().success());
+        assert!(self.children.iter().all(|&pid| has_ended(pid)));
     }
 
     async fn with_two_servers(dir: &TempDir) -> Up {
@@ -44,15 +52,13 @@ impl Up {
 #[tokio::test]
 async fn it_stops_its_children_when_interrupted_and_resumes_on_the_same_directory() {
     let dir = TempDir::new().unwrap();
-    let mut up = Up::with_two_servers(&dir).await;
+    let up = Up::with_two_servers(&dir).await;
     up.shell.text("tenant create a --server 1").await;
     up.shell.text("append a --page 7 --patch hello").await;
     for part in ["store", "controller", "server-0", "server-1"] {
         assert!(dir.path().join(part).is_dir(), "{part}");
     }
-    signal(up.process.id().unwrap(), Signal::INT);
-    assert!(up.process.wait().await.unwrap().success());
-    assert!(up.children.iter().all(|&pid| has_ended(pid)));
+    up.stop().await;
 
     let up = Up::with_two_servers(&dir).await;
     assert!(up.shell.bytes("get a 7").await.starts_with(b"hello\0"));
@@ -143,7 +149,7 @@ async fn its_file_of_variables_is_all_that_a_shell_needs_even_with_keys() {
         Shell::default().spawn(&format!("up --port 0 --secure --dir {}", dir.path().display()));
     next_line(&mut lines(up.stdout.take()), "ready ").await;
     let script = r#". "$1/env"; "$0" tenant create a; "$0" scrub; "$0" inspect indexes/a
-        "$0" token issue read a"#;
+        "$0" token issue read a; [ "$("$0" init)" = "$TIDEWELL_CLUSTER_ID" ]"#;
     let output = Command::new("sh").args(["-ec", script, TIDEWELL]).arg(dir.path()).output().await;
     let output = output.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

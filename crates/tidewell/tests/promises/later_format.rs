@@ -2,20 +2,32 @@
 
 use std::time::Duration;
 
+use tidewell_index::keys;
 use tidewell_layer::checksum;
 use tidewell_local::Node;
 use tidewell_types::ServerId;
 
 use crate::rig::Rig;
 
-/// Raises the version of the index of `shop`, and returns the result.
-async fn make_later(rig: &Rig) -> Vec<u8> {
-    let whole = rig.store().get("indexes/shop").await.unwrap().unwrap();
-    let mut later = whole[..whole.len() - 4].to_vec();
+/// The key and the bytes of the head of `shop`.
+async fn head(rig: &Rig) -> (String, Vec<u8>) {
+    let key = rig.store().list("index/shop/").await.unwrap()[0].key.to_string();
+    let object = rig.store().get(&key).await.unwrap().unwrap();
+    (key, object.into())
+}
+
+/// Writes the next index of `shop` as a later version would, and returns the new head.
+async fn make_later(rig: &Rig) -> (String, Vec<u8>) {
+    let (key, object) = head(rig).await;
+    let (rest, length) = object.split_last_chunk().unwrap();
+    let root = &rest[rest.len() - u32::from_le_bytes(*length) as usize..];
+    let mut later = root[..root.len() - 4].to_vec();
     later[4] += 1;
     later.extend(checksum(&later).to_le_bytes());
-    rig.store().put("indexes/shop", later.clone()).await.unwrap();
-    later
+    later.extend(length);
+    let (tenant, number) = keys::parse_index(&key).unwrap();
+    rig.store().put(&keys::index(&tenant, number + 1), later).await.unwrap();
+    head(rig).await
 }
 
 #[tokio::test]
@@ -38,7 +50,7 @@ async fn an_index_of_a_later_format_is_unavailable_and_is_not_deleted_even_by_fo
         for error in [state.unwrap_err(), deleted.unwrap_err()] {
             assert!(error.code.is_retryable(), "{error}");
         }
-        assert_eq!(rig.store().get("indexes/shop").await.unwrap().unwrap(), later);
+        assert_eq!(head(&rig).await, later);
     }
 }
 
@@ -49,6 +61,6 @@ async fn a_tenant_of_a_later_format_holds_up_no_drain() {
     bank.save(10).await;
     let later = make_later(&rig).await;
     rig.client.drain(ServerId(0)).await.unwrap();
-    assert_eq!(rig.store().get("indexes/shop").await.unwrap().unwrap(), later);
+    assert_eq!(head(&rig).await, later);
     bank.assert_exact().await;
 }

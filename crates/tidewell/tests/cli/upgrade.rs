@@ -1,0 +1,236 @@
+//! The directories that earlier versions wrote, in `testing/fixtures`, are upgraded and read back whole.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::future::join_all;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewell_client::{Client, ClientOptions};
+use tidewell_emulator::aws_variables;
+use tidewell_local::Etcd;
+use tidewell_types::{ClusterId, Lsn, PageNo, TenantName, TenantSettings};
+use tokio::process::{Child, Command};
+
+use crate::shell::{FOR_EVER, Shell, eventually, http, lines, next_line, root};
+use crate::up::Up;
+
+const STORE: &str = "--store s3://tidewell";
+
+struct Fixture {
+    scratch: TempDir,
+    expected: Expected,
+}
+
+#[derive(Deserialize)]
+struct Expected {
+    live: BTreeMap<TenantName, Answers>,
+    deleted: Vec<TenantName>,
+    damaged: Vec<TenantName>,
+}
+
+/// What the earlier version answered for one tenant. `testing/fixtures/README.md` has the fields.
+#[derive(Deserialize)]
+struct Answers {
+    state: BTreeMap<String, Value>,
+    pages: Vec<PageNo>,
+    sha256: BTreeMap<u64, String>,
+    #[serde(default)]
+    lsn_at: BTreeMap<u64, u64>,
+    #[serde(default)]
+    query: String,
+    #[serde(default)]
+    rows: BTreeMap<u64, String>,
+}
+
+impl Fixture {
+    async fn unpack(name: &str) -> Fixture {
+        let scratch = TempDir::new().unwrap();
+        let archive = root().join(format!("testing/fixtures/{name}.tar.gz"));
+        let tar = Command::new("tar").arg("-xzf").arg(archive).current_dir(&scratch).status();
+        assert!(tar.await.unwrap().success());
+        let expected = fs::read(scratch.path().join("expected.json")).unwrap();
+        Fixture { scratch, expected: serde_json::from_slice(&expected).unwrap() }
+    }
+
+    fn data(&self) -> PathBuf {
+        self.scratch.path().join("tidewell-data")
+    }
+
+    /// Runs the fixture's store alone, and returns a shell that reaches it.
+    async fn start_store(&self) -> (Child, Shell) {
+        let line = format!("emulator --listen 127.0.0.1:0 --dir {}/store", self.data().display());
+        let mut emulator = Shell::default().spawn(&line);
+        let url = next_line(&mut lines(emulator.stdout.take()), "ready ").await;
+        let variables = aws_variables(&url, "operator").into_iter();
+        (emulator, Shell(variables.map(|(name, value)| (name.into(), value)).collect()))
+    }
+
+    async fn assert_same_answers(&self, up: &Up) {
+        for (name, answers) in &self.expected.live {
+            let state = up.shell.json(&format!("tenant show {name} --timeout 2m")).await;
+            for (field, mut expected) in answers.state.clone() {
+                if field == "settings" {
+                    // Retention by positions has since gained a default minimum period.
+                    expected = json!(serde_json::from_value::<TenantSettings>(expected).unwrap());
+                }
+                assert_eq!(state[&field], expected, "{field} of {name}");
+            }
+        }
+        self.assert_same_history(up).await;
+        for name in &self.expected.deleted {
+            up.shell.fails(&format!("tenant show {name} --timeout 2m"), "no_such_tenant").await;
+        }
+        for name in &self.expected.damaged {
+            up.shell.fails(&format!("get {name} 0 --timeout 2m"), "corrupt").await;
+            up.shell.fails(&format!("tenant create {name}"), "corrupt").await;
+        }
+    }
+
+    async fn assert_same_history(&self, up: &Up) {
+        let client =
+            Client::new(&up.url, ClientOptions::default()).unwrap().with_deadline(FOR_EVER);
+        for (name, answers) in &self.expected.live {
+            for (&lsn, expected) in &answers.sha256 {
+                let read = client.tenant(name).read(Lsn(lsn), &answers.pages).await.unwrap();
+                let bytes: Vec<u8> =
+                    read.pages.iter().flat_map(|page| page.bytes.to_vec()).collect();
+                assert_eq!(
+                    BASE64_STANDARD.encode(digest(&SHA256, &bytes)),
+                    *expected,
+                    "{name} at {lsn}"
+                );
+            }
+            for (second, &lsn) in &answers.lsn_at {
+                assert_eq!(
+                    up.shell.json(&format!("tenant lsn-at {name} {second}")).await["lsn"],
+                    lsn
+                );
+            }
+            for (lsn, row) in &answers.rows {
+                assert_eq!(sqlite(up, &format!("&lsn={lsn}"), &answers.query).await, *row);
+            }
+        }
+    }
+}
+
+/// Runs statements on the tenant `sqlite`, in the stock shell.
+async fn sqlite(up: &Up, parameters: &str, statements: &str) -> String {
+    let extension = std::env::current_exe().unwrap().with_file_name("libtidewell_sqlite");
+    let mut shell = Command::new("sqlite3");
+    shell.args([
+        "-bail",
+        "-init",
+        "/dev/null",
+        ":memory:",
+        &format!(".load {}", extension.display()),
+    ]);
+    shell.args([&format!(".open file:sqlite?vfs=tidewell{parameters}"), statements]);
+    let output = shell.env("TIDEWELL_URL", &up.url).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+async fn upgrade_unasked_and_go_on(fixture: &str) {
+    let fixture = Fixture::unpack(fixture).await;
+    let mut up = Up::start(&Shell::default(), &fixture.data(), "--servers 2", &[]).await;
+    next_line(&mut up.log, "upgraded s3://tidewell").await;
+    next_line(&mut up.log, "rolled-back will not be served").await;
+    fixture.assert_same_answers(&up).await;
+
+    let shell = &up.shell;
+    shell.text("tenant restore rolled-back --from index:newest --force").await;
+    let others = fixture.expected.damaged.iter().filter(|name| name.as_str() != "rolled-back");
+    join_all(others.map(async |name| shell.text(&format!("tenant delete {name} --force")).await))
+        .await;
+    let Expected { live, deleted, damaged } = &fixture.expected;
+    for name in deleted.iter().chain(damaged) {
+        shell.text(&format!("tenant create {name}")).await;
+    }
+    for name in live.keys().chain(deleted).chain(damaged).filter(|name| name.as_str() != "sqlite") {
+        shell.text(&format!("append {name} --page 99 --patch upgraded")).await;
+        shell.text(&format!("tenant compact {name}")).await;
+        shell.text(&format!("tenant sweep {name}")).await;
+    }
+    let write = "INSERT INTO stock VALUES ('coffee', 1); PRAGMA integrity_check;";
+    assert_eq!(sqlite(&up, "", write).await, "ok");
+
+    up.stop().await;
+    for part in ["controller", "server-0", "server-1"] {
+        fs::remove_dir_all(fixture.data().join(part)).unwrap();
+    }
+    let up = Up::start(&Shell::default(), &fixture.data(), "--servers 2", &[]).await;
+    fixture.assert_same_history(&up).await;
+    assert!(up.shell.bytes("get chunked 99").await.starts_with(b"upgraded\0"));
+    up.stop().await;
+    let (_store, shell) = fixture.start_store().await;
+    shell.text(&format!("scrub --deep {STORE}")).await;
+}
+
+#[tokio::test]
+async fn up_upgrades_a_directory_with_plain_roots() {
+    upgrade_unasked_and_go_on("plain-roots").await;
+}
+
+#[tokio::test]
+async fn up_upgrades_a_directory_with_floor_markers() {
+    upgrade_unasked_and_go_on("floor-markers").await;
+}
+
+/// The bucket could be that of a cluster which is running elsewhere.
+#[tokio::test]
+async fn up_upgrades_a_real_bucket_only_from_the_directory_that_has_used_it() {
+    let fixture = Fixture::unpack("plain-roots").await;
+    let (_store, shell) = fixture.start_store().await;
+    let elsewhere = format!("up --port 0 {STORE} --dir {}/new", fixture.scratch.path().display());
+    let complaint = String::from_utf8(shell.run(&elsewhere, b"").await.stderr).unwrap();
+    assert!(complaint.contains("tidewell init --upgrade --store s3://tidewell"), "{complaint}");
+    fixture.assert_same_answers(&Up::start(&shell, &fixture.data(), STORE, &[]).await).await;
+}
+
+/// `records` is the flag that tells a controller where to keep them.
+async fn upgrade_by_hand(fixture: &Fixture, records: &str, up_flags: &str) {
+    let (_store, shell) = fixture.start_store().await;
+    let any_id = format!("--cluster-id {}", ClusterId(1));
+    let server =
+        format!("server --id 0 {any_id} {STORE} --dir {}/server-0", fixture.data().display());
+    let refused =
+        shell.run(&format!("{server} --shared-cores --controller http://127.0.0.1:1"), b"").await;
+    assert!(String::from_utf8(refused.stderr).unwrap().contains("run `tidewell init --upgrade"));
+    assert_eq!(shell.run(&format!("init {STORE}"), b"").await.status.code(), Some(3));
+    shell.fails(&format!("init --upgrade {STORE}"), "--dir or --etcd").await;
+    shell.fails(&format!("init --upgrade {STORE}/typo {records}"), "no cluster has used").await;
+
+    let mut controller =
+        shell.spawn(&format!("controller --listen 127.0.0.1:0 {any_id} {records}"));
+    let url = next_line(&mut lines(controller.stdout.take()), "ready ").await;
+    let leads = async || http().get(format!("{url}/readyz")).send().await.unwrap().status() == 200;
+    eventually("the controller led", leads).await;
+    let upgrade = format!("init --upgrade {STORE} {records}");
+    shell.fails(&upgrade, "stop every role first").await;
+    controller.kill().await.unwrap();
+
+    let id = shell.text(&upgrade).await;
+    assert_eq!(shell.text(&upgrade).await, id);
+    assert_eq!(shell.text(&format!("init {STORE}")).await, id);
+    let flags = format!("{STORE} --cluster-id {}{up_flags}", id.trim());
+    fixture.assert_same_answers(&Up::start(&shell, &fixture.data(), &flags, &[]).await).await;
+}
+
+#[tokio::test]
+async fn init_upgrades_once_the_lone_controller_has_stopped() {
+    let fixture = Fixture::unpack("floor-markers").await;
+    upgrade_by_hand(&fixture, &format!("--dir {}/controller", fixture.data().display()), "").await;
+}
+
+#[tokio::test]
+async fn init_upgrades_once_no_controller_leads_in_etcd() {
+    let fixture = Fixture::unpack("floor-markers").await;
+    let etcd = Etcd::launch(fixture.scratch.path(), 1).await.unwrap();
+    let records = format!("--etcd http://{}", etcd.addresses()[0]);
+    upgrade_by_hand(&fixture, &records, &format!(" {records}")).await;
+}
