@@ -4,6 +4,7 @@
 //! last to write that version. A `+` in a file's name stands for a `/` in its key.
 
 use tidewell_index::testing::Faults;
+use tidewell_index::upgrade;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo};
 use tokio::time::sleep;
 
@@ -34,7 +35,7 @@ async fn write_old_history(server: &Server) -> Checked {
     checked
 }
 
-/// The tenant, attached to a bucket that has only the stored objects.
+/// The tenant, upgraded and attached in a bucket that had only the stored objects.
 pub async fn attach_old_tenant(server: &Server) -> Checked {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/tenant/version-1");
     let mut files = Vec::from_iter(std::fs::read_dir(directory).unwrap().map(Result::unwrap));
@@ -46,6 +47,8 @@ pub async fn attach_old_tenant(server: &Server) -> Checked {
         assert!(!key.starts_with("objects/") || object.ends_with(b"\x01\0\0\0TIDELAYR"), "{key}");
         server.bucket.plant(&key, object);
     }
+    let upgraded = upgrade(&server.bucket.client().store(), "s3://old", None, |_, _| {}).await;
+    assert_eq!(upgraded.unwrap().report.tenants, 1);
     write_old_history(&Server::new(Setup::manual())).await.successor(server).await
 }
 
