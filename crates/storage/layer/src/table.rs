@@ -220,6 +220,11 @@ impl TableBuilder {
         self.last_block_end = offset;
     }
 
+    /// The size of the blocks that have ended.
+    pub fn block_bytes(&self) -> u64 {
+        self.last_block_end - self.blocks_start
+    }
+
     /// How many blocks have ended.
     pub fn blocks(&self) -> u32 {
         self.block_ends.count() as u32

@@ -114,7 +114,12 @@ impl LayerWriter {
         self.last = Some((page, lsn));
     }
 
-    /// The size of its finished blocks.
+    /// The size of its finished blocks of versions.
+    pub fn version_bytes(&self) -> u64 {
+        self.table.block_bytes()
+    }
+
+    /// The size of its finished blocks, with those of its time list.
     pub fn bytes(&self) -> u64 {
         self.taken_bytes + self.ready.len() as u64
     }

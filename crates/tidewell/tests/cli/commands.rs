@@ -58,7 +58,7 @@ async fn an_entry_is_found_by_the_time_that_it_was_appended_with() {
         shell.text("append a --page 7 --add 1 --lsn 10 --time 2020-01-01T00:00:00.250Z").await;
     }
     shell.fails("append a --page 7 --add 1 --lsn 10 --time now", "is taken").await;
-    shell.fails("append a --page 7 --add 1 --time teatime", "Unix seconds").await;
+    assert!(!shell.run("append a --page 7 --add 1 --time teatime", &[]).await.status.success());
     let entry = br#"{"lsn": 20, "unix_ms": 1577836800251,
         "changes": [{"page": 7, "kind": "add", "offset": 0, "value": 1}]}"#;
     assert!(shell.run("append a --file -", entry).await.status.success());

@@ -57,7 +57,7 @@ struct Current {
 impl Current {
     fn is_full_before(&self, page: PageNo, layer_bytes: u64) -> bool {
         self.first_page < page
-            && (self.writer.bytes() >= layer_bytes || self.writer.runs() >= MAX_RUNS)
+            && (self.writer.version_bytes() >= layer_bytes || self.writer.runs() >= MAX_RUNS)
     }
 }
 
