@@ -43,6 +43,8 @@ struct Wires {
     ports: BTreeMap<(Host, u16), (Life, mpsc::UnboundedSender<usize>)>,
     /// From whom to whom nothing passes. A pair is here once for each fault that parts it.
     cuts: Vec<(Host, Host)>,
+    /// Pairs between which a proxy refuses every connection, though both machines run.
+    refusals: Vec<(Host, Host)>,
     powerless: Vec<Host>,
 }
 
@@ -97,6 +99,25 @@ pub fn mend(from: Host, to: Host) {
     with(|wires| {
         wires.cuts.iter().position(|&cut| cut == (from, to)).map(|at| wires.cuts.remove(at))
     });
+}
+
+/// Breaks the connections between two machines, and refuses new ones until [`admit`]. To each of
+/// them the other seems to have crashed.
+pub fn refuse(one: Host, other: Host) {
+    with(|wires| {
+        wires.refusals.push((one, other));
+        for end in 0..wires.ends.len() {
+            let hosts = (wires.ends[end].life.host, wires.ends[end ^ 1].life.host);
+            if hosts == (one, other) && !wires.ends[end].is_closed {
+                wires.reset_soon(end);
+                wires.reset_soon(end ^ 1);
+            }
+        }
+    });
+}
+
+pub fn admit(one: Host, other: Host) {
+    with(|wires| wires.refusals.retain(|&pair| pair != (one, other)));
 }
 
 pub fn is_cut(from: Host, to: Host) -> bool {
@@ -168,7 +189,10 @@ impl Wires {
         if from.is_over() || self.is_cut(from.host, host) || self.is_cut(host, from.host) {
             return None;
         }
-        let Some((owner, backlog)) = self.ports.get(&(host, port)).cloned() else {
+        let pairs = [(from.host, host), (host, from.host)];
+        let is_refused = pairs.iter().any(|pair| self.refusals.contains(pair));
+        let listener = self.ports.get(&(host, port)).filter(|_| !is_refused);
+        let Some((owner, backlog)) = listener.cloned() else {
             return Some(Err(ErrorKind::ConnectionRefused.into()));
         };
         let near = self.ends.len();
