@@ -64,7 +64,7 @@ fn strays(mut keys: Keys, living: &[String]) -> Keys {
     keys
 }
 
-async fn list(store: &Control, prefix: &str) -> Result<Keys, Error> {
+pub(crate) async fn list(store: &Control, prefix: &str) -> Result<Keys, Error> {
     let listed = store.list(prefix).await.map_err(Error::unavailable)?;
     Ok(listed.into_iter().map(|object| object.key).collect())
 }

@@ -1,5 +1,5 @@
 //! The tenants that play one part: each is created, worked on, made to prove that it has
-//! recovered, deleted under load, and judged.
+//! recovered, purged under load, and judged.
 //!
 //! A deletion names no incarnation, so one that got no answer might strike a later tenant by right.
 //! That name is then never used again. Otherwise the next tenant takes the same name at once.
@@ -99,8 +99,8 @@ async fn create(
 
 /// Returns once the deletion is confirmed, and says whether every request for it was answered.
 async fn delete(stage: &Stage, subject: &Subject, rng: &mut Rng) -> bool {
-    let (mut api, path) =
-        (Api::new(&stage.door, rng.fork()), format!("/v1/tenants/{}", subject.name));
+    let mut api = Api::new(&stage.door, rng.fork());
+    let path = format!("/v1/tenants/{}?purge=true", subject.name);
     subject.doom.cancel();
     subject.note(subject.now(), Fact::Deleting);
     let mut is_repeat = false;

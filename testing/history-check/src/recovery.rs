@@ -36,7 +36,7 @@ pub(crate) async fn recover(stage: &Stage, site: &Site, seed: u64) {
     if let Err(why) = in_time(async || audit_owners(&site.store, &living).await).await {
         stage.broke(format!("what is no living tenant's was not purged: {why}"));
     }
-    let earlier = rollback::copy_indexes(stage, site).await;
+    let earlier = rollback::copy_heads(stage, site).await;
     for node in stage.servers.iter().map(|&id| Node::from(id)) {
         if let Err(why) = site.cluster.wipe(node).await.and(site.cluster.start(node).await) {
             stage.broke(format!("the last wipe failed: {why}"));
@@ -62,7 +62,7 @@ pub(crate) async fn recover_as_a_guest(stage: &Stage, seed: u64) {
         tenant.route().await?;
         subject.ask_state(Asked::Other, tenant.evict()).await?;
         read_back(subject, tenant, !seed).await?;
-        client.delete_tenant(&subject.name).await
+        client.purge_tenant(&subject.name).await.map(drop)
     })
     .await;
 }

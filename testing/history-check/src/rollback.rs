@@ -1,7 +1,7 @@
 //! Restarts every server on indexes that have been rolled back, and then puts the newest back.
 //!
-//! Only a calm cluster is sure to have recorded its floors, so this is not among the other faults.
-//! The floor markers and the servers' notes are gone meanwhile, so that the records alone must show it.
+//! Only a calm cluster is sure to have saved its receipts, so this is not among the other faults.
+//! The servers' own receipts are gone meanwhile, so that the records alone must show it.
 
 use std::fs;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use tidewell_local::Node;
 use tidewell_types::{Error, ErrorCode};
 use tokio::time::{sleep, timeout};
 
+use crate::bucket::list;
 use crate::site::Site;
 use crate::stage::{PATIENCE, Stage};
 
@@ -19,11 +20,14 @@ const POLL: Duration = Duration::from_millis(50);
 
 type Objects = Vec<(String, Bytes)>;
 
-pub(crate) async fn copy_indexes(stage: &Stage, site: &Site) -> Result<Objects, Error> {
+/// The key and the bytes of each living tenant's head.
+pub(crate) async fn copy_heads(stage: &Stage, site: &Site) -> Result<Objects, Error> {
     let copies = stage.subjects().into_iter().map(async |subject| {
-        let key = format!("indexes/{}", subject.name);
+        let indexes = list(&site.store, &format!("index/{}/", subject.name)).await?;
+        let missing = || Error::corrupt(format!("{} has no index", subject.name));
+        let key = indexes.into_iter().next().ok_or_else(missing)?;
         let body = site.store.get(&key).await.map_err(Error::unavailable)?;
-        Ok((key, body.unwrap_or_default()))
+        Ok((key, body.ok_or_else(missing)?))
     });
     try_join_all(copies).await
 }
@@ -42,9 +46,11 @@ pub(crate) async fn demand_refusal(
             }
         }
     };
-    timeout(PATIENCE, reported).await.map_err(|_| Error::unavailable("floors stay unreported"))?;
+    timeout(PATIENCE, reported).await.map_err(|_| Error::unavailable("receipts stay unreported"))?;
     stage.injected("operator: indexes rolled back", "the store");
-    let (newest, markers) = restart_on(stage, site, earlier).await?;
+    kill_servers(stage, site).await;
+    let newer = remove_indexes_above(site, earlier).await?;
+    start_servers_on(stage, site, earlier).await?;
     let client = &stage.client(0, PATIENCE);
     let refusals = stage.subjects().into_iter().map(async |subject| {
         match client.tenant(&subject.name).state().await {
@@ -53,28 +59,38 @@ pub(crate) async fn demand_refusal(
         }
     });
     let refused = try_join_all(refusals).await;
-    if restart_on(stage, site, &[newest, markers].concat()).await?.0 != *earlier {
+    kill_servers(stage, site).await;
+    let written = remove_indexes_above(site, earlier).await?;
+    start_servers_on(stage, site, &newer).await?;
+    if !written.is_empty() {
         return Err(Error::conflict("an old index was attached"));
     }
     refused.map(drop)
 }
 
-/// Returns the indexes that were replaced, and the floor markers that were taken out.
-async fn restart_on(
-    stage: &Stage,
-    site: &Site,
-    objects: &Objects,
-) -> Result<(Objects, Objects), Error> {
+async fn kill_servers(stage: &Stage, site: &Site) {
     for node in servers(stage) {
         site.cluster.kill(node).await;
-        _ = fs::remove_file(site.cluster.dir_of(node).join("note"));
+        _ = fs::remove_file(site.cluster.dir_of(node).join("receipts"));
     }
-    let (replaced, mut markers) = (copy_indexes(stage, site).await?, Vec::new());
-    for marker in site.store.list("floors/").await.map_err(Error::unavailable)? {
-        let body = site.store.get(&marker.key).await.map_err(Error::unavailable)?;
-        site.store.delete(&marker.key).await.map_err(Error::unavailable)?;
-        markers.extend(body.map(|body| (marker.key, body)));
+}
+
+/// Takes the indexes that are newer than these heads out of the bucket, and returns them.
+async fn remove_indexes_above(site: &Site, heads: &Objects) -> Result<Objects, Error> {
+    let mut removed = Vec::new();
+    for (head, _) in heads {
+        let prefix = head.trim_end_matches(|it| it != '/');
+        // A newer index has a lower key.
+        for key in list(&site.store, prefix).await?.into_iter().take_while(|key| key < head) {
+            let body = site.store.get(&key).await.map_err(Error::unavailable)?;
+            site.store.delete(&key).await.map_err(Error::unavailable)?;
+            removed.extend(body.map(|body| (key, body)));
+        }
     }
+    Ok(removed)
+}
+
+async fn start_servers_on(stage: &Stage, site: &Site, objects: &Objects) -> Result<(), Error> {
     for (key, body) in objects {
         site.store.put(key, body.clone()).await.map_err(Error::unavailable)?;
     }
@@ -82,8 +98,7 @@ async fn restart_on(
         site.cluster.start(node).await?;
         site.cluster.wait_ready(node).await
     });
-    try_join_all(starts).await.map_err(Error::unavailable)?;
-    Ok((replaced, markers))
+    try_join_all(starts).await.map(drop).map_err(Error::unavailable)
 }
 
 fn servers(stage: &Stage) -> impl Iterator<Item = Node> {

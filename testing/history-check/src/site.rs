@@ -17,7 +17,7 @@ pub(crate) const ETCD_MEMBERS: usize = 3;
 /// The emulator's flags for the faults that it always has, after a restart too.
 const EVERYDAY_FAULTS: &str = "--latency-ms 2 --latency-p99-ms 30 --conn-mb-s 90 \
     --link-mb-s 500 --get-error 0.02 --put-error 0.02 --corrupt 0.01 \
-    --corrupt-upload 0.01 --stall 0.001 --stall-s 3";
+    --corrupt-upload 0.01 --stall 0.001 --stall-s 3 --conflict 0.02 --non-atomic-listings";
 /// The first three are far below the data's size, so that every kind of background work is needed.
 /// The fourth lets caches fill before they must evict. The first two can lose their page cache
 /// altogether, so the last two have one that is small and lasts.

@@ -11,6 +11,7 @@ use tidewell_auth::serving::ServerKeys;
 use tidewell_controller::{Etcd, Policy, Timing};
 use tidewell_index::{Store, StoreOptions};
 use tidewell_server::{Environment, StartError, StartReclaimer, Threads};
+use tidewell_types::ClusterId;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -34,6 +35,7 @@ const LATEST_FIRST_START: u64 = 300;
 pub struct Cluster {
     pub plan: Plan,
     pub machines: Machines,
+    id: ClusterId,
     nodes: BTreeMap<Host, Node>,
 }
 
@@ -58,12 +60,23 @@ impl Cluster {
             model::excuse_replaced_owners();
         }
         network::set_quality(plan.network);
-        store::with(|store| store.climate = plan.climate);
+        store::with(|store| {
+            store.climate = plan.climate;
+            store.contents.index_deletion_delay = plan.index_deletion_delay;
+        });
         let node = |host| {
             (host, Node { down_until: dice::number(0..LATEST_FIRST_START), ..Node::default() })
         };
         let nodes = plan.nodes().into_iter().map(node).collect();
-        Cluster { machines: Machines::new(plan.stride), plan, nodes }
+        Cluster { machines: Machines::new(plan.stride), plan, id: store::init_bucket(), nodes }
+    }
+
+    /// The controller that leads according to etcd, or else any.
+    pub fn leader(&self) -> Host {
+        let value = etcd::leader_value().unwrap_or_default();
+        let mut controllers = (0..self.plan.controllers).map(Host::Controller);
+        let leader = controllers.find(|&host| value.contains(&url(host, CONTROLLER_PORT)));
+        leader.unwrap_or_else(|| self.plan.any_controller())
     }
 
     pub fn node(&mut self, host: Host) -> &mut Node {
@@ -106,11 +119,11 @@ impl Cluster {
         match host {
             Host::Server(id) if let Some(limits) = self.plan.limits => {
                 let (config, disk) =
-                    (default_config(id, &self.plan), self.nodes[&host].disk.clone());
+                    (default_config(id, self.id, &self.plan), self.nodes[&host].disk.clone());
                 self.machines.spawn(host, limited_server(life, config, limits, disk, shutdown));
             }
             Host::Server(id) => {
-                let config = server_config(id, &self.plan);
+                let config = server_config(id, self.id, &self.plan);
                 let wrong = self.node(host).wrong_bucket.take();
                 let &Node { ref disk, ref clock_skew, is_cramped, .. } = &self.nodes[&host];
                 let strains = Strains { disk_is_busy: self.plan.is_herd(), is_cramped };
@@ -119,7 +132,7 @@ impl Cluster {
                 self.machines.spawn(host, server);
             }
             Host::Controller(_) => {
-                self.machines.spawn(host, controller(life, self.plan.names_bucket(), shutdown))
+                self.machines.spawn(host, controller(life, policy(self.id, &self.plan), shutdown))
             }
             _ => self.machines.spawn(host, etcd::serve(life)),
         }
@@ -141,16 +154,17 @@ fn settings<T: Args + FromArgMatches>(line: &str) -> T {
     T::from_arg_matches(&matches).expect("they have just been parsed")
 }
 
-fn default_config(id: u8, plan: &Plan) -> tidewell_server::Config {
+fn default_config(id: u8, cluster_id: ClusterId, plan: &Plan) -> tidewell_server::Config {
     let address = SocketAddr::from((Host::Server(id).ip(), 0));
     let controllers = controller_urls(plan).join(",");
     settings(&format!(
-        "--id {id} --dir /cache --store {STORE} --controller {controllers} --listen {address} --http-listen {address}"
+        "--id {id} --cluster-id {cluster_id} --dir /cache --store {STORE} \
+         --controller {controllers} --listen {address} --http-listen {address}"
     ))
 }
 
 /// Each run of a server has other budgets, as if somebody kept changing them.
-fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
+fn server_config(id: u8, cluster_id: ClusterId, plan: &Plan) -> tidewell_server::Config {
     tidewell_server::Config {
         memory_mb: one_of(if plan.is_herd() { &[64, 1000] } else { &[1, 4, 64, 1000] }),
         disk_mb: match plan.tenants[0].build {
@@ -160,7 +174,7 @@ fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
         max_undurable_seconds: one_of(&[1, 3, 8, 20]),
         download_parts: one_of(&[1, 3, 12]),
         unsafe_ignore_lease: plan.ignores_leases,
-        ..default_config(id, plan)
+        ..default_config(id, cluster_id, plan)
     }
 }
 
@@ -198,6 +212,9 @@ async fn server(
     let boot = dice::number(..);
     let options = StoreOptions {
         wall_clock: Arc::new(move || world::wall_time(clock_skew.load(Relaxed))),
+        index_deletion_delay: Duration::from_millis(store::with(|store| {
+            store.contents.index_deletion_delay
+        })),
         part_bytes: one_of(&[16 << 10, 8 << 20, 8 << 20]),
         ..StoreOptions::new(boot)
     };
@@ -288,9 +305,18 @@ async fn limited_server(
     fail("Recovery", format!("a server ended by itself: {ended:?}"));
 }
 
-async fn controller(life: Life, names_bucket: bool, shutdown: CancellationToken) {
-    let timing: Timing =
-        settings(&format!("--rebalance-ms {} --second-purge-ms 5000", one_of(&[0, 2000])));
+fn policy(cluster_id: ClusterId, plan: &Plan) -> Policy {
+    let flags = format!("--rebalance-ms {} --second-purge-ms 5000", one_of(&[0, 2000]));
+    Policy {
+        timing: Timing { grace: Duration::from_secs(plan.grace_seconds), ..settings(&flags) },
+        cluster_id,
+        store: plan.names_bucket().then(|| STORE.into()),
+        seed: dice::number(..),
+        clock: Arc::new(world::unix_ms),
+    }
+}
+
+async fn controller(life: Life, policy: Policy, shutdown: CancellationToken) {
     let (network, members) = (network_of(&life), url(Host::Etcd, etcd::PORT));
     let storage = Etcd::new(&network, members.parse().expect("it is a URL"), "/tidewell", 3);
     let storage = storage.expect("it needs no certificates");
@@ -306,7 +332,7 @@ async fn controller(life: Life, names_bucket: bool, shutdown: CancellationToken)
         ServerKeys::default(),
         listener,
         url,
-        Policy { timing, store: names_bucket.then(|| STORE.into()), one_endpoint: true },
+        policy,
         shutdown.clone(),
     )
     .await

@@ -55,6 +55,23 @@ pub fn restore(data: Data) {
     DATA.set(data);
 }
 
+/// Sets the records back while etcd runs. The leader keeps its key and its lease, and so its term.
+pub fn restore_under_the_leader(backup: Data) {
+    DATA.with_borrow_mut(|data| {
+        data.keys.retain(|_, (_, lease)| *lease != 0);
+        data.keys.extend(backup.keys.into_iter().filter(|(_, (_, lease))| *lease == 0));
+        data.revision += 1;
+    });
+}
+
+/// The value of the leader's key, which is the only key that has a lease.
+pub fn leader_value() -> Option<String> {
+    DATA.with_borrow(|data| {
+        let (value, _) = data.keys.values().find(|(_, lease)| *lease != 0)?;
+        String::from_utf8(bytes(value)?).ok()
+    })
+}
+
 pub async fn serve(life: Life) {
     // As in etcd, every lease begins anew after a restart.
     DATA.with_borrow_mut(|data| {

@@ -77,6 +77,7 @@ fn note_request(line: &str) -> Option<()> {
     let tenant = fields.split(' ').next()?.parse().ok()?;
     model::name(&tenant, |name| match verb {
         "creating" => name.requests.creation_ordered(),
+        "undeleting" => name.requests.undelete_ordered(),
         _ => name.requests.deletion_ordered(),
     });
     etcd::back_up_after_next_write();

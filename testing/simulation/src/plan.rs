@@ -10,6 +10,7 @@ use crate::overload::Limits;
 use crate::store::Weather;
 use crate::world::Host;
 
+pub const DEFAULT_INDEX_DELETION_DELAY: u64 = 120_000;
 const POSITIONS_A_PAGE: u64 = 100;
 /// More tenants than any other plan has.
 const HERD: u64 = 8;
@@ -33,6 +34,11 @@ pub struct Plan {
     pub climate: Weather,
     /// Whether servers answer without a lease, so that fencing and the clients' rules are put to work.
     pub ignores_leases: bool,
+    /// How long a superseded index is kept. It is mostly so short that indexes are deleted during
+    /// the faults.
+    pub index_deletion_delay: u64,
+    /// How long a deleted tenant can be undeleted.
+    pub grace_seconds: u64,
     /// The server's budgets in an overload run. Otherwise each start of a server draws its own.
     pub limits: Option<Limits>,
 }
@@ -44,6 +50,7 @@ pub struct TenantPlan {
     /// Those of its first incarnation. Each later one has a retention of its own.
     pub settings: TenantSettings,
     pub build: Build,
+    pub dating: Dating,
     /// Two writers that never resend, in place of the library's. Their log forks.
     pub has_rivals: bool,
     /// Whether it is deleted and created again and again.
@@ -51,6 +58,15 @@ pub struct TenantPlan {
     pub is_deleted_by_force: bool,
     /// The longest pause of its writers and readers.
     pub pace: u64,
+}
+
+/// Who gives a tenant's entries their times.
+#[derive(Clone, Copy, Debug)]
+pub enum Dating {
+    Server,
+    Writer,
+    /// A writer whose clock is now and then wrong by seconds.
+    ErraticWriter,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,9 +127,17 @@ impl Plan {
                 garbling: often(&[0.01, 0.05]),
                 foreign_404s: often(&[0.01, 0.05]),
                 short_pages: often(&[0.2, 0.6]),
+                conflicts: often(&[0.05, 0.3]),
+                duplicates: often(&[0.02, 0.2]),
+                non_atomic_listings: often(&[0.5, 1.0, 1.0]),
                 is_full: false,
             },
             ignores_leases: chance(0.3),
+            index_deletion_delay: match chance(0.03) {
+                true => DEFAULT_INDEX_DELETION_DELAY,
+                false => one_of(&[4000, 4000, 8000]),
+            },
+            grace_seconds: one_of(&[2, 10, 7 * 24 * 3600]),
             limits: None,
         }
     }
@@ -181,6 +205,12 @@ impl TenantPlan {
             pages: (0..count).map(|step| PageNo(first + step * gap)).collect(),
             settings: TenantSettings { layer_bytes, retention },
             build,
+            dating: one_of(&[
+                Dating::Server,
+                Dating::Server,
+                Dating::Writer,
+                Dating::ErraticWriter,
+            ]),
             has_rivals: chance(0.5),
             is_mortal: build == Build::Small && chance(0.2),
             is_deleted_by_force: false,

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use tidewell_index::keys;
@@ -10,17 +9,18 @@ use tidewell_protocol::http::{Health, LayerInfo};
 use tidewell_types::{ErrorCode, Generation, Lsn};
 use tokio::time::sleep;
 
-use crate::clients::{self, User, judge_state};
+use crate::clients::{self, Deletion, User, delete_tenant, judge_state};
 use crate::cluster::Cluster;
 use crate::dice;
 use crate::model::{self, Question};
 use crate::network::{self, Quality};
 use crate::plan::{Plan, TenantPlan};
-use crate::store::{self, Weather};
+use crate::store::{self, Backup, Weather};
 use crate::tally::{count, demand, trace};
 use crate::world::{self, Host};
 
-/// For each stage. The longest of the system's own timeouts is half a minute.
+/// For each stage, beside the time for which superseded indexes must be kept. The longest of the
+/// system's own timeouts is half a minute.
 const LIMIT: u64 = 120_000;
 const RETRY: Duration = Duration::from_millis(500);
 /// With this many deltas a tenant gets its first images, and with this many above them a job is urgent.
@@ -51,7 +51,9 @@ pub fn demand_recovery(cluster: &mut Cluster) {
     stage(cluster, "every page to be read", |user, plan| Box::pin(read_everything(user, plan)));
     stage(cluster, "each tenant to have one well owner", |user, plan| Box::pin(settle(user, plan)));
     stage(cluster, "compaction to catch up", |user, plan| Box::pin(grow_shallow(user, plan)));
-    stage(cluster, "sweeps to leave no orphan", |user, plan| Box::pin(sweep(user, plan)));
+    let have_landed = || store::with(|store| store.duplicates_in_flight == 0);
+    run_until(cluster, "the duplicates of PUTs to land", have_landed);
+    stage(cluster, "sweeps to leave no garbage", |user, plan| Box::pin(sweep(user, plan)));
     let earlier = store::with(|store| store.contents.copy(keys::INDEXES));
     wipe_servers(cluster);
     stage(cluster, "every page to be read from the store alone", |user, plan| {
@@ -61,6 +63,11 @@ pub fn demand_recovery(cluster: &mut Cluster) {
         roll_indexes_back(cluster, earlier);
         stage(cluster, "every page to be read once the indexes are back", |user, plan| {
             Box::pin(read_everything(user, plan))
+        });
+    }
+    if dice::chance(0.2) {
+        stage(cluster, "deleted tenants to be purged unasked", |user, plan| {
+            Box::pin(delete_everything(user, plan))
         });
     }
 }
@@ -73,33 +80,28 @@ fn wipe_servers(cluster: &mut Cluster) {
 }
 
 /// Restarts everything on indexes from before the last attaches, and then puts the newest back.
-/// Only a calm cluster is sure to have recorded its floors, so this is not among the other faults.
-///
-/// The floor markers are gone meanwhile, so that the records alone must show the rollback.
-fn roll_indexes_back(cluster: &mut Cluster, earlier: Vec<(String, Bytes)>) {
+/// Only a calm cluster is sure to have saved its receipts, so this is not among the other faults.
+/// Simulated servers keep no receipts on their disks, so the records must show the rollback.
+fn roll_indexes_back(cluster: &mut Cluster, earlier: Backup) {
     trace!("FAULT the indexes are rolled back");
     count("fault: store: the indexes rolled back");
-    let restart_on = |cluster: &mut Cluster, indexes, markers| {
+    let restart_on = |cluster: &mut Cluster, indexes| {
         cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, 1000, false));
         cluster.run_for(500);
-        store::with(|store| {
-            let replaced = store.contents.copy(keys::INDEXES);
-            store.contents.restore(indexes);
-            (replaced, store.contents.exchange(keys::FLOORS, markers))
-        })
+        store::with(|store| store.contents.exchange(keys::INDEXES, indexes))
     };
     cluster.run_for(3000);
     store::with(|store| store.is_rolled_back = true);
-    let (newest, markers) = restart_on(cluster, earlier.clone(), Vec::new());
+    let newest = restart_on(cluster, earlier.clone());
     cluster.run_for(10_000);
-    let (left, _) = restart_on(cluster, newest, markers);
+    let left = restart_on(cluster, newest);
     demand!(left == earlier, "Durability", "an old index was attached");
     store::with(|store| store.is_rolled_back = false);
 }
 
 pub fn run_until(cluster: &mut Cluster, what: &str, is_done: impl Fn() -> bool) {
     trace!("waiting for {what}");
-    let deadline = world::now() + LIMIT;
+    let deadline = world::now() + LIMIT + 2 * cluster.plan.index_deletion_delay;
     while !is_done() {
         demand!(world::now() < deadline, "Recovery", "waited in vain for {what}");
         cluster.run_for(100);
@@ -171,14 +173,33 @@ async fn grow_shallow(user: User, plan: Plan) {
 }
 
 async fn sweep(user: User, plan: Plan) {
+    let tenants: Vec<_> = plan.tenants.iter().map(|it| user.client.tenant(&it.name)).collect();
     loop {
-        let tenants: Vec<_> = plan.tenants.iter().map(|it| user.client.tenant(&it.name)).collect();
         join_all(tenants.iter().map(|tenant| tenant.sweep())).await;
-        let orphans = store::with(|store| store.contents.orphans());
-        if orphans.is_empty() {
+        if !has_garbage() {
             return;
         }
-        trace!("orphans: {orphans:?}");
+        sleep(Duration::from_millis(plan.index_deletion_delay / 4)).await;
+    }
+}
+
+/// Nobody asks for a sweep here. A short grace must also end by itself, and the purge must follow.
+async fn delete_everything(user: User, plan: Plan) {
+    let deletions = plan.tenants.iter().map(|tenant| {
+        let how = dice::one_of(&[Deletion::WithGrace, Deletion::Purge]);
+        delete_tenant(&user.client, &tenant.name, how, plan.grace_seconds)
+    });
+    join_all(deletions).await;
+    if 1000 * plan.grace_seconds < LIMIT {
+        sleep(Duration::from_secs(plan.grace_seconds + 1)).await;
+    }
+    while has_garbage() {
         sleep(RETRY).await;
     }
+}
+
+fn has_garbage() -> bool {
+    let garbage = store::with(|store| store.contents.garbage());
+    trace!("garbage: {garbage:?}");
+    !garbage.is_empty()
 }

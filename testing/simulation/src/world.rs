@@ -94,6 +94,11 @@ pub fn wall_time(skew: i64) -> std::time::Duration {
     std::time::Duration::from_millis(1000 * wall_seconds(skew) + now() % 1000)
 }
 
+/// What a correct wall clock says, in milliseconds.
+pub fn unix_ms() -> u64 {
+    START_SECONDS * 1000 + now()
+}
+
 /// Has `event` happen later, and then lets the host's process see what it did.
 pub fn after(host: Host, delay: u64, event: impl FnOnce() + 'static) {
     let order = EVENTS_SET.replace(EVENTS_SET.get() + 1);

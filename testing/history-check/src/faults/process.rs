@@ -192,8 +192,8 @@ impl Lane<'_> {
             Gateway => return self.mistreat(gateway).await,
             CutOff => return self.mistreat(|faults| Faults { down: true, ..faults }).await,
             Storm => return self.mistreat(storm).await,
-            LateCommits => return self.hold(Hold::before(Method::Put, "indexes/")).await,
-            UnheardCommits => return self.hold(Hold::after(Method::Put, "indexes/")).await,
+            LateCommits => return self.hold(Hold::before(Method::Put, "index/")).await,
+            UnheardCommits => return self.hold(Hold::after(Method::Put, "index/")).await,
             LateDeletions => return self.hold(Hold::before(Method::Delete, "objects/")).await,
         }
         self.linger().await;
@@ -339,6 +339,8 @@ fn storm(usual: Faults) -> Faults {
         corrupt: 0.1,
         corrupt_upload: 0.1,
         short_page: 0.6,
+        conflict: 0.3,
+        non_atomic_listings: true,
         stall: 0.05,
         stall_s: 6.0,
         ..usual

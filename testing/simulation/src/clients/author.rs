@@ -1,18 +1,26 @@
 //! Makes up log. A lost, repeated or misplaced entry nearly always changes some page.
 
 use bytes::Bytes;
-use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Change, DatedEntry, Entry, Lsn, PAGE_BYTES, PageNo};
 
 use crate::dice::{self, chance, index, number, one_of, scale};
-use crate::plan::{Build, TenantPlan};
+use crate::plan::{Build, Dating, TenantPlan};
 use crate::tally::count;
+use crate::world;
 
 /// A few entries that follow `last`.
-pub fn compose(plan: &TenantPlan, mut last: Lsn) -> Vec<Entry> {
+pub fn compose(plan: &TenantPlan, mut last: Lsn) -> Vec<DatedEntry> {
     let entry = |_| {
         let changes = changes(plan, last);
         last.0 += scale(40);
-        Entry { lsn: last, changes }
+        let unix_ms = match plan.dating {
+            Dating::Server => None,
+            Dating::ErraticWriter if chance(0.05) => {
+                Some(world::unix_ms() + scale(4000) - scale(4000))
+            }
+            Dating::Writer | Dating::ErraticWriter => Some(world::unix_ms()),
+        };
+        DatedEntry { entry: Entry { lsn: last, changes }, unix_ms }
     };
     (0..scale(4)).map(entry).collect()
 }

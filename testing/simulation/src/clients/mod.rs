@@ -2,6 +2,7 @@
 
 mod author;
 mod computes;
+mod lifecycle;
 mod observer;
 mod operator;
 mod readers;
@@ -19,8 +20,9 @@ use tidewell_types::{ErrorCode, TenantName};
 use tokio::time::sleep;
 
 pub use self::author::noise;
+pub use self::lifecycle::{Deletion, create_tenant, delete_tenant};
 pub use self::observer::{fetch_metrics, observe};
-pub use self::operator::{create_tenant, judge_state, move_tenant};
+pub use self::operator::{judge_state, move_tenant};
 use crate::cluster::{Cluster, controller_urls};
 use crate::dice;
 use crate::model::{self, Id};
@@ -70,7 +72,9 @@ pub fn start(cluster: &mut Cluster) {
         });
     };
     for tenant in plan.tenants.iter().cloned().map(Arc::new) {
-        employ(&|user| Box::pin(operator::create_and_delete(user, tenant.clone())));
+        employ(&|user| {
+            Box::pin(lifecycle::create_and_delete(user, tenant.clone(), plan.grace_seconds))
+        });
         employ(&|user| Box::pin(routes::ask(user, tenant.clone())));
         employ(&|user| Box::pin(routes::knock(user, tenant.clone())));
         let writers: &[Work] = match tenant.has_rivals {

@@ -1,112 +1,32 @@
-//! Operators, who create, delete, move and meddle with tenants while they are in use.
-
-use std::mem;
-use std::sync::Arc;
-use std::time::Duration;
+//! Operators, who move and meddle with tenants while they are in use.
 
 use tidewell_client::Client;
-use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
+use tidewell_protocol::http::{Migrate, TenantState};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn, Mark, ServerId, TenantName, TenantSettings};
 
 use super::{Job, User, rest};
 use crate::dice::{chance, number, one_of, scale};
-use crate::model::{self, Id};
-use crate::plan::{Build, Plan, TenantPlan, draw_retention};
+use crate::model::{self, Id, clocks};
+use crate::plan::{Build, Dating, Plan};
 use crate::tally::{count, demand, trace};
 use crate::world;
 
-const HASTE: Duration = Duration::from_secs(1);
-
-/// The tenant exists when this returns.
-pub async fn create_and_delete(User { client, .. }: User, plan: Arc<TenantPlan>) {
-    let (name, mut settings) = (&plan.name, plan.settings);
-    loop {
-        create_tenant(&client, name, settings).await;
-        if !plan.is_mortal {
-            return;
-        }
-        let is_wanted = || model::name(name, |it| it.requests.is_deletion_wanted);
-        if !pause(number(0..6000) + scale(8000), is_wanted).await {
-            return;
-        }
-        delete(&client, name, plan.is_deleted_by_force).await;
-        // Now and then the name stays free for long enough to meet a restoration.
-        pause(scale(if chance(0.3) { 16_000 } else { 2000 }), || false).await;
-        settings.retention = draw_retention();
-    }
-}
-
-/// Waits for that long or until `is_over`, and says whether the load goes on.
-async fn pause(duration: u64, is_over: impl Fn() -> bool) -> bool {
-    let end = world::now() + duration;
-    while rest(200).await {
-        if world::now() >= end || is_over() {
-            return true;
-        }
-    }
-    false
-}
-
-pub async fn create_tenant(client: &Client, name: &TenantName, mut settings: TenantSettings) {
-    loop {
-        let lowest = model::name(name, |it| it.lowest_alive());
-        model::name(name, |it| it.requests.sending_creation(settings));
-        let request = CreateTenant { server: None, settings };
-        let Err(error) = client.create_tenant(name, &request).await else { break };
-        trace!("creating {name}: {error}");
-        // Another operator has changed the settings, or a delayed request has made the tenant.
-        if error.code == ErrorCode::Conflict
-            && model::name(name, |it| it.has_differed(lowest, settings))
-        {
-            count("reached: a creation met other settings");
-            settings = model::name(name, |it| it.settings()).unwrap_or(settings);
-        } else {
-            demand!(error.code.is_retryable(), "RetryableRefusals", "creating {name}: {error}");
-        }
-        rest(1000).await;
-    }
-    trace!("{name} has been created");
-    model::name(name, |it| it.created(name, settings));
-}
-
-async fn delete(client: &Client, name: &TenantName, force: bool) {
-    trace!("{name} is to be deleted");
-    let meant = model::name(name, |it| it.begin_deleting());
-    let mut is_hasty = model::name(name, |it| mem::take(&mut it.requests.is_deletion_wanted));
-    loop {
-        let (hasty, before) = (client.with_deadline(HASTE), model::name(name, |it| it.living()));
-        let client = if is_hasty { &hasty } else { client };
-        let deleted = match force {
-            true => client.force_delete_tenant(name).await,
-            false => client.delete_tenant(name).await,
-        };
-        let Err(error) = deleted else { break };
-        trace!("deleting {name}: {error}");
-        if error.code == ErrorCode::NoSuchTenant {
-            break;
-        }
-        let is_replaced = model::name(name, |it| it.living()) != before;
-        demand!(
-            error.code.is_retryable() || error.code == ErrorCode::Conflict && is_replaced,
-            "RetryableRefusals",
-            "deleting {name}: {error}"
-        );
-        // While the operator has given up, nothing but an order that is under way may delete.
-        if mem::take(&mut is_hasty) || chance(0.3) {
-            pause(number(10_000..30_000), || false).await;
-        }
-    }
-    trace!("{name} has been deleted");
-    model::name(name, |it| it.deleted(name, meant));
-}
-
-/// Asks which position was durable at a recent time.
-pub async fn look_back(Job { tenant, id, .. }: Job) {
+/// Asks which entry was the last at a recent time.
+pub async fn look_back(Job { plan, tenant, id, .. }: Job) {
+    let may_be_out_of_order = || match plan.dating {
+        Dating::Server => clocks::has_server_clock_stepped(),
+        Dating::Writer => false,
+        Dating::ErraticWriter => true,
+    };
     while rest(3000).await {
-        let seconds = crate::world::wall_seconds(0) - scale(32);
-        match tenant.lsn_at(seconds).await {
-            Ok(found) => model::tenant(&id, |it| it.found_at(&id, seconds, found)),
+        let unix_ms = world::unix_ms() - scale(32_000);
+        let saved = model::tenant(&id, |it| it.reported_durable());
+        match tenant.lsn_at_ms(unix_ms).await {
+            Ok(found) => model::tenant(&id, |it| it.found_at(&id, unix_ms, saved, found)),
+            Err(error) if error.code == ErrorCode::Conflict && may_be_out_of_order() => {
+                count("reached: lsn-at refused entries that were out of order");
+            }
             Err(error) if error.code == ErrorCode::BelowHorizon || id.refused(&error) => {}
             Err(_) => return,
         }

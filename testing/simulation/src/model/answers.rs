@@ -55,6 +55,7 @@ impl Id {
                 tenant.durable()
             );
             tenant.holds(generation, head);
+            tenant.reported_durable = tenant.reported_durable.max(durable.lsn);
             if tenant.owners.keys().next_back() > Some(&generation) {
                 count("reached: a replaced owner reported its marks");
             }

@@ -1,111 +1,93 @@
-//! Judges `lsn-at` and retention by the true time, whatever the clocks say.
+//! Judges retention by the true time, and `lsn-at` by the times that entries can have been given.
 
 use std::cell::Cell;
+use std::ops::RangeInclusive;
 
+use tidewell_protocol::http::LsnAt;
 use tidewell_types::Lsn;
 
+use super::history::{EntryTime, Point};
 use super::{Id, Tenant};
-use crate::tally::{count, demand};
+use crate::tally::{count, demand, fail};
 use crate::world;
 
-/// What has been done to clocks in this run.
-#[derive(Clone, Copy, Default)]
-struct Faults {
-    has_stepped: bool,
-    was_suspended: bool,
-    /// How far the store's clock is behind now.
-    store_behind_seconds: u64,
-    /// The most that it has been behind while a server's was behind too.
-    both_behind_seconds: u64,
-    /// Clocks tell whole seconds, so a step of just one may pass unseen.
-    was_a_second_behind: bool,
-}
-
 thread_local! {
-    static FAULTS: Cell<Faults> = Cell::default();
+    /// The most that any server's wall clock has been wrong by in this run, each way.
+    static MOST_BEHIND_MS: Cell<u64> = const { Cell::new(0) };
+    static MOST_AHEAD_MS: Cell<u64> = const { Cell::new(0) };
 }
 
-/// Notes that some clock has stepped. The store's is now so many seconds ahead, and the earliest server's.
-pub fn stepped(store_skew: i64, least_server_skew: i64) {
-    let (faults, behind) = (FAULTS.get(), store_skew.min(0).unsigned_abs());
-    let both_behind = if least_server_skew < 0 { behind } else { 0 };
-    FAULTS.set(Faults {
-        has_stepped: true,
-        store_behind_seconds: behind,
-        both_behind_seconds: faults.both_behind_seconds.max(both_behind),
-        was_a_second_behind: faults.was_a_second_behind || store_skew == -1,
-        ..faults
-    });
+/// Notes that a server's wall clock is now so many seconds ahead.
+pub fn server_clock_stepped(skew_seconds: i64) {
+    let most = if skew_seconds < 0 { &MOST_BEHIND_MS } else { &MOST_AHEAD_MS };
+    most.set(most.get().max(1000 * skew_seconds.unsigned_abs()));
 }
 
-/// Notes that a monotonic clock has stood still.
-pub fn suspended() {
-    FAULTS.set(Faults { was_suspended: true, ..FAULTS.get() });
+pub fn has_server_clock_stepped() -> bool {
+    MOST_BEHIND_MS.get() + MOST_AHEAD_MS.get() > 0
 }
 
-/// When each position of one tenant became durable.
-#[derive(Default)]
-pub struct Landings {
-    commits: Vec<Landing>,
-    /// The true second in which the index was last written.
-    written_seconds: u64,
-    has_owner_since_a_step: bool,
-}
-
-struct Landing {
-    durable: Lsn,
-    /// The true time, in milliseconds of the run.
-    at: u64,
-    /// The true second.
-    seconds: u64,
-    /// The second by the store's clock if that was behind, but not before the commit can have been sent.
-    store_seconds: u64,
-}
+/// Each durable position of one tenant, with the true Unix millisecond at which its commit landed.
+#[derive(Clone, Default)]
+pub struct Landings(Vec<(Lsn, u64)>);
 
 impl Landings {
     pub fn committed(&mut self, durable: Lsn) {
-        let seconds = world::wall_seconds(0);
-        let store_seconds = seconds.saturating_sub(FAULTS.get().store_behind_seconds);
-        let store_seconds = store_seconds.max(self.written_seconds);
-        self.commits.push(Landing { durable, at: world::now(), seconds, store_seconds });
-        self.written_seconds = seconds;
-    }
-
-    pub fn attached(&mut self) {
-        self.has_owner_since_a_step |= FAULTS.get().has_stepped;
-        self.written_seconds = world::wall_seconds(0);
+        self.0.push((durable, world::unix_ms()));
     }
 
     /// The position that has truly been durable for so many seconds.
     pub fn durable_for(&self, seconds: u64) -> Lsn {
-        self.newest(|it| it.at + 1000 * seconds <= world::now())
+        let is_old_enough = |landed: u64| landed + 1000 * seconds <= world::unix_ms();
+        self.0.iter().rfind(|(_, landed)| is_old_enough(*landed)).map_or(Lsn(0), |(lsn, _)| *lsn)
     }
 
-    fn newest(&self, is_early_enough: impl Fn(&Landing) -> bool) -> Lsn {
-        self.commits.iter().rfind(|it| is_early_enough(it)).map_or(Lsn(0), |it| it.durable)
+    fn landing_of(&self, lsn: Lsn) -> Option<u64> {
+        self.0.get(self.0.partition_point(|(durable, _)| *durable < lsn)).map(|(_, landed)| *landed)
     }
 }
 
 impl Tenant {
-    /// Judges the position that `lsn-at` gave for `seconds`.
+    /// Judges the answer of `lsn-at` for `unix_ms`, which was asked for when `saved` was durable.
     ///
-    /// An owner that has seen the true time and kept count of it must be exact. Any other has only
-    /// the store's word for when a commit landed, and no time at all if its own clock is behind too.
-    pub fn found_at(&self, id: &Id, seconds: u64, found: Lsn) {
-        let faults = FAULTS.get();
-        let has_no_witness = self.landings.has_owner_since_a_step || faults.was_suspended;
-        let both_behind_seconds = if has_no_witness { faults.both_behind_seconds } else { 0 };
-        let leeway = both_behind_seconds.max(faults.was_a_second_behind.into());
-        let landed = |it: &Landing| if has_no_witness { it.store_seconds } else { it.seconds };
-        let durable = self.landings.newest(|it| landed(it) <= seconds + leeway);
-        count("done: answers of lsn-at checked");
-        if faults.has_stepped && leeway == 0 {
-            count("reached: lsn-at was exact after a clock had stepped");
-        }
+    /// No entry up to the answer may be dated later, and no saved entry after it may be dated that early.
+    pub fn found_at(&self, id: &Id, unix_ms: u64, saved: Lsn, found: LsnAt) {
+        let unattached = || fail("Fencing", format!("{id} gave {found:?} before that was stored"));
+        let owner = self.owners.get(&found.generation).unwrap_or_else(unattached);
+        let above = |end, lsn| {
+            self.history.lineage(end).take_while(move |&entry| self.history.mark(entry).lsn > lsn)
+        };
+        let is_early_enough =
+            |end| above(end, self.horizon).all(|entry| *self.times_of(entry).start() <= unix_ms);
         demand!(
-            found <= durable,
+            found.exact
+                && self.history.meanings(owner.head, found.lsn).into_iter().any(is_early_enough),
             "Times",
-            "lsn-at gave {found} of {id} for second {seconds}, when {durable} was durable"
+            "lsn-at gave {found:?} of {id} for {unix_ms}, which includes a later entry"
         );
+        let mut left_out = above(self.history.at(self.durable, saved), found.lsn);
+        demand!(
+            left_out.all(|entry| {
+                self.history.mark(entry).lsn > owner.saved || *self.times_of(entry).end() > unix_ms
+            }),
+            "Times",
+            "lsn-at gave {found:?} of {id} for {unix_ms}, which leaves out an entry of that time"
+        );
+        count("done: answers of lsn-at checked");
+        if has_server_clock_stepped() {
+            count("reached: lsn-at answered after a clock had stepped");
+        }
+    }
+
+    /// The times that an entry can have. A server dates it between its sending and its commit.
+    fn times_of(&self, entry: Point) -> RangeInclusive<u64> {
+        match self.history.time(entry) {
+            EntryTime::Given(unix_ms) => unix_ms..=unix_ms,
+            EntryTime::Sent(unix_ms) => {
+                let landed = self.landings.landing_of(self.history.mark(entry).lsn);
+                unix_ms - MOST_BEHIND_MS.get()
+                    ..=landed.unwrap_or(world::unix_ms()) + MOST_AHEAD_MS.get()
+            }
+        }
     }
 }

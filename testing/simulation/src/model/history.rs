@@ -4,7 +4,9 @@
 
 use std::collections::HashMap;
 
-use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, PageNo};
+use tidewell_types::{Change, DatedEntry, LogEntry, Lsn, Mark, PAGE_BYTES, PageNo};
+
+use crate::world;
 
 /// An entry's place in the tree. The default is the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,9 +17,19 @@ pub struct History {
     by_mark: HashMap<Mark, Point>,
 }
 
-#[derive(Default)]
+/// What is known of an entry's time, in Unix milliseconds.
+#[derive(Clone, Copy)]
+pub enum EntryTime {
+    /// Its writer gave it this time.
+    Given(u64),
+    /// It was first sent at this true time, and a server dates it.
+    Sent(u64),
+}
+
+#[derive(Clone)]
 struct Node {
     mark: Mark,
+    time: EntryTime,
     parent: Point,
     children: Vec<Point>,
     /// The pages that it changed, as it left them.
@@ -26,7 +38,14 @@ struct Node {
 
 impl Default for History {
     fn default() -> History {
-        History { nodes: vec![Node::default()], by_mark: [Default::default()].into() }
+        let root = Node {
+            mark: Mark::default(),
+            time: EntryTime::Given(0),
+            parent: Point::default(),
+            children: Vec::new(),
+            pages: Vec::new(),
+        };
+        History { nodes: vec![root], by_mark: [Default::default()].into() }
     }
 }
 
@@ -39,9 +58,10 @@ impl History {
         self.nodes[point.0].mark
     }
 
-    pub fn extend(&mut self, parent: Point, entry: &Entry) -> Point {
+    pub fn extend(&mut self, parent: Point, dated: &DatedEntry) -> Point {
+        let DatedEntry { entry, unix_ms } = dated;
         let mut encoded = Vec::new();
-        entry.encode(&mut encoded).expect("the author's entries are valid");
+        dated.encode(&mut encoded).expect("the author's entries are valid");
         let mark = Mark { lsn: entry.lsn, digest: self.mark(parent).digest.then(&encoded) };
         if let Some(twin) = self.find(mark) {
             return twin;
@@ -55,11 +75,30 @@ impl History {
                 });
             apply(change, &mut pages[place].1);
         }
+        let time = unix_ms.map_or(EntryTime::Sent(world::unix_ms()), EntryTime::Given);
+        self.push(Node { mark, time, parent, children: Vec::new(), pages })
+    }
+
+    /// A history of only the log that ends at `end`, and where that log ends in it.
+    pub fn up_to(&self, end: Point) -> (History, Point) {
+        let mut copy = History::default();
+        let oldest_first = Vec::from_iter(self.lineage(end)).into_iter().rev().skip(1);
+        let end = oldest_first.fold(Point::default(), |parent, point| {
+            copy.push(Node { parent, children: Vec::new(), ..self.nodes[point.0].clone() })
+        });
+        (copy, end)
+    }
+
+    fn push(&mut self, node: Node) -> Point {
         let point = Point(self.nodes.len());
-        self.nodes.push(Node { mark, parent, children: Vec::new(), pages });
-        self.nodes[parent.0].children.push(point);
-        self.by_mark.insert(mark, point);
+        self.nodes[node.parent.0].children.push(point);
+        self.by_mark.insert(node.mark, point);
+        self.nodes.push(node);
         point
+    }
+
+    pub fn time(&self, point: Point) -> EntryTime {
+        self.nodes[point.0].time
     }
 
     pub fn page(&self, at: Point, page: PageNo) -> &[u8] {
@@ -89,7 +128,8 @@ impl History {
         found
     }
 
-    fn lineage(&self, end: Point) -> impl Iterator<Item = Point> {
+    /// The entries of the log that ends at `end`, newest first, and then the empty log.
+    pub fn lineage(&self, end: Point) -> impl Iterator<Item = Point> {
         std::iter::successors(Some(end), |point| (point.0 > 0).then(|| self.nodes[point.0].parent))
     }
 }

@@ -1,88 +1,163 @@
-//! Judges each index at the instant that the store takes it.
+//! Judges what each new head says of its tenant, at the instant that the store takes it.
 
 use tidewell_index::RootSummary;
-use tidewell_types::{Lsn, Retention};
+use tidewell_types::{Incarnation, Lsn, Retention};
 
-use super::{Name, Owner, Tenant};
-use crate::tally::{count, demand, fail, trace};
-use crate::world::Life;
+use super::{Name, Owner, Retirement, Tenant};
+use crate::tally::{count, demand, fail};
+use crate::world::{self, Life};
 
-pub fn index_written(by: &Life, root: &RootSummary) {
-    let RootSummary { tenant, incarnation, generation, sequence, durable, horizon, .. } = root;
-    trace!(
-        "{:?} writes the index of {tenant}: {incarnation:?}, generation {generation}, sequence {sequence}, durable {durable}, horizon {horizon}",
-        by.host
-    );
-    super::name(tenant, |name| name.index_written(by, root));
+/// `head` is the index that `root` follows, if the name had one.
+pub fn index_written(by: &Life, head: Option<&RootSummary>, root: &RootSummary) {
+    super::name(&root.tenant, |name| {
+        match head.filter(|head| head.generation == root.generation) {
+            None => name.attached(by, root),
+            Some(head) => name.committed(by, head, root),
+        }
+        name.generation = root.generation;
+        name.version = root.version;
+        name.living = root.incarnation;
+    });
 }
 
 impl Name {
-    fn index_written(&mut self, by: &Life, root: &RootSummary) {
-        let (name, before) = (&root.tenant, self.generation);
-        let is_commit = root.generation == before && root.incarnation == self.living;
+    fn attached(&mut self, by: &Life, root: &RootSummary) {
+        count("done: attaches");
+        self.attacher = Some(by.clone());
+        if let Some(tenant) = root.incarnation.and_then(|it| self.tenants.get_mut(&it)) {
+            tenant.taken_over(root);
+        }
+    }
+
+    fn committed(&mut self, by: &Life, head: &RootSummary, root: &RootSummary) {
+        let RootSummary { tenant: name, generation, number, .. } = root;
         demand!(
-            is_commit || root.generation > before,
+            self.attacher.as_ref() == Some(by),
             "Fencing",
-            "generation {} of {name} replaced {before}",
-            root.generation
+            "two processes wrote generation {generation} of {name}"
         );
-        if let Some(old) = self.living.filter(|&old| Some(old) != root.incarnation) {
-            let is_wanted = root.incarnation.is_none() && self.tenants[&old].may_be_deleted;
-            demand!(is_wanted, "Names", "{name}/{old} is gone, which nobody asked for");
-            self.requests.tombstone_written(name);
+        let is_change = root.incarnation != head.incarnation;
+        let least_version = head.version + u64::from(is_change || root.settings != head.settings);
+        demand!(
+            root.version >= least_version,
+            "Names",
+            "index {number} of {name} has an old version"
+        );
+        demand!(
+            !is_change || head.is_attach_index() && self.answered < *generation,
+            "Names",
+            "generation {generation} changed the tenant of {name} after it had committed or answered"
+        );
+        match (head.incarnation, root.incarnation) {
+            (None, None) => {}
+            (Some(old), None) => self.tombstone_written(old, head, root),
+            (None, Some(new)) => self.tenant_written(new, root),
+            (Some(old), Some(new)) => {
+                demand!(old == new, "Names", "{name}/{old} is gone, which nobody asked for");
+                self.tenants.get_mut(&old).expect("it has an index").committed(root);
+            }
         }
-        if let Some(incarnation) = root.incarnation {
-            let is_new = Some(incarnation) != self.living;
-            demand!(!is_new || !self.has_had(incarnation), "Names", "{name}/{incarnation} is back");
-            if is_new {
-                self.requests.tenant_written(name, root.settings);
+        self.check_retired_indexes(root);
+    }
+
+    fn tombstone_written(&mut self, old: Incarnation, head: &RootSummary, root: &RootSummary) {
+        let name = &root.tenant;
+        let is_wanted = self.tenants[&old].may_be_deleted;
+        demand!(is_wanted, "Names", "{name}/{old} is gone, which nobody asked for");
+        self.requests.tombstone_written(name);
+        match self.requests.kept_until_seconds {
+            None => count("done: purges"),
+            Some(kept_until_seconds) => {
+                self.retired
+                    .insert(head.number, Retirement { incarnation: old, kept_until_seconds });
             }
-            let tenant = self.tenants.entry(incarnation).or_default();
-            if tenant.settings.last() != Some(&root.settings) {
-                tenant.settings.push(root.settings);
+        }
+    }
+
+    fn tenant_written(&mut self, incarnation: Incarnation, root: &RootSummary) {
+        let name = &root.tenant;
+        demand!(!self.has_had(incarnation), "Names", "{name}/{incarnation} is back");
+        let mut tenant = match root.restored_from {
+            None => {
+                self.requests.creation_written(name, root.settings);
+                Tenant { settings: vec![root.settings], ..Tenant::default() }
             }
-            let retention = tenant.retention();
-            demand!(root.settings.retention == retention, "Horizon", "{name} lost its retention");
-            tenant.may_be_deleted |= self.is_being_deleted;
+            Some(source) => {
+                count("done: undeletes");
+                self.requests.undelete_written(name);
+                let newest = self.retired.pop_last().filter(|(number, _)| *number == source.number);
+                let Some((_, retirement)) = newest else {
+                    fail(
+                        "Names",
+                        format!("{name} came back from {source:?}, not its last deletion"),
+                    )
+                };
+                self.tenants[&retirement.incarnation].undeleted()
+            }
+        };
+        demand!(tenant.settings == [root.settings], "Names", "{name} lost its settings");
+        tenant.may_be_deleted = self.is_being_deleted;
+        tenant.taken_over(root);
+        self.tenants.insert(incarnation, tenant);
+    }
+
+    /// A deleted tenant stays retired until it is undeleted or purged, or its grace is truly over.
+    fn check_retired_indexes(&mut self, root: &RootSummary) {
+        let name = &root.tenant;
+        let is_purge = self.requests.kept_until_seconds.is_none() && root.incarnation.is_none();
+        let is_dropped =
+            |number: &u64, _: &mut _| root.retired.iter().all(|it| it.number != *number);
+        for (_, dropped) in self.retired.extract_if(.., is_dropped).filter(|_| !is_purge) {
+            count("reached: a retired index expired");
             demand!(
-                is_new || root.sequence == tenant.sequence + 1,
-                "Fencing",
-                "index {} of {name} followed {}",
-                root.sequence,
-                tenant.sequence
+                world::wall_seconds(0) >= dropped.kept_until_seconds,
+                "Durability",
+                "{name}/{} was given up within its grace",
+                dropped.incarnation
             );
-            match is_commit {
-                true => tenant.committed(by, root, retention),
-                false => tenant.attached(by, root),
-            }
-            tenant.sequence = root.sequence;
         }
-        (self.generation, self.living) = (root.generation, root.incarnation);
+        demand!(
+            root.retired.len() == self.retired.len(),
+            "Names",
+            "{name} keeps {:?}, which is more than was deleted with a grace",
+            root.retired
+        );
     }
 }
 
 impl Tenant {
-    fn attached(&mut self, by: &Life, root: &RootSummary) {
-        count("done: attaches");
-        self.landings.attached();
+    /// What an undelete must bring back: the saved log, the horizon and the last settings.
+    fn undeleted(&self) -> Tenant {
+        let (history, durable) = self.history.up_to(self.durable);
+        Tenant {
+            history,
+            durable,
+            horizon: self.horizon,
+            settings: Vec::from_iter(self.settings.last().copied()),
+            landings: self.landings.clone(),
+            is_undeleted: true,
+            ..Tenant::default()
+        }
+    }
+
+    fn taken_over(&mut self, root: &RootSummary) {
         let (name, durable, horizon) = (&root.tenant, self.durable(), self.horizon);
         demand!(
             root.durable == durable,
             "Durability",
-            "an attach of {name} moved durable from {durable} to {}",
+            "a new owner of {name} moved durable from {durable} to {}",
             root.durable
         );
         demand!(
             root.horizon == horizon,
             "Horizon",
-            "an attach of {name} moved the horizon from {horizon} to {}",
+            "a new owner of {name} moved the horizon from {horizon} to {}",
             root.horizon
         );
         if self.owners.values().next_back().is_some_and(|old| old.head != self.durable) {
             count("reached: an attach left acknowledged log behind");
         }
         let owner = Owner {
-            life: by.clone(),
             head: self.durable,
             saved: durable.lsn,
             first_horizon: horizon,
@@ -91,14 +166,13 @@ impl Tenant {
         self.owners.insert(root.generation, owner);
     }
 
-    fn committed(&mut self, by: &Life, root: &RootSummary, retention: Retention) {
+    fn committed(&mut self, root: &RootSummary) {
         count("done: commits");
-        let RootSummary { tenant: name, generation, durable, horizon, .. } = root;
-        demand!(
-            self.owners[generation].life == *by,
-            "Fencing",
-            "two processes wrote generation {generation} of {name}"
-        );
+        let RootSummary { tenant: name, generation, durable, settings, .. } = root;
+        demand!(settings.retention == self.retention(), "Horizon", "{name} lost its retention");
+        if self.settings.last() != Some(settings) {
+            self.settings.push(*settings);
+        }
         let unsent = || fail("Durability", format!("{name} saved {durable}, which was never sent"));
         let saved = self.history.find(*durable).unwrap_or_else(unsent);
         demand!(
@@ -111,9 +185,15 @@ impl Tenant {
         self.durable = saved;
         self.landings.committed(durable.lsn);
         self.owners.entry(*generation).and_modify(|owner| owner.saved = durable.lsn);
+        self.horizon_committed(root);
+    }
 
+    fn horizon_committed(
+        &mut self,
+        RootSummary { tenant: name, durable, horizon, .. }: &RootSummary,
+    ) {
         let by_time = |kept| self.landings.durable_for(kept);
-        let retained = match retention {
+        let retained = match self.retention() {
             Retention::Positions { positions, min_seconds } => {
                 Lsn(durable.lsn.0.saturating_sub(positions)).min(by_time(min_seconds))
             }

@@ -16,7 +16,7 @@ use std::fmt;
 
 use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_types::{
-    Entry, Generation, Incarnation, Lsn, Mark, Retention, ServerId, TenantName, TenantSettings,
+    DatedEntry, Generation, Incarnation, Lsn, Mark, Retention, ServerId, TenantName, TenantSettings,
 };
 
 pub use self::answers::Question;
@@ -24,7 +24,7 @@ use self::history::{History, Point};
 pub use self::indexes::index_written;
 use self::requests::Requests;
 use crate::tally::{count, demand, fail};
-use crate::world::Life;
+use crate::world::{self, Life};
 
 thread_local! {
     static NAMES: RefCell<BTreeMap<TenantName, Name>> = RefCell::default();
@@ -49,10 +49,16 @@ impl fmt::Display for Id {
 #[derive(Default)]
 pub struct Name {
     pub requests: Requests,
-    /// That of the stored index or tombstone.
+    /// The head's generation.
     generation: Generation,
-    /// The incarnation of the stored index.
+    /// The process that attached in that generation.
+    attacher: Option<Life>,
+    /// The head's version.
+    version: u64,
+    /// The head's incarnation, unless it is a tombstone.
     living: Option<Incarnation>,
+    /// The deleted tenants that are kept, by the numbers of their retired indexes.
+    retired: BTreeMap<u64, Retirement>,
     /// The one whose creation was confirmed, until somebody asks for its deletion.
     confirmed: Option<Incarnation>,
     is_being_deleted: bool,
@@ -65,18 +71,26 @@ pub struct Name {
     tenants: BTreeMap<Incarnation, Tenant>,
 }
 
+struct Retirement {
+    incarnation: Incarnation,
+    /// The true Unix second before which it must not expire.
+    kept_until_seconds: u64,
+}
+
 #[derive(Default)]
 pub struct Tenant {
     history: History,
     /// Every value that its settings have had, oldest first.
     settings: Vec<TenantSettings>,
-    /// These three are what the store has.
+    /// These two are what the store has.
     durable: Point,
     horizon: Lsn,
-    sequence: u64,
+    /// The highest position that a client has been told is durable.
+    reported_durable: Lsn,
     /// The highest that anybody has asked for.
     horizon_asked: Lsn,
     may_be_deleted: bool,
+    is_undeleted: bool,
     landings: clocks::Landings,
     owners: BTreeMap<Generation, Owner>,
     /// Every route that a client has been given.
@@ -107,6 +121,16 @@ impl Name {
         self.living
     }
 
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Whether the tenant that was deleted last is still within its grace.
+    pub fn must_be_undeletable(&self) -> bool {
+        let newest = self.retired.values().next_back();
+        newest.is_some_and(|newest| world::wall_seconds(0) < newest.kept_until_seconds)
+    }
+
     /// The settings of the tenant that the store has now.
     pub fn settings(&self) -> Option<TenantSettings> {
         self.tenants[&self.living?].settings.last().copied()
@@ -131,12 +155,22 @@ impl Name {
     }
 
     pub fn created(&mut self, name: &TenantName, asked: TenantSettings) {
-        let living = self.living.and_then(|living| self.tenants.get_mut(&living));
-        let missing = || fail("Names", format!("{name} was created, but has no index"));
-        let living = living.unwrap_or_else(missing);
-        demand!(living.settings.contains(&asked), "Names", "{name} was created without {asked:?}");
-        living.may_be_deleted = false;
+        let settings = &self.confirm_living(name).settings;
+        demand!(settings.contains(&asked), "Names", "{name} was created without {asked:?}");
+    }
+
+    pub fn undeleted(&mut self, name: &TenantName) {
+        let is_undeleted = self.confirm_living(name).is_undeleted;
+        demand!(is_undeleted, "Names", "{name} was undeleted, but has a new tenant");
+    }
+
+    fn confirm_living(&mut self, name: &TenantName) -> &Tenant {
         self.confirmed = self.living;
+        let living = self.living.and_then(|living| self.tenants.get_mut(&living));
+        let missing = || fail("Names", format!("{name} was confirmed, but has no tenant"));
+        let living = living.unwrap_or_else(missing);
+        living.may_be_deleted = false;
+        living
     }
 
     pub fn answered(&self) -> Generation {
@@ -173,8 +207,10 @@ impl Name {
         self.announced.clone().filter(|route| route.generation > self.answered)
     }
 
-    /// Returns the incarnation that must go.
-    pub fn begin_deleting(&mut self) -> Option<Incarnation> {
+    /// Returns the incarnation that must go. A purge has no grace.
+    pub fn begin_deleting(&mut self, grace_seconds: Option<u64>) -> Option<Incarnation> {
+        self.requests.kept_until_seconds =
+            grace_seconds.map(|grace| world::wall_seconds(0) + grace);
         self.is_being_deleted = true;
         self.tenants.values_mut().for_each(|tenant| tenant.may_be_deleted = true);
         self.confirmed.take()
@@ -192,7 +228,7 @@ impl Name {
 
 impl Tenant {
     /// Notes entries that are about to be sent, and returns where they end.
-    pub fn sending(&mut self, previous: Mark, entries: &[Entry]) -> Mark {
+    pub fn sending(&mut self, previous: Mark, entries: &[DatedEntry]) -> Mark {
         let previous = self.history.find(previous).expect("marks are judged before they are used");
         let end = entries.iter().fold(previous, |end, entry| self.history.extend(end, entry));
         self.history.mark(end)
@@ -209,6 +245,10 @@ impl Tenant {
 
     pub fn durable(&self) -> Mark {
         self.history.mark(self.durable)
+    }
+
+    pub fn reported_durable(&self) -> Lsn {
+        self.reported_durable
     }
 
     pub fn horizon(&self) -> Lsn {

@@ -1,4 +1,4 @@
-//! Which creations and deletions of one name may still take effect.
+//! Which creations, deletions and undeletes of one name may still take effect.
 //!
 //! A request can be delayed for any time on its way to a controller, so the clients cannot tell
 //! which are still open. The model therefore goes by the line that a leader logs as it takes one.
@@ -11,6 +11,10 @@ use crate::tally::{count, demand};
 pub struct Requests {
     /// Whether a leader has taken a request to create since the last tombstone was written.
     may_create: bool,
+    /// The same for a request to undelete.
+    may_undelete: bool,
+    /// The true Unix second until which the latest deletion keeps its tenant. `None` for a purge.
+    pub(super) kept_until_seconds: Option<u64>,
     /// The settings of every request to create that has been sent. Any of them may arrive late.
     settings_sent: Vec<TenantSettings>,
     /// Whether a leader has ordered a deletion, and no route has been confirmed since.
@@ -27,6 +31,10 @@ impl Requests {
 
     pub fn creation_ordered(&mut self) {
         self.may_create = true;
+    }
+
+    pub fn undelete_ordered(&mut self) {
+        self.may_undelete = true;
     }
 
     pub fn deletion_ordered(&mut self) {
@@ -46,7 +54,11 @@ impl Requests {
         }
     }
 
-    pub(super) fn tenant_written(&self, name: &TenantName, settings: TenantSettings) {
+    pub(super) fn undelete_written(&self, name: &TenantName) {
+        demand!(self.may_undelete, "Names", "{name} was undeleted, and nobody has asked for that");
+    }
+
+    pub(super) fn creation_written(&self, name: &TenantName, settings: TenantSettings) {
         demand!(self.may_create, "Names", "{name} is back, and nobody has asked for that");
         demand!(
             self.settings_sent.contains(&settings),
@@ -57,6 +69,8 @@ impl Requests {
 
     pub(super) fn tombstone_written(&mut self, name: &TenantName) {
         demand!(self.may_delete, "Names", "{name} was deleted by an order that had been dropped");
-        (self.may_create, self.may_delete) = (false, false);
+        self.may_create = false;
+        self.may_undelete = false;
+        self.may_delete = false;
     }
 }

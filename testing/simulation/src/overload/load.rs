@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_client::{LogWriter, Position, Progress, Tenant, WriterOptions};
-use tidewell_types::{Change, Entry, Lsn, PageNo};
+use tidewell_types::{Change, DatedEntry, Entry, Lsn, PageNo};
 use tokio::time::{Instant, sleep_until};
 
 use crate::clients::{User, create_tenant, noise};
@@ -173,7 +173,7 @@ impl Load {
     async fn append(&self, changes: Vec<(PageNo, Change)>) {
         let Progress { appended, generation, .. } = self.writer.progress();
         let lsn = Lsn(appended.lsn.0 + 1);
-        let entries = [Entry { lsn, changes }];
+        let entries = [DatedEntry { entry: Entry { lsn, changes }, unix_ms: None }];
         model::tenant(&self.id, |tenant| tenant.sending(appended, &entries));
         record(|record| {
             let mut sent = self.sent.lock();

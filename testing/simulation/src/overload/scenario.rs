@@ -4,7 +4,7 @@ use tidewell_types::{PageNo, Retention, TenantSettings};
 
 use crate::dice::{number, one_of};
 use crate::network::Quality;
-use crate::plan::{Build, Plan, TenantPlan};
+use crate::plan::{Build, DEFAULT_INDEX_DELETION_DELAY, Dating, Plan, TenantPlan};
 use crate::store::Weather;
 
 /// One seed in this many is an overload run. The seed's number decides that, and not a random
@@ -128,6 +128,7 @@ impl Scenario {
                 retention: Retention::default(),
             },
             build,
+            dating: Dating::Server,
             has_rivals: false,
             is_mortal: false,
             is_deleted_by_force: false,
@@ -147,6 +148,8 @@ impl Scenario {
             network: Quality { longest_delay: 1, loss: 0.0, window_bytes: 1 << 20 },
             climate: Weather { longest_delay: 10, ..Weather::default() },
             ignores_leases: false,
+            index_deletion_delay: DEFAULT_INDEX_DELETION_DELAY,
+            grace_seconds: 0,
             limits: Some(self.limits),
         }
     }

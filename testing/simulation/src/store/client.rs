@@ -8,20 +8,22 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_index::{
-    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Receipt, UnfinishedUpload,
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, StoredPart, UnfinishedUpload,
     Version, keys,
 };
 use tokio::time::Instant;
 
-use super::contents::{Contents, verify};
+use super::contents::{Contents, Object, verify};
 use super::link::{self, Direction};
 use super::{Kind, happens, injected, request, weather_of, with};
 use crate::dice;
 use crate::tally::{count, demand};
-use crate::world::{self, Life};
+use crate::world::{self, Host, Life};
 
 /// Small, so that listings reach a second page.
 const PAGE: usize = 20;
+/// Longer than most runs keep a superseded index.
+const LATEST_DUPLICATE: u64 = 15_000;
 
 pub fn bucket_of(life: &Life) -> Arc<dyn Bucket> {
     Arc::new(Client { life: life.clone(), date: Mutex::new(None) })
@@ -48,6 +50,18 @@ impl Client {
             ));
         }
         result
+    }
+
+    /// Has a duplicate of a PUT take effect after a long time, unknown to its sender.
+    fn land_later<T>(&self, put: impl FnOnce(&mut Contents, &Life) -> T + 'static) {
+        let life = self.life.clone();
+        with(|store| store.duplicates_in_flight += 1);
+        world::after(Host::Store, dice::number(1..LATEST_DUPLICATE), move || {
+            with(|store| {
+                store.duplicates_in_flight -= 1;
+                put(&mut store.contents, &life);
+            });
+        });
     }
 
     /// How many entries a page of a listing may have.
@@ -111,22 +125,23 @@ impl Bucket for Client {
                 return Err(Failure::Denied("the object is archived".into()));
             }
             contents.note_read(&key);
-            Ok((contents.get(&key)?, contents.modified.get(&key).copied()))
+            contents.get(&key)
         };
-        let ((version, body), modified_seconds) = self.ask(Kind::Read, 0, read).await?;
+        let Object { version, body, modified_seconds, .. } = self.ask(Kind::Read, 0, read).await?;
         let object_bytes = body.len() as u64;
         let body = match range {
             Some(range) if range.start >= object_bytes => return Err(Failure::Missing),
             Some(range) => body.slice(range.start as usize..range.end.min(object_bytes) as usize),
             None => body,
         };
+        let modified_seconds = Some(modified_seconds);
         Ok(Body { version, object_bytes, modified_seconds, pieces: self.deliver(body).boxed() })
     }
 
     async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
         count("reached: the store was asked for the checksum of a suspect object");
         let key = key.to_owned();
-        let (version, body) =
+        let Object { version, body, .. } =
             self.ask(Kind::Read, 0, move |contents, _| contents.get(&key)).await?;
         let checksum = Some(crc_fast::crc32_iscsi(&body));
         Ok(ObjectInfo { version, bytes: body.len() as u64, checksum })
@@ -148,11 +163,21 @@ impl Bucket for Client {
             "{key} was trusted to a store that ignores conditions"
         );
         let condition = if is_ignored { Condition::None } else { condition };
-        self.ask(kind, body.len(), move |contents, by| {
+        let weather = weather_of(self.life.host);
+        if condition != Condition::None && happens(weather.conflicts, "fault: store: a 409") {
+            let reply = "<Error><Code>ConditionalRequestConflict</Code></Error>";
+            let conflict = Failure::of_reply(409, reply, "an injected conflict".into());
+            return self.ask(kind, body.len(), |_, _| Err(conflict)).await;
+        }
+        let bytes = body.len();
+        let put = move |contents: &mut Contents, by: &Life| {
             verify(&body, payload.checksum)?;
             contents.put(by, key, body, &condition)
-        })
-        .await
+        };
+        if !self.life.is_over() && happens(weather.duplicates, "fault: store: a PUT duplicated") {
+            self.land_later(put.clone());
+        }
+        self.ask(kind, bytes, put).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
@@ -169,14 +194,18 @@ impl Bucket for Client {
         prefix: &str,
         after: Option<&str>,
         token: Option<&str>,
+        most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
         // A token is a number that makes it new, and the last key so far.
         let resume = token.and_then(|token| token.split_once(' '));
         let pages = resume.map_or(0, |(pages, _)| pages.parse().unwrap_or(0)) + 1;
         let after = resume.map(|(_, key)| key).or(after).unwrap_or_default().to_owned();
-        let (prefix, most) = (prefix.to_owned(), self.page_size(0));
-        self.ask(Kind::Read, 0, move |contents, _| {
-            let (page, more) = contents.list(&prefix, &after, most);
+        let prefix = prefix.to_owned();
+        let most = self.page_size(0).min(most_keys.unwrap_or(PAGE));
+        let is_atomic = !dice::chance(weather_of(self.life.host).non_atomic_listings);
+        let sent_at = (!is_atomic).then(world::now);
+        self.ask(Kind::List, 0, move |contents, _| {
+            let (page, more) = contents.list(&prefix, &after, most, sent_at);
             let last = page.last().map_or(&after, |object| &object.key);
             let token = more.then(|| format!("{pages} {last}"));
             Ok((page, token))
@@ -194,13 +223,13 @@ impl Bucket for Client {
         upload: &UnfinishedUpload,
         part: usize,
         payload: Payload,
-    ) -> Result<Receipt, Failure> {
+    ) -> Result<StoredPart, Failure> {
         let (upload, body) = (upload.clone(), self.transmit(&payload));
         hang_if_stuck(&upload.key).await;
         self.ask(Kind::Write, body.len(), move |contents, _| {
             verify(&body, payload.checksum)?;
             contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
-            Ok(Receipt { tag: part.to_string(), checksum: payload.checksum })
+            Ok(StoredPart { tag: part.to_string(), checksum: payload.checksum })
         })
         .await
     }
@@ -208,12 +237,12 @@ impl Bucket for Client {
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[Receipt],
+        parts: &[StoredPart],
         checksum: u32,
     ) -> Result<(), Failure> {
-        let (upload, receipts) = (upload.clone(), receipts.to_vec());
+        let (upload, parts) = (upload.clone(), parts.to_vec());
         self.ask(Kind::Write, 0, move |contents, by| {
-            contents.complete_upload(by, upload, &receipts, checksum)
+            contents.complete_upload(by, upload, &parts, checksum)
         })
         .await
     }

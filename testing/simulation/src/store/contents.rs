@@ -4,26 +4,42 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidewell_index::{
-    Condition, Failure, Listed, NamedObject, Receipt, UnfinishedUpload, Version, keys,
-    summarize_chunk, summarize_root,
+    Condition, Failure, Listed, NamedObject, RootSummary, StoredPart, UnfinishedUpload, Version,
+    keys, summarize_chunk, summarize_root,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::sequence::{IndexSequence, parse_index_key};
 use crate::model;
 use crate::tally::{count, demand, fail, trace, witness};
 use crate::world::{self, Life};
 
+/// Keys with their objects' bytes.
+pub type Backup = Vec<(String, Bytes)>;
+
+#[derive(Clone)]
+pub struct Object {
+    pub version: Version,
+    pub body: Bytes,
+    /// By the store's clock.
+    pub modified_seconds: u64,
+    /// The true time since which the key has had an object.
+    created_at: u64,
+}
+
 #[derive(Default)]
 pub struct Contents {
-    objects: BTreeMap<String, (Version, Bytes)>,
+    objects: BTreeMap<String, Object>,
     pub uploads: BTreeMap<UnfinishedUpload, BTreeMap<usize, Bytes>>,
-    /// When each index was written, by the store's clock.
-    pub modified: BTreeMap<String, u64>,
-    /// How many seconds that clock is ahead.
+    /// How many seconds the store's clock is ahead.
     pub clock_skew: i64,
+    /// How long a superseded index must be kept (rule 9).
+    pub index_deletion_delay: u64,
+    /// Set once a monotonic clock has stood still, since rule 2 cannot then bound a listing's time.
+    pub are_listings_atomic: bool,
+    pub revocations_written: u64,
     uploads_begun: u64,
-    /// For each index, the keys that it needs.
-    needed: BTreeMap<String, BTreeSet<String>>,
+    sequences: BTreeMap<String, IndexSequence>,
     /// Every layer and chunk that was ever written.
     written: BTreeMap<String, Version>,
     /// Those that were asked for before they had been written.
@@ -33,7 +49,7 @@ pub struct Contents {
 }
 
 impl Contents {
-    pub fn get(&self, key: &str) -> Result<(Version, Bytes), Failure> {
+    pub fn get(&self, key: &str) -> Result<Object, Failure> {
         self.objects.get(key).cloned().ok_or(Failure::Missing)
     }
 
@@ -55,53 +71,66 @@ impl Contents {
         condition: &Condition,
     ) -> Result<Version, Failure> {
         let (stored, is_index) = (self.objects.get(&key), key.starts_with(keys::INDEXES));
+        demand!(
+            !is_index || *condition == Condition::Absent,
+            "Fencing",
+            "{key} may be overwritten"
+        );
         let holds = match condition {
             Condition::None => true,
             Condition::Absent => stored.is_none(),
-            Condition::Matches(version) => stored.is_some_and(|stored| stored.0 == *version),
+            Condition::Matches(version) => stored.is_some_and(|stored| stored.version == *version),
         };
         if !holds {
             if is_index {
-                count(match stored.is_some_and(|stored| stored.1 == body) {
+                count(match stored.is_some_and(|stored| stored.body == body) {
                     true => "reached: an index write refused because it had landed already",
                     false => "reached: an index write refused because another had won",
                 });
             }
             return Err(Failure::ConditionFailed);
         }
-        let version = Version(format!("{:016x}", xxh3_64(&body)));
+        let version = self.insert(key.clone(), body.clone());
         witness(version.0.as_bytes());
         if is_index {
-            self.check_index(by, &key, &body);
-            self.modified.insert(key.clone(), world::wall_seconds(self.clock_skew));
+            self.check_index(by, &key, &body, &version);
         } else if key.starts_with(keys::OBJECTS) {
             trace!("{:?} stores {key}, {} bytes", by.host, body.len());
             let first = self.written.entry(key.clone()).or_insert_with(|| version.clone());
             demand!(*first == version, "Bucket", "{key} was written again with other bytes");
+        } else if key.starts_with(keys::REVOKED) {
+            trace!("{:?} stores {key}", by.host);
+            count("done: revocations");
+            self.revocations_written += 1;
         }
-        self.objects.insert(key, (version.clone(), body));
         Ok(version)
     }
 
-    /// The objects under `prefix`, as a backup would hold them.
-    pub fn copy(&self, prefix: &str) -> Vec<(String, Bytes)> {
-        let objects = self.objects.iter().filter(|(key, _)| key.starts_with(prefix));
-        objects.map(|(key, (_, body))| (key.clone(), body.clone())).collect()
+    fn insert(&mut self, key: String, body: Bytes) -> Version {
+        let version = Version(format!("{:016x}", xxh3_64(&body)));
+        let object = Object {
+            version: version.clone(),
+            body,
+            modified_seconds: world::wall_seconds(self.clock_skew),
+            created_at: self.objects.get(&key).map_or(world::now(), |old| old.created_at),
+        };
+        self.objects.insert(key, object);
+        version
     }
 
-    /// Puts objects back behind the servers' backs, and the model's.
-    pub fn restore(&mut self, objects: Vec<(String, Bytes)>) {
-        for (key, body) in objects {
-            self.objects.insert(key, (Version(format!("{:016x}", xxh3_64(&body))), body));
-        }
+    /// The objects under `prefix`, as a backup would hold them.
+    pub fn copy(&self, prefix: &str) -> Backup {
+        let objects = self.objects.iter().filter(|(key, _)| key.starts_with(prefix));
+        objects.map(|(key, object)| (key.clone(), object.body.clone())).collect()
+    }
+
+    /// Puts objects back behind the servers' backs, and the model's. It removes none.
+    pub fn restore(&mut self, objects: Backup) {
+        objects.into_iter().for_each(|(key, body)| _ = self.insert(key, body));
     }
 
     /// As [`Contents::restore`], but it takes out all that is under `prefix` first, and returns that.
-    pub fn exchange(
-        &mut self,
-        prefix: &str,
-        objects: Vec<(String, Bytes)>,
-    ) -> Vec<(String, Bytes)> {
+    pub fn exchange(&mut self, prefix: &str, objects: Backup) -> Backup {
         let taken = self.copy(prefix);
         self.objects.retain(|key, _| !key.starts_with(prefix));
         self.restore(objects);
@@ -111,20 +140,40 @@ impl Contents {
     pub fn delete(&mut self, by: &Life, doomed: &[String]) {
         for key in doomed {
             trace!("{:?} deletes {key}", by.host);
-            let is_needed = self.needed.contains_key(key) || self.is_named(key);
-            demand!(!is_needed, "Bucket", "{:?} deleted {key}, which is needed", by.host);
+            demand!(!self.is_needed(key), "Bucket", "{:?} deleted {key}, which is needed", by.host);
+            if let Some((name, number)) = parse_index_key(key) {
+                count("done: deletions of an index");
+                let time = self.sequences[name].time_since_superseded(number);
+                demand!(
+                    time >= self.index_deletion_delay,
+                    "Bucket",
+                    "index {number} of {name} was deleted {time} ms after it had been the head"
+                );
+            }
             self.objects.remove(key);
         }
     }
 
-    pub fn list(&self, prefix: &str, after: &str, most: usize) -> (Vec<Listed>, bool) {
-        let objects = self.objects.range(prefix.to_owned()..);
+    /// A listing that is not atomic has a `sent_at`, and misses the keys that were created since.
+    pub fn list(
+        &self,
+        prefix: &str,
+        after: &str,
+        most: usize,
+        sent_at: Option<u64>,
+    ) -> (Vec<Listed>, bool) {
+        let sent_at = sent_at.filter(|_| !self.are_listings_atomic).unwrap_or(u64::MAX);
+        let listed = |(key, object): (&String, &Object)| {
+            if object.created_at > sent_at {
+                count("fault: store: a listing missed a new key");
+                return None;
+            }
+            let bytes = object.body.len() as u64;
+            Some(Listed { key: key.clone(), bytes, version: object.version.clone() })
+        };
+        let objects = self.objects.range(prefix.max(after).to_owned()..);
         let objects = objects.take_while(|(key, _)| key.starts_with(prefix));
-        let objects = objects.filter(|(key, _)| key.as_str() > after);
-        page(
-            objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 }),
-            most,
-        )
+        page(objects.filter(|(key, _)| key.as_str() > after).filter_map(listed), most)
     }
 
     pub fn list_uploads(
@@ -153,53 +202,89 @@ impl Contents {
         &mut self,
         by: &Life,
         upload: UnfinishedUpload,
-        receipts: &[Receipt],
+        stored: &[StoredPart],
         checksum: u32,
     ) -> Result<(), Failure> {
         let parts = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
-        let part = |it: &Receipt| it.tag.parse().ok().and_then(|at| parts.get(&at)).cloned();
-        let pieces = receipts.iter().map(part).collect::<Option<Vec<_>>>();
-        let body = pieces.unwrap_or_else(|| fail("Bucket", "a receipt is for no part")).concat();
+        let part = |it: &StoredPart| it.tag.parse().ok().and_then(|at| parts.get(&at)).cloned();
+        let pieces = stored.iter().map(part).collect::<Option<Vec<_>>>();
+        let body = pieces
+            .unwrap_or_else(|| fail("Bucket", "a completion names a part that was not sent"))
+            .concat();
         verify(&body, checksum)?;
         self.put(by, upload.key, body.into(), &Condition::None).map(drop)
     }
 
-    /// Layers and chunks that no index needs, and unfinished uploads of layers.
-    pub fn orphans(&self) -> Vec<String> {
-        let unnamed = self.objects.keys().filter(|key| !self.is_named(key));
+    /// Everything that should not be in the bucket of a cluster that has been calm for a while:
+    /// layers, chunks and indexes that are not needed, retired indexes whose time is over, heat maps
+    /// of deleted tenants, revocations, and unfinished uploads of layers.
+    pub fn garbage(&self) -> Vec<String> {
+        let heads = || self.sequences.values().filter_map(IndexSequence::head);
+        let living = heads().filter(|head| head.incarnation.is_some());
+        let heat_maps =
+            Vec::from_iter(living.map(|it| format!("heat/{}/{}", it.tenant, it.created)));
+        let unneeded =
+            self.objects.keys().filter(|it| !self.is_needed(it) && !heat_maps.contains(it));
         let unfinished = self.uploads.keys().map(|upload| &upload.key);
-        unnamed.chain(unfinished).filter(|key| key.starts_with(keys::OBJECTS)).cloned().collect()
+        let expired = heads().flat_map(|head| &head.retired);
+        let expired = expired.filter(|retired| retired.expires_seconds <= world::wall_seconds(0));
+        let keys = unneeded.chain(unfinished).filter(|key| !key.starts_with("probe")).cloned();
+        keys.chain(expired.map(|retired| format!("{retired:?}"))).collect()
     }
 
-    fn is_named(&self, key: &str) -> bool {
-        self.needed.values().any(|needed| needed.contains(key))
+    fn is_needed(&self, key: &str) -> bool {
+        let sequence = key.split('/').nth(1).and_then(|name| self.sequences.get(name));
+        key.starts_with(keys::NAMES)
+            || key.starts_with("label/")
+            || sequence.is_some_and(|sequence| sequence.needs(key))
     }
 
-    fn check_index(&mut self, by: &Life, key: &str, body: &[u8]) {
+    fn check_index(&mut self, by: &Life, key: &str, body: &[u8], version: &Version) {
         let root =
             summarize_root(body).unwrap_or_else(|why| fail("Bucket", format!("{key}: {why}")));
-        model::index_written(by, &root);
-        let bytes_of = |NamedObject { key: object, bytes, .. }: &NamedObject| {
-            let stored = self.objects.get(object).filter(|(_, body)| body.len() as u64 == *bytes);
-            &stored
-                .unwrap_or_else(|| {
-                    fail("Bucket", format!("{key} names {object}, which is not there"))
-                })
-                .1
+        let RootSummary { tenant, number, incarnation, generation, durable, horizon, .. } = &root;
+        trace!(
+            "{:?} writes index {number} of {tenant}: {incarnation:?}, generation {generation}, durable {durable}, horizon {horizon}",
+            by.host
+        );
+        let name = tenant.to_string();
+        demand!(parse_index_key(key) == Some((&name, *number)), "Bucket", "{key} holds {root:?}");
+        demand!(self.objects.contains_key(&keys::name(tenant)), "Bucket", "{name} has no name key");
+        let sequence = self.sequences.entry(name.clone()).or_default();
+        if *number <= sequence.head_number() {
+            return sequence.check_rewrite(&root, version);
+        }
+        let former_head = sequence.head().cloned();
+        let named_keys = self.named_keys(key, &root);
+        self.sequences.entry(name).or_default().extend(root.clone(), version.clone(), named_keys);
+        model::index_written(by, former_head.as_ref(), &root);
+    }
+
+    /// The keys of the layers and chunks that the new index at `key` names. Each must be stored.
+    fn named_keys(&self, key: &str, root: &RootSummary) -> BTreeSet<String> {
+        let stored = |named: &NamedObject| {
+            let missing = || fail("Bucket", format!("{key} names {named:?}, which is not there"));
+            let object = self.objects.get(&named.key).filter(|it| named.fits(it.body.len() as u64));
+            object.unwrap_or_else(missing)
         };
-        let mut named = root.layers;
-        for chunk in root.chunks {
+        let mut all_named = [&root.layers[..], &root.chunks].concat();
+        for chunk in &root.chunks {
             count("reached: an index with chunks");
-            named.extend(
-                summarize_chunk(bytes_of(&chunk)).unwrap_or_else(|why| fail("Bucket", why)),
-            );
-            named.push(chunk);
+            let layers = summarize_chunk(&stored(chunk).body);
+            all_named.extend(layers.unwrap_or_else(|why| fail("Bucket", why)));
         }
-        named.iter().for_each(|object| _ = bytes_of(object));
-        if let Some(early) = named.iter().find(|it| self.read_too_early.contains(&it.key)) {
-            fail("Bucket", format!("{} was asked for before its upload", early.key));
+        for named in &all_named {
+            let version = &stored(named).version;
+            if named.key == key {
+                count("done: inline layers");
+            } else if let Some((name, number)) = parse_index_key(&named.key) {
+                let is_original = self.sequences[name].is_original(number, version);
+                demand!(is_original, "Bucket", "{key} names {named:?}, whose index was replaced");
+            }
+            let is_early = self.read_too_early.contains(&named.key);
+            demand!(!is_early, "Bucket", "{} was asked for before its upload", named.key);
         }
-        self.needed.insert(key.to_owned(), named.into_iter().map(|object| object.key).collect());
+        all_named.into_iter().map(|named| named.key).collect()
     }
 }
 

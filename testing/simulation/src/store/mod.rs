@@ -4,8 +4,9 @@
 
 mod client;
 mod contents;
+mod labels;
 mod link;
-mod wrong;
+mod sequence;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,10 +15,11 @@ use futures::channel::oneshot;
 use tidewell_index::Failure;
 
 pub use self::client::bucket_of;
+pub use self::contents::Backup;
 use self::contents::Contents;
+pub use self::labels::{WrongBucket, init_bucket};
 use self::link::Direction;
 pub use self::link::limit_link;
-pub use self::wrong::WrongBucket;
 use crate::tally::{count, trace};
 use crate::world::{self, Host, Life};
 use crate::{dice, network};
@@ -38,6 +40,8 @@ pub struct Store {
     pub archived: BTreeSet<String>,
     /// Uploads of layers under these prefixes get no answer.
     pub stuck_prefixes: Vec<String>,
+    /// How many duplicates of PUTs have yet to land.
+    pub duplicates_in_flight: usize,
     pub is_rolled_back: bool,
     pub ignores_conditions: bool,
     pub ever_ignored_conditions: bool,
@@ -61,15 +65,28 @@ pub struct Weather {
     pub foreign_404s: f64,
     /// A page of a listing ends early, perhaps before its first entry.
     pub short_pages: f64,
+    /// A conditional PUT gets 409, and has no effect.
+    pub conflicts: f64,
+    /// A PUT lands a second time, much later.
+    pub duplicates: f64,
+    /// A page of a listing misses the keys that are created or deleted between its request and effect.
+    pub non_atomic_listings: f64,
     pub is_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Read,
+    List,
     WriteIndex,
     Write,
     Delete,
+}
+
+impl Kind {
+    fn is_read(self) -> bool {
+        matches!(self, Kind::Read | Kind::List)
+    }
 }
 
 /// Singles out a server's requests of one kind.
@@ -160,7 +177,7 @@ async fn request<T: Send + 'static>(
         delay += dice::scale(8000);
     }
     let (reply, replied) = oneshot::channel();
-    let is_disowned = kind != Kind::Read
+    let is_disowned = !kind.is_read()
         && happens(weather.errors / 2.0, "fault: store: an error, and the effect all the same");
     let (reply, lateness) = if is_disowned { (None, dice::scale(4000)) } else { (Some(reply), 0) };
     let request = Request { from: from.clone(), kind, effect, reply };
@@ -185,7 +202,7 @@ impl<T: 'static> Request<T> {
         }
         let Request { from, kind, effect, reply } = self;
         let result = with(|store| effect(&mut store.contents, &from));
-        if kind != Kind::Read
+        if !kind.is_read()
             && result.is_ok()
             && (from.is_over() || reply.as_ref().is_none_or(|it| it.is_canceled()))
         {

@@ -2,15 +2,13 @@
 //!
 //! With fewer kinds each comes more often, and none is always hidden by another.
 
+mod scenarios;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use tidewell_index::keys;
-use tidewell_protocol::http::Migrate;
-use tidewell_types::ServerId;
 
-use crate::clients::{User, move_tenant};
 use crate::cluster::Cluster;
 use crate::dice::{self, chance, number, one_of, scale};
 use crate::disk::{self, Health};
@@ -32,7 +30,8 @@ const FAULTS: &[(&str, Fault)] = &[
     ("server: terminated", |_, cluster| cluster.node(cluster.plan.any_server()).shutdown.cancel()),
     ("server: paused", |it, cluster| it.pause(cluster.plan.any_server(), cluster, true)),
     ("server: suspended with its clock", |it, cluster| {
-        // A lease is measured on that clock.
+        // A lease is measured on that clock, and so is the time that a listing takes.
+        store::with(|store| store.contents.are_listings_atomic = true);
         model::excuse_replaced_owners();
         it.pause(cluster.plan.any_server(), cluster, false)
     }),
@@ -40,7 +39,7 @@ const FAULTS: &[(&str, Fault)] = &[
     ("server: restarted on a wrong bucket", |_, cluster| {
         let host = cluster.plan.any_server();
         cluster.crash(host, scale(2000), false);
-        cluster.node(host).wrong_bucket = Some(WrongBucket::any(&cluster.plan));
+        cluster.node(host).wrong_bucket = Some(WrongBucket::any());
     }),
     ("controller: killed", |_, cluster| {
         cluster.crash(cluster.plan.any_controller(), a_while(), chance(0.5))
@@ -59,6 +58,7 @@ const FAULTS: &[(&str, Fault)] = &[
         restore_etcd(cluster, etcd::any_timely_backup().unwrap_or_default())
     }),
     DELETION_RECALLED,
+    REVOCATION_FORGOTTEN,
     ("cluster: every power cut at once", |_, cluster| {
         cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, scale(4000), true));
     }),
@@ -101,6 +101,10 @@ const FAULTS: &[(&str, Fault)] = &[
     ("network: a server cut off from the controllers", |it, cluster| {
         it.part(&[cluster.plan.any_server()], &controllers(cluster), true)
     }),
+    ("network: a server cut off from the leader", |it, cluster| {
+        it.part(&[cluster.plan.any_server()], &[cluster.leader()], true)
+    }),
+    LEADER_REFUSED,
     ("network: a server cut off from the store", |it, cluster| {
         it.part(&[cluster.plan.any_server()], &[Host::Store], true)
     }),
@@ -149,6 +153,10 @@ const FAULTS: &[(&str, Fault)] = &[
     }),
     ("store: requests held", |it, cluster| it.trap(cluster, Spring::HoldRequests)),
     ("store: replies withheld", |it, cluster| it.trap(cluster, Spring::LoseReplies)),
+    ATTACH_OUTRUN,
+    ("store: a stale copy laid over the bucket", |it, _| {
+        store::with(|store| store.contents.restore(one_of(&it.bucket_backups)))
+    }),
     ("store: some layers archived", Nemesis::archive_layers),
     ("store: one tenant's uploads stuck", Nemesis::stall_a_prefix),
     ("store: unfinished uploads lost", |_, _| store::with(|store| store.contents.uploads.clear())),
@@ -163,11 +171,22 @@ const NO_ROOM: (&str, Fault) = ("server: restarted with no room for indexes", Ne
 const DELETION_RECALLED: (&str, Fault) =
     ("etcd: set back and then forward around a deletion", Nemesis::forget_and_recall_a_deletion);
 
+const REVOCATION_FORGOTTEN: (&str, Fault) =
+    ("etcd: set back during the wait for a revocation", Nemesis::forget_a_revocation);
+
+const LEADER_REFUSED: (&str, Fault) =
+    ("network: a server's proxy refuses the leader", Nemesis::refuse_the_leader);
+
+const ATTACH_OUTRUN: (&str, Fault) =
+    ("store: an attach held while the owner commits", Nemesis::outrun_an_attach);
+
 /// These take many steps, which other faults nearly always upset. So some runs begin with one of them
 /// alone, in addition to their plan's duration.
 const OPENINGS: &[(&str, Fault)] = &[
     ("etcd: set back to before a move that has ended", Nemesis::forget_a_finished_move),
     DELETION_RECALLED,
+    REVOCATION_FORGOTTEN,
+    LEADER_REFUSED,
 ];
 
 pub struct Nemesis {
@@ -176,6 +195,7 @@ pub struct Nemesis {
     set: usize,
     backups: Vec<etcd::Data>,
     old_disks: Vec<disk::Copy>,
+    bucket_backups: Vec<store::Backup>,
 }
 
 impl Nemesis {
@@ -186,6 +206,7 @@ impl Nemesis {
             set: 0,
             backups: vec![etcd::Data::default()],
             old_disks: vec![disk::Copy::default()],
+            bucket_backups: vec![store::Backup::new()],
         };
         if chance(0.02) {
             count("fault: store: conditions ignored at the start");
@@ -195,7 +216,7 @@ impl Nemesis {
             cluster.run_for(2000);
             store::with(|store| store.ignores_conditions = false);
         }
-        if chance(0.3) {
+        if chance(0.6) {
             nemesis.run_for(cluster, 6000);
             nemesis.strike(cluster, one_of(OPENINGS));
         }
@@ -215,6 +236,7 @@ impl Nemesis {
             if chance(0.3) {
                 nemesis.backups.push(etcd::backup());
                 nemesis.old_disks.push(cluster.node(cluster.plan.any_server()).disk.copy());
+                nemesis.bucket_backups.push(store::with(|store| store.contents.copy("")));
             }
         }
         nemesis.run_for(cluster, scale(4000));
@@ -248,9 +270,6 @@ impl Nemesis {
 
     fn pause(&mut self, host: Host, cluster: &mut Cluster, clock_runs: bool) {
         trace!("{host:?} is paused");
-        if !clock_runs {
-            model::clocks::suspended();
-        }
         cluster.machines.pause(host);
         self.undo_later(move |cluster| cluster.machines.resume(host, clock_runs));
     }
@@ -275,6 +294,15 @@ impl Nemesis {
         self.undo_after(duration, |_| {
             cuts.into_iter().for_each(|(from, to)| network::mend(from, to))
         });
+    }
+
+    /// The server goes on answering its clients, though to the leader it seems to have crashed.
+    fn refuse_the_leader(&mut self, cluster: &mut Cluster) {
+        let server = cluster.plan.any_server();
+        let leader = cluster.leader();
+        trace!("{server:?} refuses {leader:?}");
+        network::refuse(server, leader);
+        self.undo_later(move |_| network::admit(server, leader));
     }
 
     fn split(&mut self, cluster: &Cluster, both_ways: bool) {
@@ -311,85 +339,15 @@ impl Nemesis {
     }
 
     fn trap(&mut self, cluster: &Cluster, spring: Spring) {
-        let kind =
-            one_of(&[Kind::WriteIndex, Kind::WriteIndex, Kind::Write, Kind::Delete, Kind::Read]);
-        let host = cluster.plan.any_server();
-        trace!("each {kind:?} of {host:?}");
-        store::with(|store| store.traps.insert(host, Trap { kind, spring }));
-        self.undo_later(move |_| _ = store::with(|store| store.traps.remove(&host)));
+        use Kind::{Delete, List, Read, Write, WriteIndex};
+        let kind = one_of(&[WriteIndex, WriteIndex, Write, Delete, Read, List]);
+        self.trap_for(a_while(), cluster.plan.any_server(), Trap { kind, spring });
     }
 
-    /// The attach's commit is held until about when the next leader has had the old owner checked.
-    /// Faults that are drawn one by one hardly ever fall together like this.
-    fn forget_a_move(&mut self, cluster: &mut Cluster) {
-        let backup = etcd::backup();
-        let Some(id) = begin_a_move(cluster) else { return };
-        let (target, held) = (Host::Server(id), RESTORATION + number(3000..9000));
-        let trap = Trap { kind: Kind::WriteIndex, spring: Spring::HoldRequests };
-        store::with(|store| store.traps.insert(target, trap));
-        self.undo_after(held, move |_| _ = store::with(|store| store.traps.remove(&target)));
-        self.run_for(cluster, number(300..1500));
-
-        restore_etcd(cluster, if chance(0.5) { backup } else { etcd::Data::default() });
-        if chance(0.5) {
-            self.part_for(held + scale(4000), &[target], &controllers(cluster), true);
-        }
-    }
-
-    /// The new owner has time to answer. The next leader then has only the record of the old one,
-    /// and for a while no server can correct it.
-    fn forget_a_finished_move(&mut self, cluster: &mut Cluster) {
-        let backup = etcd::backup();
-        if begin_a_move(cluster).is_none() {
-            return;
-        }
-        self.run_for(cluster, number(3000..5000));
-        restore_etcd(cluster, backup);
-        let servers: Vec<_> = (0..cluster.plan.servers).map(Host::Server).collect();
-        let apart = RESTORATION + number(5000..8000);
-        self.part_for(apart, &servers, &controllers(cluster), true);
-        self.run_for(cluster, apart);
-    }
-
-    /// A deletion is asked for while no server can hear of it. The records are then set back, and
-    /// once the next leader may have confirmed the tenant, a backup from during the deletion is
-    /// restored.
-    fn forget_and_recall_a_deletion(&mut self, cluster: &mut Cluster) {
-        let plan = cluster.plan.clone();
-        let mortal = plan.tenants.iter().filter(|tenant| tenant.is_mortal);
-        let Some(tenant) = dice::any(Vec::from_iter(mortal)) else { return };
-        let before = if chance(0.5) { etcd::backup() } else { etcd::Data::default() };
-        let servers: Vec<_> = (0..plan.servers).map(Host::Server).collect();
-        self.part_for(RESTORATION + 500, &controllers(cluster), &servers, true);
-        model::name(&tenant.name, |name| name.requests.is_deletion_wanted = true);
-        self.run_for(cluster, number(300..1000));
-
-        let during = etcd::backup();
-        restore_etcd(cluster, before);
-        // The order is lost with its connection, or else arrives when the network is mended.
-        self.run_for(cluster, RESTORATION - 1000);
-        if chance(0.8) {
-            servers.into_iter().for_each(network::reset_all);
-        }
-        self.run_for(cluster, number(4000..10_000));
-        restore_etcd(cluster, during);
-    }
-
-    /// One server may be spared, and be failed over instead. Its tenants then have a living owner,
-    /// and fit nowhere else.
-    fn cramp(&mut self, cluster: &mut Cluster) {
-        let (plan, duration) = (cluster.plan.clone(), number(6000..20_000));
-        let spared = chance(0.6).then(|| plan.any_server());
-        self.part_for(duration, spared.as_slice(), &controllers(cluster), true);
-        for host in (0..plan.servers).map(Host::Server).filter(|&host| Some(host) != spared) {
-            let restart = move |cluster: &mut Cluster, is_cramped| {
-                if std::mem::replace(&mut cluster.node(host).is_cramped, is_cramped) != is_cramped {
-                    cluster.crash(host, 0, false);
-                }
-            };
-            restart(cluster, true);
-            self.undo_after(duration, move |cluster| restart(cluster, false));
-        }
+    fn trap_for(&mut self, duration: u64, host: Host, trap: Trap) {
+        trace!("each {:?} of {host:?}", trap.kind);
+        store::with(|store| store.traps.insert(host, trap));
+        self.undo_after(duration, move |_| _ = store::with(|store| store.traps.remove(&host)));
     }
 
     /// Strikes one server, the store, or everything at once, as a bad source of time does.
@@ -399,20 +357,19 @@ impl Nemesis {
         let (what, servers, strikes_the_store) = match number(0..3) {
             0 => ("a server's", vec![cluster.plan.any_server()], false),
             1 => ("the store's", Vec::new(), true),
-            _ => ("every", all.clone(), true),
+            _ => ("every", all, true),
         };
         trace!("{what} by {skew} s");
         count(&format!("fault: {what} clock was {}", if skew < 0 { "behind" } else { "ahead" }));
-        let mut clock = |host| cluster.node(host).clock_skew.clone();
-        let clocks = Vec::from_iter(servers.into_iter().map(&mut clock));
-        let all_clocks = Vec::from_iter(all.into_iter().map(clock));
+        if !servers.is_empty() {
+            model::clocks::server_clock_stepped(skew);
+        }
+        let clocks = Vec::from_iter(servers.iter().map(|&it| cluster.node(it).clock_skew.clone()));
         let set = move |skew| {
             clocks.iter().for_each(|clock| clock.store(skew, Relaxed));
             if strikes_the_store {
                 store::with(|store| store.contents.clock_skew = skew);
             }
-            let least = all_clocks.iter().map(|clock| clock.load(Relaxed)).min().unwrap_or(0);
-            model::clocks::stepped(store::with(|store| store.contents.clock_skew), least);
         };
         set(skew);
         self.undo_later(move |_| set(0));
@@ -431,22 +388,6 @@ fn everyone(cluster: &Cluster) -> Vec<Host> {
 
 fn controllers(cluster: &Cluster) -> Vec<Host> {
     (0..cluster.plan.controllers).map(Host::Controller).collect()
-}
-
-/// Asks that some tenant be moved, and tells to which server. Nothing is sent until the cluster runs.
-fn begin_a_move(cluster: &mut Cluster) -> Option<u8> {
-    let plan = cluster.plan.clone();
-    let name = one_of(&plan.tenants).name;
-    let owner = model::name(&name, |name| name.announced_server());
-    let others = (0..plan.servers).filter(|&id| Some(ServerId(id.into())) != owner);
-    let id = dice::any(Vec::from_iter(others))?;
-
-    let life = cluster.machines.life(plan.any_client()).expect("clients never die");
-    let user = User::new(life, &plan, Duration::from_secs(1));
-    let to = Migrate { server: ServerId(id.into()), force: chance(0.8) };
-    let moving = async move { _ = move_tenant(&user.client, &name, to).await };
-    cluster.machines.spawn(life.host, moving);
-    Some(id)
 }
 
 fn restore_etcd(cluster: &mut Cluster, data: etcd::Data) {
