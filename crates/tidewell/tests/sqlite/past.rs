@@ -24,9 +24,8 @@ async fn the_past_is_found_by_time_and_cannot_be_changed() {
     let mut now = rig.open("shop").await;
     now.ok("CREATE TABLE orders AS SELECT 'tea';").await;
     let seconds = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
-    // The index dates a commit to the second, by its own clock and the store's.
-    let then = seconds() + 1;
-    while seconds() <= then + 1 {
+    let then = seconds();
+    while seconds() <= then {
         sleep(Duration::from_millis(100)).await;
     }
     now.ok("DROP TABLE orders;").await;
@@ -35,6 +34,32 @@ async fn the_past_is_found_by_time_and_cannot_be_changed() {
     assert_eq!(past.ok("SELECT * FROM orders;").await, "tea");
     past.fails("DELETE FROM orders;", "readonly").await;
     now.fails("SELECT * FROM orders;", "no such table").await;
+}
+
+/// There are more commits than the index has stamps, and many of them share a second or a flush.
+#[tokio::test]
+async fn a_time_brings_back_every_row_that_was_committed_by_then_and_no_other() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut now = rig.open("shop").await;
+    now.ok("CREATE TABLE orders(n);").await;
+    let mut moments = Vec::new();
+    for rows in 1..=400 {
+        now.ok("INSERT INTO orders VALUES (1);").await;
+        let ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis();
+        moments.push(format!("shop?at={}.{:03}", ms / 1000, ms % 1000));
+        sleep(Duration::from_millis(2)).await;
+        if rows == 300 {
+            now.ok("PRAGMA synchronous=NORMAL;").await;
+        }
+    }
+    for _ in ["as written", "compacted and cold"] {
+        for rows in [400, 399, 350, 300, 239, 238, 100, 1] {
+            let mut past = rig.open(&moments[rows - 1]).await;
+            assert_eq!(past.ok("SELECT count(*) FROM orders;").await, rows.to_string());
+        }
+        rig.tenant("shop").compact().await.unwrap();
+        rig.tenant("shop").evict().await.unwrap();
+    }
 }
 
 #[tokio::test]
