@@ -26,9 +26,11 @@ impl Inventory {
         tenant: &Tenant,
     ) -> Result<Inventory, Error> {
         subject.ask_state(Asked::Other, tenant.sweep()).await?;
-        let named = tenant.layers().await?.into_iter().map(|it| it.object).collect();
+        let named: Keys = tenant.layers().await?.into_iter().map(|it| it.object).collect();
         let mut stored = list(store, prefix).await?;
         stored.retain(|key| !key.ends_with(".chunk"));
+        // An inline layer's key is that of the index which holds it.
+        stored.extend(&list(store, &format!("index/{}/", subject.name)).await? & &named);
         Ok(Inventory { named, stored })
     }
 

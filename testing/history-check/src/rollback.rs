@@ -40,7 +40,7 @@ pub(crate) async fn demand_refusal(
 ) -> Result<(), Error> {
     let reported = async {
         for node in servers(stage) {
-            let is_done = |metrics: String| metrics.contains("tidewell_store_unreported_floors 0");
+            let is_done = |metrics: String| metrics.contains("tidewell_store_unreported_receipts 0");
             while !site.cluster.get(node, "/metrics").await.is_ok_and(is_done) {
                 sleep(POLL).await;
             }
@@ -71,7 +71,7 @@ pub(crate) async fn demand_refusal(
 async fn kill_servers(stage: &Stage, site: &Site) {
     for node in servers(stage) {
         site.cluster.kill(node).await;
-        _ = fs::remove_file(site.cluster.dir_of(node).join("receipts"));
+        _ = fs::remove_file(site.cluster.dir_of(node).join("note"));
     }
 }
 

@@ -31,6 +31,8 @@ const BUDGETS: [&str; 6] = [
 ];
 /// Longer than a request can be held up by faults, and short enough to wait for.
 const SECOND_PURGE: &str = "--second-purge-ms 30000";
+/// Short enough for superseded indexes to be deleted during the faults of even a short run.
+const INDEX_DELETION_DELAY: &str = "--index-deletion-delay-ms=20000";
 
 /// Who keeps the records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -83,7 +85,7 @@ impl Site {
         let skew_flag = |node| format!("--clock-skew-file={}", skew_file(dir, node).display());
         options.emulator.args.push(skew_flag(Node::Emulator));
         for (id, server) in (0..).zip(&mut options.servers) {
-            server.args.push(skew_flag(Node::Server(id)));
+            server.args.extend([skew_flag(Node::Server(id)), INDEX_DELETION_DELAY.into()]);
         }
         if layout.ignores_leases() {
             options.servers.iter_mut().for_each(|it| it.args.push("--unsafe-ignore-lease".into()));

@@ -173,6 +173,7 @@ fn server_config(id: u8, cluster_id: ClusterId, plan: &Plan) -> tidewell_server:
         },
         max_undurable_seconds: one_of(&[1, 3, 8, 20]),
         download_parts: one_of(&[1, 3, 12]),
+        index_deletion_delay_ms: Some(plan.index_deletion_delay),
         unsafe_ignore_lease: plan.ignores_leases,
         ..default_config(id, cluster_id, plan)
     }
@@ -212,9 +213,7 @@ async fn server(
     let boot = dice::number(..);
     let options = StoreOptions {
         wall_clock: Arc::new(move || world::wall_time(clock_skew.load(Relaxed))),
-        index_deletion_delay: Duration::from_millis(store::with(|store| {
-            store.contents.index_deletion_delay
-        })),
+        index_deletion_delay: Duration::from_millis(config.index_deletion_delay_ms.expect("every plan has one")),
         part_bytes: one_of(&[16 << 10, 8 << 20, 8 << 20]),
         ..StoreOptions::new(boot)
     };
