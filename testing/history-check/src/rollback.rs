@@ -40,13 +40,15 @@ pub(crate) async fn demand_refusal(
 ) -> Result<(), Error> {
     let reported = async {
         for node in servers(stage) {
-            let is_done = |metrics: String| metrics.contains("tidewell_store_unreported_receipts 0");
+            let is_done = |metrics: String| metrics.contains("tidewell_unreported_receipts 0");
             while !site.cluster.get(node, "/metrics").await.is_ok_and(is_done) {
                 sleep(POLL).await;
             }
         }
     };
-    timeout(PATIENCE, reported).await.map_err(|_| Error::unavailable("receipts stay unreported"))?;
+    timeout(PATIENCE, reported)
+        .await
+        .map_err(|_| Error::unavailable("receipts stay unreported"))?;
     stage.injected("operator: indexes rolled back", "the store");
     kill_servers(stage, site).await;
     let newer = remove_indexes_above(site, earlier).await?;

@@ -213,7 +213,9 @@ async fn server(
     let boot = dice::number(..);
     let options = StoreOptions {
         wall_clock: Arc::new(move || world::wall_time(clock_skew.load(Relaxed))),
-        index_deletion_delay: Duration::from_millis(config.index_deletion_delay_ms.expect("every plan has one")),
+        index_deletion_delay: Duration::from_millis(
+            config.index_deletion_delay_ms.expect("every plan has one"),
+        ),
         part_bytes: one_of(&[16 << 10, 8 << 20, 8 << 20]),
         ..StoreOptions::new(boot)
     };

@@ -145,8 +145,13 @@ impl Data {
             "LEASE" => stored.is_some_and(|(_, lease)| *lease == number(&test["lease"])),
             _ => return None,
         };
-        for put in body["success"].as_array()?.iter().filter(|_| succeeded) {
-            let (put, lease) = (&put["request_put"], number(&put["request_put"]["lease"]));
+        for change in body["success"].as_array()?.iter().filter(|_| succeeded) {
+            if let Some(key) = bytes(&change["request_delete_range"]["key"]) {
+                self.keys.remove(&key);
+                continue;
+            }
+            let put = &change["request_put"];
+            let lease = number(&put["lease"]);
             if lease != 0 && !self.leases.contains_key(&lease) {
                 return None;
             }

@@ -21,7 +21,8 @@ const BRANCHES: &[(&str, &str)] = &[
         "the bucket has indexes that the records lack",
         "reached: a controller found tenants that it did not know",
     ),
-    ("index=Unfit", "reached: a tenant without room was deleted by force"),
+    ("force: true", "reached: a tenant was deleted by force"),
+    ("a server has no room", "reached: a tenant was offered to another server for want of room"),
     ("no longer leading", "reached: a leader stepped down"),
     ("dropping a damaged local copy", "reached: a damaged local copy was dropped"),
     ("the disk refused a write", "reached: a server did without its disk"),
@@ -62,6 +63,9 @@ impl<S: Subscriber> Layer<S> for Listener {
             .filter(|(part, _)| line.contains(part))
             .for_each(|(_, branch)| count(branch));
         note_request(&line);
+        if line.starts_with(" message=leading ") {
+            model::term_began();
+        }
         if line.contains("has gone back") && store::with(|store| store.is_rolled_back) {
             return count("reached: an index that had gone back was refused");
         }
@@ -78,7 +82,7 @@ fn note_request(line: &str) -> Option<()> {
     model::name(&tenant, |name| match verb {
         "creating" => name.requests.creation_ordered(),
         "undeleting" => name.requests.undelete_ordered(),
-        _ => name.requests.deletion_ordered(),
+        _ => name.requests.deletion_ordered(name.generation),
     });
     etcd::back_up_after_next_write();
     Some(())

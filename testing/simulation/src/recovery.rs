@@ -59,6 +59,8 @@ pub fn demand_recovery(cluster: &mut Cluster) {
     stage(cluster, "every page to be read from the store alone", |user, plan| {
         Box::pin(read_everything(user, plan))
     });
+    let are_removed = || store::with(|store| store.contents.copy(keys::REVOKED).is_empty());
+    run_until(cluster, "the revocations to be removed", are_removed);
     if dice::chance(0.2) {
         roll_indexes_back(cluster, earlier);
         stage(cluster, "every page to be read once the indexes are back", |user, plan| {

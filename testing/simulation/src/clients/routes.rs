@@ -27,13 +27,15 @@ pub async fn ask(user: User, plan: Arc<TenantPlan>) {
     while rest(PACE).await {
         let url = format!("{}/v1/tenants/{}/route", one_of(&user.controllers), plan.name);
         let answered = model::name(&plan.name, |name| name.answered());
-        let deletions = model::name(&plan.name, |name| name.requests.deletions_ordered());
+        let deletion = model::name(&plan.name, |name| name.requests.last_deletion());
         let response = http.follow(&url, |url| http.get(url).timeout(LIMIT)).await;
         if let Ok(response) = response
             && let Ok(answer) = response.json::<RouteAnswer>().await
         {
             if !answer.unconfirmed {
-                model::name(&plan.name, |name| name.requests.route_confirmed(deletions));
+                model::name(&plan.name, |name| {
+                    name.requests.route_confirmed(answer.route.generation, deletion)
+                });
             }
             model::name(&plan.name, |name| name.routed(answer, answered));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewell_client::{Connection, LogWriter, Progress, WriterOptions};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
-use tidewell_types::{Error, ErrorCode, Generation, Lsn};
+use tidewell_types::{Error, ErrorCode, Generation, LogEntry, Lsn};
 use tokio::time::Instant;
 
 use super::author::compose;

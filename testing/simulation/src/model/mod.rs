@@ -36,6 +36,11 @@ pub fn excuse_replaced_owners() {
     MAY_REPLACED_OWNERS_ANSWER.set(true);
 }
 
+/// Notes that a controller has begun to lead. It knows nothing of its predecessor's requests.
+pub fn term_began() {
+    NAMES.with_borrow_mut(|names| names.values_mut().for_each(|name| name.requests.term_began()));
+}
+
 /// One incarnation of a name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Id(pub TenantName, pub Incarnation);
@@ -50,7 +55,7 @@ impl fmt::Display for Id {
 pub struct Name {
     pub requests: Requests,
     /// The head's generation.
-    generation: Generation,
+    pub generation: Generation,
     /// The process that attached in that generation.
     attacher: Option<Life>,
     /// The head's version.
@@ -99,7 +104,6 @@ pub struct Tenant {
 
 /// One attachment.
 struct Owner {
-    life: Life,
     /// What it has acknowledged or inherited. It may hold more.
     head: Point,
     saved: Lsn,

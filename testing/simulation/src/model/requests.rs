@@ -3,7 +3,7 @@
 //! A request can be delayed for any time on its way to a controller, so the clients cannot tell
 //! which are still open. The model therefore goes by the line that a leader logs as it takes one.
 
-use tidewell_types::{TenantName, TenantSettings};
+use tidewell_types::{Generation, TenantName, TenantSettings};
 
 use crate::tally::{count, demand};
 
@@ -17,11 +17,19 @@ pub struct Requests {
     pub(super) kept_until_seconds: Option<u64>,
     /// The settings of every request to create that has been sent. Any of them may arrive late.
     settings_sent: Vec<TenantSettings>,
-    /// Whether a leader has ordered a deletion, and no route has been confirmed since.
+    /// Whether a leader has ordered a deletion, and no route has shown that it was dropped.
     may_delete: bool,
-    deletions_ordered: u64,
+    last_deletion: DeletionOrder,
     /// Set by a fault that wants the operator to ask for a deletion at once, and then to give up.
     pub is_deletion_wanted: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct DeletionOrder {
+    serial: u64,
+    /// The leader that took the request confirms routes up to this generation while the owner
+    /// flushes for the deletion. It is `None` once another term has begun.
+    flushing_generation: Option<Generation>,
 }
 
 impl Requests {
@@ -37,18 +45,24 @@ impl Requests {
         self.may_undelete = true;
     }
 
-    pub fn deletion_ordered(&mut self) {
+    pub fn deletion_ordered(&mut self, head_generation: Generation) {
         self.may_delete = true;
-        self.deletions_ordered += 1;
+        self.last_deletion.serial += 1;
+        self.last_deletion.flushing_generation = Some(head_generation);
     }
 
-    pub fn deletions_ordered(&self) -> u64 {
-        self.deletions_ordered
+    pub(super) fn term_began(&mut self) {
+        self.last_deletion.flushing_generation = None;
     }
 
-    /// Notes a confirmed route, which was asked for after that many deletions had been ordered.
-    pub fn route_confirmed(&mut self, deletions_ordered: u64) {
-        if self.may_delete && deletions_ordered == self.deletions_ordered {
+    pub fn last_deletion(&self) -> DeletionOrder {
+        self.last_deletion
+    }
+
+    /// Notes a confirmed route to `generation`, which was asked for when `deletion` was the last.
+    pub fn route_confirmed(&mut self, generation: Generation, deletion: DeletionOrder) {
+        let is_dropped = Some(generation) > deletion.flushing_generation;
+        if self.may_delete && is_dropped && deletion.serial == self.last_deletion.serial {
             count("reached: a route was confirmed after a deletion had been dropped");
             self.may_delete = false;
         }

@@ -217,7 +217,7 @@ impl Contents {
 
     /// Everything that should not be in the bucket of a cluster that has been calm for a while:
     /// layers, chunks and indexes that are not needed, retired indexes whose time is over, heat maps
-    /// of deleted tenants, revocations, and unfinished uploads of layers.
+    /// of deleted tenants, and unfinished uploads of layers.
     pub fn garbage(&self) -> Vec<String> {
         let heads = || self.sequences.values().filter_map(IndexSequence::head);
         let living = heads().filter(|head| head.incarnation.is_some());
@@ -228,7 +228,9 @@ impl Contents {
         let unfinished = self.uploads.keys().map(|upload| &upload.key);
         let expired = heads().flat_map(|head| &head.retired);
         let expired = expired.filter(|retired| retired.expires_seconds <= world::wall_seconds(0));
-        let keys = unneeded.chain(unfinished).filter(|key| !key.starts_with("probe")).cloned();
+        let is_of_a_name =
+            |key: &&String| !key.starts_with("probe") && !key.starts_with(keys::REVOKED);
+        let keys = unneeded.chain(unfinished).filter(is_of_a_name).cloned();
         keys.chain(expired.map(|retired| format!("{retired:?}"))).collect()
     }
 

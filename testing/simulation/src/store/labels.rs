@@ -26,7 +26,7 @@ pub fn init_bucket() -> ClusterId {
     let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
     let (bucket, id) = runtime.expect("it needs no system call").block_on(labelled_bucket());
     let objects =
-        bucket.keys("").into_iter().filter_map(|key| Some((key.clone(), bucket.peek(&key)?)));
+        bucket.keys().into_iter().filter_map(|key| Some((key.clone(), bucket.object(&key)?)));
     store::with(|store| store.contents.restore(objects.collect()));
     id
 }

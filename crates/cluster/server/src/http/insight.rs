@@ -118,7 +118,7 @@ pub async fn explain(
 
 fn describe(report: LayerReport) -> LayerInfo {
     LayerInfo {
-        object: report.layer.object.to_string(),
+        object: report.layer.key(),
         kind: name(report.kind).into(),
         first_page: *report.pages.start(),
         last_page: *report.pages.end(),
@@ -144,8 +144,8 @@ fn describe_use(contribution: Contribution) -> LayerUse {
     match contribution {
         Contribution::Kept { changed_at } => in_memory("kept", changed_at, Some(changed_at), 1),
         Contribution::Open { start, records } => in_memory("open", start, None, records),
-        Contribution::File { object, kind, start, end, records, table, blocks } => LayerUse {
-            object: Some(object.to_string()),
+        Contribution::File { key, kind, start, end, records, table, blocks } => LayerUse {
+            object: Some(key),
             table: place(table),
             blocks: place(blocks),
             ..in_memory(name(kind), start, Some(end), records)

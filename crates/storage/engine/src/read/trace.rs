@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tidewell_cache::{Error, Location};
-use tidewell_layer::{Layer, ObjectName, StratumKind};
+use tidewell_layer::{Layer, StratumKind};
 use tidewell_types::{Lsn, Page, PageNo};
 use tokio::time::Instant;
 
@@ -43,7 +43,7 @@ pub enum Contribution {
     Open { start: Lsn, records: u32 },
     /// A layer in its stratum, at most how many records it gave, and where its parts were.
     File {
-        object: ObjectName,
+        key: String,
         kind: StratumKind,
         start: Lsn,
         end: Lsn,
@@ -101,7 +101,7 @@ pub async fn trace_page(
         Step::File(FileStep { layer, excerpt, chain, .. }) => {
             let stratum = stratum_of(layer);
             Contribution::File {
-                object: layer.object.clone(),
+                key: layer.key(),
                 kind: stratum.kind(),
                 start: stratum.start(),
                 end: stratum.end(),
