@@ -26,9 +26,11 @@ impl Inventory {
         tenant: &Tenant,
     ) -> Result<Inventory, Error> {
         subject.ask_state(Asked::Other, tenant.sweep()).await?;
-        let named = tenant.layers().await?.into_iter().map(|it| it.object).collect();
+        let named: Keys = tenant.layers().await?.into_iter().map(|it| it.object).collect();
         let mut stored = list(store, prefix).await?;
         stored.retain(|key| !key.ends_with(".chunk"));
+        // An inline layer's key is that of the index which holds it.
+        stored.extend(&list(store, &format!("index/{}/", subject.name)).await? & &named);
         Ok(Inventory { named, stored })
     }
 
@@ -64,7 +66,7 @@ fn strays(mut keys: Keys, living: &[String]) -> Keys {
     keys
 }
 
-async fn list(store: &Control, prefix: &str) -> Result<Keys, Error> {
+pub(crate) async fn list(store: &Control, prefix: &str) -> Result<Keys, Error> {
     let listed = store.list(prefix).await.map_err(Error::unavailable)?;
     Ok(listed.into_iter().map(|object| object.key).collect())
 }

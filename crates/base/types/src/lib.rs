@@ -3,8 +3,8 @@
 mod change;
 mod cursor;
 mod error;
-mod floor;
 mod ids;
+mod index;
 mod lease;
 mod log;
 mod packed_page;
@@ -17,8 +17,11 @@ mod time;
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use cursor::{Cursor, Malformed, put_varint};
 pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
-pub use floor::{Floor, FloorSet, dated_origin, origin_seconds, start_of_era_in};
-pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, TenantName};
+pub use ids::{
+    ClusterId, Digest, Generation, Incarnation, Lsn, Mark, Nonce, PageNo, RevocationId, ServerId,
+    TenantName,
+};
+pub use index::{IndexState, Receipt, Revocation};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};
 pub use log::{DatedEntry, Entry, EntryHeader, LogEntry, LogRecord, LogScanner, scan_log};
 pub use packed_page::{PackedPageWriter, TooLong, packed_page_bytes, unpack_page};

@@ -16,17 +16,47 @@ use tokio::task::JoinSet;
 
 use crate::ledger::NewObject;
 use crate::store::{
-    Failure, Lane, Operation, Payload, Receipt, Request, Store, Tries, UnfinishedUpload,
+    Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries, UnfinishedUpload,
 };
 
-/// The proof that a layer is in the store. Only a commit can make it part of the tenant.
+/// The size of the largest layer that an index object carries itself.
+pub const MOST_INLINE_BYTES: u64 = 1 << 20;
+
+/// The proof that a layer is in the store, or will be stored by the commit that names it. Only a
+/// commit can make it part of the tenant.
 #[derive(Debug)]
 pub struct Uploaded {
     pub(crate) object: NewObject,
     pub(crate) layer: Arc<Layer>,
+    /// The layer's bytes, if the commit is to carry them.
+    pub(crate) inline: Option<Vec<Bytes>>,
 }
 
 impl Uploaded {
+    /// Prepares a layer to be stored at the start of the index object that first names it (rule 4).
+    /// It sends nothing, and the store does not have the layer until that commit is confirmed.
+    ///
+    /// It fails unless `layer` describes `pieces`, and has at most [`MOST_INLINE_BYTES`].
+    pub fn inline(
+        object: NewObject,
+        layer: Arc<Layer>,
+        pieces: Vec<Bytes>,
+    ) -> Result<Uploaded, UploadError> {
+        let payload = Payload::new(pieces);
+        let given = (object.name(), object.id(), payload.bytes(), payload.checksum);
+        if (&layer.object, layer.id, layer.bytes, layer.checksum) != given
+            || layer.bytes > MOST_INLINE_BYTES
+        {
+            return Err(UploadError::WrongLayer(object.name().clone()));
+        }
+        Ok(Uploaded { object, layer, inline: Some(payload.pieces) })
+    }
+
+    /// Whether the commit is to carry the layer.
+    pub fn is_inline(&self) -> bool {
+        self.inline.is_some()
+    }
+
     /// The layer.
     pub fn layer(&self) -> &Arc<Layer> {
         &self.layer
@@ -56,9 +86,9 @@ pub struct Upload {
     unsent_bytes: usize,
     multipart: Option<Arc<UnfinishedUpload>>,
     most_in_flight: usize,
-    /// Each gives its part's number, and its receipt unless the store has lost the upload.
-    in_flight: JoinSet<(usize, Option<Receipt>)>,
-    receipts: Vec<Option<Receipt>>,
+    /// Each gives its part's number, and its acknowledgement unless the store has lost the upload.
+    in_flight: JoinSet<(usize, Option<StoredPart>)>,
+    parts: Vec<Option<StoredPart>>,
 }
 
 impl Store {
@@ -74,7 +104,7 @@ impl Store {
             multipart: None,
             most_in_flight: self.options().parts_in_flight,
             in_flight: JoinSet::new(),
-            receipts: Vec::new(),
+            parts: Vec::new(),
         }
     }
 }
@@ -85,6 +115,15 @@ fn request<'a>(tenant: &'a TenantName, key: &'a str, bytes: u64) -> Request<'a> 
 }
 
 impl Upload {
+    /// Gives up an upload to which nothing has been pushed, in favour of [`Uploaded::inline`].
+    pub fn into_inline(
+        self,
+        layer: Arc<Layer>,
+        pieces: Vec<Bytes>,
+    ) -> Result<Uploaded, UploadError> {
+        Uploaded::inline(self.object, layer, pieces)
+    }
+
     /// Has no more parts in flight than fit in `bytes`, but at least one.
     #[must_use]
     pub fn sending_at_most(mut self, bytes: u64) -> Upload {
@@ -132,7 +171,7 @@ impl Upload {
         }
         // From now on readers may ask the store for it, even if it is never committed.
         self.store.pins().watch(std::slice::from_ref(&layer));
-        Ok(Uploaded { object: self.object, layer })
+        Ok(Uploaded { object: self.object, layer, inline: None })
     }
 
     async fn send_part(&mut self, payload: Payload) {
@@ -147,8 +186,8 @@ impl Upload {
             }
         };
         self.wait_for_parts(self.most_in_flight.saturating_sub(1)).await;
-        let part = self.receipts.len();
-        self.receipts.push(None);
+        let part = self.parts.len();
+        self.parts.push(None);
         self.in_flight.spawn(async move {
             let put = || store.bucket().put_part(&upload, part, payload.clone());
             (part, store.send(request(&tenant, &upload.key, payload.bytes()), put).await.ok())
@@ -170,8 +209,8 @@ impl Upload {
 
     async fn wait_for_parts(&mut self, most_in_flight: usize) {
         while self.in_flight.len() > most_in_flight {
-            if let Some(Ok((part, receipt))) = self.in_flight.join_next().await {
-                self.receipts[part] = receipt;
+            if let Some(Ok((part, stored_part))) = self.in_flight.join_next().await {
+                self.parts[part] = stored_part;
             }
         }
     }
@@ -187,14 +226,14 @@ impl Upload {
             self.send_part(last_part).await;
         }
         self.wait_for_parts(0).await;
-        let Some(receipts) = self.receipts.iter().cloned().collect::<Option<Vec<_>>>() else {
+        let Some(parts) = self.parts.iter().cloned().collect::<Option<Vec<_>>>() else {
             return false;
         };
         let (store, end) = (&self.store, self.pushed_bytes);
         // The store does a piece of work for each part, so this is given time like a transfer.
-        let request = request(tenant, &upload.key, (receipts.len() as u64) << 16);
+        let request = request(tenant, &upload.key, (parts.len() as u64) << 16);
         let complete = || async {
-            match store.bucket().complete_upload(upload, &receipts, self.taken_checksum).await {
+            match store.bucket().complete_upload(upload, &parts, self.taken_checksum).await {
                 // The store holds other parts than it was sent, so asking again cannot succeed.
                 Err(Failure::ChecksumMismatch) => Err(Failure::Missing),
                 outcome => outcome,

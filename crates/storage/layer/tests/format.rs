@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use tidewell_layer::*;
 use tidewell_types::{
-    Generation, Incarnation, Lsn, Malformed, PAGE_BYTES, PageNo, Record, SyntheticRedo, TimeRun,
+    Generation, Lsn, Malformed, PAGE_BYTES, PageNo, Record, SyntheticRedo, TimeRun,
 };
 
 /// A page, a position, the length of a record, and whether it is a base.
@@ -23,7 +23,7 @@ fn write(id: u8, shapes: &[Shape]) -> (Layer, Table, Vec<u8>) {
 }
 
 fn write_dated(id: u8, times: &[TimeRun], shapes: &[Shape]) -> (Layer, Table, Vec<u8>) {
-    let namespace = Namespace { tenant: "t".parse().unwrap(), incarnation: Incarnation(1) };
+    let namespace = Namespace { tenant: "t".parse().unwrap(), created: Generation(1) };
     let name = ObjectName { namespace: Arc::new(namespace), generation: Generation(1), counter: 0 };
     let (mut writer, mut file) = (LayerWriter::new(name, LayerId([id; 16])), Vec::new());
     times.iter().for_each(|&run| writer.add_time(run));

@@ -9,10 +9,11 @@ use tidewell_index::{Deleter, Store};
 use tidewell_resources::{Meter, PROCESS_MEMORY};
 use tidewell_types::Redo;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::time::Instant;
 
 use crate::compact::scheduler::CompactionScheduler;
+use crate::shared::check_window::CheckWindow;
 use crate::shared::config::Config;
 use crate::shared::core_yield::yield_core;
 use crate::shared::index_memory::Residents;
@@ -20,11 +21,11 @@ use crate::shared::load_memory::LoadMemory;
 use crate::shared::metrics::Metrics;
 use crate::shared::overdraft::Overdraft;
 use crate::shared::pace::DiskPressure;
+use crate::shared::receipts::Receipts;
+use crate::shared::revocations::RevocationCache;
 
 /// A failover asks for thousands of heat maps at once, and readers need the connections more.
 const CONCURRENT_HEAT_READS: usize = 16;
-/// Reads of indexes that renew leases. At 30 ms each, these keep 4,000 tenants served without a leader.
-const CONCURRENT_LEASE_RENEWALS: usize = 128;
 /// Cuts that wait for the disk or the store. Each holds a page, and the blocks that it has read.
 const CONCURRENT_COLD_CUTS: usize = 256;
 
@@ -38,8 +39,9 @@ pub struct Context {
     pub background: Handle,
     pub started: Instant,
     pub metrics: Metrics,
-    /// The server's last attempt to register that a leader has answered.
-    pub registration: AtomicU64,
+    pub receipts: Receipts,
+    pub revocations: RevocationCache,
+    pub check_window: CheckWindow,
 
     /// Memory in layers that have not been flushed yet, open or frozen.
     pub layer_memory: Meter,
@@ -69,13 +71,16 @@ pub struct Context {
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
     pub compactions: CompactionScheduler,
+    /// One permit for each byte.
+    inline_merge_memory: Semaphore,
     pub disk_pressure: DiskPressure,
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
-    pub lease_turns: Semaphore,
     pub cold_cut_turns: Semaphore,
     /// Whether the tenants' tallies of heat take all the memory that they may.
     pub heat_is_crowded: AtomicBool,
+    /// The leader's clock when it last answered a heartbeat, or 0.
+    pub leader_unix_ms: AtomicU64,
 
     random: Mutex<fastrand::Rng>,
 }
@@ -96,7 +101,9 @@ impl Context {
             background,
             started: Instant::now(),
             metrics: Metrics::default(),
-            registration: AtomicU64::new(0),
+            receipts: Receipts::default(),
+            revocations: RevocationCache::default(),
+            check_window: CheckWindow::default(),
             layer_memory: Meter::default(),
             overdraft: Overdraft::default(),
             reserved_memory: Meter::default(),
@@ -111,12 +118,13 @@ impl Context {
             memory_wanted: Notify::new(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
+            inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),
             disk_pressure: DiskPressure::new(config.busy_disk_queue),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
-            lease_turns: Semaphore::new(CONCURRENT_LEASE_RENEWALS),
             cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
             heat_is_crowded: AtomicBool::new(false),
+            leader_unix_ms: AtomicU64::new(0),
             random: Mutex::new(fastrand::Rng::with_seed(config.seed)),
             config,
         }
@@ -182,6 +190,13 @@ impl Context {
         }
         tokio::task::yield_now().await;
         PROCESS_MEMORY.wait_for_room().await;
+    }
+
+    /// Waits for memory to merge inline layers. No merge counts for more than half of the budget, so
+    /// one that is stuck stops no other.
+    pub async fn reserve_for_inline_merge(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
+        let bytes = bytes.min(self.config.inline_merge_bytes().div_ceil(2).into());
+        self.inline_merge_memory.acquire_many(bytes as u32).await.ok()
     }
 
     /// A number from 0 up to 1.

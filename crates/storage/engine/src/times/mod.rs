@@ -18,7 +18,7 @@ pub use self::list::TimeList;
 use self::search::Search;
 use crate::shared::load_memory::Borrower;
 use crate::state::attachment::Attachment;
-use crate::state::view::{Unsaved, View};
+use crate::state::view::Unsaved;
 
 /// How long the reading of one time list may take.
 const LIST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -47,13 +47,13 @@ pub async fn lsn_at(attachment: &Attachment, unix_ms: u64) -> Result<FoundByTime
     };
     for stratum in view.index.map().iter() {
         if needs_list(&mut search, stratum) {
-            search_list(attachment, &view, stratum, &mut search).await?;
+            search_list(attachment, stratum, &mut search).await?;
         }
     }
     for unsaved in &view.unsaved {
         match unsaved {
             Unsaved::Flushed(stratum) if needs_list(&mut search, stratum) => {
-                search_list(attachment, &view, stratum, &mut search).await?;
+                search_list(attachment, stratum, &mut search).await?;
             }
             Unsaved::Flushed(_) => {}
             Unsaved::InMemory(memtable) => {
@@ -73,7 +73,6 @@ pub async fn lsn_at(attachment: &Attachment, unix_ms: u64) -> Result<FoundByTime
 
 async fn search_list(
     attachment: &Attachment,
-    view: &View,
     stratum: &Stratum,
     search: &mut Search,
 ) -> Result<(), Error> {
@@ -95,7 +94,7 @@ async fn search_list(
     };
     match timeout(LIST_TIMEOUT, visit).await {
         Ok(Ok(())) => Ok(()),
-        Ok(Err(error)) => Err(attachment.explain(view, error).await),
+        Ok(Err(error)) => Err(attachment.explain(error).await),
         Err(_) => Err(Error::unavailable("the times of the entries could not be read in time")),
     }
 }

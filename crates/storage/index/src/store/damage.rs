@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewell_layer::{Layer, checksum};
 use tidewell_types::Malformed;
 
-use super::bucket::{Failure, ObjectInfo, Version};
+use super::bucket::{Condition, Failure, ObjectInfo, Version};
 use super::client::{Request, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
@@ -21,12 +21,26 @@ use super::read::{Priority, ReadError};
 const EQUAL_BAD_REPLIES: u32 = 3;
 /// How many bad replies a read takes before it fails as unavailable.
 const MOST_BAD_REPLIES: u32 = 4 * EQUAL_BAD_REPLIES;
+/// Bounds what a stray object can make a reader hold. No commit writes a larger index object.
+pub(crate) const MOST_INDEX_BYTES: u64 = 64 << 20;
 
 /// What a key was found to hold.
 pub(crate) enum Found<T> {
     Missing,
     Unreadable(Version, Malformed),
     Whole(Version, T),
+}
+
+impl<T> Found<T> {
+    /// The condition under which a write replaces exactly this.
+    pub(crate) fn condition(&self) -> Condition {
+        match self {
+            Found::Missing => Condition::Absent,
+            Found::Unreadable(version, _) | Found::Whole(version, _) => {
+                Condition::Matches(version.clone())
+            }
+        }
+    }
 }
 
 /// The checksums of the replies to one read that have failed their check.
@@ -60,7 +74,8 @@ impl Store {
         check: impl Fn(&Bytes) -> Result<T, Malformed>,
         store_error: impl Fn(ReadError) -> E,
     ) -> Result<Result<T, Malformed>, E> {
-        let (key, mut bad) = (layer.object.to_string(), BadReplies::default());
+        let key = layer.key();
+        let mut bad = BadReplies::default();
         let request = Request {
             operation: Operation::Get,
             lane: if priority == Priority::Reader { Lane::Read } else { Lane::Background },
@@ -76,20 +91,39 @@ impl Store {
                 Err(why) => why,
             };
             if bad.note(&reply) {
-                let stored = self.head(request).await;
+                let stored = self.stored_checksum(request, layer).await;
                 let stored = stored.map_err(|why| store_error(ReadError::new(&key, why)))?;
                 if why == Malformed::LATER_FORMAT {
-                    return match stored.checksum.is_none_or(|it| it == layer.checksum) {
+                    return match stored.is_none_or(|it| it == layer.checksum) {
                         true => Err(store_error(ReadError::unavailable(&key, why))),
                         false => Ok(Err(Malformed("its footer is damaged"))),
                     };
                 }
-                if stored.checksum != Some(layer.checksum) {
+                if stored != Some(layer.checksum) {
                     return Ok(Err(why));
                 }
             }
         }
         Err(store_error(garbled(&key)))
+    }
+
+    /// The checksum of the bytes that the store holds in a layer's place, if it can be known.
+    async fn stored_checksum(
+        &self,
+        request: Request<'_>,
+        layer: &Layer,
+    ) -> Result<Option<u32>, Failure> {
+        let stored = self.head(request).await?;
+        if !layer.is_inline() || stored.checksum.is_none() || stored.bytes > MOST_INDEX_BYTES {
+            return Ok(stored.checksum);
+        }
+        // The store's checksum also covers the root that follows the layer.
+        let (_, body, _) =
+            self.get(Request { bytes: stored.bytes, ..request }, stored.bytes).await?;
+        if stored.checksum != Some(checksum(&body)) {
+            return Err(Failure::Unsettled("it keeps arriving damaged".into()));
+        }
+        Ok(Some(checksum(body.get(..layer.bytes as usize).ok_or(Failure::Missing)?)))
     }
 
     /// Reads and decodes a whole object. One of more than `most_bytes` is unreadable.
@@ -141,27 +175,6 @@ impl Store {
             self.pause(bad.count().min(3)).await;
         }
         Ok(None)
-    }
-
-    /// Whether `body`, which was read from an object that has no checksum of its own, is what the store
-    /// holds. If the store reports no checksum either, the same bytes must arrive several times in a row.
-    pub(crate) async fn arrived_intact(
-        &self,
-        request: Request<'_>,
-        body: &[u8],
-    ) -> Result<bool, Failure> {
-        // Nothing else that an attach needs takes a HEAD, so a store that refuses them must not hang it.
-        let stored = self.head(Request { tries: Tries::Many, ..request }).await.ok();
-        let bytes = body.len() as u64;
-        if let Some(reported) = stored.filter(|it| it.bytes == bytes).and_then(|it| it.checksum) {
-            return Ok(reported == checksum(body));
-        }
-        for _ in 1..EQUAL_BAD_REPLIES {
-            if self.get(request, bytes).await?.1 != body {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     async fn head(&self, request: Request<'_>) -> Result<ObjectInfo, Failure> {
