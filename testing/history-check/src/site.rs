@@ -17,7 +17,7 @@ pub(crate) const ETCD_MEMBERS: usize = 3;
 /// The emulator's flags for the faults that it always has, after a restart too.
 const EVERYDAY_FAULTS: &str = "--latency-ms 2 --latency-p99-ms 30 --conn-mb-s 90 \
     --link-mb-s 500 --get-error 0.02 --put-error 0.02 --corrupt 0.01 \
-    --corrupt-upload 0.01 --stall 0.001 --stall-s 3";
+    --corrupt-upload 0.01 --stall 0.001 --stall-s 3 --conflict 0.02 --non-atomic-listings";
 /// The first three are far below the data's size, so that every kind of background work is needed.
 /// The fourth lets caches fill before they must evict. The first two can lose their page cache
 /// altogether, so the last two have one that is small and lasts.
@@ -31,6 +31,8 @@ const BUDGETS: [&str; 6] = [
 ];
 /// Longer than a request can be held up by faults, and short enough to wait for.
 const SECOND_PURGE: &str = "--second-purge-ms 30000";
+/// Short enough for superseded indexes to be deleted during the faults of even a short run.
+const INDEX_DELETION_DELAY: &str = "--index-deletion-delay-ms=20000";
 
 /// Who keeps the records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -83,7 +85,7 @@ impl Site {
         let skew_flag = |node| format!("--clock-skew-file={}", skew_file(dir, node).display());
         options.emulator.args.push(skew_flag(Node::Emulator));
         for (id, server) in (0..).zip(&mut options.servers) {
-            server.args.push(skew_flag(Node::Server(id)));
+            server.args.extend([skew_flag(Node::Server(id)), INDEX_DELETION_DELAY.into()]);
         }
         if layout.ignores_leases() {
             options.servers.iter_mut().for_each(|it| it.args.push("--unsafe-ignore-lease".into()));
