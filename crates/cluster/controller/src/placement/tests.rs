@@ -1,21 +1,34 @@
+//! The leader's decisions, with a model in place of the servers and the bucket.
+
 mod balance;
-mod bucket;
 mod deletion;
 mod failover;
-mod floors;
 mod late_calls;
+mod leases;
+#[path = "../../tests/model/mod.rs"]
+mod model;
 mod rebuild;
-mod restores;
+mod receipts;
 mod room;
+mod sessions;
 mod survey;
-mod tombstones;
+mod transitions;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewell_protocol::control::{Census, Lost, Outcome, StoreReach};
-use tidewell_types::{ErrorCode, Incarnation};
+use tidewell_protocol::control::{
+    Admission, Attach, Change, Commit, Ended, HealthReport, Heartbeat, HeartbeatReply, Obstacle,
+    Outcome, Register, Renewal, Session,
+};
+use tidewell_protocol::http::{CreateTenant, Migrate};
+use tidewell_types::{ClusterId, ErrorCode, Generation, Incarnation, Receipt, Revocation};
 
+use self::model::Model;
 use super::*;
+use crate::config::Timing;
+use crate::tenant::{Action, Expected, JobId, Request};
 
 const SILENCE: Duration = Duration::from_secs(3);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -27,60 +40,174 @@ const TIMING: Timing = Timing {
     operation: HOUR,
     rebalance: Duration::from_secs(30),
     second_purge: HOUR,
+    grace: Duration::from_secs(7 * 24 * 3600),
 };
+const DELETE: Request = Request::Delete { incarnation: None, purge: false, force: false };
 
-/// A placement, a clock, and the latest boot of each server.
+/// A leader, its clocks, and what its servers have.
 struct World {
     placement: Placement,
+    model: Model,
     now: Instant,
-    boots: Vec<u64>,
+    unix_ms: Arc<AtomicU64>,
+    /// The latest boot of each server.
+    boots: BTreeMap<u32, u64>,
+    /// The session that each was last given, and the serial number of its lease list.
+    sessions: BTreeMap<u32, (Session, u64)>,
+    registrations: u64,
 }
 
 impl World {
     fn new(servers: u32) -> World {
         let now = Instant::now();
-        let placement = Placement::new(Records::default(), TIMING, now);
-        let mut world = World { placement, now, boots: vec![0; servers as usize] };
+        let unix_ms = Arc::new(AtomicU64::new(1_800_000_000_000));
+        let clock = unix_ms.clone();
+        let policy = Policy {
+            timing: TIMING,
+            store: None,
+            cluster_id: ClusterId(1),
+            seed: 0,
+            clock: Arc::new(move || clock.load(Relaxed)),
+        };
+        let mut world = World {
+            placement: Placement::new(Records::default(), policy, now),
+            model: Model::default(),
+            now: now + SILENCE,
+            unix_ms,
+            boots: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            registrations: 0,
+        };
         (0..servers).for_each(|server| _ = world.register(server, 100).unwrap());
-        world.placement.accept_census(&Census::default(), ServerId(0));
         world
     }
 
-    fn register(&mut self, server: u32, boot: u64) -> Result<Vec<Attach>, Error> {
-        let (address, url) = (String::new(), format!("http://{server}"));
-        let run =
-            Register { server: ServerId(server), boot, attempt: 0, address, url, holding: vec![] };
-        let assignments = self.placement.register(&run, self.now)?;
-        self.boots[server as usize] = boot;
-        Ok(assignments.tenants)
+    /// Servers of which the first serves tenant `a`, in generation 1.
+    fn with_a(servers: u32) -> World {
+        let mut world = World::new(servers);
+        world.create(&a(), None);
+        world.converge(&a());
+        world
     }
 
-    fn heartbeat(&mut self, server: u32, boot: u64, lost: Vec<Lost>) -> bool {
-        let heartbeat = Heartbeat { boot, lost, ..self.plain_heartbeat(server) };
-        self.placement.heartbeat(&heartbeat, self.now).registered
-    }
-
-    fn plain_heartbeat(&self, server: u32) -> Heartbeat {
-        let (boot, store) = (self.boots[server as usize], StoreReach::Untested);
-        let (server, (status, lost, is_sure, unchecked, has_clients, loads)) =
-            (ServerId(server), <_>::default());
-        Heartbeat {
-            server,
+    fn registration(&mut self, server: u32, boot: u64) -> Register {
+        self.registrations += 1;
+        let has_restarted = self.boots.insert(server, boot) != Some(boot);
+        Register {
+            cluster: self.placement.policy.cluster_id,
+            store: "s3://bucket".into(),
+            server: ServerId(server),
             boot,
-            attempt: 0,
-            status,
-            lost,
-            is_sure,
-            unchecked,
-            store,
-            has_clients,
-            loads,
+            attempt: self.registrations,
+            address: String::new(),
+            url: format!("http://{server}"),
+            holding: self.model.register(ServerId(server), has_restarted),
+            receipts: Vec::new(),
         }
     }
 
-    fn create(&mut self, name: &TenantName, server: Option<u32>) -> bool {
+    fn admit(&mut self, run: &Register) -> Result<Vec<Attach>, Error> {
+        match self.placement.register(run, self.now)? {
+            Admission::Admitted { session, attach } => {
+                self.sessions.insert(run.server.0, (session, 0));
+                Ok(attach)
+            }
+            Admission::Refused { why } => Err(Error::invalid(why)),
+        }
+    }
+
+    fn register(&mut self, server: u32, boot: u64) -> Result<Vec<Attach>, Error> {
+        let run = self.registration(server, boot);
+        self.admit(&run)
+    }
+
+    /// Registers a server's present run again.
+    fn reconnect(&mut self, server: u32) -> Vec<Attach> {
+        self.register(server, self.boots[&server]).unwrap()
+    }
+
+    fn plain_heartbeat(&self, server: u32) -> Heartbeat {
+        let (session, serial) = self.sessions[&server];
+        Heartbeat {
+            server: ServerId(server),
+            session,
+            serial,
+            checked: Vec::new(),
+            ended: Vec::new(),
+            receipts: Vec::new(),
+            health: None,
+        }
+    }
+
+    fn send(&mut self, heartbeat: Heartbeat) -> Option<Renewal> {
+        let HeartbeatReply::Renewed(renewal) = self.placement.heartbeat(&heartbeat, self.now)
+        else {
+            return None;
+        };
+        self.sessions.insert(heartbeat.server.0, (heartbeat.session, renewal.serial));
+        self.model.renew(heartbeat.server, &renewal.changes);
+        Some(renewal)
+    }
+
+    fn heartbeat(&mut self, server: u32) -> bool {
+        self.send(self.plain_heartbeat(server)).is_some()
+    }
+
+    fn report(&mut self, server: u32, health: HealthReport) {
+        self.send(Heartbeat { health: Some(Box::new(health)), ..self.plain_heartbeat(server) });
+    }
+
+    /// Has a server end its attachment by itself, and report that.
+    fn lose(&mut self, server: u32, name: &TenantName) {
+        let lost = self.model.attachments.remove(&(ServerId(server), name.clone())).unwrap();
+        let generation = lost.head.receipt.generation;
+        let ended = vec![Ended { tenant: name.clone(), generation, had_opened: lost.has_opened }];
+        self.send(Heartbeat { ended, ..self.plain_heartbeat(server) });
+    }
+
+    /// Has a server check the head of `a`, if it has opened that, and report the result.
+    fn check(&mut self, server: u32) {
+        let own = self.model.attachments.get(&(ServerId(server), a())).filter(|it| it.has_opened);
+        let Some(generation) = own.map(|it| it.head.receipt.generation) else { return };
+        if self.model.own_head(ServerId(server), &a(), generation).is_some() {
+            self.send(Heartbeat {
+                checked: vec![(a(), generation)],
+                ..self.plain_heartbeat(server)
+            });
+        } else {
+            self.lose(server, &a());
+        }
+    }
+
+    /// Lets time pass on both clocks, with every server heard at its end.
+    fn wait(&mut self, time: Duration) {
+        self.now += time;
+        self.unix_ms.fetch_add(time.as_millis() as u64, Relaxed);
+        Vec::from_iter(self.sessions.keys().copied())
+            .into_iter()
+            .for_each(|id| _ = self.heartbeat(id));
+        self.placement.review(self.now);
+    }
+
+    fn create(&mut self, name: &TenantName, server: Option<u32>) -> Option<JobId> {
         let request = CreateTenant { server: server.map(ServerId), ..<_>::default() };
         self.placement.create(name, &request, self.now).unwrap()
+    }
+
+    /// Begins a change to `a` that names its present version.
+    fn request(&mut self, request: Request) -> JobId {
+        assert!(self.placement.is_ready_for_job(&a()));
+        let version = self.model.head(&a()).map_or(0, |head| head.version);
+        self.placement.begin_job(&a(), request, Expected::Version(version), self.now).unwrap()
+    }
+
+    fn result(&self, job: JobId) -> Option<Result<(), ErrorCode>> {
+        Some(self.placement.job_result(&a(), job)?.map(drop).map_err(|why| why.code))
+    }
+
+    fn migrate(&mut self, server: u32) {
+        let request = Migrate { server: ServerId(server), force: false };
+        self.placement.migrate(&a(), &request, self.now).unwrap();
     }
 
     fn next_call(&mut self, name: &TenantName) -> Option<Call> {
@@ -88,14 +215,101 @@ impl World {
         self.placement.next_call(name, self.now)
     }
 
-    fn attach(&mut self, name: &TenantName) -> Call {
-        let call = self.next_call(name).unwrap();
-        self.placement.answered(
-            &call,
-            Some(Outcome::Attached { incarnation: Incarnation(1) }),
+    /// Has a call's server carry it out.
+    fn run(&mut self, name: &TenantName, call: &Call, receipts: &[Receipt]) -> Outcome {
+        let &Call { generation, ref run, .. } = call;
+        let tenant = name.clone();
+        match call.action.clone() {
+            Action::Inspect => self.model.inspect(name, receipts),
+            Action::Attach { session, purpose, force } => {
+                let receipts = receipts.to_vec();
+                self.model.attach(
+                    run.server,
+                    &Attach { tenant, generation, session, purpose, receipts, force },
+                )
+            }
+            Action::Detach | Action::Stop { .. } => self.model.detach(run.server, name, generation),
+            Action::Commit { session, change } => {
+                let unix_ms = self.placement.unix_ms();
+                self.model
+                    .commit(run.server, &Commit { tenant, generation, session, change, unix_ms })
+            }
+            Action::Purge => self.model.purge(run.server, name, generation),
+        }
+    }
+
+    /// Answers the next call with `outcome`, or else as the model does.
+    fn answer(&mut self, name: &TenantName, outcome: Option<Outcome>) -> Call {
+        let call = self.next_call(name).expect("no call is due");
+        let tested = self.placement.tenants[name].receipts();
+        let outcome = &outcome.unwrap_or_else(|| self.run(name, &call, &tested));
+        self.placement.apply(
+            name,
+            Event::Answered { call: &call, tested: &tested, outcome },
             self.now,
         );
+        if let Some(owner) = self.placement.tenants[name].lease_holder() {
+            self.model.renew(owner.server, &[(name.clone(), Some(owner.generation))]);
+        }
         call
+    }
+
+    fn obey(&mut self, name: &TenantName) -> Call {
+        self.answer(name, None)
+    }
+
+    fn revoke(&mut self, name: &TenantName) -> Option<Revocation> {
+        self.placement.make_revocations(std::slice::from_ref(name), self.now).pop()
+    }
+
+    /// Makes every call and revocation that is due, and returns the calls.
+    fn converge(&mut self, name: &TenantName) -> Vec<Call> {
+        let mut calls = Vec::new();
+        while calls.len() < 100 {
+            if self.next_call(name).is_some() {
+                calls.push(self.obey(name));
+            } else if let Some(revocation) = self.revoke(name) {
+                self.placement.make_effective(revocation.id, self.now);
+                self.placement.withdraw_revocation(revocation.id);
+                self.heartbeat(self.placement.tenants[name].server().0);
+            } else {
+                return calls;
+            }
+        }
+        panic!("the calls never end: {:?}", &calls[90..]);
+    }
+
+    /// Converges, and returns the last attach of that.
+    fn attach(&mut self, name: &TenantName) -> Call {
+        let mut calls = self.converge(name).into_iter();
+        calls.rfind(|call| matches!(call.action, Action::Attach { .. })).expect("no attach was due")
+    }
+
+    /// Every record, as a backup would have it now.
+    fn records(&self) -> Records {
+        let Placement { tenants, roster, policy, .. } = &self.placement;
+        let tenants = tenants.iter().map(|(name, it)| (name.clone(), it.record(policy.cluster_id)));
+        let ids = self.boots.keys().map(|&id| ServerId(id));
+        let servers = ids.filter_map(|id| Some((id, roster.record(id)?.clone())));
+        Records { tenants: tenants.collect(), servers: servers.collect(), ..Records::default() }
+    }
+
+    /// Starts another term on these records, as a storage gives them back.
+    fn restore(&mut self, mut records: Records) {
+        records.tenants = serde_json::from_value(serde_json::json!(records.tenants)).unwrap();
+        let mut policy = self.placement.policy.clone();
+        policy.seed += 1;
+        self.placement = Placement::new(records, policy, self.now);
+    }
+
+    /// The server and generation in which the leader renews `a`.
+    fn lease(&self) -> Option<(u32, u64)> {
+        let owner = self.placement.tenant(&a())?.lease_holder()?;
+        Some((owner.server.0, owner.generation.0))
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.placement.route(&a()).is_some_and(|answer| !answer.unconfirmed)
     }
 }
 
@@ -103,181 +317,10 @@ fn name(text: &str) -> TenantName {
     text.parse().unwrap()
 }
 
-#[test]
-fn tenants_go_to_the_least_loaded_live_server() {
-    let mut world = World::new(3);
-    world.create(&name("pinned"), Some(0));
-    world.now += SILENCE;
-    assert!(world.heartbeat(0, 100, vec![]) && world.heartbeat(2, 100, vec![]));
-    let owners = ["a", "b", "c"].map(|tenant| {
-        world.create(&name(tenant), None);
-        world.attach(&name(tenant)).run.server.0
-    });
-    assert_eq!(owners, [2, 0, 2]);
+fn a() -> TenantName {
+    name("a")
 }
 
-#[test]
-fn a_create_leaves_a_silent_server_unless_it_is_pinned_there() {
-    let mut world = World::new(2);
-    world.create(&name("free"), None);
-    world.create(&name("pinned"), Some(0));
-    world.now += SILENCE;
-    world.heartbeat(1, 100, vec![]);
-    let mut whither = |tenant| {
-        world.next_call(&name(tenant)).map(|call| (call.run.server.0, call.generation.0)).unwrap()
-    };
-    assert_eq!([whither("free"), whither("pinned")], [(1, 2), (0, 1)]);
-}
-
-#[test]
-fn only_a_new_run_raises_generations() {
-    let mut world = World::new(1);
-    world.create(&name("a"), None);
-    world.attach(&name("a"));
-    let generations = [100, 7, 7, 8].map(|boot| world.register(0, boot).unwrap()[0].generation.0);
-    assert_eq!(generations, [1, 2, 2, 3]);
-}
-
-#[test]
-fn a_replaced_run_cannot_disturb_its_living_replacement() {
-    let mut world = World::new(1);
-    world.create(&name("a"), None);
-    world.attach(&name("a"));
-    world.register(0, 7).unwrap();
-    let before = world.placement.routes();
-
-    assert_eq!(world.register(0, 100).unwrap_err().code, ErrorCode::Unavailable);
-    let lost = Lost { tenant: name("a"), generation: Generation(2), stored: Generation(9) };
-    assert!(!world.heartbeat(0, 100, vec![lost]));
-    assert_eq!(world.placement.routes(), before);
-    assert!(world.heartbeat(0, 7, vec![]));
-}
-
-#[test]
-fn a_late_register_of_an_unknown_dead_run_does_not_lock_out_the_living_one() {
-    let mut world = World::new(1);
-    world.create(&name("a"), None);
-    world.register(0, 99).unwrap();
-    assert!(!world.heartbeat(0, 100, vec![]));
-    world.now += SILENCE;
-    assert_eq!(world.register(0, 100).unwrap()[0].generation, Generation(3));
-    assert!(world.heartbeat(0, 100, vec![]));
-}
-
-#[test]
-fn a_lost_attachment_is_made_again_above_the_index_and_only_once() {
-    let mut world = World::new(1);
-    world.create(&name("a"), None);
-    world.attach(&name("a"));
-    let lost = Lost { tenant: name("a"), generation: Generation(1), stored: Generation(40) };
-    world.heartbeat(0, 100, vec![lost.clone()]);
-    assert_eq!(world.placement.served_route(&name("a")), Ok(None));
-    assert_eq!(world.attach(&name("a")).generation, Generation(41));
-    world.heartbeat(0, 100, vec![lost]);
-    assert_eq!(world.next_call(&name("a")), None);
-}
-
-#[test]
-fn the_loss_of_a_generation_that_old_records_never_knew_is_made_good_too() {
-    let mut world = World::new(1);
-    world.create(&name("a"), None);
-    world.attach(&name("a"));
-    let lost = Lost { tenant: name("a"), generation: Generation(5), stored: Generation(6) };
-    world.heartbeat(0, 100, vec![lost.clone()]);
-    assert_eq!(world.attach(&name("a")).generation, Generation(7));
-    world.heartbeat(0, 100, vec![lost]);
-    assert_eq!(world.next_call(&name("a")), None);
-}
-
-#[test]
-fn a_former_owner_is_told_when_it_comes_back() {
-    let mut world = World::new(2);
-    world.create(&name("a"), Some(0));
-    world.attach(&name("a"));
-    world.now += SILENCE;
-    world.placement.migrate(&name("a"), &Migrate { server: ServerId(1), force: false }).unwrap();
-    world.attach(&name("a"));
-    assert_eq!(world.next_call(&name("a")), None);
-    world.heartbeat(0, 100, vec![]);
-    let call = world.next_call(&name("a")).unwrap();
-    assert_eq!((call.action, call.run.server.0, call.generation.0), (Action::Detach, 0, 1));
-}
-
-/// One name's remote index, by its rules, and the incarnations that have objects.
-#[derive(Default)]
-struct Bucket {
-    generation: Generation,
-    tenant: Option<Incarnation>,
-    objects: BTreeSet<Incarnation>,
-}
-
-impl Bucket {
-    fn inspect(&self) -> Outcome {
-        let stored = self.generation;
-        let found = |incarnation| Outcome::Found { incarnation, stored };
-        self.tenant.map_or(Outcome::Deleted { stored }, found)
-    }
-
-    fn run(&mut self, call: &Call) -> Option<Outcome> {
-        let stored = self.generation;
-        Some(match call.action {
-            Action::Detach => return None,
-            Action::Purge { .. } => {
-                self.objects.retain(|&incarnation| Some(incarnation) == self.tenant);
-                return None;
-            }
-            Action::Inspect { fence: true } if self.tenant.is_none() => {
-                self.generation = stored.max(call.generation);
-                self.inspect()
-            }
-            Action::Inspect { .. } | Action::ForceDelete(_) => self.inspect(),
-            Action::Delete(meant) if self.tenant != Some(meant) => self.inspect(),
-            Action::Delete(_) if call.generation != stored => Outcome::Superseded { stored },
-            Action::Delete(_) => {
-                (self.tenant, self.generation) = (None, after(stored));
-                self.inspect()
-            }
-            Action::Attach(Intent::Existing(tenant)) if self.tenant != Some(tenant) => {
-                Outcome::Deleted { stored }
-            }
-            Action::Attach(Intent::Create { seen, .. })
-                if self.tenant.is_none() && stored > seen =>
-            {
-                Outcome::Deleted { stored }
-            }
-            Action::Attach(_) if call.generation < stored => Outcome::Superseded { stored },
-            Action::Attach(_) => {
-                let incarnation = *self.tenant.get_or_insert(Incarnation(call.generation.0));
-                self.generation = call.generation;
-                self.objects.insert(incarnation);
-                Outcome::Attached { incarnation }
-            }
-        })
-    }
-}
-
-impl World {
-    /// Starts the controller again on these records, as a storage gives them back.
-    fn restore(&mut self, Records { tenants, servers }: Records) {
-        let tenants = serde_json::from_value(serde_json::to_value(tenants).unwrap()).unwrap();
-        self.placement = Placement::new(Records { tenants, servers }, TIMING, self.now);
-    }
-
-    fn converge(&mut self, bucket: &mut Bucket) {
-        while let Some(call) = self.next_call(&name("a")) {
-            self.placement.answered(&call, bucket.run(&call), self.now);
-        }
-    }
-
-    fn take_census(&mut self, bucket: &Bucket) {
-        let mut census = Census::default();
-        if bucket.tenant.is_some() { &mut census.living } else { &mut census.deleted }
-            .push(name("a"));
-        self.placement.accept_census(&census, ServerId(0));
-    }
-
-    /// Takes the first step of a request that names no incarnation.
-    fn delete(&mut self, name: &TenantName) -> Result<bool, Error> {
-        self.placement.delete(name, &mut Deletion::new(None, false))
-    }
+fn corrupt() -> Option<Outcome> {
+    Some(Outcome::Blocked(Obstacle::Corrupt { why: "it is damaged".into(), etag: "e".into() }))
 }

@@ -14,9 +14,6 @@ impl World {
             for planned in &moves {
                 assert!(self.placement.make(planned, self.now));
                 self.attach(&planned.tenant);
-                while let Some(detach) = self.next_call(&planned.tenant) {
-                    self.placement.answered(&detach, None, self.now);
-                }
             }
             moves.len()
         };
@@ -54,7 +51,7 @@ fn reads_ingest_and_size_each_outweigh_the_count() {
     for load in [[7500, 0, 0], [0, 12_500, 0], [0, 0, 5_000_000]] {
         let mut world = World::with_tenants(&[3, 3], false);
         let loads = Some(["0-0", "0-1", "0-2"].map(|tenant| (name(tenant), load.into())).into());
-        world.placement.heartbeat(&Heartbeat { loads, ..world.plain_heartbeat(0) }, world.now);
+        world.report(0, HealthReport { loads, ..HealthReport::default() });
         world.moves_in(1000, &[Well; 2]);
         assert_eq!(world.counts(), [2, 4]);
     }
@@ -94,10 +91,9 @@ fn a_drain_is_not_over_until_the_server_has_let_go() {
     let planned = Balancer::ordered_moves(&mut world.placement, world.now).remove(0);
     assert!(world.placement.make(&planned, world.now));
     assert!(!world.placement.make(&planned, world.now));
-    world.attach(&planned.tenant);
+    world.obey(&planned.tenant);
     assert_eq!(world.placement.is_drained(server, world.now), Ok(false));
-    let detach = world.next_call(&planned.tenant).unwrap();
-    world.placement.answered(&detach, None, world.now);
+    assert_eq!(world.obey(&planned.tenant).action, Action::Detach);
     assert_eq!(world.placement.is_drained(server, world.now), Ok(true));
 }
 
@@ -129,7 +125,10 @@ fn a_move_that_was_being_prepared_does_not_end_on_a_server_that_was_drained_mean
     let (tenant, request) = (name("0-0"), Migrate { server: ServerId(1), force: false });
     world.placement.prepare_move(&tenant, &request, world.now).unwrap();
     world.placement.drain(request.server).unwrap();
-    assert_eq!(world.placement.migrate(&tenant, &request).unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(
+        world.placement.migrate(&tenant, &request, world.now).unwrap_err().code,
+        ErrorCode::Conflict
+    );
 }
 
 #[test]
@@ -189,34 +188,13 @@ fn a_drain_ends_although_a_tenant_cannot_be_attached_for_its_damaged_index() {
     let planned = Balancer::ordered_moves(&mut world.placement, world.now).remove(0);
     assert!(world.placement.make(&planned, world.now));
     let attach = world.next_call(&planned.tenant).unwrap();
-    world.placement.failed(&attach, Error::unavailable("the store is down"));
+    let failed = Event::Failed(Error::unavailable("the store is down"));
+    world.placement.apply(&planned.tenant, failed, world.now);
     assert_eq!(world.next_call(&planned.tenant).as_ref(), Some(&attach));
 
-    world.placement.failed(&attach, Error::corrupt("the index is damaged"));
-    let detach = world.next_call(&planned.tenant).unwrap();
+    world.answer(&planned.tenant, corrupt());
+    let detach = world.obey(&planned.tenant);
     assert_eq!((detach.action, detach.run.server), (Action::Detach, server));
-    world.placement.answered(&detach, None, world.now);
     assert_eq!(world.placement.is_drained(server, world.now), Ok(true));
     assert_eq!(world.next_call(&planned.tenant), Some(attach));
-}
-
-#[test]
-fn a_removal_that_is_under_way_outlasts_a_restart_of_its_server_and_only_a_fill_calls_it_off() {
-    for is_filled in [false, true] {
-        let (mut world, server) = (World::new(2), ServerId(1));
-        world.placement.dismiss(server).unwrap();
-        let records = world.placement.take_changed();
-        world.restore(records);
-        world.register(1, 101).unwrap();
-        if is_filled {
-            world.placement.fill(server, world.now).unwrap();
-        }
-        world.placement.finish_removals(world.now);
-        assert_eq!(world.placement.roster.duty(server).is_some(), is_filled);
-
-        // The run that was removed cannot be filled, and the next one can.
-        assert_eq!(world.placement.fill(server, world.now).is_ok(), is_filled);
-        world.register(1, 102).unwrap();
-        world.placement.fill(server, world.now).unwrap();
-    }
 }

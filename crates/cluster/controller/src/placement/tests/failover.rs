@@ -1,4 +1,7 @@
+use tidewell_protocol::control::StoreReach;
+
 use super::*;
+use crate::health::Probed;
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -74,17 +77,17 @@ impl World {
             self.placement.note_misses(&[ServerId(server)].into(), &[wanted], self.now);
         }
         let run = self.placement.roster.run(ServerId(server)).unwrap();
-        self.placement.probed(&run, probed, self.now);
+        self.placement.roster.probed(&run, probed, self.now);
         if matches!(seems, Misaddressed | Sought) {
             self.placement.note_misses(&[].into(), &[name(&format!("{server}-0"))], self.now);
         }
         if self.placement.roster.addresses_to_check(self.now).iter().any(|it| it.0 == run) {
-            self.placement.checked_address(&run, seems == Misaddressed, self.now);
+            self.placement.roster.checked_address(&run, seems == Misaddressed, self.now);
         }
         if self.placement.roster.client_ports_to_probe(self.now).iter().any(|it| it.0 == run) {
             let is_shut =
                 matches!(seems, Dead | Frozen | Missed | MissedBySome | VisitedBehindFirewall);
-            self.placement.probed_client_port(&run, !is_shut, self.now);
+            self.placement.roster.probed_client_port(&run, !is_shut, self.now);
         }
         let store = match (seems, self.placement.roster.wants_store_tried(self.now)) {
             (Dead | Frozen | Mute | Crowded, _) => return,
@@ -93,17 +96,17 @@ impl World {
             (_, false) => StoreReach::Untested,
         };
         let has_clients = matches!(seems, Visited | MissedBySome | VisitedBehindFirewall);
-        let mut heartbeat = Heartbeat { store, has_clients, ..self.plain_heartbeat(server) };
-        heartbeat.status.disk_stalled = matches!(seems, Stalled | StalledForChanges);
-        heartbeat.status.disk_reads_stalled = seems == Stalled;
-        self.placement.heartbeat(&heartbeat, self.now);
+        let mut health = HealthReport { store, has_clients, ..HealthReport::default() };
+        health.status.disk_stalled = matches!(seems, Stalled | StalledForChanges);
+        health.status.disk_reads_stalled = seems == Stalled;
+        self.report(server, health);
     }
 
     /// Reports these reads a second often enough for the weights to settle.
     pub(super) fn report_reads(&mut self, server: u32, reads: &[(&str, u32)]) {
         let loads = reads.iter().map(|&(tenant, reads)| (name(tenant), [reads, 0, 0].into()));
-        let heartbeat = Heartbeat { loads: Some(loads.collect()), ..self.plain_heartbeat(server) };
-        (0..30).for_each(|_| _ = self.placement.heartbeat(&heartbeat, self.now));
+        let health = HealthReport { loads: Some(loads.collect()), ..HealthReport::default() };
+        (0..30).for_each(|_| self.report(server, health.clone()));
     }
 
     pub(super) fn counts(&self) -> Vec<u64> {
@@ -111,7 +114,7 @@ impl World {
     }
 
     pub(super) fn owner(&self, tenant: &str) -> u32 {
-        self.placement.route(&name(tenant)).unwrap().server.0
+        self.placement.route(&name(tenant)).unwrap().route.server.0
     }
 }
 
@@ -301,8 +304,9 @@ fn a_controller_that_was_frozen_or_restarted_condemns_nobody_for_that_time() {
     world.now += HOUR;
     world.pass(3, &[Well, Well, Mute]);
     world.pass(10, &[Well; 3]);
-    world.placement = Placement::new(world.placement.take_changed(), TIMING, world.now + HOUR);
     world.now += HOUR;
+    world.restore(world.records());
+    (0..2).for_each(|server| _ = world.reconnect(server));
     world.pass(3, &[Well, Well, Mute]);
     assert_eq!(world.counts(), [2; 3]);
 }
@@ -422,7 +426,7 @@ fn a_creation_that_names_a_failed_server_is_finished_elsewhere_and_keeps_its_pin
     world.create(&tenant, Some(0));
     world.pass(1, &[Dead, Well]);
     assert_eq!(world.attach(&tenant).run.server, ServerId(1));
-    assert_eq!(world.placement.record(&tenant).unwrap().pin, Some(ServerId(0)));
+    assert_eq!(world.placement.tenant(&tenant).unwrap().pin, Some(ServerId(0)));
 }
 
 #[test]
@@ -462,7 +466,7 @@ fn a_tenant_that_crashes_each_of_its_servers_does_not_go_round_the_cluster_for_e
     world.pass(10, &[Well; 3]);
     let mut owners = Vec::new();
     for boot in 200..500 {
-        owners.push(world.placement.tenants[&culprit].server);
+        owners.push(world.placement.tenants[&culprit].server());
         world.register(owners[owners.len() - 1].0, boot).unwrap();
         world.pass(1, &[Well; 3]);
     }
@@ -472,5 +476,5 @@ fn a_tenant_that_crashes_each_of_its_servers_does_not_go_round_the_cluster_for_e
     let mut seems = [Well; 3];
     seems[owners[2].0 as usize] = Dead;
     world.pass(10, &seems);
-    assert_ne!(world.placement.tenants[&culprit].server, owners[2]);
+    assert_ne!(world.placement.tenants[&culprit].server(), owners[2]);
 }

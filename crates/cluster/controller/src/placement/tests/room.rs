@@ -1,23 +1,19 @@
-use tidewell_types::NO_ROOM_FOR_TENANT;
+use tidewell_protocol::control::Purpose;
 
 use super::*;
 
 impl World {
     /// Has the next call refused for want of room, and tells which server got it.
     fn refuse(&mut self, name: &TenantName) -> u32 {
-        let call = self.next_call(name).unwrap();
-        assert!(matches!(call.action, Action::Attach(_)));
+        let no_room = Obstacle::NoRoom { why: "it is full".into() };
+        let call = self.answer(name, Some(Outcome::Blocked(no_room)));
+        assert!(matches!(call.action, Action::Attach { .. }));
         self.placement.note_lack_of_room(name, call.run.server, self.now);
-        self.placement.failed(&call, Error::unavailable(NO_ROOM_FOR_TENANT));
         call.run.server.0
     }
 
     fn wait_until_refusals_are_forgotten(&mut self) {
-        for _ in 0..30 {
-            self.now += Duration::from_secs(1);
-            (0..self.boots.len() as u32).for_each(|id| _ = self.heartbeat(id, 100, vec![]));
-        }
-        self.placement.forget_old_refusals(self.now);
+        (0..30).for_each(|_| self.wait(Duration::from_secs(1)));
     }
 }
 
@@ -60,28 +56,31 @@ fn a_drain_passes_over_servers_without_room_and_leaves_a_tenant_that_fits_nowher
 
 #[test]
 fn a_tenant_that_fits_nowhere_can_be_deleted() {
-    let (mut world, shop) = (World::new(1), name("shop"));
-    world.create(&shop, None);
-    world.attach(&shop);
-    let lost = Lost { tenant: shop.clone(), generation: Generation(1), stored: Generation(1) };
-    world.heartbeat(0, 100, vec![lost]);
-    world.refuse(&shop);
-    let other = world.placement.delete(&shop, &mut Deletion::new(Some(Incarnation(7)), true));
-    assert_eq!(other.unwrap_err().code, ErrorCode::Conflict);
-    world.placement.delete(&shop, &mut Deletion::new(Some(Incarnation(1)), false)).unwrap();
-    assert!(matches!(world.next_call(&shop).unwrap().action, Action::Attach(_)));
-    world.placement.delete(&shop, &mut Deletion::new(Some(Incarnation(1)), true)).unwrap();
-    let action = world.next_call(&shop).unwrap().action;
-    assert!(!matches!(action, Action::Attach(_)), "the deletion waits for an attach");
+    let mut world = World::new(1);
+    world.create_and_lose(&a());
+    world.refuse(&a());
+    let deletion = world.request(DELETE);
+    assert!(matches!(world.attach(&a()).action, Action::Attach { purpose: Purpose::Remove, .. }));
+    assert_eq!(world.result(deletion), Some(Ok(())));
+}
+
+#[test]
+fn a_creation_that_finds_no_room_gives_way_to_another_change() {
+    let mut world = World::new(1);
+    let creation = world.create(&a(), Some(0)).unwrap();
+    world.refuse(&a());
+    world.placement.call_off_blocked_job(&a(), world.now);
+    world.converge(&a());
+    assert_eq!(world.result(creation), Some(Err(ErrorCode::Conflict)));
+    assert!(world.placement.seems_vacant(&a()) && world.model.head(&a()).is_none());
 }
 
 impl World {
     /// Has server 0 attach a tenant and lose it, so that it is to be attached again.
     fn create_and_lose(&mut self, name: &TenantName) {
         self.create(name, Some(0));
-        let generation = self.attach(name).generation;
-        let lost = Lost { tenant: name.clone(), generation, stored: generation };
-        self.heartbeat(0, self.boots[0], vec![lost]);
+        self.attach(name);
+        self.lose(0, name);
     }
 
     /// The tenants that server 0 is given as it registers.
@@ -102,8 +101,6 @@ fn a_restarted_server_takes_its_own_tenants_back_before_one_that_is_waiting_for_
     assert_eq!([world.given(7), world.given(7)], [[own.clone()], [own.clone()]]);
 
     world.now += Duration::from_secs(29);
-    let lost = Lost { tenant: own.clone(), generation: Generation(2), stored: Generation(2) };
-    world.heartbeat(0, 7, vec![lost]);
     world.attach(&own);
     assert!(world.next_call(&waiting).is_none());
     world.now += Duration::from_secs(1);
@@ -128,13 +125,12 @@ fn a_tenant_that_is_waiting_for_room_on_a_restarted_server_goes_to_one_that_join
         world.attach(&own);
         world.create_and_lose(&waiting);
         world.refuse(&waiting);
-        let retry = world.next_call(&waiting).unwrap();
-        world.placement.failed(&retry, Error::unavailable("connection refused"));
+        let failed = Event::Failed(Error::unavailable("connection refused"));
+        world.placement.apply(&waiting, failed, world.now);
         world.wait_until_refusals_are_forgotten();
         assert_eq!(world.given(7), [own]);
         assert!(world.next_call(&waiting).is_none());
 
-        world.boots.push(0);
         world.register(1, 100).unwrap();
         if has_own_tenants {
             world.create(&name("other"), Some(1));

@@ -14,7 +14,7 @@ fn fleet() -> World {
     }
     let busy = |number: u32| (name(&format!("db-{number:05}")), Load::from([number, 0, 0]));
     let loads = Some((3..70).step_by(10).map(busy).collect());
-    world.placement.heartbeat(&Heartbeat { loads, ..world.plain_heartbeat(3) }, world.now);
+    world.report(3, HealthReport { loads, ..HealthReport::default() });
     world
 }
 
