@@ -25,8 +25,7 @@ impl Backend {
 async fn sound_database() -> (Vec<u8>, String) {
     let (backend, mut records) = (Backend::new().await, Records::default());
     for number in 0..20 {
-        let record =
-            r#"{"life":"deleted","server":0,"generation":1,"floor":[1,1],"former":[],"purges":0}"#;
+        let record = r#"{"life":"deleted","server":0,"generation":1,"former":[[1,1]],"purges":0}"#;
         records
             .tenants
             .push((format!("t{number}").parse().unwrap(), serde_json::from_str(record).unwrap()));
@@ -40,8 +39,8 @@ async fn sound_database() -> (Vec<u8>, String) {
 async fn a_damaged_database_is_set_aside_and_never_believed() {
     let (sound, expected) = sound_database().await;
     let mut garbled = sound.clone();
-    let floors = (0..sound.len()).filter(|&at| sound[at..].starts_with(b"[1,1]"));
-    floors.for_each(|at| garbled[at + 1] ^= 8);
+    let formers = (0..sound.len()).filter(|&at| sound[at..].starts_with(b"[1,1]"));
+    formers.for_each(|at| garbled[at + 1] ^= 8);
     assert!(garbled != sound);
     let mut damaged = vec![garbled, sound[..sound.len() / 4].to_vec()];
     for seed in 0..30 {

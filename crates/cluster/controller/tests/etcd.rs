@@ -5,7 +5,7 @@ mod scripted;
 use serde_json::json;
 use tempfile::TempDir;
 use tidewell_controller::{Etcd, Life, Records, Standing, Storage, StorageError, TenantRecord};
-use tidewell_types::{Generation, ServerId};
+use tidewell_types::{Generation, Revocation, RevocationId};
 
 use self::scripted::rig::{Rig, TIMELESS};
 
@@ -53,20 +53,10 @@ async fn campaign(storage: &mut dyn Storage, url: &str) -> Standing {
 }
 
 fn records(count: u32, generation: u64) -> Records {
-    let (life, server, generation) = (Life::Deleted, ServerId(0), Generation(generation));
-    let record = TenantRecord {
-        life,
-        server,
-        generation,
-        seen: generation,
-        floors: [(generation, 7).into()].into_iter().collect(),
-        unjudged: vec![],
-        pin: None,
-        former: vec![],
-        purges: 0,
-    };
+    let generation = Generation(generation);
+    let record = TenantRecord { life: Life::Deleted, generation, ..TenantRecord::default() };
     let tenants = (0..count).map(|it| (format!("t{it:05}").parse().unwrap(), record.clone()));
-    Records { tenants: tenants.collect(), servers: vec![] }
+    Records { tenants: tenants.collect(), ..Records::default() }
 }
 
 #[tokio::test]
@@ -89,8 +79,8 @@ async fn a_former_leader_saves_nothing_and_its_successor_finds_all_that_it_had_s
 #[tokio::test]
 async fn a_leader_that_was_replaced_redirects_to_its_successor_and_can_lead_again() {
     let rig = Rig::new(TIMELESS).await;
-    let mut server = rig.add_server(0).await;
-    rig.create(&mut server).await;
+    let server = rig.add_server(0).await;
+    rig.create(&server).await;
     let mut rival = rig.backend.open();
     while !matches!(campaign(&mut *rival, "http://rival").await, Standing::Leader(_)) {
         rig.backend.depose().await;
@@ -98,6 +88,14 @@ async fn a_leader_that_was_replaced_redirects_to_its_successor_and_can_lead_agai
     let path = "/v1/tenants/a/route?x=1";
     while rig.get(path).await.location != Some(format!("http://rival{path}")) {}
     assert_eq!((rig.metric("leader").await, rig.get("/readyz").await.status), (0, 200));
+
+    // A follower reads its successor's revocations itself, however large they are.
+    let names = (0..Revocation::MOST_NAMES)
+        .map(|it| (format!("{it:063}").parse().unwrap(), Generation(u64::MAX)));
+    let revocation = |id| Revocation { id: RevocationId(id), names: names.clone().collect() };
+    let revocations = Vec::from_iter((0..6).map(revocation));
+    rival.save(Records { revocations: revocations.clone(), ..Records::default() }).await.unwrap();
+    assert!(rig.revocations().await == json!(revocations));
 
     rival.resign().await;
     while rig.get(path).await.status != 200 {}

@@ -102,7 +102,7 @@ impl Model {
     pub fn detach(&mut self, server: ServerId, name: &TenantName, highest: Generation) -> Outcome {
         let key = (server, name.clone());
         let is_meant = |_: &_, it: &mut Attachment| it.head.receipt.generation <= highest;
-        let ended = self.attachments.extract_if(&key..=&key, is_meant).next();
+        let ended = self.attachments.extract_if(&key..=&key, is_meant).next().map(|(_, it)| it);
         let opened = ended.filter(|it| it.has_opened).map(|it| it.head.receipt.generation);
         Outcome::Ended { opened }
     }

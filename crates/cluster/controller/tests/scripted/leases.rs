@@ -1,68 +1,88 @@
-//! The leader's part in serving leases.
+//! The leader's part in leases and revocations.
 
 use serde_json::{Value, json};
-use tidewell_protocol::control::{
-    ATTACH_PATH, DELETE_PATH, DETACH_PATH, ENDED_PATH, REGISTER_PATH, RENEW_LEASES_PATH,
-};
-use tidewell_types::SERVING_LEASE;
+use tidewell_protocol::control::{DETACH_PATH, READ_REVOCATIONS_PATH, WRITE_REVOCATION_PATH};
+use tidewell_types::{ClusterId, SERVING_LEASE_WAIT};
 use tokio::time::Instant;
 
-use super::rig::{Rig, TIMELESS, attached};
-
-const MIGRATE: &str = "/v1/tenants/a/migrate";
+use super::rig::{MIGRATE, Rig, TENANT, TIMELESS};
 
 #[tokio::test]
-async fn a_lease_is_renewed_only_for_the_present_registration_and_until_the_tenant_is_reassigned() {
+async fn a_lease_is_renewed_only_for_the_present_session_and_until_its_attachment_has_ended() {
     let mut rig = Rig::new(TIMELESS).await;
-    let (mut old, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
-    rig.create(&mut old).await;
-    let run = json!({"server": 0, "boot": 1, "attempt": 2, "address": "wire:1", "url": old.url});
-    assert_eq!(rig.ask("POST", REGISTER_PATH, run).await.status, 200);
-    let renew = async |rig: &Rig, boot, attempt, known_hash: &Value| {
-        let body = json!({"server": 0, "boot": boot, "attempt": attempt, "known_hash": known_hash});
-        rig.ask("POST", RENEW_LEASES_PATH, body).await.body
-    };
-    let list = renew(&rig, 1, 2, &Value::Null).await;
-    assert_eq!(list["tenants"], json!([["a", 1]]));
-    assert_eq!(renew(&rig, 1, 2, &list["hash"]).await["renewal"], "unchanged");
-    for (boot, attempt) in [(1, 1), (2, 2)] {
-        assert_eq!(renew(&rig, boot, attempt, &list["hash"]).await["renewal"], "refused");
-    }
+    let [old, new] = rig.add_servers().await;
+    rig.create(&old).await;
+    assert_eq!(rig.leases(&old).await, json!([["a", 1]]));
+    let earlier = json!({"session": old.run.lock().1});
+    rig.register(&old, 1).await.unwrap();
+    assert_eq!(rig.heartbeat(&old, earlier).await, "unregistered");
 
-    let _moving = rig.start("POST", MIGRATE, json!({"server": 1, "force": true}));
-    let _unanswered = new.expect(ATTACH_PATH, Some(2)).await;
-    assert_eq!(renew(&rig, 1, 2, &list["hash"]).await["tenants"], json!([]));
+    assert_eq!(rig.ask("POST", MIGRATE, json!({"server": 1})).await.status, 200);
+    assert_eq!(
+        [rig.leases(&old).await, rig.leases(&new).await],
+        [json!([["a", null]]), json!([["a", 2]])]
+    );
     rig.restart().await;
-    for attempt in [0, 2] {
-        assert_eq!(renew(&rig, 1, attempt, &Value::Null).await["renewal"], "refused");
-    }
+    assert_eq!(rig.heartbeat(&new, json!({})).await, "unregistered");
 }
 
 #[tokio::test]
-async fn the_new_owner_is_told_that_its_predecessor_has_ended() {
+async fn a_successor_opens_only_once_the_wait_has_passed_since_both_copies_of_its_revocation() {
     let rig = Rig::new(TIMELESS).await;
-    let (mut old, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
-    rig.create(&mut old).await;
+    let [frozen, mut new] = rig.add_servers().await;
+    rig.create(&frozen).await;
+    frozen.script(&[DETACH_PATH, WRITE_REVOCATION_PATH]);
+    new.script(&[WRITE_REVOCATION_PATH]);
     let moving = rig.start("POST", MIGRATE, json!({"server": 1, "force": true}));
-    new.expect(ATTACH_PATH, Some(2)).await.answer(attached(1));
-    new.tells_state(2).await;
-    let ended = json!({"outcome": "ended", "incarnation": 1, "generation": 1});
-    old.expect(DETACH_PATH, Some(1)).await.answer(ended);
-    // It is tried once, and holds nothing up.
-    let unanswered = new.expect(ENDED_PATH, Some(1)).await;
-    assert_eq!(unanswered.body["incarnation"], 1);
+    let write = new.expect(WRITE_REVOCATION_PATH, None).await;
+    assert_eq!(write.body["names"], json!({"a": 1}));
+    assert_eq!(rig.revocations().await, json!([write.body]));
+    assert_eq!(
+        [rig.leases(&frozen).await, rig.leases(&new).await],
+        [json!([["a", null]]), Value::Null]
+    );
+
+    let confirmed = Instant::now();
+    write.obey();
     assert_eq!(moving.await.unwrap().status, 200);
-    rig.converged().await;
+    assert!(confirmed.elapsed() >= SERVING_LEASE_WAIT);
+    assert_eq!(rig.leases(&new).await, json!([["a", 2]]));
+    while rig.revocations().await != json!([]) || !rig.bucket.lock().revoked.is_empty() {}
 }
 
 #[tokio::test]
-async fn a_tombstone_that_is_not_the_owners_own_is_confirmed_only_once_every_lease_has_run_out() {
+async fn a_revocation_that_the_records_have_lost_during_the_wait_is_made_again() {
     let rig = Rig::new(TIMELESS).await;
-    let mut server = rig.add_server(0).await;
-    rig.create(&mut server).await;
-    let deleting = rig.delete("/v1/tenants/a?incarnation=1");
-    let (order, found) = (server.expect(DELETE_PATH, Some(1)).await, Instant::now());
-    order.answer(json!({"outcome": "deleted", "stored": 5}));
-    assert_eq!(deleting.await.unwrap().status, 200);
-    assert!(found.elapsed() > SERVING_LEASE);
+    let [mut server] = rig.add_servers().await;
+    rig.create(&server).await;
+    server.script(&[WRITE_REVOCATION_PATH]);
+    rig.lose_next_revocation();
+    rig.register(&server, 2).await.unwrap();
+    server.expect(WRITE_REVOCATION_PATH, None).await.obey();
+    let second = server.expect(WRITE_REVOCATION_PATH, None).await;
+    assert_eq!(rig.leases(&server).await, Value::Null);
+    second.obey();
+    assert!(rig.get(TENANT).await.location.unwrap().contains("generation=2"));
+}
+
+#[tokio::test]
+async fn a_new_leader_removes_the_revocations_that_it_finds() {
+    let mut rig = Rig::new(TIMELESS).await;
+    let [mut old, other] = rig.add_servers().await;
+    rig.create(&old).await;
+    old.script(&[WRITE_REVOCATION_PATH]);
+    other.script(&[WRITE_REVOCATION_PATH]);
+    rig.register(&old, 2).await.unwrap();
+    let write = old.expect(WRITE_REVOCATION_PATH, None).await;
+    rig.restart().await;
+    write.obey();
+    rig.register(&other, 1).await.unwrap();
+    while rig.revocations().await != json!([]) || !rig.bucket.lock().revoked.is_empty() {}
+}
+
+#[tokio::test]
+async fn the_records_of_another_cluster_extend_no_lease() {
+    let rig = Rig::new(TIMELESS).await;
+    let question = json!({"cluster": ClusterId(2), "known": []});
+    assert_eq!(rig.ask("POST", READ_REVOCATIONS_PATH, question).await.status, 400);
 }

@@ -5,7 +5,10 @@
 mod claims;
 mod leases;
 mod lifecycle;
-mod refusals;
+#[path = "../model/mod.rs"]
+mod model;
+mod moves;
 mod requests;
 pub mod rig;
 mod saving;
+mod server;

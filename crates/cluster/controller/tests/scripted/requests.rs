@@ -2,15 +2,15 @@
 
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
-use tidewell_protocol::control::{HEARTBEAT_PATH, PURGE_PATH, REGISTER_PATH};
+use tidewell_protocol::control::{ATTACH_PATH, REGISTER_PATH};
 
-use super::rig::{BRIEF, Rig, TIMELESS};
+use super::rig::{BRIEF, CLUSTER, Rig, TIMELESS};
 
 #[tokio::test]
 async fn a_redirect_keeps_the_query_and_never_lowers_its_generation() {
     let rig = Rig::new(TIMELESS).await;
-    let mut server = rig.add_server(0).await;
-    rig.create(&mut server).await;
+    let server = rig.add_server(0).await;
+    rig.create(&server).await;
     for (query, expected) in [
         ("lsn=5", "lsn=5&incarnation=1&generation=1&routed=1"),
         ("generation=8&lsn=5", "lsn=5&incarnation=1&generation=8&routed=1"),
@@ -27,16 +27,16 @@ async fn a_redirect_keeps_the_query_and_never_lowers_its_generation() {
 async fn a_request_that_the_owner_sent_back_is_not_sent_there_again_in_that_generation() {
     let rig = Rig::new(Timing { hold: BRIEF, ..TIMELESS }).await;
     let mut server = rig.add_server(0).await;
-    rig.create(&mut server).await;
+    rig.create(&server).await;
     let location = rig.get("/v1/tenants/a").await.location.unwrap();
     let sent_back = location.strip_prefix(&server.url).unwrap();
     assert_eq!(rig.get(sent_back).await.body["code"], "unavailable");
 
-    let lost = json!([{"tenant": "a", "generation": 1, "stored": 1}]);
-    let heartbeat = json!({"server": 0, "boot": 1, "status": {}, "lost": lost});
-    assert_eq!(rig.ask("POST", HEARTBEAT_PATH, heartbeat).await.body["registered"], true);
+    server.script(&[ATTACH_PATH]);
+    let ended = json!([{"tenant": "a", "generation": 1, "had_opened": true}]);
+    rig.heartbeat(&server, json!({"ended": ended})).await;
     assert_eq!(rig.get("/v1/tenants/a").await.body["code"], "unavailable");
-    server.attaches(2, 1).await;
+    server.expect(ATTACH_PATH, Some(2)).await.obey();
     rig.converged().await;
     assert!(rig.get(sent_back).await.location.unwrap().contains("generation=2"));
 }
@@ -44,8 +44,8 @@ async fn a_request_that_the_owner_sent_back_is_not_sent_there_again_in_that_gene
 #[tokio::test]
 async fn routes_are_given_for_the_tenants_that_exist() {
     let rig = Rig::new(TIMELESS).await;
-    let mut server = rig.add_server(3).await;
-    rig.create(&mut server).await;
+    let server = rig.add_server(3).await;
+    rig.create(&server).await;
     let expected = json!([{
         "tenant": "a", "incarnation": 1, "generation": 1,
         "server": 3, "address": "wire:1", "url": server.url,
@@ -59,10 +59,13 @@ async fn routes_are_given_for_the_tenants_that_exist() {
 async fn bad_input_gets_a_json_error_and_changes_nothing() {
     let rig = Rig::new(TIMELESS).await;
     assert_eq!(rig.ask("PUT", "/v1/tenants/a", Value::Null).await.body["code"], "unavailable");
-    let mut server = rig.add_server(0).await;
-    rig.create(&mut server).await;
+    let server = rig.add_server(0).await;
+    rig.create(&server).await;
     let commits = rig.metric("commits_total").await;
-    let bad_url = json!({"server": 0, "boot": 2, "address": "", "url": "nowhere"});
+    let bad_url = json!({
+        "cluster": CLUSTER, "store": "", "server": 0, "boot": 2, "attempt": 1, "address": "",
+        "url": "nowhere", "holding": [], "receipts": [],
+    });
     for (method, path, body, status) in [
         ("PUT", "/v1/tenants/Upper", Value::Null, 400),
         ("PUT", "/v1/tenants/%ff", Value::Null, 400),
@@ -71,6 +74,15 @@ async fn bad_input_gets_a_json_error_and_changes_nothing() {
         ("POST", "/v1/tenants/a/migrate", Value::Null, 400),
         ("GET", "/v1/tenants/a/pages/0?generation=x", Value::Null, 400),
         ("POST", "/v1/routes", json!(["Upper"]), 400),
+        ("DELETE", "/v1/tenants/a?version=x", Value::Null, 400),
+        ("DELETE", "/v1/tenants/a?version=1&purge=yes", Value::Null, 400),
+        ("POST", "/v1/tenants/a/restore", Value::Null, 400),
+        ("POST", "/v1/tenants/a/restore?version=1", json!({"from": "vault"}), 400),
+        ("POST", "/v1/tenants/a/restore?version=1", json!({"from": "index:1"}), 400),
+        ("POST", "/v1/tenants/b/undelete", json!({"indx": 1}), 400),
+        ("POST", "/v1/tenants/b/undelete", Value::Null, 404),
+        ("DELETE", "/v1/tenants/b", Value::Null, 404),
+        ("DELETE", "/v1/tenants/b?version=0&force=true&purge=true", Value::Null, 404),
         ("POST", REGISTER_PATH, bad_url, 400),
         ("POST", "/v1/servers/x/fill", Value::Null, 400),
         ("PATCH", "/v1/tenants/a", Value::Null, 400),
@@ -83,26 +95,7 @@ async fn bad_input_gets_a_json_error_and_changes_nothing() {
         assert_eq!((reply.status, &reply.body["retryable"]), (status, &json!(false)), "{path}");
     }
     assert_eq!(rig.metric("commits_total").await, commits);
-}
-
-#[tokio::test]
-async fn a_deletion_of_a_free_name_is_refused_once_that_has_a_tombstone_and_then_changes_nothing() {
-    let rig = Rig::new(TIMELESS).await;
-    let mut server = rig.add_server(0).await;
-    rig.create(&mut server).await;
-    let routes = rig.get("/v1/tenants").await.body;
-    let deleting = rig.start("DELETE", "/v1/tenants/b", Value::Null);
-    server.inspects(Some(1), 1).await;
-    let first = deleting.await.unwrap();
-    // The purge is left unanswered, so that it changes no record.
-    let _purge = server.expect(PURGE_PATH, None).await;
-
-    let commits = rig.metric("commits_total").await;
-    for reply in [first, rig.ask("DELETE", "/v1/tenants/b", Value::Null).await] {
-        assert_eq!((reply.status, &reply.body["retryable"]), (404, &json!(false)));
-    }
-    assert_eq!(rig.metric("commits_total").await, commits);
-    assert_eq!(rig.get("/v1/tenants").await.body, routes);
+    assert_eq!(rig.bucket.lock().model.indexes.len(), 1);
 }
 
 /// The controller cannot tell a mistyped number from a server that is cut off and that lost records
@@ -110,8 +103,8 @@ async fn a_deletion_of_a_free_name_is_refused_once_that_has_a_tombstone_and_then
 #[tokio::test]
 async fn a_server_that_has_not_registered_causes_no_final_refusal_and_no_change() {
     let rig = Rig::new(TIMELESS).await;
-    let mut server = rig.add_server(0).await;
-    rig.create(&mut server).await;
+    let server = rig.add_server(0).await;
+    rig.create(&server).await;
     let commits = rig.metric("commits_total").await;
     for (method, path, body, reason) in [
         ("PUT", "/v1/tenants/b", json!({"server": 9}), "there is no server 9"),

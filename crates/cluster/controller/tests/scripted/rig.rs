@@ -1,28 +1,32 @@
-//! A real controller on its real database, and servers whose every answer the test writes.
+//! A real controller on its real database, and servers that the test controls.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use axum::extract::State;
-use axum::http::{StatusCode, Uri};
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use serde_json::{Value, json};
 use tidewell_auth::serving::ServerKeys;
-use tidewell_controller::{Records, RunError, Standing, Storage, StorageError, Timing, serve};
+use tidewell_controller::{
+    Policy, Records, RevocationReader, RunError, Standing, Storage, StorageError, Timing, serve,
+};
 use tidewell_net::Network;
 use tidewell_protocol::control::{
-    ATTACH_PATH, CENSUS_PATH, Census, INSPECT_PATH, PROBE_PATH, REGISTER_PATH,
+    HEARTBEAT_PATH, HEARTBEAT_PERIOD, READ_REVOCATIONS_PATH, REGISTER_PATH,
 };
-use tokio::net::TcpListener;
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tidewell_types::{ClusterId, ServerId};
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::server::{Bucket, Server};
 use crate::Backend;
 
+pub const TENANT: &str = "/v1/tenants/a";
+pub const MIGRATE: &str = "/v1/tenants/a/migrate";
+pub const CLUSTER: ClusterId = ClusterId(1);
 const HOUR: Duration = Duration::from_secs(3600);
 /// Nothing happens by the clock, unless a test shortens one of these.
 pub const TIMELESS: Timing = Timing {
@@ -33,13 +37,18 @@ pub const TIMELESS: Timing = Timing {
     operation: HOUR,
     rebalance: HOUR,
     second_purge: HOUR,
+    grace: HOUR,
 };
 pub const BRIEF: Duration = Duration::from_millis(50);
 
-/// If set, the next save is announced here, hangs until the test lets go, and fails.
-type Gate = Arc<Mutex<Option<oneshot::Sender<oneshot::Sender<()>>>>>;
+#[derive(Default)]
+struct Gate {
+    /// If set, the next save is announced here, hangs until the test lets go, and fails.
+    failure: Mutex<Option<oneshot::Sender<oneshot::Sender<()>>>>,
+    loses_next_revocation: AtomicBool,
+}
 
-struct Gated(Box<dyn Storage>, Gate);
+struct Gated(Box<dyn Storage>, Arc<Gate>);
 
 #[async_trait]
 impl Storage for Gated {
@@ -55,8 +64,11 @@ impl Storage for Gated {
         self.0.load().await
     }
 
-    async fn save(&mut self, records: Records) -> Result<(), StorageError> {
-        let gate = self.1.lock().await.take();
+    async fn save(&mut self, mut records: Records) -> Result<(), StorageError> {
+        if !records.revocations.is_empty() && self.1.loses_next_revocation.swap(false, SeqCst) {
+            records.revocations.clear();
+        }
+        let gate = self.1.failure.lock().await.take();
         if let Some(test) = gate {
             let (hold, released) = oneshot::channel();
             test.send(hold).unwrap();
@@ -65,13 +77,20 @@ impl Storage for Gated {
         }
         self.0.save(records).await
     }
+
+    fn revocation_reader(&self) -> Arc<dyn RevocationReader> {
+        self.0.revocation_reader()
+    }
 }
 
 pub struct Rig {
     pub backend: Backend,
     pub address: SocketAddr,
+    pub bucket: Arc<parking_lot::Mutex<Bucket>>,
     timing: Timing,
-    gate: Gate,
+    gate: Arc<Gate>,
+    /// Numbers the registrations and the runs of the controller.
+    counter: AtomicU64,
     http: reqwest::Client,
     running: Option<(CancellationToken, JoinHandle<Result<(), RunError>>)>,
 }
@@ -100,9 +119,16 @@ impl Rig {
             .no_proxy()
             .tls_certs_only([])
             .redirect(reqwest::redirect::Policy::none());
-        let (backend, address) = (Backend::new().await, ([127, 0, 0, 1], 0).into());
-        let (http, gate) = (http.build().unwrap(), Gate::default());
-        let mut rig = Rig { backend, address, timing, gate, http, running: None };
+        let mut rig = Rig {
+            backend: Backend::new().await,
+            address: ([127, 0, 0, 1], 0).into(),
+            bucket: Arc::default(),
+            timing,
+            gate: Arc::default(),
+            counter: AtomicU64::default(),
+            http: http.build().unwrap(),
+            running: None,
+        };
         rig.restart().await;
         rig
     }
@@ -127,7 +153,13 @@ impl Rig {
             ServerKeys::default(),
             listener,
             url,
-            tidewell_controller::Policy { timing: self.timing, store: None, one_endpoint: false },
+            Policy {
+                timing: self.timing,
+                store: None,
+                cluster_id: CLUSTER,
+                seed: self.counter.fetch_add(1, SeqCst),
+                clock: Arc::new(|| 1_800_000_000_000),
+            },
             shutdown.clone(),
         ));
         self.running = Some((shutdown, task));
@@ -137,8 +169,13 @@ impl Rig {
     /// The result arrives once the next save hangs. Dropping what it holds fails that save.
     pub async fn fail_next_save(&self) -> oneshot::Receiver<oneshot::Sender<()>> {
         let (gate, held) = oneshot::channel();
-        *self.gate.lock().await = Some(gate);
+        *self.gate.failure.lock().await = Some(gate);
         held
+    }
+
+    /// The next revocation is confirmed and not kept, as if the records were restored just then.
+    pub fn lose_next_revocation(&self) {
+        self.gate.loses_next_revocation.store(true, SeqCst);
     }
 
     /// Starts a request, which runs whether or not it is awaited. A null body is none.
@@ -149,12 +186,15 @@ impl Rig {
         tokio::spawn(Reply::to(request))
     }
 
-    /// Starts a deletion whose sender follows redirects.
-    pub fn delete(&self, path: &str) -> JoinHandle<Reply> {
-        let (http, mut url) = (self.http.clone(), format!("http://{}{path}", self.address));
+    /// Starts a request whose sender follows redirects.
+    pub fn follow(&self, method: &str, path: &str, body: Value) -> JoinHandle<Reply> {
+        let http = self.http.clone();
+        let method: reqwest::Method = method.parse().unwrap();
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let mut url = format!("http://{}{path}", self.address);
         tokio::spawn(async move {
             loop {
-                match Reply::to(http.delete(url)).await {
+                match Reply::to(http.request(method.clone(), url).body(body.clone())).await {
                     Reply { location: Some(next), .. } => url = next,
                     reply => return reply,
                 }
@@ -182,114 +222,82 @@ impl Rig {
         while self.metric("unfinished_tenants").await > 0 {}
     }
 
+    /// The revocations in the records.
+    pub async fn revocations(&self) -> Value {
+        let question = json!({"cluster": CLUSTER, "known": []});
+        self.ask("POST", READ_REVOCATIONS_PATH, question).await.body["new"].take()
+    }
+
     pub fn register(&self, server: &Server, boot: u64) -> JoinHandle<Reply> {
-        let run =
-            json!({"server": server.id, "boot": boot, "address": "wire:1", "url": server.url});
-        self.start("POST", REGISTER_PATH, run)
+        let has_restarted = server.run.lock().0 != boot;
+        let holding = self.bucket.lock().model.register(ServerId(server.id), has_restarted);
+        self.register_holding(server, boot, json!(holding))
+    }
+
+    pub fn register_holding(
+        &self,
+        server: &Server,
+        boot: u64,
+        holding: Value,
+    ) -> JoinHandle<Reply> {
+        let registration = json!({
+            "cluster": CLUSTER, "store": "s3://bucket", "server": server.id, "boot": boot,
+            "attempt": self.counter.fetch_add(1, SeqCst), "address": "wire:1", "url": server.url,
+            "holding": holding, "receipts": [],
+        });
+        let registering = self.start("POST", REGISTER_PATH, registration);
+        let run = server.run.clone();
+        tokio::spawn(async move {
+            let reply = registering.await.unwrap();
+            *run.lock() = (boot, reply.body["admitted"]["session"].clone());
+            reply
+        })
+    }
+
+    /// Sends a heartbeat that has these `fields`, and has acknowledged nothing.
+    pub async fn heartbeat(&self, server: &Server, fields: Value) -> Value {
+        let mut heartbeat = plain_heartbeat(server);
+        heartbeat.as_object_mut().unwrap().extend(fields.as_object().cloned().unwrap());
+        self.ask("POST", HEARTBEAT_PATH, heartbeat).await.body
+    }
+
+    pub fn keep_in_touch(&self, server: &Server) -> AbortOnDropHandle<()> {
+        let request = self.http.post(format!("http://{}{HEARTBEAT_PATH}", self.address));
+        let request = request.json(&plain_heartbeat(server));
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                Reply::to(request.try_clone().unwrap()).await;
+                tokio::time::sleep(HEARTBEAT_PERIOD).await;
+            }
+        }))
+    }
+
+    /// Renews a server's leases, and returns every change that its session's list has had.
+    pub async fn leases(&self, server: &Server) -> Value {
+        let changes = self.heartbeat(server, json!({})).await["renewed"]["changes"].take();
+        let listed: Vec<_> = serde_json::from_value(changes.clone()).unwrap_or_default();
+        self.bucket.lock().model.renew(ServerId(server.id), &listed);
+        changes
     }
 
     pub async fn add_server(&self, id: u32) -> Server {
-        let routes = Router::new().route(CENSUS_PATH, post(Json(Census::default())));
-        let server = self.add_server_with(id, routes).await;
-        // No name is created or denied until a server has listed the bucket.
-        while self.get("/v1/tenants/nobody/route").await.status != 404 {}
-        server
-    }
-
-    /// A server that answers probes and `routes` by itself.
-    pub async fn add_server_with(&self, id: u32, routes: Router<mpsc::Sender<Request>>) -> Server {
-        let (sender, requests) = mpsc::channel(1024);
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let router = routes.route(PROBE_PATH, get("ok")).fallback(pass_to_test).with_state(sender);
-        tokio::spawn(axum::serve(listener, router).into_future());
-        let server = Server { id, url, requests };
+        let server = Server::start(id, self.bucket.clone()).await;
         assert_eq!(self.register(&server, 1).await.unwrap().status, 200);
         server
     }
 
-    /// Creates tenant `a` on `server`, in generation 1.
-    pub async fn create(&self, server: &mut Server) {
-        let created = self.start("PUT", "/v1/tenants/a", json!({"server": server.id}));
-        server.attaches(1, 1).await;
-        server.tells_state(1).await;
-        assert_eq!(created.await.unwrap().status, 200);
+    pub async fn add_servers<const N: usize>(&self) -> [Server; N] {
+        let servers = futures::future::join_all((0..N as u32).map(|id| self.add_server(id))).await;
+        servers.try_into().ok().unwrap()
+    }
+
+    /// Creates tenant `a` on `server`, and opens it in generation 1.
+    pub async fn create(&self, server: &Server) {
+        while self.ask("PUT", TENANT, json!({"server": server.id})).await.status == 503 {}
+        assert_eq!(self.leases(server).await, json!([["a", 1]]));
     }
 }
 
-pub struct Server {
-    pub id: u32,
-    pub url: String,
-    pub requests: mpsc::Receiver<Request>,
-}
-
-pub struct Request {
-    pub path: String,
-    pub body: Value,
-    reply: oneshot::Sender<(StatusCode, Json<Value>)>,
-}
-
-impl Request {
-    pub fn answer(self, body: Value) {
-        _ = self.reply.send((StatusCode::OK, Json(body)));
-    }
-
-    pub fn refuse(self, message: &str) {
-        let body = json!({"code": "unavailable", "retryable": true, "message": message});
-        _ = self.reply.send((StatusCode::SERVICE_UNAVAILABLE, Json(body)));
-    }
-
-    pub fn refuse_token(self) {
-        let body = json!({"code": "unauthorized", "retryable": false, "message": "it has expired"});
-        _ = self.reply.send((StatusCode::UNAUTHORIZED, Json(body)));
-    }
-}
-
-impl Server {
-    /// The next request, which must be to this path and, in its body, name this generation.
-    pub async fn expect(&mut self, path: &str, generation: Option<u64>) -> Request {
-        let request = tokio::time::timeout(Duration::from_secs(60), self.requests.recv()).await;
-        let request = request.unwrap_or_else(|_| panic!("{path} never came")).unwrap();
-        assert_eq!((&*request.path, request.body["generation"].as_u64()), (path, generation));
-        request
-    }
-
-    pub async fn attaches(&mut self, generation: u64, incarnation: u64) {
-        self.expect(ATTACH_PATH, Some(generation)).await.answer(attached(incarnation));
-    }
-
-    /// Is asked to read a free name's index after this fence, and finds a tombstone of `stored`.
-    pub async fn inspects(&mut self, fence: Option<u64>, stored: u64) {
-        let request = self.expect(INSPECT_PATH, None).await;
-        assert_eq!(request.body["fence"].as_u64(), fence);
-        request.answer(json!({"outcome": "deleted", "stored": stored}));
-    }
-
-    pub async fn tells_state(&mut self, generation: u64) {
-        self.expect("/v1/tenants/a", None).await.answer(state("a", self.id, generation));
-    }
-}
-
-pub fn attached(incarnation: u64) -> Value {
-    json!({"outcome": "attached", "incarnation": incarnation})
-}
-
-pub fn state(tenant: &str, server: u32, generation: u64) -> Value {
-    let empty = "0000000000000000";
-    json!({
-        "tenant": tenant, "server": server, "incarnation": 1, "generation": generation,
-        "ingested_lsn": 0, "digest": empty, "durable_lsn": 0, "durable_digest": empty,
-        "horizon_lsn": 0, "undurable_bytes": 0, "layers": 0, "layer_bytes": 0, "settings": {},
-    })
-}
-
-async fn pass_to_test(
-    State(test): State<mpsc::Sender<Request>>,
-    uri: Uri,
-    body: String,
-) -> (StatusCode, Json<Value>) {
-    let (reply, answer) = oneshot::channel();
-    let body = serde_json::from_str(&body).unwrap_or_default();
-    _ = test.send(Request { path: uri.path().into(), body, reply }).await;
-    answer.await.unwrap_or((StatusCode::BAD_GATEWAY, Json(Value::Null)))
+fn plain_heartbeat(server: &Server) -> Value {
+    json!({"server": server.id, "session": server.run.lock().1, "serial": 0})
 }

@@ -5,13 +5,14 @@ use serde_json::{Value, json};
 use tidewell_controller::RunError;
 use tidewell_protocol::control::ATTACH_PATH;
 
-use super::rig::{Rig, TIMELESS, attached, state};
+use super::rig::{Rig, TIMELESS};
 
 #[tokio::test]
 async fn nobody_hears_of_a_generation_that_could_not_be_saved() {
     let mut rig = Rig::new(TIMELESS).await;
-    let (mut owner, target) = (rig.add_server(0).await, rig.add_server(1).await);
-    rig.create(&mut owner).await;
+    let [owner, target] = rig.add_servers().await;
+    target.script(&[ATTACH_PATH]);
+    rig.create(&owner).await;
 
     let held = rig.fail_next_save().await;
     let moving = rig.start("POST", "/v1/tenants/a/migrate", json!({"server": 1, "force": true}));
@@ -22,6 +23,7 @@ async fn nobody_hears_of_a_generation_that_could_not_be_saved() {
     for _ in 0..100 {
         assert_eq!(rig.get("/healthz").await.status, 200);
     }
+    assert_eq!(rig.leases(&owner).await, json!([["a", 1]]), "renewals wait for no save");
     drop(save);
     for request in [moving, route, registering] {
         assert_eq!(request.await.unwrap().body["code"], "unavailable");
@@ -36,12 +38,13 @@ async fn nobody_hears_of_a_generation_that_could_not_be_saved() {
 #[tokio::test]
 async fn a_registration_is_remembered_across_a_restart() {
     let mut rig = Rig::new(TIMELESS).await;
-    let mut server = rig.add_server(0).await;
-    rig.create(&mut server).await;
+    let server = rig.add_server(0).await;
+    rig.create(&server).await;
     for (boot, generation) in [(2, 2), (2, 2), (3, 3)] {
-        let assigned = rig.register(&server, boot).await.unwrap().body;
-        let expected = json!({"tenant": "a", "generation": generation, "boot": boot, "intent": {"existing": 1}});
-        assert_eq!(assigned["tenants"], json!([expected]));
+        rig.register(&server, boot).await.unwrap();
+        rig.heartbeat(&server, json!({"checked": [["a", generation]]})).await;
+        rig.converged().await;
+        assert_eq!(rig.leases(&server).await, json!([["a", generation]]));
         rig.restart().await;
     }
 }
@@ -50,17 +53,11 @@ async fn a_registration_is_remembered_across_a_restart() {
 async fn concurrent_creates_share_commits_and_are_all_kept() {
     const TENANTS: u64 = 100;
     let mut rig = Rig::new(TIMELESS).await;
-    let mut server = rig.add_server(0).await;
+    let _server = rig.add_server(0).await;
     let create = |number| rig.start("PUT", &format!("/v1/tenants/t{number}"), Value::Null);
     let creates = join_all((0..TENANTS).map(create));
-    tokio::spawn(async move {
-        while let Some(request) = server.requests.recv().await {
-            let is_attach = request.path == ATTACH_PATH;
-            request.answer(if is_attach { attached(1) } else { state("t", 0, 1) });
-        }
-    });
     assert!(creates.await.into_iter().all(|reply| reply.unwrap().status == 200));
-    // Alone, each would take two.
+    // Alone, each would take three.
     assert!(rig.metric("commits_total").await < 2 * TENANTS);
     rig.restart().await;
     assert_eq!(rig.metric("tenants").await, TENANTS);
