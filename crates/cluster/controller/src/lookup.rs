@@ -148,7 +148,8 @@ impl Lifecycle {
         name: &TenantName,
         deadline: Instant,
     ) -> Result<bool, Error> {
-        let read = async { Ok(is_vacant(&self.read_head(name, deadline).await?)) };
+        // Every request that waits for a tenant would otherwise have room for this future.
+        let read = Box::pin(async { Ok(is_vacant(&self.read_head(name, deadline).await?)) });
         let shared = timeout_at(deadline, self.lookups.share(name, read)).await;
         shared.unwrap_or_else(|_| Err(still_looking(name, "other requests for it come first")))
     }
@@ -163,7 +164,7 @@ impl Lifecycle {
         let attempts = async {
             let mut turn = 0;
             loop {
-                match self.read_head_once(name, turn).await {
+                match Box::pin(self.read_head_once(name, turn)).await {
                     Ok(reading) => return reading,
                     Err(why) => failure = why.to_string(),
                 }

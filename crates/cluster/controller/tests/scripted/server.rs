@@ -79,9 +79,7 @@ impl Server {
         let shared =
             Arc::new(Shared { id: ServerId(id), bucket, scripted: Mutex::default(), test });
         let router = Router::new().fallback(handle).with_state(shared.clone());
-        tokio::spawn(
-            axum::serve(listener, tidewell_auth::serving::with_crcs(router)).into_future(),
-        );
+        tokio::spawn(axum::serve(listener, router).into_future());
         Server { id, url, requests, run: Arc::default(), shared }
     }
 
