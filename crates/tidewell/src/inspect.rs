@@ -9,7 +9,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
-use tidewell_index::{Bucket, S3Bucket, keys, summarize_chunk, summarize_root};
+use tidewell_index::{Bucket, RootSummary, S3Bucket, keys, summarize_chunk, summarize_root};
 use tokio::time::timeout;
 
 use crate::output::{Format, doing};
@@ -19,12 +19,12 @@ const SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file or, with --store, a key such as indexes/TENANT or one from `tidewell tenant layers`
+    /// A file or, with --store, index/TENANT for its newest index, or the key of a layer or an index
     object: String,
     /// The bucket, configured by the AWS_* variables [default: TIDEWELL_STORE, if there is no such file]
     #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
     store: Option<String>,
-    /// List every version in a layer
+    /// List every version in a layer, or in the inline layer of an index
     #[arg(long)]
     versions: bool,
     #[command(flatten)]
@@ -34,7 +34,7 @@ pub struct Args {
 pub async fn run(Args { object, store, versions, format }: Args) -> Result<()> {
     let store =
         store.or_else(|| env::var("TIDEWELL_STORE").ok().filter(|_| !Path::new(&object).exists()));
-    let bytes = match (&store, object.strip_prefix(keys::INDEXES)) {
+    let bytes = match (&store, whole_index_of(&object)) {
         (Some(store), Some(tenant)) => {
             return index::print_whole(store, &tenant.parse()?, format).await;
         }
@@ -43,17 +43,32 @@ pub async fn run(Args { object, store, versions, format }: Args) -> Result<()> {
         (None, _) => fs::read(&object)
             .with_context(|| format!("cannot read the file {object} (for a key, give --store)"))?,
     };
-    let as_layer = match layer::Summary::of(&bytes, versions) {
+    let root = summarize_root(&bytes);
+    let inline =
+        root.as_ref().ok().filter(|_| versions).and_then(|root| inline_layer(root, &bytes));
+    let as_layer = match layer::Summary::of(inline.unwrap_or(&bytes), versions) {
         Ok(summary) => return format.print(&summary, summary.describe()),
         Err(why) => why,
     };
-    match (summarize_root(&bytes), summarize_chunk(&bytes)) {
+    match (root, summarize_chunk(&bytes)) {
         (Ok(root), _) => format.print(&root, index::describe_root(&root)),
         (_, Ok(layers)) => format.print(&layers, index::describe_objects(&layers)),
         (Err(as_index), _) => {
             bail!("{object} is neither a whole layer ({as_layer}) nor an index ({as_index})")
         }
     }
+}
+
+/// The tenant in `index/TENANT`, or in the name key `indexes/TENANT`.
+fn whole_index_of(key: &str) -> Option<&str> {
+    let rest = key.strip_prefix(keys::INDEXES).or(key.strip_prefix(keys::NAMES))?;
+    Some(rest.trim_end_matches('/')).filter(|tenant| !tenant.contains('/'))
+}
+
+/// The layer at the start of an index object, if it has one.
+fn inline_layer<'a>(root: &RootSummary, object: &'a [u8]) -> Option<&'a [u8]> {
+    let own_key = keys::index(&root.tenant, root.number);
+    object.get(..root.layers.iter().find(|layer| layer.key == own_key)?.bytes as usize)
 }
 
 async fn download(store: &str, key: &str) -> Result<Vec<u8>> {

@@ -18,8 +18,8 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use prometheus_client::registry::Registry;
 use tidewell_emulator::{Config, Control, Emulator, Faults, aws_variables};
-use tidewell_index::testing::pretend_uploaded;
-use tidewell_index::{Committer, Edit, Expect, S3Bucket, Store, StoreOptions, attach};
+use tidewell_index::testing::{create_tenant, pretend_uploaded, take_over};
+use tidewell_index::{Committer, Edit, S3Bucket, Store, StoreOptions};
 use tidewell_layer::{Layer, PageMask, Stratum, Tile};
 use tidewell_types::{Digest, Generation, Lsn, Mark, PageNo, TenantSettings};
 use tokio_util::sync::CancellationToken;
@@ -80,10 +80,15 @@ async fn set_up_and_measure() -> Result<()> {
 
 async fn attach_all(store: &Store, generation: u64) -> Result<Vec<Committer>> {
     let attaches = (0..TENANTS).map(|tenant| {
-        let (store, expect) = (store.clone(), Expect::first(TenantSettings::default()));
+        let store = store.clone();
         tokio::spawn(async move {
             let tenant = format!("tenant-{tenant}").parse()?;
-            Ok(attach(&store, &tenant, Generation(generation), expect).await?)
+            Ok(match generation {
+                1 => {
+                    create_tenant(&store, &tenant, Generation(1), TenantSettings::default()).await?
+                }
+                _ => take_over(&store, &tenant, Generation(generation)).await?,
+            })
         })
     });
     try_join_all(attaches).await?.into_iter().collect()
@@ -96,6 +101,7 @@ fn flush(committer: &Committer, count: u64) -> Result<Edit> {
         let (object, end) = (committer.names().next(), Lsn(start.0 + POSITIONS_A_LAYER));
         let layer = Arc::new(Layer {
             object: object.name().clone(),
+            place: Default::default(),
             id: object.id(),
             bytes: 100_000_000,
             tail_bytes: 100_000,

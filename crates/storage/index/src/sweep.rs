@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::pin::pin;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -24,7 +25,7 @@ use crate::index::{Header, Index};
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::ownership::Ownership;
-use crate::store::{Found, ReadError, Store, Tries, UnfinishedUpload};
+use crate::store::{Found, Listed, ReadError, Store, Tries, UnfinishedUpload};
 use crate::stored::Indexes;
 
 /// Sweeps one attachment's name. It never holds up a commit.
@@ -45,8 +46,8 @@ pub struct Swept {
     pub uploads: u64,
     /// Superseded indexes.
     pub indexes: u64,
-    /// The garbage that is still there: indexes that rule 9 keeps for now, and whatever the store
-    /// refused to remove or to list.
+    /// The garbage that is still there: indexes that rule 9 keeps for now, layers that local readers
+    /// hold, and whatever the store refused to remove or to list.
     pub left: u64,
 }
 
@@ -79,6 +80,10 @@ impl Sweeper {
         if header.may_have_borrowers() || header.state == IndexState::Damaged {
             return Ok(Swept::default());
         }
+        let mut swept = Swept::default();
+        if header.state == IndexState::Tombstone && header.retired.is_empty() {
+            Box::pin(self.remove_objects_as_listed(&mut swept)).await?;
+        }
         let (candidates, uploads) = tokio::join!(biased; self.list_unnamed(), self.list_uploads());
         let (mut candidates, missing) = candidates?;
         let needs = self.ledger.needs();
@@ -90,11 +95,12 @@ impl Sweeper {
             return Err(Corruption { key, why: MISSING }.into());
         }
 
-        let mut swept = Swept { left: uploads.is_none().into(), ..Swept::default() };
-        let is_too_new = |key: &String, _: &mut u64| {
+        swept.left = uploads.is_none().into();
+        let must_wait = |key: &String, _: &mut u64| {
             keys::parse_index(key).is_some_and(|(_, number)| number >= needs.deletable_below)
+                || self.store.pins().is_held(key)
         };
-        swept.left += candidates.extract_if(.., is_too_new).count() as u64;
+        swept.left += candidates.extract_if(.., must_wait).count() as u64;
         let mut uploads = uploads.unwrap_or_default();
         uploads.retain(|it| keys::parse_object(&it.key).is_some_and(|it| !needs.may_be_added(&it)));
         drop(needs);
@@ -131,6 +137,22 @@ impl Sweeper {
         }
     }
 
+    /// For an index that keeps no object. A large purge that is cut short has then still made progress.
+    async fn remove_objects_as_listed(&self, swept: &mut Swept) -> Result<(), SweepError> {
+        self.check_owner().await?;
+        let needs = self.ledger.needs();
+        let tenant = self.indexes().tenant;
+        let prefix = keys::objects_of(tenant);
+        let mut pages = pin!(self.store.list_pages(tenant, &prefix));
+        while let Some(mut page) = pages.try_next().await? {
+            page.retain(|it| {
+                may_be_garbage(&needs, &it.key) && !self.store.pins().is_held(&it.key)
+            });
+            self.remove(&[], sizes(page), swept).await;
+        }
+        Ok(())
+    }
+
     /// `None` if they cannot be listed. Some policies forbid that, which must not keep objects alive.
     async fn list_uploads(&self) -> Option<Vec<UnfinishedUpload>> {
         let tenant = self.indexes().tenant;
@@ -155,19 +177,10 @@ impl Sweeper {
 
         let mut candidates = Candidates::new();
         for prefix in [keys::objects_of(tenant), keys::indexes_of(tenant), keys::heat_of(tenant)] {
-            let mut after = None::<String>;
-            loop {
-                let page =
-                    self.store.list_page(Some(tenant), &prefix, after.as_deref(), Tries::Many);
-                let (page, more) =
-                    page.await.map_err(|why| ReadError::unavailable(&prefix, why))?;
-                after = page.last().map(|object| object.key.clone());
-                let unnamed =
-                    page.into_iter().filter(|it| !unseen.remove(&hasher.hash_one(&it.key)));
-                candidates.extend(unnamed.map(|object| (object.key, object.bytes)));
-                if !more {
-                    break;
-                }
+            let mut pages = pin!(self.store.list_pages(tenant, &prefix));
+            while let Some(mut page) = pages.try_next().await? {
+                page.retain(|object| !unseen.remove(&hasher.hash_one(&object.key)));
+                candidates.extend(sizes(page));
             }
         }
         let mut missing = None;
@@ -191,7 +204,7 @@ impl Sweeper {
         let header = needs.index.header();
         visit_keys(&needs.index, |key| _ = candidates.remove(&key)).await;
         for (key, bytes) in std::mem::take(candidates) {
-            if may_be_garbage(needs, &key) && !self.store.pins().is_held(&key) {
+            if may_be_garbage(needs, &key) {
                 candidates.insert(key, bytes);
             }
             consume_budget().await;
@@ -264,6 +277,10 @@ impl Sweeper {
     }
 }
 
+fn sizes(page: Vec<Listed>) -> Candidates {
+    page.into_iter().map(|object| (object.key, object.bytes)).collect()
+}
+
 /// Whether a key that the confirmed index does not name is one that this attachment may judge.
 fn may_be_garbage(needs: &Needs, key: &str) -> bool {
     let header = needs.index.header();
@@ -308,7 +325,7 @@ impl Indexes<'_> {
             strata.iter().flat_map(Stratum::tiles).for_each(|tile| visit(tile.layer.key()));
         };
         visit_layers(&root.top);
-        let mut chunks = std::pin::pin!(self.read_chunks(root.chunks));
+        let mut chunks = pin!(self.read_chunks(root.chunks));
         while let Some(chunk) = chunks.try_next().await? {
             visit_layers(&chunk.strata);
         }

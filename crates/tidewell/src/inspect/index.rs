@@ -1,13 +1,18 @@
 //! What an index says: all of it from a bucket, or what one of its objects holds from a file.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
-use tidewell_index::{IndexError, NamedObject, RootSummary, Store, StoreOptions, read_index};
+use tidewell_index::{NamedObject, RetiredFor, RootSummary, Store, StoreOptions, keys, read_head};
 use tidewell_layer::{Stratum, StratumKind};
-use tidewell_types::{Generation, Lsn, PageNo, TenantName};
+use tidewell_types::{Lsn, PageNo, TenantName};
 
 use crate::output::{Format, fields, page_range, size, table};
+
+/// The end of the year 9999.
+const LAST_PRINTABLE_SECOND: u64 = 253_402_300_799;
 
 #[derive(Serialize)]
 struct Row {
@@ -22,40 +27,27 @@ struct Row {
 
 pub async fn print_whole(store: &str, tenant: &TenantName, format: Format) -> Result<()> {
     let store = Store::open(store, StoreOptions::new(fastrand::u64(..)))?;
-    let index = match read_index(&store, tenant).await {
-        Err(IndexError::Deleted { stored, .. }) => {
-            let answer = json!({"tenant": tenant, "incarnation": null, "generation": stored});
-            return format.print(&answer, describe_tombstone(tenant, stored));
-        }
-        index => index?,
-    };
-    let (incarnation, map) = (index.namespace().incarnation, index.map());
+    let index = read_head(&store, tenant).await?;
+    let root = index.summary();
+    let map = index.map();
     let layers: Vec<Row> = map.iter().flat_map(rows).collect();
-    let head = fields([
-        ("tenant", format!("{tenant} (incarnation {incarnation})")),
-        ("generation", format!("{} (sequence {})", index.generation(), index.sequence())),
-        ("durable", index.durable().to_string()),
-        ("horizon", index.horizon().to_string()),
-        ("layers", format!("{} ({})", map.layer_count(), size(map.bytes()))),
-    ]);
+    let header = describe_header(&root, format!("{} ({})", map.layer_count(), size(map.bytes())));
     let lines = layers.iter().map(|row| {
         let (start, end) = (row.start_lsn.to_string(), row.end_lsn.to_string());
         let pages = page_range(row.first_page, row.last_page);
         [row.kind.into(), start, end, pages, size(row.bytes), row.object.clone()]
     });
     let lines = table(["KIND", "AFTER", "UP TO", "PAGES", "SIZE", "OBJECT"], lines);
-    let answer = json!({
-        "tenant": tenant, "incarnation": incarnation,
-        "generation": index.generation(), "sequence": index.sequence(),
-        "durable": index.durable(), "horizon": index.horizon(),
-        "settings": index.settings(), "layers": layers,
-    });
-    format.print(&answer, format!("{head}\n\n{lines}"))
+    let text = if layers.is_empty() { header } else { format!("{header}\n\n{lines}") };
+    let mut answer = json!(root);
+    answer["sequence"] = json!(root.number);
+    answer["layers"] = json!(layers);
+    format.print(&answer, text)
 }
 
 fn rows(stratum: &Stratum) -> impl Iterator<Item = Row> {
     stratum.spans().map(|(pages, layer)| Row {
-        object: layer.object.to_string(),
+        object: layer.key(),
         kind: if stratum.kind() == StratumKind::Image { "image" } else { "delta" },
         first_page: *pages.start(),
         last_page: *pages.end(),
@@ -66,16 +58,11 @@ fn rows(stratum: &Stratum) -> impl Iterator<Item = Row> {
 }
 
 pub fn describe_root(root: &RootSummary) -> String {
-    let Some(incarnation) = root.incarnation else {
-        return describe_tombstone(&root.tenant, root.generation);
-    };
-    let head = fields([
-        ("tenant", format!("{} (incarnation {incarnation})", root.tenant)),
-        ("generation", format!("{} (sequence {})", root.generation, root.sequence)),
-        ("durable", root.durable.to_string()),
-        ("horizon", root.horizon.to_string()),
-    ]);
-    format!("{head}\n\n{}", describe_objects(root.chunks.iter().chain(&root.layers)))
+    let header = describe_header(
+        root,
+        format!("{} in the root, and {} chunks", root.layers.len(), root.chunks.len()),
+    );
+    format!("{header}\n\n{}", describe_objects(root.chunks.iter().chain(&root.layers)))
 }
 
 pub fn describe_objects<'a>(objects: impl IntoIterator<Item = &'a NamedObject>) -> String {
@@ -83,6 +70,33 @@ pub fn describe_objects<'a>(objects: impl IntoIterator<Item = &'a NamedObject>) 
     table(["SIZE", "OBJECT"], rows)
 }
 
-fn describe_tombstone(tenant: &TenantName, generation: Generation) -> String {
-    format!("tenant {tenant} was deleted in generation {generation}")
+fn describe_header(root: &RootSummary, layers: String) -> String {
+    let RootSummary { tenant, number, generation, .. } = root;
+    let header = match root.incarnation {
+        None => format!("tenant {tenant} was deleted in generation {generation} or before"),
+        Some(incarnation) => fields([
+            ("tenant", format!("{tenant} (incarnation {incarnation}, {})", root.state)),
+            ("index", format!("{number} ({})", keys::index(tenant, *number))),
+            ("generation", generation.to_string()),
+            ("version", root.version.to_string()),
+            ("durable", root.durable.to_string()),
+            ("horizon", root.horizon.to_string()),
+            ("layers", layers),
+        ]),
+    };
+    if root.retired.is_empty() {
+        return header;
+    }
+    let rows = root.retired.iter().map(|retired| {
+        let reason = match retired.reason {
+            RetiredFor::Deletion => "deletion",
+            RetiredFor::Restore => "restore",
+            RetiredFor::Backup => "backup",
+        };
+        let until =
+            UNIX_EPOCH + Duration::from_secs(retired.expires_seconds.min(LAST_PRINTABLE_SECOND));
+        let until = humantime::format_rfc3339_seconds(until).to_string();
+        [retired.number.to_string(), reason.into(), retired.durable.to_string(), until]
+    });
+    format!("{header}\n\n{}", table(["RETIRED INDEX", "BY", "DURABLE", "KEPT UNTIL"], rows))
 }

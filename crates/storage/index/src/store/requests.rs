@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt};
 use tidewell_types::TenantName;
 
 use super::bucket::{Body, Condition, Failure, Listed, UnfinishedUpload, Version};
@@ -12,6 +12,7 @@ use super::client::{Request, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
 use super::payload::Payload;
+use super::read::ReadError;
 use super::turns::REQUEST_BYTES;
 
 impl<'a> Request<'a> {
@@ -147,6 +148,24 @@ impl Store {
             }
             token = next;
         }
+    }
+
+    /// Every object under `prefix`, a page at a time.
+    pub(crate) fn list_pages(
+        &self,
+        tenant: &TenantName,
+        prefix: &str,
+    ) -> impl Stream<Item = Result<Vec<Listed>, ReadError>> {
+        let next_page = move |(after, more): (Option<String>, bool)| async move {
+            if !more {
+                return Ok(None);
+            }
+            let page = self.list_page(Some(tenant), prefix, after.as_deref(), Tries::Many).await;
+            let (page, more) = page.map_err(|why| ReadError::unavailable(prefix, why))?;
+            let last = page.last().map(|object| object.key.clone());
+            Ok(Some((page, (last, more))))
+        };
+        futures::stream::try_unfold((None, true), next_page)
     }
 
     /// Every object under `prefix`, in the order of their keys.

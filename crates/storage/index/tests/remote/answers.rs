@@ -5,15 +5,14 @@ use std::time::Duration;
 use tidewell_emulator::{Faults, aws_variables};
 use tidewell_index::testing::{self, TestBucket};
 use tidewell_index::{
-    Bucket, Checksums, Condition, Failure, IndexError, NameState, Payload, ProbeError, S3Bucket,
-    ScrubOptions, ScrubReport, Store, StoreOptions, Trial, census, delete_tenant, purge,
-    read_index, scrub,
+    Bucket, Checksums, Condition, Failure, IndexError, Payload, ProbeError, S3Bucket, ScrubOptions,
+    ScrubReport, Store, StoreOptions, Trial, list_names, read_index, scrub,
 };
-use tidewell_types::{Generation, Incarnation, ServerId};
+use tidewell_types::ServerId;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
-use crate::owner::{Owner, tenant};
+use crate::owner::{Owner, delete, tenant};
 use crate::s3::S3;
 use crate::transfer::noise;
 
@@ -184,7 +183,7 @@ async fn a_page_that_is_not_a_listing_is_not_an_empty_one() {
     // These are the first requests, so nothing is known of what the store's replies look like.
     assert_unsettled(s3.bucket(BUCKET).list_uploads("objects/", None).await);
     let options = StoreOptions { backoff_cap: Duration::ZERO, ..StoreOptions::new(1) };
-    assert_unsettled(census(&Store::new(s3.bucket(BUCKET), options)).await);
+    assert!(list_names(&Store::new(s3.bucket(BUCKET), options)).await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -251,11 +250,14 @@ async fn short_and_empty_pages_neither_end_a_listing_nor_stop_it() {
     assert_eq!((swept.objects, swept.uploads), (30, 30));
 
     plant().await;
-    let tombstone = delete_tenant(&owner.store, &tenant(), Incarnation(2), Generation(3)).await;
-    purge(&owner.store, &tombstone.unwrap()).await;
+    delete(&owner.store, 3, None).await.sweeper().sweep().await.unwrap();
     assert!(s3.control.list("objects/").await.unwrap().is_empty());
     for _ in 0..20 {
-        assert_eq!(census(&owner.store).await.unwrap(), [(tenant(), NameState::Purged)]);
+        assert_eq!(list_names(&owner.store).await.unwrap(), [tenant()]);
+        assert!(matches!(
+            read_index(&owner.store, &tenant()).await,
+            Err(IndexError::Deleted { .. })
+        ));
     }
 }
 
@@ -282,15 +284,17 @@ async fn the_keys_that_the_store_refuses_to_delete_are_told_from_the_rest() {
 async fn a_stray_key_that_is_no_path_fails_no_listing() {
     let s3 = S3::start(Faults::default()).await;
     let owner = Owner::attach(s3.store(BUCKET), 1).await;
-    for key in ["indexes//t", "indexes/../t", "indexes/t/", "indexes/<&>", "objects/t//1"] {
+    for key in
+        ["indexes//t", "indexes/../t", "indexes/t/", "indexes/<&>", "objects/t//1", "index/t//1"]
+    {
         s3.control.put(key, "not Tidewell's").await.unwrap();
     }
-    assert_eq!(census(&owner.store).await.unwrap(), [(tenant(), NameState::Living)]);
+    assert_eq!(list_names(&owner.store).await.unwrap(), [tenant()]);
     assert_eq!(owner.committer.sweeper().sweep().await.unwrap().objects, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_census_finds_the_names_that_have_objects_and_no_index() {
+async fn a_lookup_denies_no_name_that_has_objects_and_no_index() {
     let s3 = S3::start(Faults { short_page: 0.9, ..Faults::default() }).await;
     let names = Vec::from_iter((10..30).map(|number| format!("t{number}")));
     for key in names.iter().flat_map(|name| [0, 1].map(|it| format!("objects/{name}/1/1-{it}"))) {
@@ -299,9 +303,14 @@ async fn a_census_finds_the_names_that_have_objects_and_no_index() {
     for key in ["prod/objects/notes/todo.txt", "prod/objects/t15.txt", "prod/objects//t"] {
         s3.control.put(key, "stray").await.unwrap();
     }
-    let living =
-        Vec::from_iter(names.iter().map(|name| (name.parse().unwrap(), NameState::Living)));
-    assert_eq!(census(&s3.store("s3://tidewell/prod")).await.unwrap(), living);
+    let store = s3.store("s3://tidewell/prod");
+    let head = async |name: &str| {
+        tidewell_index::lookup(&store, &name.parse().unwrap(), &[]).await.unwrap().head
+    };
+    for name in &names {
+        assert!(head(name).await.unwrap_err().is_damage());
+    }
+    assert_eq!(head("notes").await, Ok(None));
 }
 
 /// The `TCP_USER_TIMEOUT` of this process's socket that is connected from `local` to `peer`.

@@ -2,27 +2,71 @@
 
 use std::sync::Arc;
 
-use tidewell_index::testing::{Kind, Logged, TestBucket, pretend_uploaded};
-use tidewell_index::{CommitError, Edit, Ownership, Rejection, check_owner, keys, read_index};
+use tidewell_index::testing::{Faults, Kind, Logged, TestBucket, pretend_uploaded};
+use tidewell_index::{
+    CommitError, Edit, MOST_INLINE_BYTES, Ownership, Priority, Rejection, Uploaded, read_index,
+};
 use tidewell_layer::Layer;
 use tidewell_types::{Generation, Lsn, Retention, TenantSettings};
 
-use crate::owner::{Owner, describe, hangs, keys_of, kinds, mark, stratum, tenant, until_caught};
+use crate::owner::{
+    Owner, alter_head, describe, hangs, keys_of, kinds, mark, stratum, tenant, until_caught,
+};
 
-const FENCED_BY_2: CommitError = CommitError::Fenced { stored: Generation(2), deleted: false };
+const FENCED_BY_2: CommitError = CommitError::Fenced { stored: Generation(2) };
 
 #[tokio::test(start_paused = true)]
-async fn a_small_tenant_attaches_in_six_requests_and_commits_in_two() {
+async fn rule_4_a_small_flush_is_durable_after_one_put_and_is_read_from_its_index() {
     let bucket = TestBucket::new(1);
-    Owner::attach(bucket.store(), 1).await.flush(200).await;
+    let mut owner = Owner::attach(bucket.store(), 1).await;
     bucket.take_log();
-    let mut owner = Owner::attach(bucket.store(), 2).await;
-    assert_eq!(
-        kinds(&bucket),
-        [Kind::List, Kind::Get, Kind::Put, Kind::Put, Kind::List, Kind::Put]
-    );
-    owner.commit(Edit::default()).await.unwrap();
-    assert_eq!(kinds(&bucket), [Kind::Put, Kind::Put]);
+    owner.commit(owner.plan_inline("some pages".into())).await.unwrap();
+    assert_eq!(kinds(&bucket), [Kind::Put]);
+    // This moves the reference into a chunk.
+    owner.flush(300).await;
+    let heir = Owner::attach(bucket.store(), 2).await;
+    let layer = heir.strata()[0].tiles()[0].layer.clone();
+    assert_eq!(layer.key(), "index/t/fffffffffffffffc");
+    assert_eq!(heir.store.read(&layer, 5..10, Priority::Reader).await.unwrap(), "pages");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_4_an_index_carries_only_one_layer_and_only_a_small_one() {
+    let mut owner = Owner::attach(TestBucket::new(1).store(), 1).await;
+    let mut two = owner.plan_inline("one".into());
+    two.uploaded.extend(owner.plan_inline("two".into()).uploaded);
+    assert_eq!(owner.commit(two).await.unwrap_err(), Rejection::TwoInlineLayers.into());
+    let large = vec![0; MOST_INLINE_BYTES as usize + 1];
+    for (described, given) in [(&large[..], &large[..]), (b"these bytes", b"other bytes")] {
+        let object = owner.committer.names().next();
+        let layer = describe(&object, described);
+        assert!(Uploaded::inline(object, layer, vec![given.to_vec().into()]).is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_3_a_409_settles_nothing() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    bucket.set_faults(Faults { conflict: 1.0, ..Faults::default() });
+    assert!(hangs(owner.flush_inline()).await);
+    bucket.set_faults(Faults::default());
+    assert_eq!(owner.committer.settle().await.unwrap().index().durable(), mark(10));
+    assert_eq!(bucket.head_of(&tenant()).number, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_3_a_retry_that_writes_a_deleted_number_again_only_repeats_what_was_inherited() {
+    let bucket = TestBucket::new(1);
+    let mut old = Owner::attach(bucket.store(), 1).await;
+    until_caught(&bucket.hold_replies(Logged::is_index_put), old.flush_inline()).await;
+    let mut new = Owner::attach(bucket.store(), 2).await;
+    new.merge(0, 10).await;
+    new.committer.sweeper().purge().await.unwrap();
+    assert_eq!(bucket.index_numbers(&tenant()), [1, 4, 5]);
+    assert_eq!(old.committer.settle().await.unwrap().index().durable(), mark(10));
+    assert_eq!(old.commit(Edit::default()).await.unwrap_err(), FENCED_BY_2);
+    assert_eq!(bucket.head_of(&tenant()).receipt(), new.receipt());
 }
 
 #[tokio::test(start_paused = true)]
@@ -37,12 +81,12 @@ async fn marks_and_settings_move_with_the_tenant() {
     owner.commit(edit).await.unwrap();
     let heir = Owner::attach(bucket.store(), 2).await;
     let index = heir.committer.index();
-    assert_eq!((index.settings(), index.sequence()), (settings, 2));
+    assert_eq!((index.settings(), index.number()), (settings, 4));
     assert_eq!(index.recent_marks(), (9..=40).map(|at| mark(at * 10)).collect::<Vec<_>>());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_commit_whose_reply_is_lost_is_recognised_after_the_412_of_its_retry() {
+async fn rule_3_a_commit_whose_reply_is_lost_is_recognised_after_the_412_of_its_retry() {
     let bucket = TestBucket::new(1);
     let mut owner = Owner::attach(bucket.store(), 1).await;
     let edit = owner.plan_flush(1).await;
@@ -51,13 +95,13 @@ async fn a_commit_whose_reply_is_lost_is_recognised_after_the_412_of_its_retry()
         bucket.hold_replies(move |_| first.swap(false, std::sync::atomic::Ordering::SeqCst));
     bucket.take_log();
     owner.commit(edit).await.unwrap();
-    assert_eq!(kinds(&bucket), [Kind::Put, Kind::Put, Kind::Get, Kind::Put]);
+    assert_eq!(kinds(&bucket), [Kind::Put, Kind::Put, Kind::Get]);
     owner.flush(1).await;
-    assert_eq!(read_index(&owner.store, &tenant()).await.unwrap().sequence(), 2);
+    assert_eq!(read_index(&owner.store, &tenant()).await.unwrap().number(), 4);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stalled_commit_of_a_replaced_owner_never_lands_and_is_never_confirmed() {
+async fn rule_3_a_stalled_commit_of_a_replaced_owner_never_lands_and_is_never_confirmed() {
     let bucket = TestBucket::new(1);
     let old_process = bucket.client();
     let mut old = Owner::attach(old_process.store(), 1).await;
@@ -77,7 +121,8 @@ async fn a_stalled_commit_of_a_replaced_owner_never_lands_and_is_never_confirmed
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_proposal_that_the_next_owner_inherited_is_reported_as_fenced_and_keeps_its_layers() {
+async fn rule_3_a_proposal_that_the_next_owner_inherited_is_reported_as_fenced_and_keeps_its_layers()
+ {
     let bucket = TestBucket::new(1);
     let old_process = bucket.client();
     let mut old = Owner::attach(old_process.store(), 1).await;
@@ -87,8 +132,8 @@ async fn a_proposal_that_the_next_owner_inherited_is_reported_as_fenced_and_keep
     assert_eq!(Owner::attach(bucket.store(), 2).await.durable(), 10);
 
     assert_eq!(old.committer.settle().await.unwrap_err(), FENCED_BY_2);
-    let ownership = check_owner(&old.store, old.committer.index()).await.unwrap();
-    assert_eq!(ownership, Ownership::Fenced { stored: Generation(2), deleted: false });
+    let ownership = old.committer.head_checker().check_head().await.unwrap();
+    assert_eq!(ownership, Ownership::Fenced { stored: Generation(2) });
     assert!(old.committer.sweeper().sweep().await.is_err());
     assert_eq!(bucket.dangling(), [""; 0]);
 }
@@ -109,7 +154,7 @@ async fn a_cancelled_commit_is_settled_by_the_next_which_reports_what_both_dropp
         }
         assert_eq!(owner.strata().len(), 4);
         assert_eq!(owner.commit(second).await.unwrap().layers().len(), 4);
-        assert_eq!((owner.strata().len(), owner.committer.index().sequence()), (2, 3));
+        assert_eq!((owner.strata().len(), owner.committer.index().number()), (2, 5));
     }
 }
 
@@ -210,17 +255,6 @@ async fn the_horizon_never_falls_not_even_after_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_owner_whose_index_has_vanished_does_not_write_it_back() {
-    let bucket = TestBucket::new(1);
-    let mut owner = Owner::attach(bucket.store(), 1).await;
-    bucket.lose("indexes/t");
-    assert!(matches!(owner.commit(Edit::default()).await, Err(CommitError::Corrupt(_))));
-    let ownership = check_owner(&owner.store, owner.committer.index()).await.unwrap();
-    assert!(matches!(ownership, Ownership::Corrupt(_)));
-    assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/1-0"]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_layer_of_an_impossible_size_is_neither_committed_nor_believed() {
     let bucket = TestBucket::new(1);
     let mut owner = Owner::attach(bucket.store(), 1).await;
@@ -235,13 +269,11 @@ async fn a_layer_of_an_impossible_size_is_neither_committed_nor_believed() {
     flush(1 << 37).await.unwrap();
 
     // The same index, as a writer without that check would have stored it.
-    let (key, size) = (keys::index(&tenant()), b"\x80\x80\x80\x80\x80\x04");
-    let mut root = bucket.object(&key).unwrap().to_vec();
-    let at = root.windows(size.len()).position(|field| field == size).unwrap();
-    root[at + size.len() - 1] = 0x7f;
-    let (content, checksum) = root.split_last_chunk_mut().unwrap();
-    *checksum = tidewell_layer::checksum(content).to_le_bytes();
-    bucket.plant(&key, root);
+    let size = b"\x80\x80\x80\x80\x80\x04";
+    alter_head(&bucket, |root| {
+        let at = root.windows(size.len()).position(|field| field == size).unwrap();
+        root[at + size.len() - 1] = 0x7f;
+    });
     let refusal = read_index(&bucket.store(), &tenant()).await.unwrap_err();
     assert!(refusal.to_string().contains("larger than any can be"), "{refusal}");
 }

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use tidewell_index::testing::{Faults, Kind, TestBucket, pretend_uploaded};
 use tidewell_index::{
     Checksums, CommitError, Edit, IndexError, Priority, ReadError, Rejection, Store, StoreOptions,
-    UploadError, Zone, delete_tenant, keys, read_heat, read_index, write_heat,
+    UploadError, Zone, read_heat, read_index, write_heat,
 };
 use tidewell_layer::{Layer, Namespace, ObjectName};
-use tidewell_types::{Generation, Incarnation, Malformed, PageNo};
+use tidewell_types::{Generation, Malformed, PageNo};
 
-use crate::owner::{Owner, describe, mark, stratum, tenant};
+use crate::owner::{Owner, delete, describe, mark, stratum, tenant};
 use crate::transfer::{noise, upload};
 
 fn garbles_uploads() -> Faults {
@@ -49,7 +49,7 @@ async fn no_kind_of_object_is_stored_garbled() {
         while write().await.is_err() {}
         assert_eq!(read_heat(&owner.store, namespace).await.unwrap().1.zones, zones);
 
-        delete_tenant(&owner.store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+        delete(&owner.store, 2, None).await;
         let tombstone = read_index(&owner.store, &tenant()).await;
         assert!(matches!(tombstone, Err(IndexError::Deleted { .. })), "{tombstone:?}");
     }
@@ -104,7 +104,7 @@ pub async fn read_start(
     layer: &Layer,
     body: &Bytes,
 ) -> Result<Result<(), Malformed>, ReadError> {
-    let fetch = || store.read(&layer.object, 0..10, Priority::Reader);
+    let fetch = || store.read(layer, 0..10, Priority::Reader);
     let check = |bytes: &Bytes| (*bytes == body[..10]).then_some(()).ok_or(Malformed("wrong"));
     store.read_checked(layer, Priority::Reader, fetch, check, |error| error).await
 }
@@ -129,8 +129,8 @@ async fn damage_is_found_among_garbled_replies_whether_or_not_the_store_reports_
         let bucket = TestBucket::new(seed);
         let (owner, body) = (Owner::attach(bucket.store(), 1).await, noise(100));
         let uploaded = upload(&owner.store, owner.committer.names().next(), &body).await.unwrap();
-        let whole = bucket.object(&keys::index(&tenant())).unwrap();
-        for key in [uploaded.layer().object.to_string(), keys::index(&tenant())] {
+        let whole = bucket.object(&bucket.head_key(&tenant())).unwrap();
+        for key in [uploaded.layer().object.to_string(), bucket.head_key(&tenant())] {
             let mut damaged = bucket.object(&key).unwrap().to_vec();
             damaged[5] ^= bits;
             bucket.plant(&key, damaged);
@@ -142,7 +142,7 @@ async fn damage_is_found_among_garbled_replies_whether_or_not_the_store_reports_
         let index = read_index(&owner.store, &tenant()).await;
         // The bit that is flipped in transit can be the very one that was damaged.
         bucket.set_faults(Faults::default());
-        bucket.plant(&keys::index(&tenant()), whole.to_vec());
+        bucket.plant(&bucket.head_key(&tenant()), whole.to_vec());
         let sound = read_index(&owner.store, &tenant()).await;
         let is_repaired = bits == 0b01 && format!("{index:?}") == format!("{sound:?}");
         assert!(
@@ -182,11 +182,29 @@ async fn an_edit_that_the_decoder_would_refuse_is_not_committed() {
     let mut owner = Owner::attach(bucket.store(), 1).await;
     // The format allows the layers of one chunk to come from 1,024 namespaces.
     let edit = wide_flush(&owner, 1025, |number, layer| {
-        let namespace = Arc::new(Namespace { tenant: tenant(), incarnation: Incarnation(number) });
+        let namespace = Arc::new(Namespace { tenant: tenant(), created: Generation(number) });
         let object = ObjectName { namespace, ..layer.object.clone() };
         Arc::new(Layer { object, ..Layer::clone(&layer) })
     });
     let refusal = owner.commit(edit).await.map(drop);
     assert!(matches!(refusal, Err(CommitError::Rejected(Rejection::Unreadable(_)))), "{refusal:?}");
     Owner::attach(bucket.store(), 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inline_layer_that_is_garbled_is_told_from_one_that_is_damaged() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let body = noise(100);
+    owner.commit(owner.plan_inline(body.clone())).await.unwrap();
+    let layer = owner.strata()[0].tiles()[0].layer.clone();
+    bucket.set_faults(garbles_every_get_alike());
+    let read = read_start(&owner.store, &layer, &body).await;
+    assert!(matches!(read, Err(ReadError::Unavailable { .. })), "{read:?}");
+
+    bucket.set_faults(Faults::default());
+    let mut damaged = bucket.object(&layer.key()).unwrap().to_vec();
+    damaged[5] ^= 1;
+    bucket.plant(&layer.key(), damaged);
+    assert_eq!(read_start(&owner.store, &layer, &body).await, Ok(Err(Malformed("wrong"))));
 }

@@ -4,11 +4,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidewell_index::testing::{Faults, Kind, TestBucket};
-use tidewell_index::{Bucket, DeleteError, delete_tenant, delete_unreadable, purge};
-use tidewell_types::{Generation, Incarnation};
+use tidewell_index::{AttachError, Bucket};
+use tidewell_types::Generation;
 use tokio::time::timeout;
 
-use crate::owner::{Owner, start_deleter, tenant, until_caught};
+use crate::owner::{Owner, delete, force, head, start_deleter, until_caught};
 use crate::transfer::{noise, upload};
 
 const AN_HOUR: Duration = Duration::from_secs(3600);
@@ -18,21 +18,19 @@ fn plant_layers(bucket: &TestBucket, generation: u64, count: u64) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_forced_deletion_finds_the_last_generation_without_listing_every_layer() {
+async fn the_highest_generation_among_the_objects_is_found_without_listing_every_layer() {
     let bucket = TestBucket::new(1);
     // The highest generation is neither the first nor the last in the order of keys.
-    for (generation, count) in [(1, 5000), (10, 5000), (12, 1), (2, 5000)] {
+    let highest = 12_000_000_000_000;
+    for (generation, count) in [(1, 5000), (10, 5000), (highest, 1), (2, 5000)] {
         plant_layers(&bucket, generation, count);
     }
-    let (store, tenant) = (bucket.store(), tenant());
-    let force = async |generation| {
-        let permission = async { Ok::<_, ()>(()) };
-        delete_unreadable(&store, &tenant, None, Generation(generation), permission).await.unwrap()
-    };
-    assert_eq!(force(12).await, Err(DeleteError::Superseded { stored: Generation(12) }));
+    head(&bucket, &[]).await.unwrap_err();
     let pages = bucket.take_log().iter().filter(|request| request.kind == Kind::List).count();
     assert!(pages <= 5, "{pages} pages for 4 generations");
-    force(13).await.unwrap();
+    let too_low = force(&bucket.store(), highest, &[]).await.err();
+    assert_eq!(too_low, Some(AttachError::Superseded { stored: Generation(highest) }));
+    force(&bucket.store(), highest + 1, &[]).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -40,13 +38,13 @@ async fn a_purge_that_is_always_cut_short_still_removes_everything() {
     let bucket = TestBucket::new(1);
     let store = Owner::attach(bucket.store(), 1).await.store;
     plant_layers(&bucket, 1, 5000);
-    let tombstone = delete_tenant(&store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    let sweeper = delete(&store, 2, None).await.sweeper();
     // The listing has 50 pages, and each purge has the time for 20 requests.
     bucket.set_faults(Faults { latency: Duration::from_millis(200), ..Faults::default() });
     for _ in 0..20 {
-        _ = timeout(Duration::from_secs(4), purge(&store, &tombstone)).await;
+        _ = timeout(Duration::from_secs(4), sweeper.purge()).await;
     }
-    assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/2-0", "indexes/t"]);
+    assert!(bucket.orphans().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -76,8 +74,8 @@ async fn a_purge_goes_past_a_key_that_cannot_be_deleted_and_ends_only_once_it_ca
     let store = Owner::attach(bucket.store(), 1).await.store;
     plant_layers(&bucket, 1, 2500);
     bucket.lock(&["objects/t/1/1-0"]);
-    let tombstone = delete_tenant(&store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
-    let mut purging = pin!(purge(&store, &tombstone));
+    let sweeper = delete(&store, 2, None).await.sweeper();
+    let mut purging = pin!(sweeper.purge());
     assert!(timeout(AN_HOUR, &mut purging).await.is_err());
     assert_eq!(bucket.orphans().len(), 1);
     bucket.lock(&[]);
@@ -107,9 +105,8 @@ async fn an_upload_that_cannot_be_aborted_holds_up_neither_a_sweep_nor_a_purge()
     assert_eq!((swept.objects, swept.uploads), (5, 0));
 
     plant_layers(&bucket, 1, 5);
-    let tombstone = delete_tenant(&owner.store, &tenant(), Incarnation(1), Generation(3)).await;
-    let tombstone = tombstone.unwrap();
-    let mut purging = pin!(purge(&owner.store, &tombstone));
+    let sweeper = delete(&owner.store, 3, None).await.sweeper();
+    let mut purging = pin!(sweeper.purge());
     assert!(timeout(AN_HOUR, &mut purging).await.is_err());
     assert_eq!(bucket.orphans(), ["objects/t/1/1-9"]);
     bucket.set_faults(Faults::default());

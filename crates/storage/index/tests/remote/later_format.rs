@@ -2,11 +2,10 @@
 
 use bytes::Bytes;
 use tidewell_index::testing::TestBucket;
-use tidewell_index::{Edit, Ownership, ScrubOptions, check_owner, delete_unreadable, scrub};
+use tidewell_index::{AttachError, Edit, Ownership, ScrubOptions, scrub};
 use tidewell_layer::checksum;
-use tidewell_types::Generation;
 
-use crate::owner::{Owner, describe, mark, stratum, tenant};
+use crate::owner::{Owner, alter_head, attach_with, describe, force, head, mark, stratum};
 
 async fn assert_only_unchecked(bucket: &std::sync::Arc<TestBucket>) {
     let deep = ScrubOptions { deep: true, tenant: None };
@@ -16,21 +15,16 @@ async fn assert_only_unchecked(bucket: &std::sync::Arc<TestBucket>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_index_of_a_later_version_or_kind_is_neither_damage_nor_deleted_by_force() {
-    for byte in [4, 5] {
+async fn an_index_with_a_later_version_flag_or_state_is_neither_damage_nor_replaced_by_force() {
+    for byte in [4, 6, 8] {
         let bucket = TestBucket::new(1);
         let Owner { store, committer } = Owner::attach(bucket.store(), 1).await;
-        let mut later = bucket.object("indexes/t").unwrap().to_vec();
-        later.truncate(later.len() - 4);
-        later[byte] = 9;
-        later.extend(checksum(&later).to_le_bytes());
-        bucket.plant("indexes/t", later.clone());
-
-        let allowed = async { Ok::<_, ()>(()) };
-        let deleted = delete_unreadable(&store, &tenant(), None, Generation(5), allowed).await;
-        assert!(deleted.unwrap().is_err());
-        assert_eq!(bucket.object("indexes/t").unwrap(), later);
-        let ownership = check_owner(&store, committer.index()).await;
+        alter_head(&bucket, |root| root[byte] = 64);
+        let keys = bucket.keys();
+        let forced = force(&store, 1000 * bucket.seconds(), &[]).await;
+        assert!(matches!(forced, Err(AttachError::Corrupt(later)) if !later.is_damage()));
+        assert_eq!(bucket.keys(), keys);
+        let ownership = committer.head_checker().check_head().await;
         assert!(matches!(ownership, Ok(Ownership::Fenced { .. })), "{ownership:?}");
         assert_only_unchecked(&bucket).await;
     }
@@ -50,4 +44,18 @@ async fn a_layer_of_a_later_version_is_not_damage() {
     let (add, marks) = (vec![stratum(0, 10, [layer])], vec![mark(10)]);
     owner.commit(Edit { uploaded, add, marks, ..Edit::default() }).await.unwrap();
     assert_only_unchecked(&bucket).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_awaits_the_upgrade_is_neither_denied_nor_created() {
+    for envelope in [b"TWIX\x01\x00", b"TWIX\x02\x00", b"TWIX\x03\x01"] {
+        let bucket = TestBucket::new(1);
+        bucket.plant("indexes/t", [&envelope[..], &checksum(envelope).to_le_bytes()].concat());
+        bucket.plant("objects/t/1/1-0", "a layer");
+        let refusal = head(&bucket, &[]).await.unwrap_err();
+        assert!(!refusal.is_damage() && refusal.to_string().contains("init --upgrade"));
+        assert!(attach_with(&bucket.store(), 9, &[]).await.is_err());
+        assert!(force(&bucket.store(), 1000 * bucket.seconds(), &[]).await.is_err());
+        assert_eq!(bucket.keys().len(), 2);
+    }
 }

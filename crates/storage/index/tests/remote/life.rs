@@ -1,12 +1,13 @@
 //! A tenant's whole life, under faults.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use tidewell_index::testing::{Faults, TestBucket};
-use tidewell_index::{CommitError, Edit, Priority, Store, delete_tenant, purge, read_index};
-use tidewell_types::{Generation, Incarnation, Lsn};
+use tidewell_index::{CommitError, Edit, Priority, Store, StoreOptions, read_index};
+use tidewell_types::Lsn;
 
-use crate::owner::{Owner, assert_tidy, start_deleter, tenant};
+use crate::owner::{Owner, assert_tidy, delete, start_deleter, tenant};
 
 /// Creates, fills, compacts, moves and deletes a tenant, checking the bucket at each turn.
 pub async fn live(store: Store, settle: impl Fn() + Send, is_tidy: impl Fn() -> bool + Send) {
@@ -33,7 +34,7 @@ pub async fn live(store: Store, settle: impl Fn() + Send, is_tidy: impl Fn() -> 
     assert_eq!((index.durable().lsn.0, index.horizon().0), (3000, 300));
     assert_eq!(index.map().layer_count(), 272);
     for layer in index.map().iter().take(5).map(|stratum| &stratum.tiles()[0].layer) {
-        let read = || store.read(&layer.object, 0..layer.bytes, Priority::Reader);
+        let read = || store.read(layer, 0..layer.bytes, Priority::Reader);
         let body = loop {
             if let Ok(body) = read().await {
                 break body;
@@ -41,8 +42,7 @@ pub async fn live(store: Store, settle: impl Fn() + Send, is_tidy: impl Fn() -> 
         };
         assert_eq!(body, layer.object.to_string());
     }
-    purge(&store, &delete_tenant(&store, &tenant(), Incarnation(1), Generation(3)).await.unwrap())
-        .await;
+    delete(&store, 3, None).await.sweeper().purge().await.unwrap();
     assert!(is_tidy());
 }
 
@@ -61,10 +61,7 @@ async fn a_tenant_lives_and_dies_under_faults_and_with_every_limit_at_one() {
             move || checked.orphans().is_empty() && checked.dangling().is_empty(),
         );
         tokio::spawn(life).await.unwrap();
-        assert_eq!(
-            bucket.plain_keys(),
-            ["floors/t/0-origin-0", "floors/t/3-0", "indexes/t", "probe"]
-        );
+        assert!(bucket.keys().iter().all(|key| !key.starts_with("objects/")));
     }
 }
 
@@ -72,9 +69,10 @@ async fn a_tenant_lives_and_dies_under_faults_and_with_every_limit_at_one() {
 async fn work(store: Store, durable: &AtomicU64, horizon: &AtomicU64) {
     let (deleter, _running) = start_deleter(&store);
     let mut owner = Owner::attach(store, 2).await;
-    for step in 0..5 {
+    for step in 0..6 {
         let edit = match step {
             0 => owner.plan_flush(2).await,
+            5 => owner.plan_inline("pages".into()),
             1 => owner.plan_merge(0, 50).await,
             2 => owner.plan_image(50).await,
             3 => owner.plan_image(2600).await,
@@ -139,6 +137,7 @@ async fn compete(store: Store, generation: u64, mut random: fastrand::Rng) -> (u
                     (0, Some(top), _) => owner.plan_merge(top.start().0, top.end().0).await,
                     (1, Some(top), _) => owner.plan_image(top.end().0).await,
                     (2, _, Some(image)) => owner.plan_collect(image.end().0),
+                    (3, ..) => owner.plan_inline("pages".into()),
                     _ => owner.plan_flush(1).await,
                 };
             drop(strata);
@@ -161,11 +160,16 @@ async fn competing_owners_that_all_delete_and_sweep_never_harm_the_index() {
         bucket.audit_every_write();
         let owners = (1..=4).map(|generation| {
             let (process, mut random) = (bucket.client(), random.fork());
-            let latency = std::time::Duration::from_millis(random.u64(2..40));
+            let latency = Duration::from_millis(random.u64(2..40));
             process.set_faults(Faults { latency, corrupt: 0.05, ..Faults::each(0.05) });
             async move {
                 tokio::time::sleep(latency * random.u32(..30 * generation as u32)).await;
-                compete(process.store(), generation, random).await
+                // Indexes must be deleted, and listings must time out, while the owners compete.
+                let options = StoreOptions {
+                    index_deletion_delay: Duration::from_millis(600),
+                    ..process.options()
+                };
+                compete(Store::new(process, options), generation, random).await
             }
         });
         let confirmed = futures::future::join_all(owners).await;

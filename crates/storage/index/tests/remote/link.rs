@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_index::testing::{Faults, Kind, TestBucket};
-use tidewell_index::{Edit, Expect, Priority, Store, StoreOptions, attach};
+use tidewell_index::testing::{Faults, Kind, TestBucket, create_tenant};
+use tidewell_index::{Edit, Priority, Store, StoreOptions};
 use tidewell_types::{Generation, TenantSettings};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,8 +17,9 @@ use crate::transfer::{noise, plant, upload};
 const AT_ONCE: Duration = Duration::from_millis(100);
 
 async fn create(store: &Store, tenant: usize) -> Owner {
-    let (tenant, expect) = (format!("t{tenant}"), Expect::first(TenantSettings::default()));
-    let committer = attach(store, &tenant.parse().unwrap(), Generation(1), expect).await.unwrap();
+    let tenant = format!("t{tenant}").parse().unwrap();
+    let committer =
+        create_tenant(store, &tenant, Generation(1), TenantSettings::default()).await.unwrap();
     Owner { store: store.clone(), committer }
 }
 

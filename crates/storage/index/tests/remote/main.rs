@@ -2,23 +2,22 @@
 
 mod answers;
 mod attach;
-mod census;
+mod changes;
 mod commit;
 mod deletion;
+mod head;
 mod integrity;
 mod large;
 mod later_format;
 mod life;
 mod link;
 mod map;
-mod origins;
+mod old_indexes;
 mod owner;
-mod restored;
 mod retention;
+mod revocations;
 mod rollback;
 mod s3;
 mod scrub;
-mod seals;
 mod sweep;
-mod tombstones;
 mod transfer;

@@ -80,7 +80,8 @@ async fn random_edits_and_moves_agree_with_a_plain_list() {
                 owner = Owner::attach(owner.store.clone(), step).await;
             }
             assert_same(owner.committer.index().map(), &model, &mut random);
-            let root = summarize_root(&bucket.object("indexes/t").unwrap()).unwrap();
+            let root =
+                summarize_root(&bucket.object(&bucket.head_key(&tenant())).unwrap()).unwrap();
             most_chunks = most_chunks.max(root.chunks.len());
         }
         deleter.drained().await;
@@ -110,7 +111,10 @@ async fn a_commit_costs_what_changed_and_a_tenant_that_shrinks_moves_back_into_i
     assert_eq!(chunks_written, 3);
     owner.image(304_000).await;
     owner.collect(304_000).await;
-    assert_eq!(summarize_root(&bucket.object("indexes/t").unwrap()).unwrap().chunks, []);
+    assert_eq!(
+        summarize_root(&bucket.object(&bucket.head_key(&tenant())).unwrap()).unwrap().chunks,
+        []
+    );
     assert_eq!(read_index(&owner.store, &tenant()).await.unwrap().map().layer_count(), 101);
 }
 
@@ -120,9 +124,9 @@ async fn samples() -> [Vec<u8>; 3] {
     let bucket = TestBucket::new(1);
     let mut owner = Owner::attach(bucket.store(), 1).await;
     owner.flush(1).await;
-    let small = bucket.object("indexes/t");
+    let small = bucket.object(&bucket.head_key(&tenant()));
     owner.flush(299).await;
-    [small, bucket.object("indexes/t"), bucket.object("objects/t/1/1-300.chunk")]
+    [small, bucket.object(&bucket.head_key(&tenant())), bucket.object("objects/t/1/1-300.chunk")]
         .map(|b| b.unwrap().to_vec())
 }
 

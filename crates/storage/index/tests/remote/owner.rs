@@ -6,11 +6,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_index::testing::{Hold, Kind, TestBucket};
 use tidewell_index::{
-    AttachError, CommitError, Committer, Deleter, Dropped, Edit, Expect, NewObject, Store, attach,
+    AttachError, AttachOptions, Attached, ChangeError, CommitError, Committer, Corruption,
+    DEFAULT_GRACE, Deleter, Dropped, Edit, Force, Header, Index, NewObject, Store, TenantChange,
+    Uploaded, Version, attach, lookup,
 };
 use tidewell_layer::{Layer, PageMask, Stratum, Tile};
-use tidewell_types::{Digest, Generation, Lsn, Mark, PageNo, TenantName, TenantSettings};
+use tidewell_types::{
+    Digest, Generation, IndexState, Lsn, Mark, PageNo, Receipt, TenantName, TenantSettings,
+};
 use tokio_util::sync::{CancellationToken, DropGuard};
+
+/// Long enough for superseded indexes to be deleted.
+pub const PAST_THE_DELAY: Duration = Duration::from_secs(140);
 
 pub fn tenant() -> TenantName {
     "t".parse().unwrap()
@@ -23,6 +30,7 @@ pub fn mark(lsn: u64) -> Mark {
 pub fn describe(object: &NewObject, body: &[u8]) -> Arc<Layer> {
     Arc::new(Layer {
         object: object.name().clone(),
+        place: Default::default(),
         id: object.id(),
         bytes: body.len() as u64,
         tail_bytes: 4,
@@ -43,10 +51,14 @@ pub struct Owner {
 
 impl Owner {
     /// Creates the tenant, or takes it over.
-    pub async fn try_attach(store: Store, generation: u64) -> Result<Owner, AttachError> {
-        let expect =
-            Expect::Create { settings: TenantSettings::default(), seen: Generation(generation) };
-        let committer = attach(&store, &tenant(), Generation(generation), expect).await?;
+    pub async fn try_attach(store: Store, generation: u64) -> Result<Owner, ChangeError> {
+        let attached = attach_with(&store, generation, &[]).await?;
+        let committer = match attached.header().state {
+            IndexState::Tombstone => {
+                attached.change(TenantChange::Create(TenantSettings::default()), None).await?
+            }
+            _ => attached.load().await?,
+        };
         Ok(Owner { store, committer })
     }
 
@@ -71,6 +83,28 @@ impl Owner {
         upload.push(body).await;
         edit.uploaded.push(upload.finish(layer.clone()).await.unwrap());
         layer
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        self.committer.index().header().receipt()
+    }
+
+    /// Appends ten positions, in an inline layer with these bytes, or with its name if they are empty.
+    pub fn plan_inline(&self, body: Bytes) -> Edit {
+        let object = self.committer.names().next();
+        let body = if body.is_empty() { object.name().to_string().into() } else { body };
+        let layer = describe(&object, &body);
+        let start = self.durable();
+        Edit {
+            uploaded: vec![Uploaded::inline(object, layer.clone(), vec![body]).unwrap()],
+            add: vec![stratum(start, start + 10, [layer])],
+            marks: vec![mark(start + 10)],
+            ..Edit::default()
+        }
+    }
+
+    pub async fn flush_inline(&mut self) -> Dropped {
+        self.commit(self.plan_inline(Bytes::new())).await.unwrap()
     }
 
     /// Appends so many delta strata, ten positions each.
@@ -132,6 +166,92 @@ impl Owner {
 
     pub async fn collect(&mut self, at: u64) -> Dropped {
         self.commit(self.plan_collect(at)).await.unwrap()
+    }
+}
+
+pub async fn attach_with(
+    store: &Store,
+    generation: u64,
+    receipts: &[Receipt],
+) -> Result<Attached, AttachError> {
+    attach(
+        store,
+        &tenant(),
+        Generation(generation),
+        AttachOptions { receipts, ..AttachOptions::default() },
+    )
+    .await
+}
+
+/// Attaches by force over the present head.
+pub async fn force(
+    store: &Store,
+    generation: u64,
+    receipts: &[Receipt],
+) -> Result<Attached, AttachError> {
+    let etag = lookup(store, &tenant(), receipts).await.unwrap().etag;
+    let force = Some(Force { etag: etag.as_deref() });
+    attach(
+        store,
+        &tenant(),
+        Generation(generation),
+        AttachOptions { receipts, force, ..AttachOptions::default() },
+    )
+    .await
+}
+
+pub async fn change(
+    store: &Store,
+    generation: u64,
+    change: TenantChange,
+) -> Result<Committer, ChangeError> {
+    attach_with(store, generation, &[]).await?.change(change, None).await
+}
+
+pub async fn delete(store: &Store, generation: u64, grace: Option<Duration>) -> Committer {
+    change(store, generation, TenantChange::Delete { grace }).await.unwrap()
+}
+
+pub fn restore_of(source: &Arc<TestBucket>, index: Index) -> TenantChange {
+    TenantChange::Restore {
+        store: source.store(),
+        index: Arc::new(index),
+        grace: Some(DEFAULT_GRACE),
+    }
+}
+
+/// Looks up a name that has been used.
+pub async fn head(bucket: &Arc<TestBucket>, receipts: &[Receipt]) -> Result<Header, Corruption> {
+    lookup(&bucket.store(), &tenant(), receipts).await.unwrap().head.map(Option::unwrap)
+}
+
+/// Alters the root of a head that has no inline layer, and gives it the right checksum again.
+pub fn alter_head(bucket: &TestBucket, alter: impl FnOnce(&mut [u8])) {
+    let key = bucket.head_key(&tenant());
+    let mut object = bucket.object(&key).unwrap().to_vec();
+    let (root, _length) = object.split_last_chunk_mut::<4>().unwrap();
+    let (content, checksum) = root.split_last_chunk_mut().unwrap();
+    alter(content);
+    *checksum = tidewell_layer::checksum(content).to_le_bytes();
+    bucket.plant(&key, object);
+}
+
+/// A copy of a bucket, as an operator would make it with the store's own tools.
+pub struct Backup(Vec<(String, (Version, Bytes))>);
+
+impl Backup {
+    pub fn of(bucket: &TestBucket) -> Backup {
+        Backup(bucket.keys().iter().map(|key| (key.clone(), bucket.version(key))).collect())
+    }
+
+    pub fn copy_over(&self, bucket: &TestBucket) {
+        self.0.iter().for_each(|(key, object)| bucket.restore(key, object.clone()));
+    }
+
+    /// Also deletes the keys that the backup lacks.
+    pub fn set_back(&self, bucket: &TestBucket) {
+        bucket.keys().iter().for_each(|key| bucket.lose(key));
+        self.copy_over(bucket);
     }
 }
 

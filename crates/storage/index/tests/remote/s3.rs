@@ -3,7 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "the emulator runs on real time")]
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tidewell_emulator::{Config, Control, Emulator, Faults, aws_variables};
 use tidewell_index::{
@@ -49,10 +49,14 @@ impl S3 {
 async fn a_tenant_lives_and_dies_under_a_prefix_of_a_faulty_store() {
     let s3 = S3::start(Faults { get_error: 0.1, put_error: 0.1, ..Faults::default() }).await;
     s3.control.put("objects/t/1/1-0", "outside the prefix").await.unwrap();
-    live(s3.store("s3://tidewell/a/b/"), || {}, || true).await;
+    let options =
+        StoreOptions { index_deletion_delay: Duration::from_secs(8), ..StoreOptions::new(1) };
+    live(Store::new(s3.bucket("s3://tidewell/a/b/"), options), || {}, || true).await;
     let keys: Vec<_> = s3.control.list("").await.unwrap().into_iter().map(|o| o.key).collect();
-    assert!(keys[0].starts_with("a/b/floors/t/0-origin-"));
-    assert_eq!(keys[1..], ["a/b/floors/t/3-0", "a/b/indexes/t", "a/b/probe", "objects/t/1/1-0"]);
+    let indexes = [10, 9, 7, 1]
+        .map(|number| format!("a/b/{}", tidewell_index::keys::index(&tenant(), number)));
+    assert_eq!(keys[..4], indexes);
+    assert_eq!(keys[4..], ["a/b/indexes/t", "a/b/probe", "objects/t/1/1-0"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -60,7 +64,7 @@ async fn a_large_layer_goes_up_in_parts_and_an_abandoned_one_is_swept() {
     let s3 = S3::start(Faults { put_error: 0.3, ..Faults::default() }).await;
     let (owner, body) = (Owner::attach(s3.store("s3://tidewell/p"), 1).await, noise(20 << 20));
     let uploaded = upload(&owner.store, owner.committer.names().next(), &body).await.unwrap();
-    let (object, end) = (&uploaded.layer().object, body.len() as u64);
+    let (object, end) = (uploaded.layer(), body.len() as u64);
     let mut download = owner.store.download(object, 0..end, Priority::Reader);
     assert!(download.next(body.len()).await.unwrap() == body);
     for range in [end - 1..end + 1, end..end + 1] {

@@ -2,13 +2,16 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use tidewell_index::testing::{Faults, Kind, Logged, TestBucket};
-use tidewell_index::{Edit, Finding, ScrubOptions, ScrubReport, scrub};
+use tidewell_index::{
+    DEFAULT_GRACE, Edit, Finding, ScrubOptions, ScrubReport, TenantChange, scrub,
+};
 use tidewell_layer::{LayerWriter, Version};
-use tidewell_types::{FloorSet, Generation, Lsn, PageNo, Record};
+use tidewell_types::{Lsn, PageNo, Record};
 
-use crate::owner::{Owner, mark, start_deleter, stratum, tenant, until_caught};
+use crate::owner::{Owner, delete, force, mark, start_deleter, stratum, tenant, until_caught};
 
 /// A tenant of four real layers, `objects/t/1/1-0` to `1-3`.
 async fn real_tenant(bucket: &Arc<TestBucket>) -> Owner {
@@ -55,27 +58,15 @@ async fn it_finds_missing_short_and_rotten_layers_lost_indexes_and_orphans_and_o
     bucket.plant("objects/u/1/1-0", "its index is lost");
     bucket.take_log();
     let (quick, deep) = (audit(&bucket, false).await, audit(&bucket, true).await);
-    assert_eq!(keys(&quick.damaged), ["indexes/u", "objects/t/1/1-0", "objects/t/1/1-1"]);
+    assert_eq!(keys(&quick.damaged), ["index/u/", "objects/t/1/1-0", "objects/t/1/1-1"]);
     assert_eq!(keys(&deep.damaged)[3..], ["objects/t/1/1-2"]);
     assert_eq!(quick.orphans.len(), 246);
     assert!(!bucket.take_log().iter().any(Logged::is_write));
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_finds_the_lost_index_of_a_tenant_without_layers() {
-    let bucket = TestBucket::new(1);
-    Owner::attach(bucket.store(), 1).await;
-    // An origin is written before the first index, so it alone shows no loss.
-    bucket.plant("floors/u/0-origin-1", "\n");
-    assert!(audit(&bucket, false).await.is_sound());
-
-    bucket.lose("indexes/t");
-    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_timeout_is_never_taken_for_a_missing_object() {
-    for key in ["indexes/t", "objects/t/", "objects/t/1/1-1"] {
+    for key in ["index/t/", "index/t/fffffffffffffffc", "objects/t/", "objects/t/1/1-1"] {
         let bucket = TestBucket::new(1);
         real_tenant(&bucket).await;
         let _unanswered = bucket.hold(move |request| request.key == key);
@@ -89,7 +80,7 @@ async fn a_timeout_is_never_taken_for_a_missing_object() {
 async fn a_layer_damaged_on_the_way_every_time_is_unchecked_and_not_damaged() {
     let bucket = TestBucket::new(1);
     real_tenant(&bucket).await;
-    let listing = bucket.hold(|request| request.key == "objects/t/");
+    let listing = bucket.hold(|request| request.key == "heat/t/");
     let mut auditing = pin!(audit(&bucket, true));
     until_caught(&listing, &mut auditing).await;
     bucket.set_faults(Faults { corrupt: 1.0, ..Faults::default() });
@@ -104,7 +95,13 @@ async fn layers_that_are_compacted_away_during_the_audit_are_not_missing() {
     let bucket = TestBucket::new(1);
     let mut owner = real_tenant(&bucket).await;
     let (deleter, _running) = start_deleter(&owner.store);
-    let listing = bucket.hold(|request| request.kind == Kind::List && request.key == "objects/t/");
+    // The first listing is for rule 10, and comes before the head is read.
+    let listings = AtomicU32::new(0);
+    let listing = bucket.hold(move |request| {
+        request.kind == Kind::List
+            && request.key == "objects/t/"
+            && listings.fetch_add(1, Ordering::SeqCst) > 0
+    });
     let mut auditing = pin!(audit(&bucket, false));
     until_caught(&listing, &mut auditing).await;
     deleter.enqueue(owner.merge(0, 40).await, |_| {}).done().await;
@@ -123,67 +120,37 @@ async fn stray_keys_are_not_lost_tenants_and_hide_none() {
 
     (0..250).for_each(|number| bucket.plant(&format!("objects/u/0-{number}.txt"), "stray"));
     bucket.plant("objects/u/1/1-0", "its index is lost");
-    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/u"]);
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["index/u/"]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_finds_an_index_that_has_gone_back_until_that_is_accepted() {
+async fn it_finds_a_tombstone_that_hides_a_later_tenant_until_force_has_given_that_up() {
     let bucket = TestBucket::new(1);
-    let mut owner = real_tenant(&bucket).await;
-    let earlier = bucket.object("indexes/t").unwrap();
-    owner.flush(1).await;
-    bucket.plant("indexes/t", earlier);
-    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+    delete(&bucket.store(), 1, None).await;
+    Owner::attach(bucket.store(), 2).await.flush(1).await;
+    (0..3).for_each(|_| bucket.lose(&bucket.head_key(&tenant())));
+    let report = audit(&bucket, false).await;
+    assert_eq!((keys(&report.damaged), report.orphans.len()), (vec!["index/t/"], 0));
 
-    owner.store.floors().expect(&tenant(), Generation(2), None);
-    Owner::attach(owner.store, 2).await;
-    assert!(audit(&bucket, true).await.is_sound());
-}
-
-#[tokio::test(start_paused = true)]
-async fn it_takes_no_commit_beside_it_for_a_rollback() {
-    let (bucket, options) = (TestBucket::new(1), ScrubOptions::default());
-    let (mut owner, auditor) = (real_tenant(&bucket).await, bucket.client());
-    let listing = auditor.hold(|it| it.key == "floors/t/");
-    let commit = async {
-        listing.caught(1).await;
-        owner.flush(1).await;
-        listing.release();
-    };
-    let store = auditor.store();
-    assert!(tokio::join!(scrub(&store, &options, |_, _| {}), commit).0.unwrap().is_sound());
-}
-
-#[tokio::test(start_paused = true)]
-async fn it_finds_a_tombstone_that_has_been_put_back_over_a_later_tenant() {
-    let bucket = TestBucket::new(1);
-    tidewell_index::fence_creations(
-        &bucket.store(),
-        &tenant(),
-        Generation(1),
-        &FloorSet::default(),
-    )
-    .await;
-    let tombstone = bucket.object("indexes/t").unwrap();
+    let attached = force(&bucket.store(), 1000 * bucket.seconds(), &[]).await.unwrap();
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), [bucket.head_key(&tenant())]);
+    attached.change(TenantChange::Delete { grace: None }, None).await.unwrap();
     assert!(audit(&bucket, false).await.is_sound());
-    Owner::attach(bucket.store(), 2).await.flush(1).await;
-    bucket.plant("indexes/t", tombstone);
-    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_does_not_call_such_a_tombstone_sound_if_the_markers_cannot_be_listed() {
+async fn it_checks_inline_layers_and_retired_indexes_and_calls_neither_orphans() {
     let bucket = TestBucket::new(1);
-    tidewell_index::fence_creations(
-        &bucket.store(),
-        &tenant(),
-        Generation(1),
-        &FloorSet::default(),
-    )
-    .await;
-    let tombstone = bucket.object("indexes/t").unwrap();
-    Owner::attach(bucket.store(), 2).await.flush(1).await;
-    bucket.plant("indexes/t", tombstone);
-    let _refusal = bucket.refuse(|request| request.key.starts_with("floors/"));
-    assert_eq!(keys(&audit(&bucket, false).await.unchecked), ["floors/", "floors/t/"]);
+    real_tenant(&bucket).await.flush_inline().await;
+    let inline = bucket.head_key(&tenant());
+    delete(&bucket.store(), 2, Some(DEFAULT_GRACE)).await;
+    // A creation that stopped after its name key has lost nothing.
+    bucket.plant("indexes/u", bucket.object("indexes/t").unwrap());
+    assert_eq!(
+        audit(&bucket, false).await,
+        ScrubReport { tombstones: 1, ..ScrubReport::default() }
+    );
+    bucket.lose(&inline);
+    bucket.lose("objects/t/1/1-0");
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), [&inline, "objects/t/1/1-0"]);
 }

@@ -4,17 +4,19 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use tidewell_index::testing::{Kind, Logged, TestBucket};
-use tidewell_index::{Store, StoreOptions, SweepError, Swept, delete_tenant};
-use tidewell_types::{Generation, Incarnation};
+use tidewell_index::{Store, StoreOptions, SweepError, Swept};
+use tidewell_types::Generation;
 
-use crate::owner::{Owner, assert_tidy, describe, hangs, start_deleter, tenant, until_caught};
+use crate::owner::{
+    Owner, alter_head, assert_tidy, delete, describe, hangs, start_deleter, until_caught,
+};
 
 async fn sweep(owner: &Owner) -> Swept {
     owner.committer.sweeper().sweep().await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upload_that_is_not_yet_committed_is_kept_however_old_until_it_is_abandoned() {
+async fn rule_8_an_upload_that_is_not_yet_committed_is_kept_however_old_until_it_is_abandoned() {
     let bucket = TestBucket::new(1);
     let mut owner = Owner::attach(bucket.store(), 1).await;
     let (kept, abandoned) = (owner.plan_flush(1).await, owner.plan_flush(1).await);
@@ -40,7 +42,7 @@ async fn the_outputs_of_an_unsettled_proposal_are_kept_even_after_its_committer_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sweep_that_is_overtaken_by_commits_or_by_a_new_owner_spares_all_they_add() {
+async fn rule_8_a_sweep_that_is_overtaken_by_commits_or_by_a_new_owner_spares_all_they_add() {
     let bucket = TestBucket::new(1);
     bucket.audit_every_write();
     let mut old = Owner::attach(bucket.store(), 1).await;
@@ -55,26 +57,30 @@ async fn a_sweep_that_is_overtaken_by_commits_or_by_a_new_owner_spares_all_they_
     held.release();
     assert_eq!(sweeping.await.unwrap().objects, 1);
     assert_tidy(&bucket);
-    let fenced = SweepError::Fenced { stored: Generation(2), deleted: false };
+    let fenced = SweepError::Fenced { stored: Generation(2) };
     assert_eq!(sweeper.sweep().await, Err(fenced));
 }
 
 #[tokio::test(start_paused = true)]
-async fn higher_generations_and_foreign_keys_are_left_alone_and_all_that_is_older_goes() {
+async fn rule_8_higher_generations_and_foreign_keys_are_left_alone_and_all_that_is_older_goes() {
     let bucket = TestBucket::new(1);
     Owner::attach(bucket.store(), 2).await;
-    delete_tenant(&bucket.store(), &tenant(), Incarnation(2), Generation(3)).await.unwrap();
+    delete(&bucket.store(), 3, None).await;
     Owner::attach(bucket.store(), 4).await;
     let owner = Owner::attach(bucket.store(), 6).await;
     let kept = ["t/4/10-0", "t/4/6-0", "t/4/7-0.chunk", "t/4/notes", "t/9/9-0", "t2/1/1-0"];
     let garbage = ["t/1/1-0", "t/1/2-5.chunk", "t/4/4-0", "t/4/5-9.chunk"];
     kept.iter().chain(&garbage).for_each(|key| bucket.plant(&format!("objects/{key}"), "xy"));
-    assert_eq!(sweep(&owner).await, Swept { objects: 4, bytes: 8, uploads: 0 });
+    assert_eq!(
+        sweep(&owner).await,
+        Swept { objects: 4, bytes: 8, uploads: 0, indexes: 0, left: 2 }
+    );
     assert_eq!(bucket.orphans(), kept.map(|key| format!("objects/{key}")));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_layer_that_a_local_reader_holds_outlives_sweeps_even_those_of_the_next_attachment() {
+async fn rule_8_a_layer_that_a_local_reader_holds_outlives_sweeps_even_those_of_the_next_attachment()
+ {
     let bucket = TestBucket::new(1);
     let store = bucket.store();
     Owner::attach(store.clone(), 1).await.flush(1).await;
@@ -121,16 +127,48 @@ async fn unfinished_uploads_are_aborted_unless_they_are_still_running() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn any_read_that_fails_aborts_the_sweep() {
-    for failing in [Kind::List, Kind::Get] {
+async fn rule_8_any_read_that_fails_aborts_the_sweep() {
+    for failing in
+        ["objects/t/", "index/t/", "heat/t/", "index/t/fffffffffffffffb", "objects/t/2/2-300.chunk"]
+    {
         let bucket = TestBucket::new(1);
-        let owner = Owner::attach(bucket.store(), 2).await;
+        Owner::attach(bucket.store(), 2).await.flush(300).await;
+        let sweeper =
+            delete(&bucket.store(), 3, Some(tidewell_index::DEFAULT_GRACE)).await.sweeper();
         bucket.plant("objects/t/1/1-0", "garbage");
-        let (_unanswered, sweeper) =
-            (bucket.hold(move |r| r.kind == failing), owner.committer.sweeper());
+        let _unanswered = bucket.hold(move |request| request.key == failing);
         let mut result = None;
         assert!(!hangs(async { result = Some(sweeper.sweep().await) }).await);
-        assert!(matches!(result, Some(Err(SweepError::Unavailable(_)))));
+        assert!(matches!(result, Some(Err(SweepError::Unavailable(_)))), "{failing}: {result:?}");
         assert_eq!(bucket.orphans().len(), 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_8_a_sweep_deletes_nothing_if_an_object_that_the_index_names_is_missing() {
+    for lost in [0, 1] {
+        let bucket = TestBucket::new(1);
+        let mut owner = Owner::attach(bucket.store(), 1).await;
+        owner.flush_inline().await;
+        owner.flush(1).await;
+        drop(owner.plan_flush(1).await);
+        let key = owner.strata()[lost].tiles()[0].layer.key();
+        bucket.lose(&key);
+        let swept = owner.committer.sweeper().sweep().await;
+        assert!(matches!(&swept, Err(SweepError::Corrupt(it)) if it.key == key), "{swept:?}");
+        assert_eq!(bucket.orphans().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_8_nothing_is_deleted_while_a_branch_may_borrow_it() {
+    const HAS_UNKNOWN_LISTS: u8 = 2;
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await.flush(2).await;
+    alter_head(&bucket, |root| root[6] |= HAS_UNKNOWN_LISTS);
+    let mut owner = Owner::attach(bucket.store(), 2).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    deleter.enqueue(owner.merge(0, 20).await, |_| {}).done().await;
+    delete(&bucket.store(), 3, None).await.sweeper().purge().await.unwrap();
+    assert_eq!(bucket.orphans().len(), 3);
 }

@@ -9,7 +9,7 @@ use tidewell_index::testing::{Faults, Kind, TestBucket};
 use tidewell_index::{
     NewObject, Priority, ProbeError, ReadError, Store, StoreOptions, UploadError, Uploaded, keys,
 };
-use tidewell_layer::ObjectName;
+use tidewell_layer::{Layer, LayerId};
 
 use crate::owner::{Owner, describe, kinds};
 
@@ -19,10 +19,18 @@ pub fn noise(bytes: usize) -> Bytes {
     noise.into()
 }
 
-pub fn plant(bucket: &TestBucket, tenant: &str, body: &Bytes) -> ObjectName {
+pub fn plant(bucket: &TestBucket, tenant: &str, body: &Bytes) -> Layer {
     let key = format!("objects/{tenant}/1/1-999999");
     bucket.plant(&key, body.clone());
-    keys::parse_object(&key).unwrap()
+    Layer {
+        object: keys::parse_object(&key).unwrap(),
+        place: Default::default(),
+        id: LayerId([0; 16]),
+        bytes: body.len() as u64,
+        tail_bytes: 0,
+        checksum: 0,
+        mask: Default::default(),
+    }
 }
 
 pub async fn upload(

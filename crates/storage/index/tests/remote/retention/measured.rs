@@ -135,7 +135,7 @@ async fn attachments_of_seconds_expire_nothing_early_and_commit_less_than_once_e
             tenant.restart().await;
         }
         assert!(tenant.horizon() > 0, "nothing has expired in attachments of {held_seconds} s");
-        let commits = tenant.owner.committer.index().sequence() - 301;
+        let commits = tenant.owner.committer.index().number() - 301;
         assert!(commits <= 150, "{commits} commits");
     }
 }
