@@ -121,7 +121,7 @@ async fn rule_3_a_stalled_commit_of_a_replaced_owner_never_lands_and_is_never_co
 }
 
 #[tokio::test(start_paused = true)]
-async fn rule_3_a_proposal_that_the_next_owner_inherited_is_reported_as_fenced_and_keeps_its_layers()
+async fn rule_3_a_proposal_that_the_next_owner_inherited_is_its_owners_last_and_keeps_its_layers()
  {
     let bucket = TestBucket::new(1);
     let old_process = bucket.client();
@@ -131,7 +131,8 @@ async fn rule_3_a_proposal_that_the_next_owner_inherited_is_reported_as_fenced_a
     lost.release();
     assert_eq!(Owner::attach(bucket.store(), 2).await.durable(), 10);
 
-    assert_eq!(old.committer.settle().await.unwrap_err(), FENCED_BY_2);
+    assert_eq!(old.committer.settle().await.unwrap().index().durable(), mark(10));
+    assert_eq!(old.commit(Edit::default()).await.unwrap_err(), FENCED_BY_2);
     let ownership = old.committer.head_checker().check_head().await.unwrap();
     assert_eq!(ownership, Ownership::Fenced { stored: Generation(2) });
     assert!(old.committer.sweeper().sweep().await.is_err());
@@ -216,7 +217,7 @@ async fn a_stratum_rewritten_with_the_same_ranges_drops_only_its_old_layer() {
     owner.flush(1).await;
     assert_eq!(keys_of(&owner.merge(0, 10).await), ["objects/t/1/1-0"]);
     let put_back = Edit { remove: owner.strata(), add: owner.strata(), ..Edit::default() };
-    assert!(owner.commit(put_back).await.unwrap().is_empty());
+    assert!(owner.commit(put_back).await.unwrap().layers().is_empty());
     let stored = read_index(&owner.store, &tenant()).await.unwrap();
     assert_eq!(stored.map().iter().next().unwrap().tiles()[0].layer.object.counter, 1);
 }

@@ -26,8 +26,8 @@ async fn the_highest_generation_among_the_objects_is_found_without_listing_every
         plant_layers(&bucket, generation, count);
     }
     head(&bucket, &[]).await.unwrap_err();
-    let pages = bucket.take_log().iter().filter(|request| request.kind == Kind::List).count();
-    assert!(pages <= 5, "{pages} pages for 4 generations");
+    let pages = bucket.take_log().iter().filter(|request| request.key == "objects/t/").count();
+    assert!(pages <= 4, "{pages} pages for 4 generations");
     let too_low = force(&bucket.store(), highest, &[]).await.err();
     assert_eq!(too_low, Some(AttachError::Superseded { stored: Generation(highest) }));
     force(&bucket.store(), highest + 1, &[]).await.unwrap();
@@ -79,7 +79,7 @@ async fn a_purge_goes_past_a_key_that_cannot_be_deleted_and_ends_only_once_it_ca
     assert!(timeout(AN_HOUR, &mut purging).await.is_err());
     assert_eq!(bucket.orphans().len(), 1);
     bucket.lock(&[]);
-    purging.await;
+    purging.await.unwrap();
     assert!(bucket.orphans().is_empty());
 }
 
@@ -110,7 +110,7 @@ async fn an_upload_that_cannot_be_aborted_holds_up_neither_a_sweep_nor_a_purge()
     assert!(timeout(AN_HOUR, &mut purging).await.is_err());
     assert_eq!(bucket.orphans(), ["objects/t/1/1-9"]);
     bucket.set_faults(Faults::default());
-    purging.await;
+    purging.await.unwrap();
     assert!(bucket.orphans().is_empty());
 }
 

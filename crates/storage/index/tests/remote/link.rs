@@ -34,9 +34,9 @@ async fn commits_and_readers_pass_any_number_of_hung_uploads_and_background_read
     for owner in &owners {
         let (store, new) = (store.clone(), owner.committer.names().next());
         bulk.spawn(async move {
-            let name = new.name().clone();
-            let mut download = store.download(&name, 0..1, Priority::Reader);
-            let (read, body) = (store.read(&name, 0..1, Priority::Background), noise(10));
+            let layer = describe(&new, b"");
+            let mut download = store.download(&layer, 0..1, Priority::Reader);
+            let (read, body) = (store.read(&layer, 0..1, Priority::Background), noise(10));
             drop(tokio::join!(upload(&store, new, &body), read, download.next(1)));
         });
     }

@@ -1,0 +1,5 @@
+//! Each model keeps its promises in every order, and each of its flaws is caught.
+
+mod ancestry;
+mod index;
+mod race;
