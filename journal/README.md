@@ -39,6 +39,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 ## The store and the disk
 
 - [One conditionally written index](one-conditional-index.md)
+- [Numbered indexes that are only ever created](numbered-indexes.md), which replaces it
 - [An index whose commits cost what changed](chunked-index.md)
 - [The store verifies every upload](upload-checksums.md)
 - [What the disk keeps](cache-policy.md)

@@ -11,7 +11,7 @@ Floors were compared by generation first, so 2-2 had reached 1-6. Markers were a
 
 ## The fix
 
-The leader applies that rule to the floors that it hears of ([rule F10](../docs/index-protocol.md#floor-markers), `placement/lineage.rs`). It remembers the lowest sequence number of each generation, so the alarm comes
+The leader applies that rule to the floors that it hears of ([rule F10](numbered-indexes.md#the-problem), `placement/lineage.rs`). It remembers the lowest sequence number of each generation, so the alarm comes
 even if the tenant has saved past the note meanwhile. The verdict is an ordinary floor above the tenant's generation, which is saved and ordered like any other and which earlier servers heed.
 An accepted rollback now begins an era of sequence numbers, so that no note of what it gave up raises a second alarm under a later leader.
 

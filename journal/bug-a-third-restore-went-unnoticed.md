@@ -14,7 +14,7 @@ The note's floor was of the earlier origin, and so void. In the second case the 
 ## The fix
 
 The acceptance takes the earlier tenant's generation above the time of the later origin, in milliseconds. A floor with such a generation was written after that origin had been made, so it now holds whatever its own origin
-([rule F7](../docs/index-protocol.md#floor-markers)). An acceptance whose request still waits is carried over a lookup.
+([rule F7](numbered-indexes.md#the-problem)). An acceptance whose request still waits is carried over a lookup.
 
 ## The test
 

@@ -11,7 +11,7 @@ The generations of both tenants began at 1, so the first one's root explained th
 
 ## The fix
 
-An attach that lists just one origin rewrites that key with a longer body, which marks the origin as *sole* ([rule F8](../docs/index-protocol.md#floor-markers)). No race can leave two sole origins, because origins are never deleted.
+An attach that lists just one origin rewrites that key with a longer body, which marks the origin as *sole* ([rule F8](numbered-indexes.md#the-problem)). No race can leave two sole origins, because origins are never deleted.
 Two therefore prove that the name was removed and that the keys of two tenants are mixed. The floor is then above both, so `accept-rollback` and `--force` work as after any other rollback, and `scrub` reports it.
 The proof needs no clock, no record and no note.
 

@@ -53,7 +53,7 @@ on real processes, with restarts and moves, expired nothing early, and no `lsn-a
 
 ## Attempts to break it
 
-An independent review could not make history expire early. On real processes, 4,000 idle tenants made 13 commits a second from the fifth minute after a restart. Each commit also writes a [floor marker](../docs/index-protocol.md#floor-markers).
+An independent review could not make history expire early. On real processes, 4,000 idle tenants made 13 commits a second from the fifth minute after a restart. Each commit also writes a [floor marker](numbered-indexes.md#the-problem).
 Two earlier versions were given a tenant with a new root, by a move, a forced move and a failover. They refused it and changed nothing, but it stayed unserved until it was moved back or they were upgraded.
 A root that they could read was not attempted: they reject any added bytes, and would expire history by the old rule.
 That short attachments measured nothing needed [another fix](bug-short-attachments-expired-nothing.md).

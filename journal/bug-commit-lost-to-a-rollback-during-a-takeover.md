@@ -11,7 +11,7 @@ The successor listed the markers once, and nothing kept the old owner from addin
 
 ## The fix
 
-The two now compete for one key ([rule F5](../docs/index-protocol.md#floor-markers)). A marker is written only if its key is free, and the successor writes a *seal* under the key of its predecessor's next marker before it
+The two now compete for one key ([rule F5](numbered-indexes.md#the-problem)). A marker is written only if its key is free, and the successor writes a *seal* under the key of its predecessor's next marker before it
 lists. If the marker wins, the listing shows the rollback. If the seal wins, the old owner is fenced and reports nothing. Without a rollback that key is never needed, since its commit cannot land.
 An attach may die between its PUT and its seal, so an attach that finds an unmarked root of a new generation seals after the newest marker first.
 

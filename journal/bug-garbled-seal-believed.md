@@ -6,7 +6,7 @@
 
 ## The cause
 
-An attach that finds the key of its [seal](../docs/index-protocol.md#floor-markers) taken reads the generation in it. That also happens with its own seal, when the reply to the PUT is lost.
+An attach that finds the key of its [seal](numbered-indexes.md#the-problem) taken reads the generation in it. That also happens with its own seal, when the reply to the PUT is lost.
 The body has no checksum, and one GET was believed. A digit that was garbled upwards cost the attach. Any other garbling was worse: the attach did not follow an earlier attach's seal to that attach's marker,
 or missed that a later one had superseded it. If the root had also been put back, that reopened [the race that seals close](bug-commit-lost-to-a-rollback-during-a-takeover.md).
 

@@ -11,7 +11,7 @@ A name's generations never repeat, because its index is never removed. Such a re
 
 ## The fix
 
-A creation gives a name that has none an *origin*: a random number in a key among its floor markers ([rule F6](../docs/index-protocol.md#floor-markers)). Every attach lists those anyway.
+A creation gives a name that has none an *origin*: a random number in a key among its floor markers ([rule F6](numbered-indexes.md#the-problem)). Every attach lists those anyway.
 A note has the origin beside each floor, and the leader passes it on with that floor. An attach that finds only other origins goes above the floor, and does not refuse the index.
 
 Each doubt is settled in favour of the alarm. A floor holds if the bucket has no origin for the name, or if a running server reported it. The origin outlasts deletions,

@@ -12,7 +12,7 @@ A new leader looked a tombstone up only if the name had no record. The old recor
 ## The fix
 
 The census already reads each tombstone that has objects. It now also reports that tombstone's generation. If the record says "deleted" and has not seen that generation, the leader has the name
-looked up and purged, just as it does when the record is lost. The lookup and the purge judge the index by [rule F9](../docs/index-protocol.md#floor-markers) as before.
+looked up and purged, just as it does when the record is lost. The lookup and the purge judge the index by [rule F9](numbered-indexes.md#the-problem) as before.
 
 Looking up every tombstone that has objects would have been simpler. But a restore that copies keys in any order can put a deleted tenant's layers back before its index, and a leader that started in between would have purged them although its records were good.
 

@@ -14,7 +14,7 @@ The leader never looked a name up if its record said "deleted" and the census li
 
 ## The fix
 
-A lookup follows [rule F9](../docs/index-protocol.md#floor-markers), and a name that is on record as deleted is looked up again in three cases:
+A lookup follows [rule F9](numbered-indexes.md#the-problem), and a name that is on record as deleted is looked up again in three cases:
 
 - The census finds objects under its tombstone, and that tombstone has gone back.
 - The leader has a floor that is above the tombstone, or hears of a later origin. A lookup that was under way when such a floor came is repeated.

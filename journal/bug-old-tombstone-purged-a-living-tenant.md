@@ -13,7 +13,7 @@ that it had gone back. An accepted rollback makes that false, since the tenant k
 
 ## The fix
 
-[Rule F9](../docs/index-protocol.md#floor-markers): a tombstone is judged as a root is, by floors, markers and the generations of objects. Orders to purge and to look up carry the floors.
+[Rule F9](numbered-indexes.md#the-problem): a tombstone is judged as a root is, by floors, markers and the generations of objects. Orders to purge and to look up carry the floors.
 A purge removes nothing under an index that has gone back, and judges the index again whenever it has had to wait for the store. It never removes an object whose generation is not below the tombstone's.
 
 Markers could not be held against a tombstone before, because accepting a rollback to one wrote nothing. It now writes a tombstone above all that was given up, as a forced deletion does.

@@ -12,7 +12,7 @@ An accepted rollback went above the sequence numbers of the markers in the bucke
 
 ## The fix
 
-An accepted rollback now begins an *era* of sequence numbers ([rule F10](../docs/index-protocol.md#floor-markers)), which is above B's. That was done for another bug, and cost nothing more here.
+An accepted rollback now begins an *era* of sequence numbers ([rule F10](numbered-indexes.md#the-problem)), which is above B's. That was done for another bug, and cost nothing more here.
 
 ## The test
 

@@ -14,7 +14,7 @@ layers beside an old index are also what a crash before a commit leaves. An atta
 ## The fix
 
 Each attach and commit is followed by a *floor marker*, an object whose key has the generation and the sequence number (`remote/src/markers.rs`, and
-[rules F1 to F4](../docs/index-protocol.md#floor-markers)). It is written after the commit is confirmed, so no crash can cause a false alarm. It is written before the
+[rules F1 to F4](numbered-indexes.md#the-problem)). It is written after the commit is confirmed, so no crash can cause a false alarm. It is written before the
 commit is reported, so no rollback of durable log can lack one. An attach lists the markers before and after its PUT, and takes its other floor anew for each read.
 
 For a restore that deletes the markers too, a server also notes its floors in its directory once a second, and its next run on the same bucket takes them in and reports them

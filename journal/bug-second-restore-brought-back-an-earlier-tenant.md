@@ -12,7 +12,7 @@ A floor of another origin could therefore be a late note of the first tenant, wh
 
 ## The fix
 
-An origin now has the time of its creation, and the latest origin of a name is reported, noted, recorded and ordered with its floors ([rule F7](../docs/index-protocol.md#floor-markers)). If the bucket has only
+An origin now has the time of its creation, and the latest origin of a name is reported, noted, recorded and ordered with its floors ([rule F7](numbered-indexes.md#the-problem)). If the bucket has only
 earlier ones, the floor is that time in milliseconds, taken as a generation. Forced deletions already use such generations. So `accept-rollback` and `--force` go above this floor as above any other, and write nothing new.
 
 The time is the store's, and is used only if the server's clock is within a minute of it. Origins are compared only if they are over two minutes apart. One wrong clock therefore cannot put them in the wrong order.

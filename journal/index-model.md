@@ -1,5 +1,8 @@
 # A model of the index protocol
 
+This was the model of the index that was overwritten in place. [Numbered indexes](numbered-indexes.md)
+replaced both.
+
 ## The problem
 
 The tests of `tidewell-remote` run competing owners under a few hundred seeds. That samples the

@@ -121,8 +121,7 @@ async fn rule_3_a_stalled_commit_of_a_replaced_owner_never_lands_and_is_never_co
 }
 
 #[tokio::test(start_paused = true)]
-async fn rule_3_a_proposal_that_the_next_owner_inherited_is_its_owners_last_and_keeps_its_layers()
- {
+async fn rule_3_a_proposal_that_the_next_owner_inherited_is_its_owners_last_and_keeps_its_layers() {
     let bucket = TestBucket::new(1);
     let old_process = bucket.client();
     let mut old = Owner::attach(old_process.store(), 1).await;

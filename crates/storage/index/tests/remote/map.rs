@@ -104,9 +104,9 @@ async fn a_commit_costs_what_changed_and_a_tenant_that_shrinks_moves_back_into_i
         bucket.take_log();
         owner.commit(edit).await.unwrap();
         let log = bucket.take_log();
-        assert!(log.len() <= 3 && log.iter().map(|request| request.bytes).sum::<u64>() < 64_000);
-        // The other two are the root and its floor marker.
-        chunks_written += log.len() - 2;
+        assert!(log.len() <= 2 && log.iter().map(|request| request.bytes).sum::<u64>() < 64_000);
+        // The other request writes the root.
+        chunks_written += log.len() - 1;
     }
     assert_eq!(chunks_written, 3);
     owner.image(304_000).await;

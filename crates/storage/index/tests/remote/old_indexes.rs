@@ -29,8 +29,11 @@ async fn rule_7_attach_indexes_outlast_a_purge_and_fence_every_former_owner() {
         assert_eq!(bucket.index_numbers(&tenant()), kept);
         for mut owner in owners {
             match owner.commit(Edit::default()).await.unwrap_err() {
-CommitError::Corrupt(_) => assert_eq!((has_a_break, owner.receipt().number + 1), (true, kept[39])),
-error => assert!(matches!(error, CommitError::Fenced { .. })), }
+                CommitError::Corrupt(_) => {
+                    assert_eq!((has_a_break, owner.receipt().number + 1), (true, kept[39]))
+                }
+                error => assert!(matches!(error, CommitError::Fenced { .. })),
+            }
         }
     }
 }
