@@ -18,8 +18,8 @@ const MOST_LOST_RACES: u32 = 3;
 pub(super) enum Setback {
     /// Its index did not fit. The leader has found no better place, so the next may take more room.
     NoRoom,
-    /// It found damage only after it had written its attach index. Those are never deleted, so the
-    /// next attach looks for the damage first.
+    /// It found a chunk damaged, after it had written its attach index. Those are never deleted, so
+    /// the next attach looks for the damage first.
     LateDamage,
 }
 
@@ -68,12 +68,7 @@ impl Host {
         self.receipts().record(header, if is_damaged { &[] } else { &slot.receipts });
         let replaced_released = attached.replaced_released();
         let outcome = Outcome::Attached { head: head_of(header), replaced_released };
-        // Loading refuses a damaged index, which only a forced change may follow.
-        let is_loaded = match is_damaged {
-            true => slot.force.is_none(),
-            false => slot.purpose == Purpose::Serve && header.state == IndexState::Live,
-        };
-        match is_loaded {
+        match slot.purpose == Purpose::Serve && header.state == IndexState::Live {
             true => Ok((Confirmed::Loaded(self.load(slot, attached).await?), outcome)),
             false => Ok((Confirmed::Waiting(attached), outcome)),
         }

@@ -126,9 +126,7 @@ impl Attachment {
             }
         };
         let attempt = async {
-            // A recent read of the revocations will do, so that many tenants can share one.
-            let since = time.checked_sub(SERVING_LEASE / 4).unwrap_or(time);
-            if let Err(setback) = self.restart_lease(since, Urgency::Awaited).await {
+            if let Err(setback) = self.restart_lease(shortly_before(time), Urgency::Awaited).await {
                 sleep(setback.retry_after()).await;
             }
         };
@@ -148,6 +146,7 @@ impl Attachment {
         if checks.lease_from.is_some_and(|sent| sent > since) {
             return Ok(());
         }
+        let since = since.max(shortly_before(Instant::now()));
         let read = context.revocations.read_from_store(&context.store, since).await;
         let read = read.map_err(|_| NotRestarted::Failed)?;
         checks.last_began = Some(self.check_head(permit).await.map_err(|_| NotRestarted::Failed)?);
@@ -195,4 +194,9 @@ impl Attachment {
             }
         }
     }
+}
+
+/// A read of the revocations that is this recent still earns most of a lease, so tenants share it.
+fn shortly_before(time: Instant) -> Instant {
+    time.checked_sub(SERVING_LEASE / 4).unwrap_or(time)
 }

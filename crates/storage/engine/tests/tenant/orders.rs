@@ -189,7 +189,7 @@ fn a_forced_change_that_was_cut_short_stays_corrupt_without_gathering_attach_ind
             let outcome = server.attach("a", generation, Purpose::Remove).await;
             assert!(matches!(outcome, Outcome::Blocked(Obstacle::Corrupt { .. })), "{outcome:?}");
         }
-        assert_eq!(server.bucket.index_numbers(&name("a")).len(), 4);
+        assert_eq!(server.bucket.index_numbers(&name("a")).len(), 3);
     });
 }
 
