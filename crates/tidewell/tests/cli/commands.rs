@@ -101,7 +101,17 @@ async fn a_tenant_lives_its_whole_life_by_commands() {
     assert_eq!(shell.json("status").await["tenants"], 1);
     assert!(shell.bytes("get a 7").await.starts_with(b"new\0"));
 
-    shell.text("tenant delete a").await;
+    assert!(
+        shell.text("tenant delete a").await.contains("tenant undelete a` brings it back at 20")
+    );
+    assert!(shell.text("tenant list --deleted").await.contains("\na "));
+    assert_eq!(shell.json("tenant undelete a").await["durable_lsn"], 20);
+    shell.fails("tenant restore a --from index:newest", "needs force").await;
+    shell.text("tenant restore a --from index:newest --force").await;
+    assert!(shell.bytes("get a 7").await.starts_with(b"new\0"));
+
+    shell.text("tenant delete a --purge").await;
+    shell.fails("tenant undelete a", "grace period").await;
     let store = Control::new(&cluster.url_of(Node::Emulator)).unwrap();
     eventually("it is purged", async || store.list("objects/a/").await.unwrap().is_empty()).await;
     shell.fails("tenant show a", "tidewell tenant list").await;

@@ -48,7 +48,7 @@ async fn a_layer_is_coloured_by_where_it_is_all_through_its_life() {
     browser.sees("#tenant .ingested", "10").await;
     assert_eq!(browser.evaluate("document.querySelector('.durable dd').innerText").await, "0");
 
-    let uploads = store.hold(Hold::before(Method::Put, "objects/")).await.unwrap();
+    let uploads = store.hold(Hold::before(Method::Put, "index/")).await.unwrap();
     let _flushing = shell.spawn("tenant flush shop");
     browser.sees(".layer.unsaved", "delta").await;
     store.release(uploads).await.unwrap();
@@ -57,18 +57,21 @@ async fn a_layer_is_coloured_by_where_it_is_all_through_its_life() {
 
     shell.text("tenant evict shop").await;
     browser.sees(".layer.remote", "delta").await;
-    let downloads = store.hold(Hold::before(Method::Get, "objects/")).await.unwrap();
+    let downloads = store.hold(Hold::before(Method::Get, "index/")).await.unwrap();
     let _reading = shell.spawn("get shop 1 --timeout 10m");
     browser.sees(".layer.fetching", "delta").await;
     store.release(downloads).await.unwrap();
     browser.sees(".layer.local", "delta").await;
 
+    // A layer of its own, since one inside an index is deleted only minutes after it is dropped.
+    shell.text("tenant compact shop").await;
+    write(&site, [10, 20], 0..4).await;
     let deletions = store.hold(Hold::before(Method::Delete, "objects/")).await.unwrap();
-    shell.text("tenant horizon shop 10").await;
+    shell.text("tenant horizon shop 20").await;
     let _compacting = shell.spawn("tenant compact shop");
     browser.sees(".layer.deleting", "").await;
     browser.sees(".layer.image", "image").await;
-    browser.sees("#tenant .horizon", "10").await;
+    browser.sees("#tenant .horizon", "20").await;
     browser.photograph("layers").await;
     store.release(deletions).await.unwrap();
     browser.sees("#legend", "being deleted 0 B").await;

@@ -15,7 +15,7 @@ const LOG: &str = r#"{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [
     {"page": 8, "kind": "add", "offset": 0, "value": 1}]}]}"#;
 
 /// Every operation, in an order in which each has the status shown.
-const TOUR: [(&str, &str, u16); 38] = [
+const TOUR: [(&str, &str, u16); 44] = [
     ("put /v1/tenants/{tenant}", r#"{"server": 0}"#, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 409),
@@ -39,7 +39,9 @@ const TOUR: [(&str, &str, u16); 38] = [
     ("get /v1/survey?text=s&server=0&by_load=true&skip=0&limit=9", "", 200),
     ("get /v1/survey/{tenant}", "", 200),
     ("post /v1/tenants/{tenant}/migrate", r#"{"server": 1}"#, 200),
-    ("post /v1/tenants/{tenant}/accept-rollback", "", 200),
+    ("get /v1/tenants/{tenant}/version", "", 200),
+    ("post /v1/tenants/{tenant}/restore?version=1", r#"{"from": "s3://vault"}"#, 409),
+    ("post /v1/tenants/{tenant}/restore", r#"{"from": "index:newest", "force": true}"#, 200),
     ("get /v1/leader", "", 200),
     ("get /v1/servers", "", 200),
     ("post /v1/servers/{server}/drain", "", 200),
@@ -49,6 +51,10 @@ const TOUR: [(&str, &str, u16); 38] = [
     ("delete /v1/servers/{server}", "", 200),
     ("delete /v1/tenants/{tenant}?incarnation=first", "", 400),
     ("delete /v1/tenants/{tenant}", "", 200),
+    ("get /v1/deleted-tenants", "", 200),
+    ("post /v1/tenants/{tenant}/undelete", r#"{"index": 1}"#, 404),
+    ("post /v1/tenants/{tenant}/undelete", "", 200),
+    ("delete /v1/tenants/{tenant}?purge=true", "", 200),
     ("get /v1/tenants/{tenant}", "", 404),
     ("get /v1/survey?limit=many", "", 400),
     ("get /healthz", "", 200),

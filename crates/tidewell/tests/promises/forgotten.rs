@@ -2,19 +2,19 @@
 //!
 //! Every server stands behind a relay, which keeps real calls back for the test to deliver.
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method as Verb, StatusCode, Uri};
 use bytes::Bytes;
-use tidewell_emulator::{Hold, Method};
+use tidewell_emulator::{Hold, HoldId, Method};
 use tidewell_local::Node;
 use tidewell_protocol::control::{
-    ATTACH_PATH, DELETE_PATH, DETACH_PATH, Detach, FORCE_DELETE_PATH,
+    ATTACH_PATH, Attach, COMMIT_PATH, DETACH_PATH, Detach, STOP_PATH,
 };
-use tidewell_protocol::http::{CreateTenant, Migrate, RouteAnswer};
+use tidewell_protocol::http::{CreateTenant, Migrate};
+use tidewell_protocol::survey::Survey;
 use tidewell_types::{ErrorCode, ServerId, TenantName};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -22,7 +22,6 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::backup::{back_up, confirmed_route, restore};
-use crate::no_room::make_unfit;
 use crate::rig::{A_MOMENT, PATIENCE, Rig, Subject, durable, eventually, refusal};
 
 /// A call that its sender takes for failed.
@@ -104,19 +103,31 @@ impl Site {
     }
 
     /// Damages a new tenant's index, and returns the order that a request to force it out causes.
-    async fn order_to_delete_by_force(&self) -> Late {
-        let (shop, client) = (self.rig.create("shop", 0).await, self.rig.new_client());
-        self.rig.store().put("indexes/shop", vec![7; 500]).await.unwrap();
-        self.delay(&[FORCE_DELETE_PATH]);
-        self.kept_from(FORCE_DELETE_PATH, client.force_delete_tenant(shop.tenant.name())).await
+    async fn order_to_delete_by_force(&self, path: &'static [&'static str]) -> Late {
+        let shop = self.rig.create("shop", 0).await;
+        self.rig.damage_head("shop").await;
+        self.delay(path);
+        self.kept_from(path[0], self.rig.new_client().force_delete_tenant(shop.tenant.name())).await
+    }
+
+    /// Has a deletion ordered, and keeps its tombstone's PUT in the store.
+    async fn hold_tombstone(&self, name: &TenantName) -> (Late, HoldId) {
+        self.delay(&[COMMIT_PATH]);
+        let late = self.kept_from(COMMIT_PATH, self.rig.new_client().delete_tenant(name)).await;
+        let sender = format!("server-{}", late.server);
+        let tombstone = Hold::before(Method::Put, "index/shop/").sent_by(sender);
+        (late, self.rig.store().hold(tombstone).await.unwrap())
     }
 
     /// With attaches kept back, each move raises the record's generation and not the index's.
     async fn move_on_record(&self, name: &TenantName, servers: &[u32]) {
         let client = self.rig.new_client();
         for server in servers.iter().copied().map(ServerId) {
-            let migrate = Migrate { server, force: false };
-            let is_there = async || client.list_tenants().await.unwrap()[0].server == server;
+            let migrate = Migrate { server, force: true };
+            let is_there = async || {
+                let survey = self.rig.cluster.get(Node::Controller, "/v1/survey").await.unwrap();
+                serde_json::from_str::<Survey>(&survey).unwrap().tenants[0].server == server
+            };
             tokio::select! {
                 moved = client.migrate(name, &migrate) => panic!("no attach, yet {moved:?}"),
                 () = eventually("the record changes", is_there) => {}
@@ -204,8 +215,8 @@ async fn a_detach_from_a_forgotten_term_leaves_no_tenant_unserved() {
 async fn a_deletion_from_a_forgotten_term_spares_the_next_tenant_of_the_name() {
     let site @ Site { rig, .. } = &Site::start().await;
     let name = rig.create("shop", 1).await.tenant.name().clone();
-    site.delay(&[DELETE_PATH]);
-    let late = site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(&name)).await;
+    site.delay(&[COMMIT_PATH]);
+    let late = site.kept_from(COMMIT_PATH, rig.new_client().delete_tenant(&name)).await;
 
     rig.cluster.pause(Node::Server(1)).await.unwrap();
     site.forget(1).await;
@@ -217,8 +228,8 @@ async fn a_deletion_from_a_forgotten_term_spares_the_next_tenant_of_the_name() {
 async fn a_deletion_from_a_forgotten_term_spares_its_own_tenant_once_a_route_is_confirmed() {
     let site @ Site { rig, .. } = &Site::start().await;
     let name = rig.create("shop", 1).await.tenant.name().clone();
-    site.delay(&[DELETE_PATH]);
-    let late = site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(&name)).await;
+    site.delay(&[COMMIT_PATH]);
+    let late = site.kept_from(COMMIT_PATH, rig.new_client().delete_tenant(&name)).await;
 
     rig.cluster.pause(Node::Server(1)).await.unwrap();
     site.forget(1).await;
@@ -228,7 +239,7 @@ async fn a_deletion_from_a_forgotten_term_spares_its_own_tenant_once_a_route_is_
 #[tokio::test]
 async fn a_deletion_of_what_is_not_created_yet_orders_nothing_that_could_outlive_its_term() {
     let site @ Site { rig, .. } = &Site::start().await;
-    site.delay(&[ATTACH_PATH, DELETE_PATH]);
+    site.delay(&[ATTACH_PATH, STOP_PATH, COMMIT_PATH]);
     let create = CreateTenant { server: Some(ServerId(1)), ..Default::default() };
     let name = "shop".parse().unwrap();
     let late = site.kept_from(ATTACH_PATH, rig.client.create_tenant(&name, &create)).await;
@@ -243,22 +254,23 @@ async fn a_deletion_of_what_is_not_created_yet_orders_nothing_that_could_outlive
 
 #[tokio::test]
 async fn a_deletion_from_a_forgotten_term_is_refused_by_a_server_that_has_joined_the_next() {
-    let site @ Site { rig, .. } = &Site::start().await;
-    let mut shop = rig.create("shop", 0).await;
-    site.delay(&[DELETE_PATH]);
-    let late =
-        site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(shop.tenant.name())).await;
+    for path in [&[STOP_PATH], &[COMMIT_PATH]] {
+        let site @ Site { rig, .. } = &Site::start().await;
+        let mut shop = rig.create("shop", 0).await;
+        site.delay(path);
+        let late =
+            site.kept_from(path[0], rig.new_client().delete_tenant(shop.tenant.name())).await;
 
-    site.forget(2).await;
-    shop.save_layered().await;
-    assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
-    // The next run counts its registrations from the start again.
-    rig.wipe(Node::Server(late.server)).await;
-    assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
-    shop.assert_exact().await;
+        site.forget(2).await;
+        shop.save_layered().await;
+        assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
+        rig.wipe(Node::Server(late.server)).await;
+        assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
+        shop.assert_exact().await;
 
-    // What the new term asks is done.
-    rig.client.delete_tenant(shop.tenant.name()).await.unwrap();
+        // What the new term asks is done.
+        rig.client.delete_tenant(shop.tenant.name()).await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -266,18 +278,14 @@ async fn a_deletion_from_a_forgotten_term_that_was_under_way_leaves_the_name_usa
     let site @ Site { rig, .. } = &Site::start().await;
     let old = rig.create("shop", 0).await;
     let name = old.tenant.name();
-    site.delay(&[DELETE_PATH]);
-    let late = site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(name)).await;
-    let tombstone = rig.store().hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
+    let (late, tombstone) = site.hold_tombstone(name).await;
     let (status, ()) = tokio::join!(late.deliver(), async {
         rig.store().wait_until_held(tombstone, 1).await.unwrap();
         site.forget_and_delay(2, &[ATTACH_PATH]).await;
         // Until the next attach, the tombstone may still land, so nobody vouches for a route.
         let route = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
         site.kept(ATTACH_PATH).await;
-        assert!(
-            reqwest::get(route).await.unwrap().json::<RouteAnswer>().await.unwrap().unconfirmed
-        );
+        assert_eq!(reqwest::get(route).await.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
         rig.store().release(tombstone).await.unwrap();
     });
     assert_eq!(status, StatusCode::OK);
@@ -295,11 +303,7 @@ async fn a_tombstone_from_a_forgotten_term_that_is_on_its_way_cannot_land_after_
     let site @ Site { rig, .. } = &Site::start().await;
     let mut shop = rig.create("shop", 1).await;
     shop.save_layered().await;
-    site.delay(&[DELETE_PATH]);
-    let late =
-        site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(shop.tenant.name())).await;
-    let tombstone = Hold::before(Method::Put, "indexes/shop").sent_by("server-1");
-    let tombstone = rig.store().hold(tombstone).await.unwrap();
+    let (late, tombstone) = site.hold_tombstone(shop.tenant.name()).await;
     tokio::join!(late.deliver(), async {
         rig.store().wait_until_held(tombstone, 1).await.unwrap();
         // Of two idle servers, the next leader gives the tenant to server 0.
@@ -315,68 +319,28 @@ async fn a_tombstone_from_a_forgotten_term_that_is_on_its_way_cannot_land_after_
 
 #[tokio::test]
 async fn a_forced_deletion_from_a_forgotten_term_spares_an_index_that_was_damaged_later() {
-    let site @ Site { rig, .. } = &Site::start().await;
-    let late = site.order_to_delete_by_force().await;
+    for path in [&[ATTACH_PATH], &[COMMIT_PATH]] {
+        let site @ Site { rig, .. } = &Site::start().await;
+        let late = site.order_to_delete_by_force(path).await;
 
-    site.forget(2).await;
-    let damaged = vec![8; 500];
-    rig.store().put("indexes/shop", damaged.clone()).await.unwrap();
-    assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
-    assert_eq!(rig.store().get("indexes/shop").await.unwrap().map(Vec::from), Some(damaged));
-}
-
-/// The order's first write lands only after the next leader has confirmed a route.
-#[tokio::test]
-async fn a_forced_deletion_for_want_of_room_spares_a_tenant_that_the_next_leader_has_confirmed() {
-    let site @ Site { rig, .. } = &Site::start().await;
-    let (mut shop, store, client) = (rig.create("shop", 0).await, rig.store(), rig.new_client());
-    shop.save(10).await;
-    rig.cluster.pause(Node::Server(0)).await.unwrap();
-    let sound = store.get("indexes/shop").await.unwrap().unwrap();
-    let reads = make_unfit(rig).await;
-    site.delay(&[FORCE_DELETE_PATH]);
-    let deleting = client.force_delete_tenant(shop.tenant.name());
-    let late = site.kept_from(FORCE_DELETE_PATH, deleting).await;
-    store.put("indexes/shop", sound).await.unwrap();
-    store.release(reads).await.unwrap();
-
-    rig.cluster.kill(Node::Controller).await;
-    // The next leader may hear from server 1 first, and have it attach the tenant.
-    let fence = Hold::before(Method::Put, "indexes/shop").sent_by("server-1").first(1);
-    let fence = store.hold(fence).await.unwrap();
-    tokio::join!(late.deliver(), async {
-        store.wait_until_held(fence, 1).await.unwrap();
-        rig.cluster.resume(Node::Server(0)).unwrap();
         site.forget(2).await;
-        confirmed_route(rig).await;
-        store.release(fence).await.unwrap();
-    });
-
-    rig.wipe(Node::Server(0)).await;
-    assert_eq!(durable(&shop.state().await), shop.tip);
-    shop.assert_exact().await;
+        let head = rig.head_key("shop").await;
+        rig.store().put(&head, vec![8; 500]).await.unwrap();
+        assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(rig.head_key("shop").await, head);
+    }
 }
 
 /// The server has heard of no later leader when the order comes, and so begins to carry it out.
 #[tokio::test]
-async fn a_forced_deletion_writes_nothing_unless_its_leader_outlasts_the_read_of_the_index() {
+async fn a_forced_attach_writes_nothing_over_another_head_than_it_names() {
     let site @ Site { rig, .. } = &Site::start().await;
-    let late = site.order_to_delete_by_force().await;
-    let read = Hold::before(Method::Get, "indexes/shop").sent_by(format!("server-{}", late.server));
-    let read = rig.store().hold(read).await.unwrap();
+    let late = site.order_to_delete_by_force(&[ATTACH_PATH]).await;
+    assert!(serde_json::from_slice::<Attach>(&late.body).unwrap().force.is_some());
     rig.cluster.kill(Node::Controller).await;
 
-    let (mut delivery, damaged) = (pin!(late.deliver()), vec![8; 500]);
-    let store = rig.store();
-    tokio::select! {
-        status = &mut delivery => panic!("{status} came before the index was read"),
-        held = store.wait_until_held(read, 1) => drop(held.unwrap()),
-    }
-    store.put("indexes/shop", damaged.clone()).await.unwrap();
-    store.release(read).await.unwrap();
-    timeout(5 * A_MOMENT, &mut delivery).await.expect_err("it did not wait for a leader");
-
-    site.forget(2).await;
-    assert_eq!(delivery.await, StatusCode::SERVICE_UNAVAILABLE);
-    assert_eq!(store.get("indexes/shop").await.unwrap().map(Vec::from), Some(damaged));
+    let head = rig.head_key("shop").await;
+    rig.store().put(&head, vec![8; 500]).await.unwrap();
+    assert_eq!(late.deliver().await, StatusCode::OK);
+    assert_eq!(rig.head_key("shop").await, head);
 }

@@ -88,7 +88,7 @@ async fn a_tenant_is_created_once_shown_and_deleted() {
     let curl = Curl::start(2).await;
     curl.refused("GET /v1/tenants/shop", "", 404, "no_such_tenant").await;
     curl.ok("PUT /v1/tenants/shop", r#"{"server": 1}"#).await;
-    assert!(curl.rig.store().get("indexes/shop").await.unwrap().is_some());
+    assert_eq!(curl.rig.store().list("index/shop/").await.unwrap().len(), 2);
     let empty = json!({"server": 1, "generation": 1, "digest": "0000000000000000",
         "ingested_lsn": 0, "durable_lsn": 0, "horizon_lsn": 0});
     assert_has(&curl.ok("GET /v1/tenants/shop", "").await, empty);
@@ -97,9 +97,9 @@ async fn a_tenant_is_created_once_shown_and_deleted() {
     curl.ok("POST /v1/tenants/shop/log", FIRST).await;
     let again = curl.ok("PUT /v1/tenants/shop", "").await;
     assert_has(&again, json!({"server": 1, "generation": 1, "ingested_lsn": 10}));
-    curl.ok("POST /v1/tenants/shop/flush", "").await;
+    curl.ok("POST /v1/tenants/shop/compact", "").await;
 
-    curl.ok("DELETE /v1/tenants/shop", "").await;
+    curl.ok("DELETE /v1/tenants/shop?purge=true", "").await;
     curl.refused("GET /v1/tenants/shop/pages/7?lsn=10", "", 404, "no_such_tenant").await;
     curl.refused("POST /v1/tenants/shop/log", FIRST, 404, "no_such_tenant").await;
     let store = curl.rig.store();

@@ -99,10 +99,8 @@ async fn late_settings_that_went_through_the_controller_do_not_undo_later_ones()
     watched.assert_late_copies_change_nothing().await;
 }
 
-/// An earlier version of the library sends this.
 #[tokio::test]
-#[should_panic(expected = "a late copy took effect")]
-async fn late_settings_without_a_ticket_do_not_undo_later_ones() {
+async fn late_settings_that_went_straight_to_the_owner_do_not_undo_later_ones() {
     let watched = Watched::start().await;
     let owner = watched.shop.tenant.route().await.unwrap().url;
     watched.curl(owner + "/v1/tenants/shop/settings?incarnation=1&generation=1").await;

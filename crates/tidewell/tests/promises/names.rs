@@ -4,17 +4,18 @@ use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_types::{ErrorCode, Lsn, Mark, PageNo};
 
-use crate::rig::{A_MOMENT, Rig, eventually, ingested, refusal};
+use crate::rig::{A_MOMENT, Rig, delete_indexes_soon, eventually, ingested, refusal};
 
 #[tokio::test]
 async fn a_name_that_is_used_again_starts_empty_and_the_old_objects_go() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::start_with(1, delete_indexes_soon).await;
     let (mut old, mut neighbour) = (rig.create("shop", 0).await, rig.create("shop2", 0).await);
     old.save_layered().await;
     neighbour.save(20).await;
     old.assert_exact().await;
     let line = old.owner().await;
-    rig.client.delete_tenant(old.tenant.name()).await.unwrap();
+    let layers = old.tenant.layers().await.unwrap();
+    rig.client.purge_tenant(old.tenant.name()).await.unwrap();
     assert_eq!(refusal(old.tenant.read_page(Lsn(1), PageNo(0)).await), ErrorCode::NoSuchTenant);
 
     let mut new = rig.create("shop", 0).await;
@@ -30,6 +31,9 @@ async fn a_name_that_is_used_again_starts_empty_and_the_old_objects_go() {
 
     let prefix = format!("objects/shop/{}/", line.route.incarnation);
     eventually("the purge", async || rig.store().list(&prefix).await.unwrap().is_empty()).await;
+    for layer in layers {
+        eventually(&layer, async || rig.store().get(&layer.object).await.unwrap().is_none()).await;
+    }
     rig.wipe(Node::Server(0)).await;
     new.assert_exact().await;
     neighbour.assert_exact().await;
@@ -40,7 +44,7 @@ async fn a_deleted_tenants_late_commit_does_not_reach_the_next_of_its_name() {
     let rig = Rig::start(2).await;
     let mut old = rig.create("shop", 0).await;
     old.save(20).await;
-    let commits = Hold::before(Method::Put, "indexes/").sent_by("server-0").first(1);
+    let commits = Hold::before(Method::Put, "index/").sent_by("server-0").first(1);
     let hold = rig.store().hold(commits).await.unwrap();
     let tip = old.append(20).await;
     _ = old.owner().await.waiting(A_MOMENT).flush(tip).await;

@@ -52,14 +52,12 @@ async fn a_full_server_keeps_its_tenants_through_a_restart_although_another_has_
     restart_full(2).await;
 }
 
-/// A client from before `index_memory` parses no state or status that has a fourth cause.
 #[tokio::test]
-async fn appends_that_are_held_for_indexes_have_a_cause_that_an_earlier_client_knows() {
+async fn appends_that_are_held_for_indexes_say_so() {
     let (rig, _servers) = restart_full(1).await;
     let throttled = async || rig.client.servers().await.unwrap().remove(0).status.throttled;
     eventually("the controller heard of it", async || !throttled().await.is_empty()).await;
     let state: Value = serde_json::from_str(&get(&rig, "/v1/tenants/t0").await).unwrap();
     let named = serde_json::to_value(&throttled().await[0]).unwrap();
-    assert_eq!([&state["throttled_by"], &named["cause"]], ["log_memory"; 2]);
-    assert_eq!([&state["held_for_indexes"], &named["held_for_indexes"]], [true; 2]);
+    assert_eq!([&state["throttled_by"], &named["cause"]], ["index_memory"; 2]);
 }
