@@ -98,6 +98,8 @@ pub struct Committer {
     /// Dropped by commits whose callers did not stay for the answer.
     unreported: Dropped,
     ended: Option<CommitError>,
+    /// Shows the deleter that the attachment has not ended.
+    alive: Arc<()>,
     tenure: Tenure,
     /// For the index.
     memory: Charge,
@@ -139,6 +141,7 @@ impl Committer {
             spent,
             unreported: Dropped::nothing(),
             ended: None,
+            alive: Arc::default(),
             tenure,
             memory,
         }
@@ -177,7 +180,8 @@ impl Committer {
     /// Finishes a commit whose future was dropped, if there is one, and proposes nothing new.
     pub async fn settle(&mut self) -> Result<Committed, CommitError> {
         self.settle_open().await?;
-        let dropped = std::mem::replace(&mut self.unreported, Dropped::nothing());
+        let mut dropped = std::mem::replace(&mut self.unreported, Dropped::nothing());
+        dropped.committer = Arc::downgrade(&self.alive);
         Ok(Committed { index: self.index.clone(), dropped })
     }
 

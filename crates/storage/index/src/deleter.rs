@@ -5,10 +5,11 @@
 //! nothing across a restart: what it did not get to is an orphan, and the sweep's to find.
 //!
 //! An index object waits for another two minutes, by rule 9. The old indexes of all tenants are then
-//! deleted together, a thousand to a request.
+//! deleted together, a thousand to a request. Those of an attachment that has ended meanwhile are left
+//! to its successor's sweep: if a rollback ended it, a forced restore will use their numbers again.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::HashSet;
@@ -42,8 +43,9 @@ struct Shared {
     has_arrived: Notify,
     /// Objects that nobody holds any more.
     released: KeyQueue<Arc<DropGuard>>,
-    /// Index objects that nobody holds any more, each with the time from which it may be deleted.
-    old_indexes: KeyQueue<Instant>,
+    /// Index objects that nobody holds any more, each with the time from which it may be deleted
+    /// and with [`Dropped::committer`].
+    old_indexes: KeyQueue<(Instant, Weak<()>)>,
     unfinished: Mutex<VecDeque<Deletion>>,
 }
 
@@ -76,6 +78,7 @@ impl<T> KeyQueue<T> {
 struct Pinned {
     layers: Vec<Arc<Layer>>,
     spared: HashSet<ObjectName>,
+    committer: Weak<()>,
     on_released: Box<dyn Fn(&Layer) + Send>,
     /// Its last clone goes when the last of the objects has, and that ends the [`Deletion`].
     done: Arc<DropGuard>,
@@ -127,12 +130,12 @@ impl Deleter {
             }
             unfinished.push_back(deletion.clone());
         }
-        let Dropped { layers, spared, unpinned } = dropped;
-        unpinned.into_iter().for_each(|key| self.release(key, &done));
+        let Dropped { layers, spared, unpinned, committer } = dropped;
+        unpinned.into_iter().for_each(|key| self.release(key, &committer, &done));
         self.0.released.has_keys.notify_one();
         if !layers.is_empty() {
             let on_released = Box::new(on_released);
-            self.0.arrived.lock().push(Pinned { layers, spared, on_released, done });
+            self.0.arrived.lock().push(Pinned { layers, spared, committer, on_released, done });
             self.0.has_arrived.notify_one();
         }
         deletion
@@ -179,14 +182,17 @@ impl Deleter {
         }
     }
 
-    async fn release_unpinned(&self, Pinned { layers, spared, on_released, done }: &mut Pinned) {
+    async fn release_unpinned(
+        &self,
+        Pinned { layers, spared, committer, on_released, done }: &mut Pinned,
+    ) {
         for (count, layer) in (1usize..).zip(std::mem::take(layers)) {
             // Unwrapping, unlike counting, cannot race with the upgrade of a weak reference.
             match Arc::try_unwrap(layer) {
                 Ok(layer) => {
                     on_released(&layer);
                     if !spared.contains(&layer.object) {
-                        self.release(layer.key(), done);
+                        self.release(layer.key(), committer, done);
                     }
                 }
                 Err(layer) => layers.push(layer),
@@ -197,11 +203,10 @@ impl Deleter {
         }
     }
 
-    fn release(&self, key: String, done: &Arc<DropGuard>) {
+    fn release(&self, key: String, committer: &Weak<()>, done: &Arc<DropGuard>) {
         if key.starts_with(keys::INDEXES) {
-            self.0
-                .old_indexes
-                .push(key, Instant::now() + self.0.store.options().index_deletion_delay);
+            let due = Instant::now() + self.0.store.options().index_deletion_delay;
+            self.0.old_indexes.push(key, (due, committer.clone()));
             self.0.old_indexes.has_keys.notify_one();
         } else {
             self.0.released.push(key, done.clone());
@@ -223,7 +228,7 @@ impl Deleter {
     async fn delete_old_indexes(&self) {
         let queue = &self.0.old_indexes;
         loop {
-            let first_due = queue.keys.lock().front().map(|&(_, due)| due);
+            let first_due = queue.keys.lock().front().map(|&(_, (due, _))| due);
             let Some(first_due) = first_due else {
                 queue.has_keys.notified().await;
                 continue;
@@ -232,7 +237,9 @@ impl Deleter {
             tokio::time::sleep_until(first_due + self.0.store.options().index_deletion_delay / 12)
                 .await;
             let now = Instant::now();
-            let (keys, _) = queue.take_batch(|&due| due <= now);
+            let (keys, entries) = queue.take_batch(|(due, _)| *due <= now);
+            let batch = keys.into_iter().zip(entries).filter(|(_, (_, it))| it.strong_count() > 0);
+            let keys = Vec::from_iter(batch.map(|(key, _)| key));
             self.0.store.delete(None, &keys).await;
         }
     }

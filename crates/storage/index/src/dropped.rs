@@ -16,11 +16,18 @@ pub struct Dropped {
     pub(crate) spared: HashSet<ObjectName>,
     /// The keys of chunks and of superseded indexes, which no reader holds.
     pub(crate) unpinned: Vec<String>,
+    /// Lives as long as the committer.
+    pub(crate) committer: Weak<()>,
 }
 
 impl Dropped {
     pub(crate) fn nothing() -> Dropped {
-        Dropped { layers: Vec::new(), spared: HashSet::default(), unpinned: Vec::new() }
+        Dropped {
+            layers: Vec::new(),
+            spared: HashSet::default(),
+            unpinned: Vec::new(),
+            committer: Weak::new(),
+        }
     }
 
     /// The layers among them.

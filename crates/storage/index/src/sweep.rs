@@ -25,7 +25,7 @@ use crate::index::{Header, Index};
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::ownership::Ownership;
-use crate::store::{Found, Listed, ReadError, Store, Tries, UnfinishedUpload};
+use crate::store::{Failure, Found, Listed, ReadError, Store, Tries, UnfinishedUpload};
 use crate::stored::Indexes;
 
 /// Sweeps one attachment's name. It never holds up a commit.
@@ -47,7 +47,7 @@ pub struct Swept {
     /// Superseded indexes.
     pub indexes: u64,
     /// The garbage that is still there: indexes that rule 9 keeps for now, layers that local readers
-    /// hold, and whatever the store refused to remove or to list.
+    /// hold, and whatever the store refused to remove or failed to list.
     pub left: u64,
 }
 
@@ -158,9 +158,13 @@ impl Sweeper {
         let tenant = self.indexes().tenant;
         let prefix = keys::objects_of(tenant);
         let uploads = self.store.list_uploads(Some(tenant), &prefix, Tries::Few).await;
-        uploads
+        match uploads
             .inspect_err(|why| tracing::warn!(%tenant, %why, "cannot list unfinished uploads"))
-            .ok()
+        {
+            // Repeating the purge would not help.
+            Err(Failure::Denied(_)) => Some(Vec::new()),
+            uploads => uploads.ok(),
+        }
     }
 
     /// The name's keys without those that the index names now, and one key that the index named

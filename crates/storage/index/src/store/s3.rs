@@ -420,7 +420,9 @@ impl S3Bucket {
         let client = client.ok_or_else(|| unsettled("there is no HTTP client"))?;
         let reply = client.execute(request).await.map_err(unsettled)?;
         if !reply.status().is_success() {
-            return Err(unsettled(format!("listing uploads gave {}", reply.status())));
+            let why = format!("listing uploads gave {}", reply.status());
+            let is_refusal = matches!(reply.status().as_u16(), 403 | 405 | 501);
+            return Err(if is_refusal { Failure::Denied(why) } else { unsettled(why) });
         }
         Ok(reply)
     }

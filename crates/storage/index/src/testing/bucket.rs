@@ -505,6 +505,9 @@ impl Bucket for TestBucket {
         prefix: &str,
         after: Option<&UnfinishedUpload>,
     ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {
+        if self.view.lock().faults.deny_upload_listings {
+            return Err(Failure::Denied("its policy forbids that".into()));
+        }
         let (request, prefix) = (logged(Kind::List, prefix, 0), prefix.to_owned());
         let after = after.cloned();
         self.serve(request, move |c| Ok(c.list_uploads(&prefix, after.as_ref()))).await

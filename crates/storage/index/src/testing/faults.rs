@@ -44,6 +44,8 @@ pub struct Faults {
     pub deny_deletes: bool,
     /// The store denies every request to abort an upload.
     pub deny_aborts: bool,
+    /// The store denies every request to list uploads.
+    pub deny_upload_listings: bool,
     /// There is no room for a write of more than 40 KB.
     pub nearly_full: bool,
     /// Every request takes this long, half before its effect and half after.

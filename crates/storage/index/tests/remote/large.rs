@@ -126,3 +126,13 @@ async fn a_batch_that_is_denied_as_a_whole_is_left_to_the_sweep() {
     bucket.set_faults(Faults::default());
     assert_eq!(owner.committer.sweeper().sweep().await.unwrap().objects, 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_ends_although_the_store_forbids_listing_uploads() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await.flush(2).await;
+    bucket.set_faults(Faults { deny_upload_listings: true, ..Faults::default() });
+    let sweeper = delete(&bucket.store(), 2, None).await.sweeper();
+    timeout(AN_HOUR, sweeper.purge()).await.unwrap().unwrap();
+    assert!(bucket.orphans().is_empty());
+}

@@ -11,7 +11,8 @@ use tidewell_index::{
 use tidewell_types::{Generation, IndexState, Receipt};
 
 use crate::owner::{
-    Backup, Owner, assert_tidy, attach_with, delete, force, head, restore_of, tenant, until_caught,
+    Backup, Owner, PAST_THE_DELAY, assert_tidy, attach_with, delete, force, head, restore_of,
+    start_deleter, tenant, until_caught,
 };
 
 /// Neither a lookup nor an attach accepts the name, and neither writes anything.
@@ -208,4 +209,26 @@ async fn rule_16_a_forced_change_is_refused_once_the_lost_objects_are_back() {
     let late = attach(&store, &tenant(), Generation(1000 * bucket.seconds()), options).await;
     assert_eq!(late.err(), Some(AttachError::HeadChanged));
     assert_eq!(head(&bucket, &receipts).await.unwrap().receipt(), receipts[0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_15_the_queued_deletions_of_a_lost_history_spare_the_numbers_that_a_restore_uses_again()
+ {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    owner.flush(1).await;
+    let backup = Backup::of(&bucket);
+    for _ in 0..5 {
+        deleter.enqueue(owner.flush(1).await, |_| {});
+    }
+    let lost = [owner.receipt()];
+    backup.set_back(&bucket);
+    drop(owner);
+
+    let attached = force(&bucket.store(), 1000 * bucket.seconds(), &lost).await.unwrap();
+    let newest = read_newest_undamaged(&bucket.store(), &tenant()).await.unwrap();
+    let restored = attached.change(restore_of(&bucket, newest), None).await.unwrap();
+    tokio::time::sleep(PAST_THE_DELAY).await;
+    head(&bucket, &[restored.index().header().receipt()]).await.unwrap();
 }
