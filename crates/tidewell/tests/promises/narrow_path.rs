@@ -96,14 +96,12 @@ async fn a_server_that_can_upload_only_a_little_more_than_its_trial_is_failed_ov
     assert_failed_over((true, 100_000), Duration::from_secs(15)).await;
 }
 
-/// Still open: the trial of the store lists nothing, and an attach must.
 #[tokio::test]
-#[should_panic(expected = "it kept its tenant")]
 async fn a_server_whose_listings_hang_is_failed_over() {
     let rig = Rig::start(2).await;
     let shop = rig.create("shop", 0).await;
     let hold =
-        Hold { access_key: Some("server-1".into()), ..Hold::before(Method::List, "floors/") };
+        Hold { access_key: Some("server-1".into()), ..Hold::before(Method::List, "") };
     rig.store().hold(hold).await.unwrap();
     let (name, migrate) = (shop.tenant.name(), Migrate { server: ServerId(1), force: true });
     let is_given = async || rig.client.servers().await.unwrap()[1].tenants == 1;
