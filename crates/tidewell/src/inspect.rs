@@ -43,17 +43,21 @@ pub async fn run(Args { object, store, versions, format }: Args) -> Result<()> {
         (None, _) => fs::read(&object)
             .with_context(|| format!("cannot read the file {object} (for a key, give --store)"))?,
     };
-    let root = summarize_root(&bytes);
-    let inline =
-        root.as_ref().ok().filter(|_| versions).and_then(|root| inline_layer(root, &bytes));
-    let as_layer = match layer::Summary::of(inline.unwrap_or(&bytes), versions) {
-        Ok(summary) => return format.print(&summary, summary.describe()),
+    let as_index = match summarize_root(&bytes) {
+        Ok(root) => {
+            let inline = inline_layer(&root, &bytes).map(|it| layer::Summary::of(it, versions));
+            let damaged = || format!("the inline layer of {object} is damaged");
+            return match inline.transpose().with_context(damaged)? {
+                Some(summary) if versions => format.print(&summary, summary.describe()),
+                _ => format.print(&root, index::describe_root(&root)),
+            };
+        }
         Err(why) => why,
     };
-    match (root, summarize_chunk(&bytes)) {
-        (Ok(root), _) => format.print(&root, index::describe_root(&root)),
+    match (layer::Summary::of(&bytes, versions), summarize_chunk(&bytes)) {
+        (Ok(summary), _) => format.print(&summary, summary.describe()),
         (_, Ok(layers)) => format.print(&layers, index::describe_objects(&layers)),
-        (Err(as_index), _) => {
+        (Err(as_layer), _) => {
             bail!("{object} is neither a whole layer ({as_layer}) nor an index ({as_index})")
         }
     }

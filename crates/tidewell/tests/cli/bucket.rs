@@ -41,7 +41,8 @@ async fn a_scrub_passes_orphans_and_fails_on_damage() {
     store.put(layer, bytes).await.unwrap();
     shell.text(&format!("scrub {STORE}")).await;
     assert!(shell.fails(&format!("scrub --deep {STORE}"), "damaged: 1").await.contains(layer));
-    shell.fails(&format!("inspect {layer} {STORE}"), "neither a whole layer").await;
+    shell.fails(&format!("inspect {layer} {STORE}"), "inline layer").await;
+    shell.fails(&format!("inspect objects/a/1/0-77 {STORE}"), "neither a whole layer").await;
 
     store.delete(layer).await.unwrap();
     assert!(shell.fails(&format!("scrub {STORE}"), "damaged: 1").await.contains(layer));
@@ -60,10 +61,18 @@ async fn a_layer_and_an_index_are_inspected_in_a_bucket_and_as_files() {
         let expected = json!([{"page": 7, "lsn": 10, "change": "patch 5 bytes at 3"}]);
         assert_eq!(answer["versions"], expected);
     }
-    for answer in inspect_both("indexes/a").await {
+    for object in
+        [format!("index/a {STORE}"), format!("indexes/a {STORE}"), file.display().to_string()]
+    {
+        let answer = shell.json(&format!("inspect {object}")).await;
         assert_eq!(answer["durable"]["lsn"], 10);
         assert!(answer["layers"].to_string().contains(layer));
     }
+    let root = shell.json(&format!("inspect {}", file.display())).await;
+    let layer_bytes = root["layers"][0]["bytes"].as_u64().unwrap() as usize;
+    fs::write(&file, &fs::read(&file).unwrap()[..layer_bytes]).unwrap();
+    let alone = shell.json(&format!("inspect --versions {}", file.display())).await;
+    assert_eq!(alone["versions"][0]["page"], 7);
     shell.fails(&format!("inspect indexes/b {STORE}"), "has no index").await;
     shell.fails("inspect indexes/a", "give --store").await;
 }
