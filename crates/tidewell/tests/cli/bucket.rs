@@ -15,6 +15,8 @@ async fn store_alone() -> (Site, Control, String) {
     let site = Site::new(1).await;
     site.shell.text("tenant create a").await;
     site.shell.text("append a --page 7 --offset 3 --patch hello --lsn 10").await;
+    // The layer is inline. A scrub has no receipts, so it misses a layer only if a later index names it.
+    site.shell.text("tenant horizon a 5").await;
     let layer = site.shell.json("tenant layers a").await[0]["object"].as_str().unwrap().to_owned();
     site.cluster.kill(Node::Server(0)).await;
     site.cluster.kill(Node::Controller).await;
