@@ -1,5 +1,8 @@
 # `lsn-at` cannot know a time that every clock gets wrong
 
+**Closed by [exact times](exact-times.md).** These histories now pass, in
+`crates/storage/engine/tests/tenant/times.rs`. This page describes the stamps that came before.
+
 This is given up. Each case below has two histories in which every server gets the same inputs, so it must give the same answer. No position is right in both. A refusal is never
 wrong, but in most cases one of the histories is everyday life with right clocks, so `lsn-at` would have to refuse nearly always. In two cases a refusal is possible, and was tried and
 rejected for its cost: an index that is copied back within a minute, and clocks that were far ahead.

@@ -194,7 +194,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A late reply set the store's clock back](bug-late-reply-set-the-clock-back.md)
 - [A slow reply hid that the store's clock had stepped back](bug-slow-reply-hid-a-step-back.md)
 - [An idle tenant whose attachments were all short expired nothing](bug-short-attachments-expired-nothing.md)
-- [`lsn-at` cannot know a time that every clock gets wrong](bug-lsn-at-cannot-know-the-time.md) (given up)
+- [`lsn-at` cannot know a time that every clock gets wrong](bug-lsn-at-cannot-know-the-time.md) (closed by [exact times](exact-times.md))
 - [A time's offset from UTC was dropped](bug-utc-offset-dropped.md)
 - [Log that was sent again waited a whole new period to be saved](bug-resent-log-was-saved-late.md)
 

@@ -13,6 +13,7 @@ use crate::model::{delta, image};
 use crate::server::{
     HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate, simulate_for,
 };
+use crate::upgrade::attach_old_tenant;
 
 const MS: Duration = Duration::from_millis(1);
 const DAY_SECONDS: i64 = 24 * 60 * 60;
@@ -313,6 +314,38 @@ fn a_wrong_time_erases_no_history_and_causes_refusals_only_until_its_entry_expir
         sleep(3 * 24 * HOUR).await;
         assert_eq!(dated.checked.tenant.progress().horizon, expiring);
         assert_eq!(dated.check(server.store.unix_ms()).await, Expected::At(dated.checked.tip()));
+    });
+}
+
+#[test]
+fn old_history_is_found_by_its_stamps_and_says_so_also_once_it_is_merged_with_dated_entries() {
+    simulate(async {
+        let mut server = Server::new(Setup::roomy());
+        let before_upgrade_ms = server.store.unix_ms() + 60_000;
+        step_clocks(&server, (DAY_SECONDS, DAY_SECONDS));
+        let checked = attach_old_tenant(&server).await;
+        let old_tip = checked.tip();
+        let mut dated = Dated { checked, entries: Vec::new(), created_ms: 0 };
+        let mut was_merged = false;
+        for round in 0..30 {
+            dated.append(&server, &[None], 0).await;
+            dated.checked.flush().await;
+            settle().await;
+            if round % 10 == 9 {
+                dated.fail_over(&mut server).await;
+            }
+            let index = dated.checked.tenant.index();
+            was_merged |= index.map().iter().any(|it| it.start() < old_tip && old_tip < it.end());
+            for asked in [before_upgrade_ms, dated.entries[0].1 - 1] {
+                let found = dated.checked.tenant.lsn_at(asked).await.unwrap();
+                assert_eq!((found.lsn, found.is_exact), (old_tip, false));
+            }
+            for &(lsn, unix_ms) in &dated.entries {
+                assert_eq!(dated.check(unix_ms).await, Expected::At(lsn));
+            }
+        }
+        assert!(was_merged);
+        assert_eq!(refusal(dated.checked.tenant.lsn_at(0).await), ErrorCode::BelowHorizon);
     });
 }
 
