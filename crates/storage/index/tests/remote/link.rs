@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_index::testing::{Faults, Kind, TestBucket};
-use tidewell_index::{Edit, Expect, Priority, Store, StoreOptions, attach};
+use tidewell_index::testing::{Faults, Kind, TestBucket, create_tenant};
+use tidewell_index::{Edit, Priority, Store, StoreOptions};
 use tidewell_types::{Generation, TenantSettings};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,8 +17,9 @@ use crate::transfer::{noise, plant, upload};
 const AT_ONCE: Duration = Duration::from_millis(100);
 
 async fn create(store: &Store, tenant: usize) -> Owner {
-    let (tenant, expect) = (format!("t{tenant}"), Expect::first(TenantSettings::default()));
-    let committer = attach(store, &tenant.parse().unwrap(), Generation(1), expect).await.unwrap();
+    let tenant = format!("t{tenant}").parse().unwrap();
+    let committer =
+        create_tenant(store, &tenant, Generation(1), TenantSettings::default()).await.unwrap();
     Owner { store: store.clone(), committer }
 }
 
@@ -33,9 +34,9 @@ async fn commits_and_readers_pass_any_number_of_hung_uploads_and_background_read
     for owner in &owners {
         let (store, new) = (store.clone(), owner.committer.names().next());
         bulk.spawn(async move {
-            let name = new.name().clone();
-            let mut download = store.download(&name, 0..1, Priority::Reader);
-            let (read, body) = (store.read(&name, 0..1, Priority::Background), noise(10));
+            let layer = describe(&new, b"");
+            let mut download = store.download(&layer, 0..1, Priority::Reader);
+            let (read, body) = (store.read(&layer, 0..1, Priority::Background), noise(10));
             drop(tokio::join!(upload(&store, new, &body), read, download.next(1)));
         });
     }
