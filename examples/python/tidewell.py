@@ -20,19 +20,16 @@ import ssl
 import struct
 import sys
 import time
-import urllib.error
-import urllib.request
-import zlib
+import urllib.parse
 from collections import namedtuple
 
+from checksums import encode_frame, receive_frame, request_headers, verify_answer
 from xxh3 import xxh3_64
 
 PAGE_BYTES = 8192
 MAX_APPEND_BYTES = 64 << 20
-GREETING = b"TIDEWELL" + struct.pack("<I", 1)
-READ, FLUSH, WATCH, TOKEN, CHECKED_APPEND, REFUSED = 0x02, 0x04, 0x05, 0x06, 0x07, 0xFF
-ACCEPT_CHECKSUMS, ANNOUNCE_APPEND, CHECKSUM = 0x0A, 0x0B, 0x84
-ANNOUNCEMENT_ID = 2**63 + 1
+GREETING = b"TIDEWELL" + struct.pack("<I", 2)
+READ, APPEND, FLUSH, WATCH, TOKEN, REFUSED = 0x02, 0x03, 0x04, 0x05, 0x06, 0xFF
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 SILENCE_SECONDS = WAIT_MS / 1000 + 10
@@ -172,17 +169,6 @@ class Tenant:
         self.socket.sendall(GREETING)
         if self._receive(len(GREETING)) != GREETING:
             raise ConnectionError("the server's greeting differs")
-        self.queries_sum = None  # It stays so if the server sends no checksums.
-        if not isinstance(stream, ssl.SSLSocket):  # TLS has checksums of its own.
-            self.socket.sendall(struct.pack("<IBQ", 9, ACCEPT_CHECKSUMS, 2**63))
-            length, kind, _ = struct.unpack("<IBQ", self._receive(13))
-            if (length, kind) == (25, CHECKSUM):
-                self._receive(16 + 13)  # The rest of it, and the pong.
-                self.queries_sum = 0
-            elif kind == REFUSED and length > 9:  # The server predates checksums.
-                self._receive(length - 9)
-            else:
-                raise ConnectionError("the answer was garbled in transit")
         # Buffers on a slow path may have held that request for longer than the timeout.
         grace = min(self.unanswered_bytes / SLOWEST_BYTES_PER_SECOND, self.patience)
         stream.settimeout(SILENCE_SECONDS + grace)
@@ -192,21 +178,13 @@ class Tenant:
             if not self.socket:
                 self._connect()
             self.last_id += 1
-            frames, counted = struct.pack("<IBQ", 9 + len(body), kind, self.last_id) + body, body
-            is_announced = kind == CHECKED_APPEND and self.queries_sum is not None
-            if is_announced:  # So that no other tenant ingests it, if its name is garbled.
-                counted = body[: 1 + body[0] + 16]
-                header = struct.pack("<IBQ", 9 + len(counted), ANNOUNCE_APPEND, ANNOUNCEMENT_ID)
-                frames = header + counted + frames
-            for start in range(0, len(frames), SEND_BYTES):
-                self.socket.sendall(frames[start : start + SEND_BYTES])
-            if is_announced and self._receive_response()[1] != ANNOUNCEMENT_ID:
-                raise ConnectionError("the answer is not the announcement's")
-            if kind != TOKEN and self.queries_sum is not None:
-                crc = zlib.crc32(counted)
-                self.queries_sum = (self.queries_sum + kind + self.last_id + crc) % 2**64
-            kind, answered, body = self._receive_response()
-            if answered not in (self.last_id, 0):  # With id 0, the server says why it is closing.
+            frame = encode_frame(kind, self.last_id, body)
+            for start in range(0, len(frame), SEND_BYTES):
+                self.socket.sendall(frame[start : start + SEND_BYTES])
+            kind, answered, body = receive_frame(self._receive)
+            if answered == 0:  # The server says why it is closing, such as for a garbled request.
+                raise ConnectionError(body[2:].decode())
+            if answered != self.last_id:
                 raise ConnectionError("the answer is another request's")
             return kind, body
         except BaseException as error:
@@ -215,41 +193,14 @@ class Tenant:
                 self.unanswered_bytes = len(body)
             raise
 
-    def _receive_response(self):
-        is_checked = self.queries_sum is not None
-        checksum = self._receive(29) if is_checked else None
-        header = self._receive(13)
-        length, kind, answered = struct.unpack("<IBQ", header)
-        start = struct.pack("<IBQI", 25, CHECKSUM, 0, length)
-        if kind == CHECKSUM or length < 9 or is_checked and not checksum.startswith(start):
-            raise ConnectionError("the answer was garbled in transit")
-        body = self._receive(length - 9)
-        sums = zlib.crc32(header + body), self.queries_sum
-        if is_checked and checksum != start + struct.pack("<IQ", *sums):
-            raise ConnectionError("the answer or the request was garbled in transit")
-        return kind, answered, body
-
     def _receive(self, count):
         data = self.stream.read(count)
         if len(data) < count:
             raise ConnectionError("the server closed the connection")
         return data
 
-    def _ask_for_route(self):
-        """A URL has no checksum, so an answer that is about another name is not believed."""
-        try:
-            route = self._http("GET", f"{self.url}/route")
-            if route["tenant"] == self.name:
-                return route
-        except Refused as error:
-            denied = str(error).partition("there is no tenant ")[2]
-            has_worked = error.code == "invalid" and self.route  # The same URL has been valid.
-            if denied in ("", self.name) and not has_worked:
-                raise
-        raise Refused("unavailable", "the lookup was garbled in transit")
-
     def _look_up(self):
-        route = self._ask_for_route()
+        route = self._http("GET", f"{self.url}/route")
         ours = self.route["incarnation"] if self.route else 0
         if route["incarnation"] != ours:  # Rule 3.
             if route.get("unconfirmed") or route["incarnation"] < ours:
@@ -261,18 +212,26 @@ class Tenant:
         self.route = route
 
     def _http(self, method, url):
-        try:
-            headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
-            request = urllib.request.Request(url, method=method, headers=headers)
-            # As in the binary protocol, no proxy stands between.
-            direct = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)
-            with urllib.request.build_opener(*direct).open(request, timeout=30) as response:
-                return json.load(response)
-        except urllib.error.HTTPError as error:
-            if error.code == 307:  # urllib follows only a GET.
-                return self._http(method, error.headers["Location"])
-            body = json.load(error)
-            raise Refused(body["code"], body["message"]) from None
+        """As in the binary protocol, no proxy stands between. A redirect gets CRCs of its own."""
+        scheme, host, path, query, _ = urllib.parse.urlsplit(url)
+        target = f"{path}?{query}" if query else path
+        headers = request_headers(method, target)
+        if self.token:
+            headers["Authorization"] = f"Bearer {self.token}"
+        if scheme == "https":
+            connection = http.client.HTTPSConnection(host, timeout=30, context=self.tls)
+        else:
+            connection = http.client.HTTPConnection(host, timeout=30)
+        with contextlib.closing(connection):
+            connection.request(method, target, headers=headers)
+            answer = connection.getresponse()
+            body = verify_answer(headers, answer.status, answer.headers, answer.read())
+        if answer.status == 307:
+            return self._http(method, urllib.parse.urljoin(url, answer.headers["Location"]))
+        body = json.loads(body)
+        if answer.status >= 400:
+            raise Refused(body["code"], body["message"])
+        return body
 
     def retry(self, attempt):
         """Rule 7. If the controller is down too, the route that we have is tried again."""
@@ -383,7 +342,7 @@ class Writer:
     def _send(self):
         while self.sent != self._last():
             end, entry = next(it for it in self.unsaved if it[0].lsn > self.sent.lsn)
-            self._ask(CHECKED_APPEND, struct.pack("<QQQ", *self.sent, end.digest) + entry)
+            self._ask(APPEND, struct.pack("<QQQ", *self.sent, end.digest) + entry)
 
     def _send_again(self):
         """Whether the server has the log after one more try. An earlier copy may be on its way yet."""

@@ -248,7 +248,7 @@ assert reader.read(writer.append(add(0, 0, 1)), 0)[0][0] == 1
 }
 
 #[tokio::test]
-async fn an_append_that_is_garbled_in_transit_is_sent_again() {
+async fn an_append_that_is_damaged_before_its_crc_is_computed_is_sent_again() {
     let script = r#"
 def garble_once(kind, body):
     del writer.tenant._exchange
@@ -283,7 +283,7 @@ writer.append(patch(7, 0, b"hello"))
 writer.flush()
 page = [b"hello".ljust(PAGE_BYTES, b"\0")]
 assert reader.read(1, 7) == page
-for side, offsets in ("stream", [*range(56), 8242]), ("socket", range(4, 54)):
+for side, offsets in ("stream", [*range(56), 8222]), ("socket", range(63)):
     for offset in offsets:
         garbler = Garbler(getattr(reader, side), offset)
         setattr(reader, side, garbler)
@@ -320,13 +320,14 @@ assert ours.marks().durable.lsn == 1
 #[tokio::test]
 async fn a_lookup_whose_url_is_garbled_is_made_again() {
     let script = r#"
-class Misspelling(Tenant):
-    def _http(self, method, url):
-        return super()._http(method, url.replace("/shop/", names.pop()) if names else url)
+def misspell(connection, data):
+    send(connection, data.replace(b"/shop/", names.pop().encode()) if names else data)
 
+names, send = [], http.client.HTTPConnection.send
+http.client.HTTPConnection.send = misspell
 Tenant(sys.argv[1], "shoq", create=True)
 names = ["/shoq/", "/shor/", "/shor/"]
-shop = Misspelling(sys.argv[1], "shop")
+shop = Tenant(sys.argv[1], "shop")
 assert shop.route["tenant"] == "shop" and not names
 names = ["/shoq/", "/shoP/", "/shor/"]
 shop.retry(shop._look_up)
@@ -336,6 +337,24 @@ try:
     sys.exit("a tenant that does not exist was found")
 except Refused as refusal:
     assert refusal.code == "no_such_tenant"
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn a_lookup_is_made_again_whichever_byte_of_its_route_is_garbled() {
+    let script = r#"
+def garble(answer):
+    body = bytearray(read(answer))
+    offsets.append(len(offsets))
+    if offsets[-1] < len(body):
+        body[offsets[-1]] ^= 1
+    return bytes(body)
+
+sound, offsets, read = reader.route, [], http.client.HTTPResponse.read
+http.client.HTTPResponse.read = garble
+assert Tenant(sys.argv[1], "shop").route == sound
+assert offsets[-1] == len(json.dumps(sound, separators=",:"))
 "#;
     assert_passes(script).await;
 }
@@ -380,7 +399,7 @@ assert writer.append(add(0, 0, 1)) == 1
 async fn acknowledged_log_is_kept_however_often_its_resending_is_malformed() {
     let script = r#"
 def cut_short(kind, body):
-    return Tenant._exchange(writer.tenant, kind, body[:-1] if kind == CHECKED_APPEND else body)
+    return Tenant._exchange(writer.tenant, kind, body[:-1] if kind == APPEND else body)
 
 writer.append(add(0, 0, 1))
 writer.sent = writer.durable  # As if the server had lost it.
@@ -447,7 +466,7 @@ def hold_then_cut_short(kind, body):
     if not held:
         held.extend([kind, body])
         raise ConnectionError()
-    return Tenant._exchange(writer.tenant, kind, body[:-1] if kind == CHECKED_APPEND else body)
+    return Tenant._exchange(writer.tenant, kind, body[:-1] if kind == APPEND else body)
 
 writer.tenant._exchange = hold_then_cut_short
 for _ in range(2):
@@ -472,7 +491,7 @@ def hold_then_cut_short(kind, body):
         raise ConnectionError()
     return Tenant._exchange(writer.tenant, kind, body[:-1] if kind in garbled else body)
 
-cases = [(True, (CHECKED_APPEND, WATCH, FLUSH)), (False, (CHECKED_APPEND,))]
+cases = [(True, (APPEND, WATCH, FLUSH)), (False, (APPEND,))]
 for done, (arrives_at_once, garbled) in enumerate(cases):
     held, writer.tenant._exchange = [], hold_then_cut_short
     raises(Refused, writer.append, add(0, 0, 1), patch(1, 8190, b"ab"), image(2, bytes(8192)))

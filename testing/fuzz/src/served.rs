@@ -35,17 +35,17 @@ static WRITER: LazyLock<Token> = LazyLock::new(|| token::issue(Scope::Write(buck
 /// What a client sends after its greeting and its token for `t`.
 pub const BINARY_PORT: Target = Target {
     name: "binary",
-    run: |stream| intrude(async |cluster| converse(cluster, stream).await),
+    run: |stream| intrude(async |cluster| converse(cluster, &wire::with_right_crcs(stream)).await),
     seeds: || {
         let frames: Vec<_> = wire::requests("t").iter().map(wire::encode_request).collect();
         let (small, large) = frames.split_at(frames.len() - 1);
         let prying: Vec<_> = wire::requests(BYSTANDER).iter().map(wire::encode_request).collect();
-        let accept_packed = wire::encode_request(&Request::AcceptPackedPages);
+        let packed_read = wire::encode_packed_read("t");
         vec![
             small.concat(),
             [&large[0][..], &small[2]].concat(),
             [&small[1..2], &prying[1..5]].concat().concat(),
-            [&accept_packed[..], &small[1], &small[2], &small[2]].concat(),
+            [&small[1][..], &packed_read, &packed_read].concat(),
         ]
     },
 };

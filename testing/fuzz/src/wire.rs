@@ -6,8 +6,9 @@
 use std::fmt::Debug;
 
 use bytes::{Bytes, BytesMut};
-use tidewell_protocol::checksums::{Checksummer, Verifier};
-use tidewell_protocol::wire::{Frame, Marks, Operation, Pages, Request, Response, Target as To};
+use tidewell_protocol::wire::{
+    Frame, FrameDecoder, Header, Marks, Operation, Pages, Request, Response, Target as To,
+};
 use tidewell_types::{
     Change, Entry, Error, Generation, Incarnation, Lsn, Malformed, Mark, PAGE_BYTES,
     PackedPageWriter, PageNo, Record, Redo, SyntheticRedo, pack, pack_quickly, packed_page_bytes,
@@ -16,60 +17,36 @@ use tidewell_types::{
 
 use crate::Target;
 
-/// The id of a watch that the server has not received.
-const UNCONFIRMED_ID: u64 = 3;
-
 pub const REQUESTS: Target = Target {
     name: "requests",
     run: |stream| decode_all(stream, Request::decode, encode_request, redo),
     seeds: || {
         let token = Request::Token("a.b-c.d_e".parse().unwrap());
-        requests("t")
-            .iter()
-            .chain([&token, &Request::AcceptPackedPages, &Request::AcceptChecksums])
-            .map(encode_request)
-            .collect()
+        let requests = requests("t");
+        let plain = requests.iter().chain([&token]).map(encode_request);
+        plain.chain([encode_packed_read("t")]).collect()
     },
 };
 
 pub const RESPONSES: Target = Target {
     name: "responses",
-    run: |stream| {
-        verify_checksums(stream);
-        decode_all(stream, Response::decode, encode_response, look_at_pages)
-    },
-    seeds: || {
-        let plain: Vec<_> = responses().iter().map(encode_response).collect();
-        let checked = plain.iter().map(|response| with_checksum(response));
-        checked.chain(plain.iter().cloned()).collect()
-    },
+    run: |stream| decode_all(stream, Response::decode, encode_response, look_at_pages),
+    seeds: || responses().iter().map(encode_response).chain([Frame::pong(1, 7).encode()]).collect(),
 };
 
-/// Gives the stream to a client that has asked for checksums, as it is and with right ones added.
-fn verify_checksums(stream: &[u8]) {
-    let verified = |stream: &[u8], piece_bytes| {
-        let mut verifier = Verifier::asked();
-        let mut watch = BytesMut::new();
-        let (incarnation, generation) = (Incarnation(1), Generation(1));
-        let target = To { tenant: "t".parse().unwrap(), incarnation, generation };
-        let operation = Operation::Watch { durable_above: Lsn(0) };
-        Request::Tenant { target, wait_ms: 0, operation }.encode(UNCONFIRMED_ID, &mut watch);
-        verifier.note_requests(&watch);
-        let frames = split(stream, piece_bytes, |buffer| verifier.split_from(buffer));
-        frames.iter().map(|frame| (frame.id, Response::decode(frame))).collect::<Vec<_>>()
-    };
-    assert_eq!(verified(stream, usize::MAX), verified(stream, 7));
-    if let Some(first) = frames(stream, usize::MAX).first() {
-        let (id, bytes) = Frame::announced(stream).unwrap();
-        let taken = verified(&with_checksum(&stream[..bytes]), usize::MAX);
-        assert!(id == UNCONFIRMED_ID || taken == [(id, Response::decode(first))], "{taken:?}");
+/// The same stream with the CRCs of its frames made right.
+pub fn with_right_crcs(mut stream: &[u8]) -> Vec<u8> {
+    let mut mended = Vec::new();
+    while let Some((header, rest)) = stream.split_first_chunk::<{ Header::BYTES }>() {
+        let body_bytes = u32::from_le_bytes(*header.first_chunk().unwrap()) as usize;
+        let body;
+        (body, stream) = rest.split_at(body_bytes.min(rest.len()));
+        let body_crc = crc_fast::crc32_iscsi(body).to_le_bytes();
+        let fields = [&header[..Header::BYTES - 2 * body_crc.len()], &body_crc].concat();
+        mended.extend([&fields[..], &crc_fast::crc32_iscsi(&fields).to_le_bytes(), body].concat());
     }
-}
-
-fn with_checksum(response: &[u8]) -> Vec<u8> {
-    let mut checksum = BytesMut::new();
-    Checksummer::default().encode(response, &mut checksum);
-    [&checksum[..], response].concat()
+    mended.extend(stream);
+    mended
 }
 
 fn decode_all<T: Debug + PartialEq>(
@@ -81,6 +58,8 @@ fn decode_all<T: Debug + PartialEq>(
     let decoded = |stream: &[u8], piece_bytes| -> Vec<_> {
         frames(stream, piece_bytes).iter().map(decode).collect()
     };
+    assert_eq!(frames(stream, usize::MAX), frames(stream, 7));
+    let stream = &with_right_crcs(stream);
     let messages = decoded(stream, usize::MAX);
     assert_eq!(messages, decoded(stream, 7));
     for message in messages.iter().flatten() {
@@ -92,18 +71,11 @@ fn decode_all<T: Debug + PartialEq>(
 }
 
 fn frames(stream: &[u8], piece_bytes: usize) -> Vec<Frame> {
-    split(stream, piece_bytes, Frame::split_from)
-}
-
-fn split(
-    stream: &[u8],
-    piece_bytes: usize,
-    mut split_from: impl FnMut(&mut BytesMut) -> Result<Option<Frame>, Malformed>,
-) -> Vec<Frame> {
+    let mut decoder = FrameDecoder::default();
     let (mut buffer, mut frames) = (BytesMut::new(), Vec::new());
     for piece in stream.chunks(piece_bytes) {
         buffer.extend_from_slice(piece);
-        while let Some(split) = split_from(&mut buffer).transpose() {
+        while let Some(split) = decoder.split_from(&mut buffer).transpose() {
             let Ok(frame) = split else { return frames };
             frames.push(frame);
         }
@@ -116,7 +88,7 @@ fn split(
 /// # Panics
 /// If one of them is malformed.
 pub fn has_a_tenants_answer(stream: &[u8]) -> bool {
-    let responses = frames(stream, usize::MAX).into_iter().filter(|it| !it.is_checksum());
+    let responses = frames(stream, usize::MAX).into_iter();
     let answers = responses.map(|it| Response::decode(&it).unwrap());
     answers.filter(|answer| matches!(answer, Response::Pages(_) | Response::Marks(_))).count() > 0
 }
@@ -148,6 +120,13 @@ pub fn encode_request(request: &Request) -> Vec<u8> {
     out.into()
 }
 
+/// The read of [`requests`], with the flag that accepts packed pages.
+pub fn encode_packed_read(tenant: &str) -> Vec<u8> {
+    let mut out = BytesMut::new();
+    requests(tenant)[2].encode_with(1, true, &mut out);
+    out.into()
+}
+
 fn encode_response(response: &Response) -> Vec<u8> {
     let mut out = BytesMut::new();
     let rest = response.clone().encode(1, &mut out);
@@ -171,11 +150,7 @@ pub fn requests(tenant: &str) -> Vec<Request> {
     let mut with_image = entry(10);
     let changes = vec![(PageNo(0), Change::Image { data: [7; PAGE_BYTES] })];
     Entry { lsn: Lsn(20), changes }.encode(&mut with_image).unwrap();
-    let append = |entries: Vec<u8>| Operation::Append {
-        previous: Mark::default(),
-        end_digest: None,
-        entries: entries.into(),
-    };
+    let append = |entries: Vec<u8>| Operation::append(Mark::default(), entries).unwrap();
     let operations = [
         append(entry(10)),
         Operation::Read { lsn: Lsn(10), pages: vec![PageNo(0), PageNo(1)] },

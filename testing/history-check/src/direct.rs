@@ -60,12 +60,7 @@ impl Direct {
     pub async fn append(&self, previous: Mark, entries: &[Entry]) -> Result<Marks, Error> {
         let mut encoded = Vec::new();
         entries.iter().try_for_each(|entry| entry.encode(&mut encoded))?;
-        self.ask_for_marks(Operation::Append {
-            previous,
-            end_digest: None,
-            entries: encoded.into(),
-        })
-        .await
+        self.ask_for_marks(Operation::append(previous, encoded)?).await
     }
 
     /// Saves a history.

@@ -85,9 +85,9 @@ impl Cluster {
             }
             None => Default::default(),
         };
-        let client =
-            |network: &Network| network.http(&HttpOptions::default()).map_err(LaunchError::Http);
-        let (http, plain_http) = (client(&network)?, client(&Network::default())?);
+        let http = network.http(&HttpOptions::default()).map_err(LaunchError::Http)?;
+        let for_emulator = HttpOptions { uses_crcs: false, ..HttpOptions::default() };
+        let plain_http = Network::default().http(&for_emulator).map_err(LaunchError::Http)?;
         let cluster = Cluster { options, slots, keys, network, credentials, http, plain_http };
 
         let (servers, others) = cluster.servers_and_others();

@@ -1,4 +1,6 @@
 //! An HTTP client. Requests are built by `reqwest`, and carried by it or by a simulation.
+//!
+//! Every request gets its [CRCs](crate::http_crc) here, and every answer is verified here.
 
 use std::error::Error;
 use std::io;
@@ -7,9 +9,10 @@ use std::time::Duration;
 
 use reqwest::header::LOCATION;
 use reqwest::redirect::Policy;
-use reqwest::{IntoUrl, Method, RequestBuilder, Response, Url};
+use reqwest::{IntoUrl, Method, Request, RequestBuilder, Response, ResponseBuilderExt, Url};
 use rustls::ClientConfig;
 
+use crate::http_crc::{CrcError, RequestCrcs};
 use crate::simulated::Exchange;
 
 const MOST_REDIRECTS: usize = 4;
@@ -23,6 +26,9 @@ pub struct HttpOptions {
     pub idle_connections: usize,
     /// Whether to load the machine's CA certificates, which it may lack.
     pub needs_certificates: bool,
+    /// Whether requests carry CRCs and answers must. Turn it off only for a service that is not a
+    /// Tidewell server or controller, such as etcd.
+    pub uses_crcs: bool,
 }
 
 impl Default for HttpOptions {
@@ -31,6 +37,7 @@ impl Default for HttpOptions {
             connect_limit: Duration::from_secs(3),
             idle_connections: usize::MAX,
             needs_certificates: false,
+            uses_crcs: true,
         }
     }
 }
@@ -41,6 +48,9 @@ pub enum HttpError {
     /// As `reqwest` tells it.
     #[error(transparent)]
     Reqwest(#[from] reqwest::Error),
+    /// The answer has no CRC, or a wrong one. The request may have been carried out.
+    #[error(transparent)]
+    Crc(#[from] CrcError),
     /// As a simulation tells it.
     #[error("the request failed: {0}")]
     Simulated(#[source] Box<dyn Error + Send + Sync>),
@@ -60,6 +70,7 @@ impl HttpError {
 pub struct Http {
     client: reqwest::Client,
     simulated: Option<Arc<dyn Exchange>>,
+    uses_crcs: bool,
 }
 
 impl Http {
@@ -79,7 +90,7 @@ impl Http {
             None if options.needs_certificates => builder,
             None => builder.tls_certs_only([]),
         };
-        Ok(Http { client: builder.build()?, simulated })
+        Ok(Http { client: builder.build()?, simulated, uses_crcs: options.uses_crcs })
     }
 
     /// Begins a request, which must be given to [`Http::send`] and not sent by itself.
@@ -98,8 +109,26 @@ impl Http {
     }
 
     /// Sends a request once. A redirect is an answer like any other.
+    ///
+    /// With CRCs, this returns only when the whole answer has arrived and has been verified.
     pub async fn send(&self, request: RequestBuilder) -> Result<Response, HttpError> {
-        let request = request.build()?;
+        let mut request = request.build()?;
+        if !self.uses_crcs {
+            return self.exchange(request).await;
+        }
+        let url = request.url().clone();
+        let crcs = add_crcs(&mut request);
+        let mut response = self.exchange(request).await?;
+        let status = response.status();
+        let headers = std::mem::take(response.headers_mut());
+        let body = crcs.verify_answer(status, &headers, response.bytes().await?)?;
+        let verified = http::Response::builder().status(status).url(url).body(body);
+        let mut verified = verified.expect("a status and a URL are valid parts");
+        *verified.headers_mut() = headers;
+        Ok(verified.into())
+    }
+
+    async fn exchange(&self, request: Request) -> Result<Response, HttpError> {
         match &self.simulated {
             None => Ok(self.client.execute(request).await?),
             Some(exchange) => exchange.send(request).await,
@@ -107,6 +136,7 @@ impl Http {
     }
 
     /// Sends the request that `make` makes for `url`, and again wherever that is redirected.
+    /// Each hop gets CRCs of its own, since a redirect changes the path or the query.
     pub async fn follow(
         &self,
         url: &str,
@@ -125,4 +155,14 @@ impl Http {
         let location = response.headers().get(LOCATION)?.to_str().ok()?;
         response.url().join(location).ok().filter(|_| response.status().is_redirection())
     }
+}
+
+fn add_crcs(request: &mut Request) -> RequestCrcs {
+    let mut headers = std::mem::take(request.headers_mut());
+    let path = request.url().path();
+    let target = request.url().query().map_or_else(|| path.into(), |it| format!("{path}?{it}"));
+    let body = request.body().and_then(reqwest::Body::as_bytes).unwrap_or_default();
+    let crcs = RequestCrcs::add(request.method(), &target, &mut headers, body);
+    *request.headers_mut() = headers;
+    crcs
 }

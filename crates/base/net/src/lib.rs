@@ -4,6 +4,7 @@
 //! code runs over TCP and over the [`simulated`] network of the deterministic simulation.
 
 mod http;
+pub mod http_crc;
 mod listener;
 mod network;
 mod read_ahead;
@@ -13,7 +14,7 @@ mod stream;
 mod tls;
 mod write_timeout;
 
-pub use http::{Http, HttpError, HttpOptions};
+pub use self::http::{Http, HttpError, HttpOptions};
 pub use listener::Listener;
 pub use network::Network;
 pub use restart::acquire_when_released;

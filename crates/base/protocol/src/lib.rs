@@ -1,9 +1,9 @@
 //! What clients, servers and the controller say to each other. `docs/protocol.md` is the reference.
 
 pub mod bucket;
-pub mod checksums;
 mod compact_lists;
 pub mod control;
+mod frame;
 pub mod http;
 #[cfg(feature = "serving")]
 pub mod json_log;

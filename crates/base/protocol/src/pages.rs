@@ -5,13 +5,14 @@
 //! page  = bytes{8192}, or a packed page if `flags` has `Pages::PACKED`
 //! ```
 //!
-//! A server sends packed pages only on a connection that has asked for them. They are unpacked when the
+//! A server sends packed pages only in answer to a read that accepts them. They are unpacked when the
 //! answer is decoded, so [`Pages`] always gives plain pages.
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
+use crc_fast::{CrcAlgorithm, Digest};
 use tidewell_types::{Cursor, Generation, Malformed, PAGE_BYTES, SyntheticRedo, unpack_page};
 
-use crate::wire::{HEADER_BYTES, MAX_READ_PAGES, kind};
+use crate::wire::{Header, MAX_READ_PAGES, kind};
 
 /// The answer to a read: for each page asked for, in order, a byte of flags and the page.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,7 +27,7 @@ pub struct Pages {
 
 impl Pages {
     /// The bytes of an answer's frame that precede its slots.
-    pub const FRAME_START_BYTES: usize = size_of::<u32>() + HEADER_BYTES + size_of::<Generation>();
+    pub const FRAME_START_BYTES: usize = Header::BYTES + size_of::<Generation>();
     /// The bytes that a plain page takes in an answer. A server sends no packed page that takes more.
     pub const SLOT_BYTES: usize = 1 + PAGE_BYTES;
     /// The flag of a page whose read had to wait for the object store.
@@ -48,20 +49,24 @@ impl Pages {
         Ok(Pages { generation, slots, unpacked: None })
     }
 
-    /// What precedes `slots_bytes` of slots in the answer to request `id`. A server puts this in front of
-    /// the slots that it has built, and so has no need to make a `Pages` of them.
-    pub fn frame_start(
-        id: u64,
-        generation: Generation,
-        slots_bytes: usize,
-    ) -> [u8; Self::FRAME_START_BYTES] {
-        let mut start = [0; Self::FRAME_START_BYTES];
-        let mut out = &mut start[..];
-        out.put_u32_le((Self::FRAME_START_BYTES - size_of::<u32>() + slots_bytes) as u32);
-        out.put_u8(kind::PAGES);
-        out.put_u64_le(id);
-        out.put_u64_le(generation.0);
-        start
+    /// Makes `frame` the answer to request `id`, by filling in its first [`Pages::FRAME_START_BYTES`].
+    /// The rest must be the slots. A server thus builds pages in the very buffer that it sends.
+    pub fn finish_frame(id: u64, generation: Generation, frame: &mut [u8]) {
+        let (header, body) = frame.split_at_mut(Header::BYTES);
+        body[..size_of::<Generation>()].copy_from_slice(&generation.0.to_le_bytes());
+        header.copy_from_slice(&Header::of(kind::PAGES, 0, id, body).encode());
+    }
+
+    /// Appends what precedes the slots in the answer to request `id`.
+    pub(crate) fn put_frame_start(&self, id: u64, out: &mut BytesMut) {
+        let generation = self.generation.0.to_le_bytes();
+        let mut crc = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        crc.update(&generation);
+        crc.update(&self.slots);
+        let body_bytes = (generation.len() + self.slots.len()) as u32;
+        let body_crc = crc.finalize() as u32;
+        out.put_slice(&Header { body_bytes, kind: kind::PAGES, flags: 0, id, body_crc }.encode());
+        out.put_slice(&generation);
     }
 
     /// The size of the whole frame that carries this answer.

@@ -101,8 +101,9 @@ pub fn check_host(headers: &HeaderMap, allowed: &[String]) -> Result<(), Error> 
     }
 }
 
-/// A body that is metered fails with a refusal of its own, which may be one to retry.
-fn unreadable(why: &(dyn std::error::Error + 'static)) -> Error {
+/// Why a body could not be read. One that is metered or checksummed fails with a refusal of its own,
+/// which may be one to retry.
+pub fn body_error(why: &(dyn std::error::Error + 'static)) -> Error {
     let mut causes = std::iter::successors(Some(why), |cause| cause.source());
     let refusal = causes.find_map(|cause| cause.downcast_ref::<Error>().cloned());
     refusal.unwrap_or_else(|| Error::invalid(format!("the body cannot be read: {why}")))
@@ -176,7 +177,7 @@ impl ReceivedBody {
 /// was received in.
 pub async fn read_body(body: Body, most_bytes: usize) -> Result<ReceivedBody, Error> {
     let (mut stream, mut received) = (body.into_data_stream(), ReceivedBody::default());
-    while let Some(part) = stream.try_next().await.map_err(|why| unreadable(&why))? {
+    while let Some(part) = stream.try_next().await.map_err(|why| body_error(&why))? {
         if received.bytes + part.len() > most_bytes {
             return Err(Error::invalid(format!("the body is longer than {most_bytes} bytes")));
         }

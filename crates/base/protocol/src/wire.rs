@@ -1,30 +1,30 @@
-//! The binary protocol: length-prefixed frames over TCP, answered in any order.
+//! The binary protocol: checksummed frames over TCP, answered in any order.
 //!
-//! Each side first sends [`GREETING`]. After that, a frame is
-//! `length:u32 kind:u8 id:u64 body`, where `length` counts what follows it and a response
-//! repeats the `id` of its request.
+//! Each side first sends [`GREETING`]. Everything after that is a [`Frame`], and a response repeats
+//! the `id` of its request.
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use tidewell_types::{
     Cursor, Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Malformed, Mark, PageNo,
-    TenantName,
+    TenantName, scan_log,
 };
 
+use crate::frame::put_frame;
+pub use crate::frame::{Frame, FrameDecoder, FrameError, Header, MAX_BODY_BYTES};
 pub use crate::pages::Pages;
 use crate::token::Token;
 
 /// Opens a connection in each direction: a magic word and the protocol's version.
-pub const GREETING: [u8; 12] = *b"TIDEWELL\x01\0\0\0";
+pub const GREETING: [u8; 12] = *b"TIDEWELL\x02\0\0\0";
 /// The most encoded log that one append may carry, and so the size of the largest entry.
 pub const MAX_APPEND_BYTES: usize = 64 << 20;
-/// The largest `length` that a frame may have.
-pub const MAX_FRAME_BYTES: usize = MAX_APPEND_BYTES + 1024;
 /// The most pages that one read may ask for.
 pub const MAX_READ_PAGES: usize = 256;
 /// The id of a refusal that answers no request: the server is closing the connection.
 pub const CONNECTION_ID: u64 = 0;
 
-pub(crate) const HEADER_BYTES: usize = 9;
+/// The flag of a read whose answer may hold packed pages. No other flag is defined.
+const ACCEPTS_PACKED_PAGES: u8 = 1;
 
 pub(crate) mod kind {
     pub const PING: u8 = 1;
@@ -33,25 +33,10 @@ pub(crate) mod kind {
     pub const FLUSH: u8 = 4;
     pub const WATCH: u8 = 5;
     pub const TOKEN: u8 = 6;
-    pub const CHECKED_APPEND: u8 = 7;
-    pub const ACCEPT_PACKED_PAGES: u8 = 8;
-    pub const PING_RUN: u8 = 9;
-    pub const ACCEPT_CHECKSUMS: u8 = 10;
-    pub const ANNOUNCE_APPEND: u8 = 11;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
-    pub const CHECKSUM: u8 = 0x84;
     pub const REFUSED: u8 = 0xff;
-}
-
-/// One frame whose body has not been decoded.
-#[derive(Clone, Debug)]
-pub struct Frame {
-    /// Chosen by the client, to match responses with requests.
-    pub id: u64,
-    pub(crate) kind: u8,
-    pub(crate) body: Bytes,
 }
 
 impl Frame {
@@ -60,34 +45,21 @@ impl Frame {
         self.kind == kind::READ
     }
 
-    /// Whether it is the [checksum](crate::checksums) of the next frame, and so no response.
-    pub fn is_checksum(&self) -> bool {
-        self.kind == kind::CHECKSUM
+    /// Whether it is a read whose answer may hold packed pages.
+    pub fn accepts_packed_pages(&self) -> bool {
+        self.is_read() && self.flags == ACCEPTS_PACKED_PAGES
     }
 
-    /// The id and the whole size of the frame that `buffer` starts with, once its header is there.
-    pub fn announced(buffer: &[u8]) -> Option<(u64, usize)> {
-        let mut fields = Cursor::new(buffer);
-        let (length, _kind, id) = (fields.u32().ok()?, fields.u8().ok()?, fields.u64().ok()?);
-        Some((id, 4 + length as usize))
+    /// The answer to a ping. `boot` is the random number that identifies this run of the server.
+    pub fn pong(id: u64, boot: u64) -> Frame {
+        Frame { kind: kind::PONG, flags: 0, id, body: Bytes::copy_from_slice(&boot.to_le_bytes()) }
     }
 
-    /// Takes the first frame out of `buffer` if all of it has arrived.
-    ///
-    /// After an error the frames' boundaries are lost, and the connection must be closed.
-    pub fn split_from(buffer: &mut BytesMut) -> Result<Option<Frame>, Malformed> {
-        let Ok(length) = Cursor::new(buffer).u32().map(|length| length as usize) else {
-            return Ok(None);
-        };
-        if !(HEADER_BYTES..=MAX_FRAME_BYTES).contains(&length) {
-            return Err(Malformed("a frame's length must be between 9 bytes and 64 MiB"));
-        }
-        if buffer.len() < 4 + length {
-            return Ok(None);
-        }
-        buffer.advance(4);
-        let (kind, id) = (buffer.get_u8(), buffer.get_u64_le());
-        Ok(Some(Frame { id, kind, body: buffer.split_to(length - HEADER_BYTES).freeze() }))
+    /// The boot of the server, if this is the answer to a ping. Only the controller needs it, to check
+    /// that an address leads to the server that advertises it.
+    pub fn boot(&self) -> Option<u64> {
+        let boot = self.body[..].try_into().ok().filter(|_| self.kind == kind::PONG)?;
+        Some(u64::from_le_bytes(boot))
     }
 }
 
@@ -107,20 +79,8 @@ pub struct Target {
 pub enum Request {
     /// Asks whether the server is alive.
     Ping,
-    /// Asks whether this is the run of a server that has this boot. Any other refuses as `moved`, and
-    /// a server that predates the question as `invalid`.
-    PingRun(u64),
     /// Adds what a token allows to the rights of this connection, before any later request.
     Token(Token),
-    /// Lets the server send packed pages in answer to this connection's later reads. A server that
-    /// predates them refuses this as `invalid`, and goes on sending plain pages.
-    AcceptPackedPages,
-    /// Has the server put a [checksum](crate::checksums) in front of each response, from the one to
-    /// this request on. A server that predates checksums refuses this as `invalid`.
-    AcceptChecksums,
-    /// Has the server refuse this connection's next append unless it has this target, so that no other
-    /// tenant ingests one that was garbled. A server that predates this refuses it as `invalid`.
-    AnnounceAppend(Target),
     /// Asks something of one tenant.
     Tenant {
         /// Which tenant.
@@ -146,9 +106,9 @@ pub enum Operation {
     Append {
         /// The history that the entries continue, which must be the ingested one.
         previous: Mark,
-        /// The digest that the entries must lead to. With it, the server refuses entries that were
-        /// garbled in transit.
-        end_digest: Option<Digest>,
+        /// The digest that the entries must lead to. It also catches damage that they suffered in
+        /// the writer's memory, before the frame's CRC was computed.
+        end_digest: Digest,
         /// Entries as [`Entry::encode`](tidewell_types::Entry::encode) writes them.
         entries: Bytes,
     },
@@ -163,6 +123,16 @@ pub enum Operation {
         /// The durable position that the client already knows.
         durable_above: Lsn,
     },
+}
+
+impl Operation {
+    /// An append of encoded `entries`, for a caller that has not computed their digest yet. Fails if
+    /// they are malformed.
+    pub fn append(previous: Mark, entries: impl Into<Bytes>) -> Result<Operation, Error> {
+        let entries = entries.into();
+        let end_digest = scan_log(previous, &entries, |_| Ok(()))?.digest;
+        Ok(Operation::Append { previous, end_digest, entries })
+    }
 }
 
 /// Where a tenant's log stands: `horizon <= durable <= ingested`.
@@ -199,32 +169,27 @@ pub enum Response {
 impl Request {
     /// Appends the request's frame to `out`.
     pub fn encode(&self, id: u64, out: &mut BytesMut) {
+        self.encode_with(id, false, out);
+    }
+
+    /// The same. If `accepts_packed_pages` is set and this is a read, the server may pack its pages.
+    pub fn encode_with(&self, id: u64, accepts_packed_pages: bool, out: &mut BytesMut) {
         let (target, wait_ms, operation) = match self {
             Request::Tenant { target, wait_ms, operation } => (target, wait_ms, operation),
-            Request::Ping => return put_frame(out, kind::PING, id, |_| {}),
-            Request::PingRun(boot) => {
-                return put_frame(out, kind::PING_RUN, id, |out| out.put_u64_le(*boot));
-            }
-            Request::AcceptPackedPages => {
-                return put_frame(out, kind::ACCEPT_PACKED_PAGES, id, |_| {});
-            }
-            Request::AcceptChecksums => return put_frame(out, kind::ACCEPT_CHECKSUMS, id, |_| {}),
-            Request::AnnounceAppend(target) => {
-                return put_frame(out, kind::ANNOUNCE_APPEND, id, |out| put_target(out, target));
-            }
+            Request::Ping => return put_frame(out, kind::PING, 0, id, |_| {}),
             Request::Token(token) => {
                 let text = token.expose().as_bytes();
-                return put_frame(out, kind::TOKEN, id, |out| out.put_slice(text));
+                return put_frame(out, kind::TOKEN, 0, id, |out| out.put_slice(text));
             }
         };
-        let kind = match operation {
-            Operation::Read { .. } => kind::READ,
-            Operation::Append { end_digest: None, .. } => kind::APPEND,
-            Operation::Append { end_digest: Some(_), .. } => kind::CHECKED_APPEND,
-            Operation::Flush { .. } => kind::FLUSH,
-            Operation::Watch { .. } => kind::WATCH,
+        let (kind, flags) = match operation {
+            Operation::Read { .. } if accepts_packed_pages => (kind::READ, ACCEPTS_PACKED_PAGES),
+            Operation::Read { .. } => (kind::READ, 0),
+            Operation::Append { .. } => (kind::APPEND, 0),
+            Operation::Flush { .. } => (kind::FLUSH, 0),
+            Operation::Watch { .. } => (kind::WATCH, 0),
         };
-        put_frame(out, kind, id, |out| {
+        put_frame(out, kind, flags, id, |out| {
             put_target(out, target);
             out.put_u32_le(*wait_ms);
             match operation {
@@ -234,7 +199,7 @@ impl Request {
                 }
                 Operation::Append { previous, end_digest, entries } => {
                     put_mark(out, *previous);
-                    end_digest.inspect(|digest| out.put_u64_le(digest.0));
+                    out.put_u64_le(end_digest.0);
                     out.put_slice(entries);
                 }
                 Operation::Flush { through } => put_mark(out, *through),
@@ -246,38 +211,25 @@ impl Request {
     /// Reads a request. An error concerns this frame alone; the connection can go on.
     pub fn decode(frame: &Frame) -> Result<Self, Malformed> {
         let mut fields = Cursor::new(&frame.body);
+        if frame.flags != 0 && !frame.accepts_packed_pages() {
+            return Err(Malformed("it has a flag that its kind does not define"));
+        }
         if frame.kind == kind::PING {
             return fields.finish().map(|()| Request::Ping);
-        }
-        if frame.kind == kind::PING_RUN {
-            let boot = fields.u64()?;
-            return fields.finish().map(|()| Request::PingRun(boot));
-        }
-        if frame.kind == kind::ACCEPT_PACKED_PAGES {
-            return fields.finish().map(|()| Request::AcceptPackedPages);
-        }
-        if frame.kind == kind::ACCEPT_CHECKSUMS {
-            return fields.finish().map(|()| Request::AcceptChecksums);
         }
         if frame.kind == kind::TOKEN {
             let token = str::from_utf8(&frame.body).ok().and_then(|text| text.parse().ok());
             return token.map(Request::Token).ok_or(Malformed("its body is not a token"));
         }
         let target = take_target(&mut fields)?;
-        if frame.kind == kind::ANNOUNCE_APPEND {
-            return fields.finish().map(|()| Request::AnnounceAppend(target));
-        }
         let wait_ms = fields.u32()?;
         let operation = match frame.kind {
             kind::READ => {
                 Operation::Read { lsn: Lsn(fields.u64()?), pages: take_pages(&mut fields)? }
             }
-            kind::APPEND | kind::CHECKED_APPEND => {
+            kind::APPEND => {
                 let previous = take_mark(&mut fields)?;
-                let end_digest = match frame.kind {
-                    kind::CHECKED_APPEND => Some(Digest(fields.u64()?)),
-                    _ => None,
-                };
+                let end_digest = Digest(fields.u64()?);
                 let entries = frame.body.slice_ref(fields.take(fields.rest().len())?);
                 Operation::Append { previous, end_digest, entries }
             }
@@ -296,13 +248,13 @@ impl Response {
     #[must_use]
     pub fn encode(self, id: u64, out: &mut BytesMut) -> Bytes {
         match self {
-            Response::Pong => put_frame(out, kind::PONG, id, |_| {}),
-            Response::Pages(Pages { generation, slots, .. }) => {
-                out.put_slice(&Pages::frame_start(id, generation, slots.len()));
-                return slots;
+            Response::Pong => put_frame(out, kind::PONG, 0, id, |_| {}),
+            Response::Pages(pages) => {
+                pages.put_frame_start(id, out);
+                return pages.slots;
             }
-            Response::Marks(marks) => put_frame(out, kind::MARKS, id, |out| marks.put(out)),
-            Response::Refused { error, marks } => put_frame(out, kind::REFUSED, id, |out| {
+            Response::Marks(marks) => put_frame(out, kind::MARKS, 0, id, |out| marks.put(out)),
+            Response::Refused { error, marks } => put_frame(out, kind::REFUSED, 0, id, |out| {
                 out.put_u8(error.code as u8);
                 out.put_u8(marks.is_some().into());
                 marks.inspect(|marks| marks.put(out));
@@ -316,6 +268,7 @@ impl Response {
     pub fn decode(frame: &Frame) -> Result<Self, Malformed> {
         let mut fields = Cursor::new(&frame.body);
         match frame.kind {
+            kind::PONG if frame.boot().is_some() => Ok(Response::Pong),
             kind::PONG => fields.finish().map(|()| Response::Pong),
             kind::PAGES => {
                 let generation = Generation(fields.u64()?);
@@ -353,17 +306,6 @@ impl Marks {
             horizon: Lsn(fields.u64()?),
         })
     }
-}
-
-/// Writes a frame whose body is what `body` appends.
-fn put_frame(out: &mut BytesMut, kind: u8, id: u64, body: impl FnOnce(&mut BytesMut)) {
-    let start = out.len();
-    out.put_u32_le(0);
-    out.put_u8(kind);
-    out.put_u64_le(id);
-    body(out);
-    let length = (out.len() - start - 4) as u32;
-    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 
 fn put_mark(out: &mut BytesMut, mark: Mark) {

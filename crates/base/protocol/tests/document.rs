@@ -2,10 +2,9 @@
 
 use bytes::{Bytes, BytesMut};
 use serde::de::DeserializeOwned;
-use tidewell_protocol::checksums::{Checksummer, Verifier};
 use tidewell_protocol::http::{AppendLog, ErrorBody, LayerInfo, Route, ServerInfo, TenantState};
 use tidewell_protocol::wire::{
-    Frame, GREETING, Marks, Operation, Pages, Request, Response, Target,
+    Frame, FrameError, GREETING, Marks, Operation, Pages, Request, Response, Target,
 };
 use tidewell_types::{
     Change, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo, Redo,
@@ -76,19 +75,11 @@ fn the_requests_are_as_shown() {
     let tenant = "shop".parse().unwrap();
     let target = Target { tenant, incarnation: Incarnation(1), generation: Generation(2) };
     let ask = |wait_ms, operation| Request::Tenant { target: target.clone(), wait_ms, operation };
-    let append = |end_digest| {
-        let (previous, entries) = (Mark::default(), hex("first-entry").into());
-        ask(2000, Operation::Append { previous, end_digest, entries })
-    };
+    let append = Operation::append(Mark::default(), hex("first-entry")).unwrap();
     for (name, id, request) in [
         ("ping", 1, Request::Ping),
-        ("ping-run", 1, Request::PingRun(5)),
         ("token", 6, Request::Token("ey.J9.x".parse().unwrap())),
-        ("accept-packed-pages", 7, Request::AcceptPackedPages),
-        ("accept-checksums", 8, Request::AcceptChecksums),
-        ("announce-append", 9, Request::AnnounceAppend(target.clone())),
-        ("append", 2, append(None)),
-        ("checked-append", 2, append(Some(ends().0.digest))),
+        ("append", 2, ask(2000, append)),
         ("read", 3, ask(5000, Operation::Read { lsn: Lsn(20), pages: vec![PageNo(7), PageNo(9)] })),
         ("flush", 4, ask(10_000, Operation::Flush { through: ends().1 })),
         ("watch", 5, ask(10_000, Operation::Watch { durable_above: Lsn(10) })),
@@ -113,7 +104,6 @@ fn the_responses_are_as_shown() {
     .unwrap();
     let slots = [&[0], &page[..], &[Pages::WAITED_ON_STORE], &[0; PAGE_BYTES]].concat();
     for (name, id, response) in [
-        ("pong", 1, Response::Pong),
         ("marks", 2, Response::Marks(marks)),
         ("pages", 3, Response::Pages(Pages::new(Generation(2), slots.into()).unwrap())),
         ("moved", 5, Response::Refused { error: Error::moved("not here"), marks: None }),
@@ -138,39 +128,23 @@ fn the_packed_pages_are_as_shown_and_unpack_to_the_plain_ones() {
 }
 
 #[test]
-fn the_checksum_is_as_shown_and_its_response_is_taken_in_any_pieces() {
-    let (mut checksummer, mut verifier) = (Checksummer::default(), Verifier::asked());
-    let mut sent = BytesMut::new();
-    for name in ["read", "flush", "watch"] {
-        checksummer.note_request(&frame(name));
-        verifier.note_requests(&hex(name));
-    }
-    checksummer.encode(&hex("pong"), &mut sent);
-    assert_eq!(sent, hex("checksum"));
-    sent.extend(hex("pong"));
-    let mut received = BytesMut::new();
-    for (count, byte) in (1..).zip(&sent) {
-        received.extend([byte]);
-        assert_eq!(verifier.split_from(&mut received).unwrap().is_some(), count == sent.len());
-    }
+fn the_pong_is_as_shown() {
+    assert_eq!(Frame::pong(1, 5).encode(), hex("pong"));
+    assert_eq!(frame("pong").boot(), Some(5));
+    assert_eq!(Response::decode(&frame("pong")), Ok(Response::Pong));
 }
 
 #[test]
-fn the_refusal_of_a_request_is_believed_only_if_its_kind_arrived_as_it_was_sent() {
-    for (name, kind) in ["read", "watch"].into_iter().flat_map(|it| (0..=255).map(move |k| (it, k)))
-    {
-        let (mut checksummer, mut verifier) = (Checksummer::default(), Verifier::asked());
-        verifier.note_requests(&hex(name));
-        let mut arrived = BytesMut::from(&hex(name)[..]);
-        let is_sound = std::mem::replace(&mut arrived[4], kind) == kind;
-        let request = Frame::split_from(&mut arrived).unwrap().unwrap();
-        checksummer.note_request(&request);
-        let (mut response, mut received) = (BytesMut::new(), BytesMut::new());
-        let refusal = Response::Refused { error: Error::invalid("no"), marks: None };
-        assert!(refusal.encode(request.id, &mut response).is_empty());
-        checksummer.encode(&response, &mut received);
-        received.extend(response);
-        assert_eq!(verifier.split_from(&mut received).is_ok(), is_sound, "{name} as {kind}");
+fn a_flip_of_any_bit_of_any_frame_is_detected_without_waiting_for_more() {
+    let requests = ["ping", "token", "read", "append", "flush", "watch"];
+    let responses = ["pong", "pages", "packed-pages", "marks", "moved", "conflict"];
+    for name in requests.into_iter().chain(responses) {
+        let sound = hex(name);
+        for bit in 0..8 * sound.len() {
+            let mut garbled = BytesMut::from(&sound[..]);
+            garbled[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Frame::split_from(&mut garbled), Err(FrameError::Garbled), "{name}, {bit}");
+        }
     }
 }
 

@@ -5,7 +5,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tidewell_protocol::wire::{
-    Frame, MAX_FRAME_BYTES, MAX_READ_PAGES, Marks, Operation, Pages, Request, Response, Target,
+    Frame, FrameDecoder, FrameError, Header, MAX_BODY_BYTES, MAX_READ_PAGES, Marks, Operation,
+    Pages, Request, Response, Target,
 };
 use tidewell_types::{
     Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PackedPageWriter,
@@ -36,8 +37,8 @@ fn request() -> impl Strategy<Value = Request> {
     let operation = prop_oneof![
         (any::<u64>(), vec(any::<u64>().prop_map(PageNo), 1..=MAX_READ_PAGES))
             .prop_map(|(lsn, pages)| Operation::Read { lsn: Lsn(lsn), pages }),
-        (mark(), any::<Option<u64>>(), any::<Vec<u8>>()).prop_map(|(previous, end, log)| {
-            Operation::Append { previous, end_digest: end.map(Digest), entries: log.into() }
+        (mark(), any::<u64>(), any::<Vec<u8>>()).prop_map(|(previous, end, log)| {
+            Operation::Append { previous, end_digest: Digest(end), entries: log.into() }
         }),
         mark().prop_map(|through| Operation::Flush { through }),
         any::<u64>().prop_map(|lsn| Operation::Watch { durable_above: Lsn(lsn) }),
@@ -45,7 +46,7 @@ fn request() -> impl Strategy<Value = Request> {
     let of_tenant = ("[a-z0-9][a-z0-9_-]{0,62}", any::<(u64, u64, u32)>(), operation)
         .prop_map(|(tenant, numbers, operation)| ask(&tenant, numbers, operation));
     let token = "[A-Za-z0-9._-]{1,300}".prop_map(|text| Request::Token(text.parse().unwrap()));
-    prop_oneof![1 => Just(Request::Ping), 1 => any::<u64>().prop_map(Request::PingRun), 1 => Just(Request::AcceptPackedPages), 1 => Just(Request::AcceptChecksums), 1 => token, 8 => of_tenant]
+    prop_oneof![1 => Just(Request::Ping), 1 => token, 8 => of_tenant]
 }
 
 /// A page of bytes that are all `fill`, which is also its flags.
@@ -101,20 +102,20 @@ fn receive(stream: &[u8], piece: usize) -> Vec<Frame> {
     frames
 }
 
-/// Gives a frame a new length and body, as a peer that is broken but keeps its framing would.
-fn reframe(after_length: &[u8]) -> Frame {
-    receive(&[&(after_length.len() as u32).to_le_bytes(), after_length].concat(), 1 << 20).remove(0)
+fn only_frame(stream: &[u8]) -> Frame {
+    receive(stream, usize::MAX).remove(0)
 }
 
 /// Decodes a frame as far as a server or a client would. What is accepted as a request has one
 /// encoding only, so no byte of it was ignored.
-fn decode_every_way(after_length: &[u8]) {
-    let frame = reframe(after_length);
+fn decode_every_way(frame: Frame) {
     if let Ok(Response::Pages(pages)) = Response::decode(&frame) {
         pages.iter().for_each(drop);
     }
     let Ok(request) = Request::decode(&frame) else { return };
-    assert_eq!(encode_request(&request, frame.id)[4..], *after_length);
+    let mut again = BytesMut::new();
+    request.encode_with(frame.id, frame.accepts_packed_pages(), &mut again);
+    assert_eq!(again, frame.encode());
     if let Request::Tenant { operation: Operation::Append { previous, entries, .. }, .. } = request
     {
         scan_log(previous, &entries, |r| SyntheticRedo.check(r.record).map_err(Error::invalid))
@@ -147,8 +148,8 @@ proptest! {
     fn garbage_never_panics(garbage in vec(any::<u8>(), 9..200)) {
         let mut buffer = BytesMut::from(&garbage[..]);
         while let Ok(Some(_)) = Frame::split_from(&mut buffer) {}
-        for kind in [1, 2, 3, 4, 5, 7, 8, 9, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
-            decode_every_way(&[&[kind], &garbage[1..]].concat());
+        for kind in [1, 2, 3, 4, 5, 6, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
+            decode_every_way(Frame { kind, flags: 0, id: 1, body: garbage[9..].to_vec().into() });
         }
     }
 
@@ -160,37 +161,70 @@ proptest! {
         ],
         (place, byte, cut) in any::<(Index, u8, Index)>(),
     ) {
-        let mut damaged = frame[4..].to_vec();
-        decode_every_way(&damaged[..9 + cut.index(damaged.len() - 8)]);
-        decode_every_way(&[&damaged[..], &[byte]].concat());
-        let fields = damaged.len().min(128);
-        damaged[place.index(fields)] = byte;
-        decode_every_way(&damaged);
+        let frame = only_frame(&frame);
+        let with_body = |body: Vec<u8>| Frame { body: body.into(), ..frame.clone() };
+        let mut damaged = frame.body.to_vec();
+        decode_every_way(with_body(damaged[..cut.index(damaged.len() + 1)].to_vec()));
+        decode_every_way(with_body([&damaged[..], &[byte]].concat()));
+        decode_every_way(Frame { kind: byte, ..frame.clone() });
+        decode_every_way(Frame { flags: byte % 4, ..frame.clone() });
+        if let Some(damaged_byte) = damaged.get_mut(place.index(frame.body.len().clamp(1, 128))) {
+            *damaged_byte = byte;
+            decode_every_way(with_body(damaged));
+        }
     }
 }
 
 #[test]
 fn a_length_out_of_range_is_refused_before_its_body_arrives() {
     let split = |length: usize| {
-        let mut buffer = BytesMut::from(&(length as u32).to_le_bytes()[..]);
-        Frame::split_from(&mut buffer).map(|frame| frame.is_some()).ok()
+        let header = Header { body_bytes: length as u32, ..Header::default() };
+        Frame::split_from(&mut header.encode()[..].into())
     };
-    let lengths = [0, 8, 9, MAX_FRAME_BYTES, MAX_FRAME_BYTES + 1, u32::MAX as usize];
-    assert_eq!(lengths.map(split), [None, None, Some(false), Some(false), None, None]);
+    assert_eq!(split(MAX_BODY_BYTES), Ok(None));
+    assert_eq!(split(MAX_BODY_BYTES + 1), Err(FrameError::TooLong));
+    assert_eq!(split(u32::MAX as usize), Err(FrameError::TooLong));
+}
+
+#[test]
+fn large_frames_are_verified_in_whatever_pieces_they_arrive() {
+    let body = (0..300_000u32).map(|at| (at % 251) as u8).collect();
+    let frame = Frame { kind: 3, flags: 0, id: 1, body };
+    let sound = frame.encode().repeat(2);
+    for piece_bytes in [1000, 64 << 10, 299_999, usize::MAX] {
+        let decode = |stream: &[u8]| {
+            let mut decoder = FrameDecoder::default();
+            let mut buffer = BytesMut::new();
+            let mut frames = Vec::new();
+            for piece in stream.chunks(piece_bytes) {
+                buffer.put_slice(piece);
+                while let Some(frame) = decoder.split_from(&mut buffer)? {
+                    frames.push(frame);
+                }
+            }
+            Ok(frames)
+        };
+        assert!(decode(&sound) == Ok(vec![frame.clone(); 2]));
+        for offset in (0..sound.len()).rev().step_by(20_011) {
+            let mut garbled = sound.clone();
+            garbled[offset] ^= 1;
+            assert!(decode(&garbled) == Err(FrameError::Garbled), "at {offset}");
+        }
+    }
 }
 
 #[test]
 fn a_read_asks_for_1_to_256_pages_of_a_tenant_with_a_valid_name() {
     let read = |count| {
         let read = Operation::Read { lsn: Lsn(1), pages: vec![PageNo(1); count] };
-        encode_request(&ask("aaa", (1, 1, 0), read), 1)
+        only_frame(&encode_request(&ask("aaa", (1, 1, 0), read), 1))
     };
-    let is_accepted = |frame: &[u8]| Request::decode(&reframe(&frame[4..])).is_ok();
+    let is_accepted = |frame: &Frame| Request::decode(frame).is_ok();
     assert_eq!([0, 1, 256, 257].map(|count| is_accepted(&read(count))), [false, true, true, false]);
 
-    let mut escaping = read(1);
-    escaping[14..17].copy_from_slice(b"../");
-    assert!(!is_accepted(&escaping));
+    let mut escaping = read(1).body.to_vec();
+    escaping[1..4].copy_from_slice(b"../");
+    assert!(!is_accepted(&Frame { body: escaping.into(), ..read(1) }));
 }
 
 fn pages_of(slots: Vec<u8>) -> Option<Vec<Vec<u8>>> {

@@ -14,7 +14,7 @@ use arc_swap::ArcSwapOption;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::Method;
-use tidewell_protocol::http::{Located, Route, RouteAnswer, RoutesQuery};
+use tidewell_protocol::http::{Located, Route, RouteAnswer};
 use tidewell_protocol::peers::Peers;
 use tidewell_protocol::token::Token;
 use tidewell_protocol::wire::Operation;
@@ -370,9 +370,6 @@ impl Router {
         let names: Vec<_> = tenants.keys().cloned().collect();
         for names in names.chunks(LOOKUP_TENANTS) {
             let path = lookup_path(names.iter().filter_map(|name| tenants.get(name)?.owner()));
-            // A name that the answer lacks is taken not to exist, so each must arrive as it was sent.
-            let joint = if path.contains('?') { '&' } else { '?' };
-            let path = format!("{path}{joint}names_digest={}", RoutesQuery::digest_of(names));
             let call = Call::new(Method::POST, &path).with_body(&names).about(&names[0]);
             let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
             let routes: Vec<Located> = answer.map_err(|_| {

@@ -152,12 +152,13 @@ mod tests {
 
     use serde_json::{from_value, json};
     use tidewell_net::Network;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncReadExt;
     use tokio::net::TcpListener;
     use tokio::time::timeout;
     use tokio_util::sync::CancellationToken;
 
     use super::*;
+    use crate::servers::tests::{answer, take_request};
     use crate::{Embedded, Lease, Records, Timing};
 
     const HOUR: Duration = Duration::from_secs(3600);
@@ -203,9 +204,9 @@ mod tests {
                 ended = &mut running => panic!("the loop ended: {ended:?}"),
                 call = timeout(HOUR / 60, listener.accept()) => call.expect("no detach came").unwrap().0,
             };
+            let crcs = take_request(&mut detach).await.unwrap();
             while detach.read_u8().await.unwrap() != b'}' {}
-            let answer = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 4\r\n\r\nnull";
-            detach.write_all(answer).await.unwrap();
+            answer(&mut detach, crcs, 200, "connection: close\r\n", "null").await;
             while ledger.with(|placement| placement.unfinished().len()).await.unwrap() > 0 {
                 tokio::task::yield_now().await;
             }

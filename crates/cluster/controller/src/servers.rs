@@ -20,8 +20,8 @@ use tidewell_protocol::control::{
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
-use tidewell_protocol::wire::{Frame, GREETING, Request, Response};
-use tidewell_types::{Error, ErrorCode, Floor, ServerId};
+use tidewell_protocol::wire::{Frame, GREETING, Request};
+use tidewell_types::{Error, Floor, ServerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -196,7 +196,7 @@ impl Servers {
         let answer = async {
             let mut stream = self.network.connect(address).await.ok()?;
             let mut question = BytesMut::from(&GREETING[..]);
-            Request::PingRun(run.boot).encode(1, &mut question);
+            Request::Ping.encode(1, &mut question);
             stream.write_all(&question).await.ok()?;
             stream.flush().await.ok()?;
             let (mut greeting, mut received) = ([0; GREETING.len()], BytesMut::new());
@@ -204,13 +204,12 @@ impl Servers {
             let mut stream = stream.take(MOST_PONG_BYTES);
             loop {
                 if let Some(frame) = Frame::split_from(&mut received).ok()? {
-                    return Response::decode(&frame).ok();
+                    return frame.boot();
                 }
                 stream.read_buf(&mut received).await.ok().filter(|&bytes| bytes > 0)?;
             }
         };
-        let answer = timeout(patience, answer).await.ok().flatten();
-        matches!(answer, Some(Response::Refused { error, .. }) if error.code == ErrorCode::Moved)
+        timeout(patience, answer).await.ok().flatten().is_some_and(|boot| boot != run.boot)
     }
 
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
@@ -274,8 +273,10 @@ fn target(route: &Route) -> TargetQuery {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use futures::future::join_all;
+    use reqwest::header::{HeaderMap, HeaderName};
+    use tidewell_net::http_crc::RequestCrcs;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
 
@@ -283,16 +284,34 @@ mod tests {
 
     const PATIENCE: Duration = Duration::from_secs(60);
 
-    async fn take_request(stream: &mut TcpStream) {
-        let mut request = Vec::new();
-        while !request.ends_with(b"\r\n\r\n") {
-            let Ok(byte) = stream.read_u8().await else { return };
-            request.push(byte);
+    /// Reads the head of a request, and returns its CRCs.
+    pub(crate) async fn take_request(stream: &mut TcpStream) -> Option<RequestCrcs> {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            head.push(stream.read_u8().await.ok()?.into());
         }
+        let header = |line: &str| {
+            let (name, value) = line.split_once(": ")?;
+            Some((name.parse::<HeaderName>().ok()?, value.parse().ok()?))
+        };
+        RequestCrcs::stated(&head.lines().filter_map(header).collect())
     }
 
-    async fn answer(stream: &mut TcpStream) {
-        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").await.unwrap();
+    pub(crate) async fn answer(
+        stream: &mut TcpStream,
+        crcs: RequestCrcs,
+        status: u16,
+        more_headers: &str,
+        body: &str,
+    ) {
+        let mut headers = HeaderMap::new();
+        crcs.add_to_answer(status.try_into().unwrap(), &mut headers, Some(body.as_bytes()));
+        let mut text = format!("HTTP/1.1 {status} So\r\ncontent-length: {}\r\n", body.len());
+        for (name, value) in &headers {
+            text.extend([name.as_str(), ": ", value.to_str().unwrap(), "\r\n"]);
+        }
+        text.extend([more_headers, "\r\n", body]);
+        stream.write_all(text.as_bytes()).await.unwrap();
     }
 
     #[tokio::test]
@@ -304,10 +323,9 @@ mod tests {
             tokio::spawn(async move {
                 let (mut stream, mut start) = (listener.accept().await.unwrap().0, [0; 12]);
                 stream.read_exact(&mut start).await.unwrap();
-                take_request(&mut stream).await;
+                let crcs = take_request(&mut stream).await.unwrap();
                 let status = if &start == b"GET /healthz" { 200 } else { status };
-                let reply = format!("HTTP/1.1 {status} So\r\ncontent-length: 0\r\n\r\n");
-                stream.write_all(reply.as_bytes()).await.unwrap();
+                answer(&mut stream, crcs, status, "", "").await;
             });
             let servers = Servers::new(&Network::default(), Credentials::default()).unwrap();
             let probed = servers.probe(&Run { server: ServerId(0), boot: 1, url }, PATIENCE).await;
@@ -326,14 +344,14 @@ mod tests {
                 streams.push(listener.accept().await.unwrap().0);
             }
             for mut stream in streams {
-                take_request(&mut stream).await;
-                answer(&mut stream).await;
+                let crcs = take_request(&mut stream).await.unwrap();
+                answer(&mut stream, crcs, 200, "", "{}").await;
                 // From here on it looks open, until something is sent on it.
                 tokio::spawn(async move { take_request(&mut stream).await });
             }
             let mut stream = listener.accept().await.unwrap().0;
-            take_request(&mut stream).await;
-            answer(&mut stream).await;
+            let crcs = take_request(&mut stream).await.unwrap();
+            answer(&mut stream, crcs, 200, "", "{}").await;
         });
         let servers = Servers::new(&Network::default(), Credentials::default()).unwrap();
         let run = Run { server: ServerId(0), boot: 1, url };

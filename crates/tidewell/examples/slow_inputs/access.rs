@@ -55,12 +55,7 @@ impl Line {
     }
 
     pub async fn append(&self, previous: Mark, entries: Vec<u8>) -> Result<Mark> {
-        self.ingested_after(Operation::Append {
-            previous,
-            end_digest: None,
-            entries: entries.into(),
-        })
-        .await
+        self.ingested_after(Operation::append(previous, entries)?).await
     }
 
     /// Also returns the end of the log.

@@ -35,7 +35,7 @@ pub async fn assert_bank_is_served(rig: &Rig) {
     let (lsn, mut entries) = (Lsn(state.ingested_lsn.0 + 1), Vec::new());
     Entry { lsn, changes: (1..500).map(image).collect() }.encode(&mut entries).unwrap();
     let previous = Mark { lsn: state.ingested_lsn, digest: state.digest };
-    let append = Operation::Append { previous, end_digest: None, entries: entries.into() };
+    let append = Operation::append(previous, entries).unwrap();
     assert_eq!(code(&wire.ask(&rig.request("bank", append).await).await), None);
     assert_eq!(code(&wire.ask(&rig.read("bank", lsn.0, 256).await).await), None);
     let stale = format!(r#"{{"prev_lsn": 0, "entries": []}}{}"#, " ".repeat(4 * MIB));
@@ -47,7 +47,7 @@ pub async fn assert_bank_is_served(rig: &Rig) {
 pub async fn large_append(rig: &Rig, bytes: usize) -> Vec<u8> {
     let append = Operation::Append {
         previous: Mark::default(),
-        end_digest: None,
+        end_digest: Default::default(),
         entries: vec![0; bytes].into(),
     };
     encoded(&rig.request("shop", append).await).into()
@@ -194,7 +194,7 @@ async fn a_tenants_readers_cannot_spend_its_writers_share_of_memory_by_watching(
     let mut entries = Vec::new();
     Entry { lsn: Lsn(2), changes: (1..500).map(image).collect() }.encode(&mut entries).unwrap();
     let previous = Mark { lsn: state.ingested_lsn, digest: state.digest };
-    let append = Operation::Append { previous, end_digest: None, entries: entries.into() };
+    let append = Operation::append(previous, entries).unwrap();
     assert_eq!(code(&writer.ask(&rig.request("shop", append).await).await), None);
 }
 

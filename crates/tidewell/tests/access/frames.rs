@@ -17,10 +17,7 @@ enum Right {
 /// A new kind of request does not compile until it is named here. Add it to `samples` as well.
 fn needed_for(request: &Request) -> Right {
     match request {
-        Request::Ping | Request::Token(_) | Request::AcceptPackedPages => Right::None,
-        Request::AcceptChecksums | Request::AnnounceAppend(_) => Right::None,
-        // It has no sample, since no client knows a boot. Its answer tells nothing of any tenant.
-        Request::PingRun(_) => Right::None,
+        Request::Ping | Request::Token(_) => Right::None,
         Request::Tenant { operation, .. } => match operation {
             Operation::Read { .. } | Operation::Watch { .. } => Right::Read,
             Operation::Append { .. } | Operation::Flush { .. } => Right::Write,
@@ -37,21 +34,17 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     entry(&shop, tip.lsn.0 + 1).encode(&mut entries).unwrap();
     entry(&shop, tip.lsn.0 + 2).encode(&mut more).unwrap();
     let middle = scan_log(tip, &entries, |_| Ok(())).unwrap();
-    let end = scan_log(middle, &more, |_| Ok(())).unwrap();
     let token = Request::Token(rig.token(Scope::Write(name("other"))));
-    let mut samples =
-        vec![Request::Ping, token, Request::AcceptPackedPages, Request::AcceptChecksums];
+    let mut samples = vec![Request::Ping, token];
     for operation in [
         Operation::Read { lsn: tip.lsn, pages: vec![PageNo(0)] },
         Operation::Watch { durable_above: Lsn(0) },
         Operation::Flush { through: tip },
-        Operation::Append { previous: tip, end_digest: None, entries: entries.into() },
-        Operation::Append { previous: middle, end_digest: Some(end.digest), entries: more.into() },
+        Operation::append(tip, entries).unwrap(),
+        Operation::append(middle, more).unwrap(),
     ] {
         samples.push(rig.request("shop", operation).await);
     }
-    let Some(Request::Tenant { target, .. }) = samples.last() else { unreachable!() };
-    samples.insert(0, Request::AnnounceAppend(target.clone()));
     samples
 }
 
@@ -100,10 +93,10 @@ async fn no_other_kind_of_frame_is_answered_without_a_token() {
     let (samples, mut wire) = (samples(&rig).await, Wire::open(&rig).await);
     let tried: Vec<u8> = samples.iter().map(|sample| encoded(sample)[KIND]).collect();
     for kind in (0..=u8::MAX).filter(|kind| !tried.contains(kind)) {
-        for mut frame in samples.iter().map(encoded) {
-            frame[KIND] = kind;
-            wire.send(&frame).await;
-            let decoded = Request::decode(&Frame::split_from(&mut frame).unwrap().unwrap());
+        for mut sample in samples.iter().map(encoded) {
+            let frame = Frame { kind, ..Frame::split_from(&mut sample).unwrap().unwrap() };
+            wire.send(&frame.encode()).await;
+            let decoded = Request::decode(&frame);
             assert!(decoded.is_err(), "kind {kind} is a request, and has no sample");
             assert_eq!(code(&wire.next().await), Some(ErrorCode::Invalid), "kind {kind}");
         }

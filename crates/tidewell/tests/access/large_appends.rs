@@ -72,7 +72,7 @@ async fn send(rig: &Rig, tenant: &str, entries: Bytes) {
 }
 
 async fn send_with(rig: &Rig, token: &Token, tenant: &str, entries: Bytes) {
-    let append = Operation::Append { previous: Mark::default(), end_digest: None, entries };
+    let append = Operation::append(Mark::default(), entries).unwrap();
     let mut append = rig.request(tenant, append).await;
     if let Request::Tenant { wait_ms, .. } = &mut append {
         *wait_ms = 20_000;

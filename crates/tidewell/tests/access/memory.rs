@@ -2,6 +2,7 @@
 //!
 //! The measure is the kernel's high-water mark of the process, which no burst escapes.
 
+use bytes::BytesMut;
 use futures::future::join_all;
 use reqwest::Method;
 use tidewell_auth::Scope;
@@ -9,7 +10,7 @@ use tidewell_auth::serving::HTTP_CONNECTION_BYTES;
 use tidewell_emulator::{Control, Hold};
 use tidewell_local::Node;
 use tidewell_protocol::http::LayerInfo;
-use tidewell_protocol::wire::{Operation, Request, Response};
+use tidewell_protocol::wire::{Frame, Header, Operation, Request, Response};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
@@ -34,10 +35,8 @@ pub fn peak_mb(rig: &Rig) -> u64 {
 
 /// A ping with a body, which is refused, and only fills the server's buffer.
 pub fn padding(bytes: usize) -> Vec<u8> {
-    let mut frame = encoded(&Request::Ping).to_vec();
-    frame.resize(bytes, 0);
-    frame[..4].copy_from_slice(&(bytes as u32 - 4).to_le_bytes());
-    frame
+    let ping = Frame::split_from(&mut encoded(&Request::Ping)).unwrap().unwrap();
+    Frame { body: vec![0; bytes - Header::BYTES].into(), ..ping }.encode()
 }
 
 /// An append of so many random pages to the end of a tenant's log.
@@ -53,7 +52,7 @@ async fn next_append_of(rig: &Rig, tenant: &str, pages: u64, change: Change<Vec<
     let (lsn, mut entries) = (Lsn(state.ingested_lsn.0 + 1), Vec::new());
     Entry { lsn, changes: changes.collect() }.encode(&mut entries).unwrap();
     let previous = Mark { lsn: state.ingested_lsn, digest: state.digest };
-    let append = Operation::Append { previous, end_digest: None, entries: entries.into() };
+    let append = Operation::append(previous, entries).unwrap();
     rig.request(tenant, append).await
 }
 
@@ -75,11 +74,12 @@ pub async fn start_with_a_held_writer() -> (Rig, Wire) {
 async fn packed_answers_that_are_not_taken_keep_the_server_within_its_budget() {
     let rig = start_small().await;
     let token = rig.token(Scope::Read(name("shop")));
-    // At position 0 every page is empty, so an answer is 156 bytes in a buffer of 123 KB.
-    let reads = encoded(&rig.read("shop", 0, 15).await).repeat(1000);
+    // At position 0 every page is empty, so an answer is 195 bytes in a buffer of 123 KB.
+    let mut read = BytesMut::new();
+    rig.read("shop", 0, 15).await.encode_with(1, true, &mut read);
+    let reads = read.repeat(1000);
     let flood = async |_| {
         let mut wire = Wire::with(&rig, &token).await;
-        wire.ask(&Request::AcceptPackedPages).await;
         wire.flood_until_closed(&reads).await;
     };
     join_all((0..8).map(flood)).await;
@@ -133,13 +133,13 @@ async fn decoding_the_largest_body_does_not_take_its_size_again() {
 async fn tiny_appends_that_are_held_do_not_keep_the_buffers_that_they_came_in() {
     let (rig, mut writer) = start_with_a_held_writer().await;
     let mut tiny = next_append(&rig, "shop", 1).await;
-    if let Request::Tenant { operation: Operation::Append { previous, entries, .. }, .. } =
-        &mut tiny
+    if let Request::Tenant { operation, .. } = &mut tiny
+        && let Operation::Append { previous, .. } = *operation
     {
         let (patch, mut bytes) = (Change::Patch { offset: 0, data: vec![1] }, Vec::new());
         let entry = Entry { lsn: Lsn(previous.lsn.0 + 1), changes: vec![(PageNo(1), patch)] };
         entry.encode(&mut bytes).unwrap();
-        *entries = bytes.into();
+        *operation = Operation::append(previous, bytes).unwrap();
     }
     let (before_mb, padded) = (peak_mb(&rig), [encoded(&tiny).into(), padding(60_000)].concat());
     // They are charged 6 MB, and come in buffers of 180 MB or more.
@@ -235,6 +235,8 @@ async fn a_long_list_of_layers_is_made_only_as_it_is_taken() {
     let (is_whole, all) = list("/v1/tenants/shop/layers").await;
     assert!(all.len() > 5000, "it has only {}", all.len());
     assert!(!is_whole, "the answer was made before anything was charged for it");
+    let checked = rig.client.tenant(&name("shop")).layers().await.unwrap();
+    assert_eq!(checked.len(), all.len(), "the library takes a list whose CRC trails it");
     for count in [1500, 4160] {
         let path = format!("/v1/tenants/shop/layers?newest={count}");
         assert!(list(&path).await.1 == all[all.len() - count..]);

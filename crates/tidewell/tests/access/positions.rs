@@ -37,11 +37,7 @@ async fn a_writer_cannot_use_up_the_positions_of_a_log() {
         let append = async |lsn| {
             let mut entries = Vec::new();
             entry(&shop, lsn).encode(&mut entries).unwrap();
-            rig.request(
-                "shop",
-                Operation::Append { previous, end_digest: None, entries: entries.into() },
-            )
-            .await
+            rig.request("shop", Operation::append(previous, entries).unwrap()).await
         };
         for too_far in [u64::MAX, u64::MAX - 1, allowed + (1 << 20)] {
             assert_eq!(code(&wire.ask(&append(too_far).await).await), Some(ErrorCode::Invalid));

@@ -49,7 +49,9 @@ impl Rig {
         (options.secure, options.disk_mb) = (true, Some(256));
         adjust(&mut options);
         let cluster = Cluster::launch(options).await.unwrap();
-        let http = cluster.network().http(&HttpOptions::default()).unwrap();
+        // Like `curl`, it sends no CRCs, and takes an answer only as it is asked for.
+        let options = HttpOptions { uses_crcs: false, ..HttpOptions::default() };
+        let http = cluster.network().http(&options).unwrap();
         let rig =
             Rig { client: connect(&cluster, cluster.credentials()), cluster, http, _dir: dir };
         for tenant in ["shop", "bank"] {

@@ -111,7 +111,8 @@ async fn a_client_gives_its_token_to_nobody_whom_its_authority_has_not_certified
     let plain = format!("{}/healthz", rig.cluster.url_of(Node::Emulator));
     assert!(Client::new(&plain, options).is_err());
     assert!(rig.http.send(rig.http.get(&plain)).await.is_err());
-    let http = Network::default().http(&HttpOptions::default()).unwrap();
+    let http =
+        Network::default().http(&HttpOptions { uses_crcs: false, ..Default::default() }).unwrap();
     assert_eq!(http.send(http.get(&plain)).await.unwrap().status(), 200);
 }
 

@@ -69,10 +69,8 @@ impl Wire {
     /// `None` once the server has closed the connection.
     pub async fn try_next(&mut self) -> Option<Response> {
         loop {
-            while let Some(frame) = Frame::split_from(&mut self.received).unwrap() {
-                if !frame.is_checksum() {
-                    return Some(Response::decode(&frame).unwrap());
-                }
+            if let Some(frame) = Frame::split_from(&mut self.received).unwrap() {
+                return Some(Response::decode(&frame).unwrap());
             }
             self.received.reserve(64 << 10);
             let read = timeout(PATIENCE, self.stream.read_buf(&mut self.received)).await;

@@ -45,10 +45,6 @@ pub fn interpose(bench: &mut Bench, tamper: impl FnMut(Message) + Send + 'static
             let (on_request, on_response) = (tamper.clone(), tamper.clone());
             relay(&tool, &server, move |frame, out| {
                 let mut request = Request::decode(frame).unwrap();
-                if request == Request::AcceptChecksums {
-                    // They would show the tampering, which must look like the server's own fault.
-                    request = Request::Ping;
-                }
                 on_request.lock().unwrap()(Message::Request(&mut request));
                 request.encode(frame.id, out);
             });

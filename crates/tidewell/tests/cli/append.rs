@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use bytes::BytesMut;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tempfile::TempDir;
+use tidewell_auth::serving::with_crcs;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
 use tidewell_local::{Cluster, Node};
 use tidewell_protocol::http::Route;
-use tidewell_protocol::wire::GREETING;
+use tidewell_protocol::wire::{Frame, GREETING};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt, copy_bidirectional, join};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -82,7 +84,7 @@ async fn misled(site: &Site, change: impl FnOnce(Route) -> Route) -> Shell {
         .route("/v1/routes", post(Json(vec![change(route)])));
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let shell = Shell::at(&format!("http://{}", door.local_addr().unwrap()));
-    tokio::spawn(axum::serve(door, paths).into_future());
+    tokio::spawn(axum::serve(door, with_crcs(paths)).into_future());
     shell
 }
 
@@ -274,9 +276,9 @@ async fn an_append_whose_later_requests_are_garbled_does_not_say_that_it_was_not
     let server = site.cluster.address_of(Node::Server(0)).unwrap();
     tokio::spawn(async move {
         while let Ok((near, _)) = door.accept().await {
-            // Without the request for checksums, the client believes the refusals.
+            // The damage comes before the CRCs are computed, so the client believes the refusals.
             let far = TcpStream::connect(&server).await.unwrap();
-            tokio::spawn(garble_kinds(near, far, &[FLUSH, ACCEPT_CHECKSUMS]));
+            tokio::spawn(rewrite_flushes(near, far, |flush| Frame { kind: 64, ..flush }.encode()));
         }
     });
     let told = shell.run("append a --page 7 --add 1 --timeout 2m", b"").await.stderr;
@@ -287,7 +289,7 @@ async fn an_append_whose_later_requests_are_garbled_does_not_say_that_it_was_not
 }
 
 #[tokio::test]
-async fn with_checksums_an_append_whose_first_flushes_are_garbled_is_saved_once() {
+async fn an_append_whose_first_flushes_are_garbled_is_saved_once() {
     let site = Site::new(1).await;
     site.shell.text("tenant create a").await;
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -297,8 +299,12 @@ async fn with_checksums_an_append_whose_first_flushes_are_garbled_is_saved_once(
     tokio::spawn(async move {
         for connection in 0.. {
             let (near, _) = door.accept().await.unwrap();
-            let kinds: &[u8] = if connection < 3 { &[FLUSH] } else { &[] };
-            tokio::spawn(garble_kinds(near, TcpStream::connect(&server).await.unwrap(), kinds));
+            let far = TcpStream::connect(&server).await.unwrap();
+            tokio::spawn(rewrite_flushes(near, far, move |flush| {
+                let mut sent = flush.encode();
+                sent[KIND_OFFSET] |= if connection < 3 { 64 } else { 0 };
+                sent
+            }));
         }
     });
     shell.text("append a --page 7 --add 1 --timeout 2m").await;
@@ -307,19 +313,25 @@ async fn with_checksums_an_append_whose_first_flushes_are_garbled_is_saved_once(
 }
 
 const FLUSH: u8 = 4;
-const ACCEPT_CHECKSUMS: u8 = 10;
+const KIND_OFFSET: usize = 4;
 
-/// Relays a connection, and turns each request of one of these `kinds` into one of no known kind.
-async fn garble_kinds(mut near: TcpStream, mut far: TcpStream, kinds: &[u8]) -> io::Result<u64> {
+/// Relays a connection, and sends what `rewrite` makes of each flush in its place.
+async fn rewrite_flushes(
+    mut near: TcpStream,
+    mut far: TcpStream,
+    rewrite: impl Fn(Frame) -> Vec<u8>,
+) -> io::Result<u64> {
     let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
     let send = async {
         io::copy(&mut (&mut requests).take(GREETING.len() as u64), &mut to_far).await?;
-        loop {
-            let mut frame = vec![0; requests.read_u32_le().await? as usize];
-            requests.read_exact(&mut frame).await?;
-            frame[0] |= if kinds.contains(&frame[0]) { 64 } else { 0 };
-            to_far.write_all(&[&(frame.len() as u32).to_le_bytes(), &frame[..]].concat()).await?;
+        let mut received = BytesMut::new();
+        while requests.read_buf(&mut received).await? > 0 {
+            while let Some(frame) = Frame::split_from(&mut received).unwrap() {
+                let sent = if frame.kind == FLUSH { rewrite(frame) } else { frame.encode() };
+                to_far.write_all(&sent).await?;
+            }
         }
+        Ok(0)
     };
     tokio::select! { ended = send => ended, ended = io::copy(&mut answers, &mut to_near) => ended }
 }

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use bytes::{BufMut, BytesMut};
 use tidewell_emulator::Faults;
 use tidewell_local::Node;
-use tidewell_protocol::wire::{Frame, GREETING, MAX_FRAME_BYTES, Operation, Response};
+use tidewell_protocol::wire::{Frame, GREETING, Header, MAX_BODY_BYTES, Operation, Response};
 use tidewell_types::{Digest, ErrorCode, Lsn, Mark};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -53,8 +53,7 @@ impl Socket {
     }
 
     async fn ask(&mut self, kind: u8, body: &[u8]) -> Response {
-        let length = (9 + body.len() as u32).to_le_bytes();
-        let frame = [&length[..], &[kind], &7u64.to_le_bytes(), body].concat();
+        let frame = Frame { kind, flags: 0, id: 7, body: body.to_vec().into() }.encode();
         self.stream.write_all(&frame).await.unwrap();
         let (id, response) = self.next().await.expect("the server closed the connection");
         assert_eq!(id, 7);
@@ -107,14 +106,18 @@ async fn a_malformed_frame_or_a_bad_name_is_invalid_and_the_connection_goes_on()
 async fn a_frame_of_an_impossible_length_is_told_so_and_ends_only_its_connection() {
     let (rig, subjects) = scene().await;
     let mut other = Socket::open(&rig, &GREETING).await;
-    for length in [0, 8, MAX_FRAME_BYTES as u32 + 1, u32::MAX] {
+    for body_bytes in [MAX_BODY_BYTES as u32 + 1, u32::MAX] {
         let mut socket = Socket::open(&rig, &GREETING).await;
-        socket.stream.write_all(&length.to_le_bytes()).await.unwrap();
+        socket
+            .stream
+            .write_all(&Header { body_bytes, ..Header::default() }.encode())
+            .await
+            .unwrap();
         let (id, response) = socket.next().await.expect("it was closed without a reason");
         assert!(id == 0 && is_invalid(&response), "{response:?}");
         assert_eq!(socket.next().await, None);
     }
-    let mut stranger = Socket::open(&rig, b"TIDEWELL\x02\0\0\0").await;
+    let mut stranger = Socket::open(&rig, b"TIDEWELL\x01\0\0\0").await;
     while let Some((id, response)) = stranger.next().await {
         assert!(id == 0 && is_invalid(&response), "{response:?}");
     }
@@ -128,7 +131,8 @@ async fn frames_that_are_begun_and_never_finished_hold_up_nobody() {
     let mut stalled = Vec::new();
     for _ in 0..16 {
         let mut socket = Socket::open(&rig, &GREETING).await;
-        let start = [&(MAX_FRAME_BYTES as u32).to_le_bytes()[..], &[3; 100]].concat();
+        let header = Header { body_bytes: MAX_BODY_BYTES as u32, kind: 3, ..Header::default() };
+        let start = [&header.encode()[..], &[3; 100]].concat();
         socket.stream.write_all(&start).await.unwrap();
         stalled.push(socket);
     }
@@ -155,20 +159,23 @@ async fn one_bad_change_or_entry_makes_its_whole_append_invalid() {
         let mut entries = Vec::new();
         good.encode(&mut entries).unwrap();
         entries.extend(bad);
-        let append =
-            Operation::Append { previous: shop.tip, end_digest: None, entries: entries.into() };
+        let append = Operation::Append {
+            previous: shop.tip,
+            end_digest: Digest(0),
+            entries: entries.into(),
+        };
         assert_eq!(refusal(owner.ask_for_marks(append).await), ErrorCode::Invalid);
     }
     assert_unharmed(subjects).await;
 }
 
 #[tokio::test]
-async fn an_append_that_was_garbled_in_transit_is_refused_and_can_be_sent_again() {
+async fn an_append_that_was_damaged_before_its_crc_is_refused_and_can_be_sent_again() {
     let (_rig, mut subjects) = scene().await;
     let shop = &mut subjects[0];
     let (owner, previous, mut sound) = (shop.owner().await, shop.tip, Vec::new());
     shop.compose(3).iter().for_each(|entry| entry.encode(&mut sound).unwrap());
-    let end_digest = Some(shop.tip.digest);
+    let end_digest = shop.tip.digest;
     let append = |entries: &[u8]| {
         let entries = entries.to_vec().into();
         owner.ask_for_marks(Operation::Append { previous, end_digest, entries })

@@ -9,6 +9,7 @@ use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method as Verb, StatusCode, Uri};
 use bytes::Bytes;
+use tidewell_auth::serving::with_crcs;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::control::{
@@ -78,7 +79,7 @@ impl Site {
                 }
                 pass_on(verb, &url, body).await.map_err(|_| failed)
             };
-            relays.spawn(axum::serve(door, Router::new().fallback(relay)).into_future());
+            relays.spawn(axum::serve(door, with_crcs(Router::new().fallback(relay))).into_future());
         }
         Site { rig, delays, _relays: relays }
     }

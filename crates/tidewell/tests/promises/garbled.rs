@@ -1,191 +1,294 @@
-//! Without TLS, one bit is flipped between a client and a real server.
+//! Without TLS, each byte between a client and a real server is garbled in turn, on both protocols.
 
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::StatusCode;
+use reqwest::header::{HeaderValue, LOCATION};
+use serde_json::json;
 use tidewell_check::Direct;
+use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::http::Route;
-use tidewell_protocol::wire::GREETING;
-use tidewell_types::{ErrorCode, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{Rig, Subject, refusal};
+use crate::rig::{PATIENCE, Rig, Subject, ingested};
 
-const NOWHERE: usize = usize::MAX;
-const HEADER_BYTES: usize = 13;
-const CHECKSUM_BYTES: usize = 29;
+/// An answer whose `Content-Length` was raised never ends.
+const ENDLESS_ANSWER_LIMIT: Duration = Duration::from_secs(3);
 
-/// Relays one connection, and garbles the byte at one offset in each direction. Returns its address.
-async fn relay(server: &str, request_offset: usize, answer_offset: usize) -> String {
-    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = door.local_addr().unwrap().to_string();
-    let mut far = TcpStream::connect(server).await.unwrap();
-    tokio::spawn(async move {
-        let (mut near, _) = door.accept().await?;
-        let ((requests, to_near), (answers, to_far)) = (near.split(), far.split());
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Direction {
+    Requests,
+    Answers,
+}
+
+/// Flips a bit in chosen bytes of one direction of one connection.
+#[derive(Clone, Default)]
+struct Garbler {
+    offsets: Vec<usize>,
+    /// What has passed, as it was sent.
+    sent: Arc<Mutex<Vec<u8>>>,
+}
+
+impl Garbler {
+    async fn copy(
+        &self,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        let mut offsets = self.offsets.iter().peekable();
+        let mut bytes = Vec::with_capacity(64 << 10);
+        while from.read_buf(&mut bytes).await? > 0 {
+            let start = self.passed().end;
+            self.sent.lock().unwrap().extend(&bytes);
+            while let Some(offset) = offsets.next_if(|&&offset| offset < start + bytes.len()) {
+                bytes[offset - start] ^= 1;
+            }
+            to.write_all(&bytes).await?;
+            bytes.clear();
+        }
+        Ok(())
+    }
+
+    /// The offset of every byte that has passed.
+    fn passed(&self) -> Range<usize> {
+        0..self.sent.lock().unwrap().len()
+    }
+}
+
+/// Stands in front of one port.
+struct Relay {
+    address: String,
+    /// For the requests and the answers of the next connection.
+    garblers: Arc<Mutex<[Garbler; 2]>>,
+}
+
+impl Relay {
+    async fn to(behind: &str) -> Relay {
+        let behind = behind.replace("http://", "");
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let relay = Relay { address, garblers: Arc::default() };
+        let garblers = relay.garblers.clone();
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                let garblers = std::mem::take(&mut *garblers.lock().unwrap());
+                tokio::spawn(Relay::pass(near, behind.clone(), garblers));
+            }
+        });
+        relay
+    }
+
+    async fn pass(mut near: TcpStream, behind: String, garblers: [Garbler; 2]) -> io::Result<()> {
+        let mut far = TcpStream::connect(behind).await?;
+        let (requests, to_near) = near.split();
+        let (answers, to_far) = far.split();
         tokio::select! {
-            ended = copy(requests, to_far, request_offset) => ended,
-            ended = copy(answers, to_near, answer_offset) => ended,
+            ended = garblers[Direction::Requests as usize].copy(requests, to_far) => ended,
+            ended = garblers[Direction::Answers as usize].copy(answers, to_near) => ended,
         }
-    });
-    address
-}
-
-async fn copy(
-    mut from: impl AsyncRead + Unpin,
-    mut to: impl AsyncWrite + Unpin,
-    mut offset: usize,
-) -> io::Result<()> {
-    let mut bytes = Vec::with_capacity(64 << 10);
-    while from.read_buf(&mut bytes).await? > 0 {
-        bytes.get_mut(offset).into_iter().for_each(|byte| *byte ^= 1);
-        offset = offset.checked_sub(bytes.len()).unwrap_or(NOWHERE);
-        to.write_all(&bytes).await?;
-        bytes.clear();
     }
-    Ok(())
+
+    /// Garbles these ascending offsets of the next connection.
+    fn garble(&self, direction: Direction, offsets: impl IntoIterator<Item = usize>) -> Garbler {
+        let garbler = Garbler { offsets: Vec::from_iter(offsets), sent: Arc::default() };
+        self.garblers.lock().unwrap()[direction as usize] = garbler.clone();
+        garbler
+    }
+
+    fn line(&self, route: &Route) -> Direct {
+        let line = Direct::new(Route { address: self.address.clone(), ..route.clone() });
+        line.accept_packed_pages();
+        line
+    }
 }
 
-async fn line(route: &Route, request_offset: usize, answer_offset: usize) -> Direct {
-    let address = relay(&route.address, request_offset, answer_offset).await;
-    Direct::new(Route { address, ..route.clone() })
+/// The connection must have been ended for its garbling, and not have hung.
+fn assert_detected<T>(outcome: Result<T, Error>, direction: Direction, offset: usize) {
+    let Err(error) = outcome else { panic!("{direction:?} garbled at {offset} were believed") };
+    let is_named = ["garbled", "version 2"].iter().any(|clue| error.message.contains(clue));
+    assert!(error.code == ErrorCode::Unavailable && is_named, "{direction:?}, {offset}: {error}");
 }
 
-/// The offsets cover the answer to the request for checksums, and every length.
-#[tokio::test]
-async fn a_garbled_answer_breaks_its_connection_whichever_byte_is_hit() {
+/// Two tenants on one server whose names differ in one bit, and which would take the same append.
+async fn twins() -> (Rig, Subject, Subject) {
     let rig = Rig::start(1).await;
-    let mut shop = rig.create("shop", 0).await;
-    let (tip, route) = (shop.save(8).await, shop.tenant.route().await.unwrap());
+    let shop = rig.create("shop0", 0).await;
+    let neighbour = rig.create("shop1", 0).await;
+    assert_eq!(shop.state().await.incarnation, neighbour.state().await.incarnation);
+    (rig, shop, neighbour)
+}
+
+#[tokio::test]
+async fn no_garbled_byte_of_a_read_a_flush_a_watch_or_their_answers_is_believed() {
+    let (_rig, mut shop, _neighbour) = twins().await;
+    let tip = shop.save(8).await;
+    let route = shop.tenant.route().await.unwrap();
+    let relay = Relay::to(&route.address).await;
+    let converse = async || {
+        let line = relay.line(&route);
+        line.read(tip.lsn, &[PageNo(12_345), PageNo(12_346)]).await?;
+        line.flush(tip).await?;
+        line.marks().await
+    };
+    for direction in [Direction::Requests, Direction::Answers] {
+        let sound = relay.garble(direction, []);
+        assert_eq!(converse().await.unwrap().durable, tip);
+        for offset in sound.passed() {
+            relay.garble(direction, [offset]);
+            assert_detected(converse().await, direction, offset);
+        }
+    }
+
+    // Each attempt costs a connection, so a long answer is sampled. The protocol's own tests flip
+    // every bit of one.
     let pages = shop.author.pages();
-    let sound = line(&route, NOWHERE, NOWHERE).await.read(tip.lsn, &pages).await.unwrap();
-    shop.assert_answer(tip.lsn, &sound);
-    for offset in (0..GREETING.len() + 2 * CHECKSUM_BYTES + 64).chain([sound.frame_bytes()]) {
-        let outcome = line(&route, NOWHERE, offset).await.read(tip.lsn, &pages).await;
-        let Err(error) = outcome else { panic!("the answer was believed, garbled at {offset}") };
-        assert!(error.message.contains("broke the protocol"), "at {offset}: {error}");
+    let sound = relay.garble(Direction::Answers, []);
+    shop.assert_answer(tip.lsn, &relay.line(&route).read(tip.lsn, &pages).await.unwrap());
+    for offset in sound.passed().rev().step_by(251) {
+        relay.garble(Direction::Answers, [offset]);
+        assert_detected(relay.line(&route).read(tip.lsn, &pages).await, Direction::Answers, offset);
     }
-}
-
-/// The offsets cover all that follows the length of the request.
-#[tokio::test]
-async fn the_answer_to_a_garbled_read_or_watch_is_not_believed() {
-    let rig = Rig::start(1).await;
-    let mut shop = rig.create("shop", 0).await;
-    let (tip, route) = (shop.save(8).await, shop.tenant.route().await.unwrap());
-    let kind_offset = GREETING.len() + HEADER_BYTES + 4;
-    let (watch_bytes, read_bytes) = (9 + 25 + 8, 9 + 25 + 16);
-    for offset in kind_offset..kind_offset + read_bytes {
-        let mut line = line(&route, offset, NOWHERE).await;
-        // A garbled position is not waited for.
-        line.wait = std::time::Duration::ZERO;
-        let outcome = line.read(tip.lsn, &[PageNo(0)]).await;
-        let Err(error) = outcome else { panic!("the read was answered, garbled at {offset}") };
-        assert!(error.message.contains("garbled"), "at {offset}: {error}");
-    }
-    // The last twelve bytes only say how long the watch waits.
-    for offset in kind_offset..kind_offset + watch_bytes - 12 {
-        let outcome = line(&route, offset, NOWHERE).await.marks().await;
-        assert_eq!(refusal(outcome), ErrorCode::Unavailable, "at {offset}");
-    }
-}
-
-/// Where the first request about a tenant starts, after the request for checksums.
-const FIRST_OFFSET: usize = GREETING.len() + HEADER_BYTES;
-/// Where an append for `shop0` starts, after its announcement.
-const APPEND_OFFSET: usize = FIRST_OFFSET + HEADER_BYTES + 1 + "shop0".len() + 16;
-/// Where a frame has the last byte of that name.
-const DIGIT_OFFSET: usize = HEADER_BYTES + 1 + "shop".len();
-
-/// A line to `shop0`, on which the request at `offset` arrives as one for `shop1`.
-async fn line_to_the_neighbour(shop0: &Subject, offset: usize) -> Direct {
-    line(&shop0.tenant.route().await.unwrap(), offset + DIGIT_OFFSET, NOWHERE).await
 }
 
 #[tokio::test]
-async fn another_tenants_answer_to_a_garbled_append_or_flush_is_not_believed() {
-    let rig = Rig::start(1).await;
-    let (mut shop, mut neighbour) = (rig.create("shop0", 0).await, rig.create("shop1", 0).await);
-    let tip = shop.save(2).await;
-    neighbour.save(8).await;
-    let entries = shop.compose(1);
-    let appended = line_to_the_neighbour(&shop, APPEND_OFFSET).await.append(tip, &entries).await;
-    let flushed = line_to_the_neighbour(&shop, FIRST_OFFSET).await.flush(tip).await;
-    for outcome in [appended, flushed] {
-        let why = "broke the protocol: a request was garbled";
-        assert!(outcome.as_ref().is_err_and(|it| it.message.contains(why)), "{outcome:?}");
-    }
-}
+async fn no_tenant_ingests_an_append_whichever_of_its_bytes_is_garbled() {
+    let (_rig, mut shop, neighbour) = twins().await;
+    let route = shop.tenant.route().await.unwrap();
+    let relay = Relay::to(&route.address).await;
+    let empty = ingested(&shop.state().await);
+    let change = Change::Add { offset: 0, value: 1 };
+    let entry = Entry { lsn: Lsn(2), changes: vec![(PageNo(0), change)] };
+    let entries = [entry];
 
-/// Sends an append for a new `shop0` with a bit flipped at each of `offsets`. Its neighbour is new too.
-async fn assert_neighbour_is_spared(offsets: &[usize]) {
-    let rig = Rig::start(1).await;
-    let (mut shop, neighbour) = (rig.create("shop0", 0).await, rig.create("shop1", 0).await);
-    let (owner, mut route) = (neighbour.owner().await, shop.tenant.route().await.unwrap());
-    let (before, entries) = (owner.marks().await.unwrap().ingested, shop.compose(1));
-    for &offset in offsets {
-        route.address = relay(&route.address, offset, NOWHERE).await;
+    // An append to another history has the same length, and changes nothing.
+    let sound = relay.garble(Direction::Requests, []);
+    let elsewhere = Mark { lsn: Lsn(1), ..empty };
+    let refusal = relay.line(&route).append(elsewhere, &entries).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Conflict);
+    for offset in sound.passed() {
+        relay.garble(Direction::Requests, [offset]);
+        let outcome = relay.line(&route).append(empty, &entries).await;
+        assert_detected(outcome, Direction::Requests, offset);
     }
-    Direct::new(route).append(before, &entries).await.unwrap_err();
-    let after = owner.marks().await.unwrap().ingested;
-    assert_eq!(after, before, "another tenant ingested the append");
-}
-
-#[tokio::test]
-async fn an_append_whose_name_is_garbled_changes_no_other_tenant() {
-    assert_neighbour_is_spared(&[APPEND_OFFSET + DIGIT_OFFSET]).await;
-}
-
-/// The offsets cover all that follows the length of the announcement.
-#[tokio::test]
-async fn a_garbled_announcement_costs_its_append_one_retry_at_most() {
-    let rig = Rig::start(1).await;
-    let mut shop = rig.create("shop0", 0).await;
-    let (mut tip, route) = (shop.save(1).await, shop.tenant.route().await.unwrap());
-    for offset in FIRST_OFFSET + 4..APPEND_OFFSET {
-        let (line, entries) = (line(&route, offset, NOWHERE).await, shop.compose(1));
-        let mut outcome = line.append(tip, &entries).await;
-        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
-            outcome = line.append(tip, &entries).await;
-        }
-        tip = outcome.unwrap_or_else(|error| panic!("at {offset}: {error}")).ingested;
-    }
+    assert_eq!(ingested(&shop.state().await), empty);
+    assert_eq!(ingested(&neighbour.state().await), empty);
+    shop.append_at(&relay.line(&route), 1).await;
     shop.assert_exact().await;
 }
 
-/// Given up: there is nothing to check the name against. With its kind garbled, the announcement is
-/// refused, as it is by an earlier server.
 #[tokio::test]
-#[should_panic(expected = "another tenant ingested the append")]
-async fn an_unannounced_append_whose_name_is_garbled_changes_no_other_tenant() {
-    assert_neighbour_is_spared(&[FIRST_OFFSET + 4, APPEND_OFFSET + DIGIT_OFFSET]).await;
-}
-
-/// Given up: the refusal of that request looks like an earlier server's.
-#[tokio::test]
-#[should_panic(expected = "a garbled page was believed")]
-async fn a_garbled_request_for_checksums_does_not_leave_its_connection_unchecked() {
-    let rig = Rig::start(1).await;
-    let shop = rig.create("shop", 0).await;
-    shop.state().await;
+async fn no_garbled_request_leaves_the_answers_of_its_connection_unchecked() {
+    let (_rig, mut shop, _neighbour) = twins().await;
+    let tip = shop.save(1).await;
     let route = shop.tenant.route().await.unwrap();
-    let line = line(&route, GREETING.len() + 4, PAGE_BYTES).await;
-    if let Ok(pages) = line.read(Lsn(0), &[PageNo(0)]).await {
-        let is_blank = pages.iter().all(|(page, _)| page.iter().all(|&byte| byte == 0));
-        assert!(is_blank, "a garbled page was believed");
+    let relay = Relay::to(&route.address).await;
+    let relayed = Route { address: relay.address.clone(), ..route };
+    let read = async || Direct::new(relayed.clone()).read(tip.lsn, &[PageNo(0)]).await;
+    let sound = relay.garble(Direction::Requests, []);
+    read().await.unwrap();
+    for offset in sound.passed() {
+        relay.garble(Direction::Requests, [offset]);
+        relay.garble(Direction::Answers, [PAGE_BYTES]);
+        assert_detected(read().await, Direction::Requests, offset);
     }
 }
 
-/// Given up: a program such as `curl` checks nothing but TLS.
+/// The HTTP client of every role and library. Each one makes a connection of its own.
+fn http() -> Http {
+    Network::default().http(&HttpOptions::default()).unwrap()
+}
+
+/// All that a client uses of an answer.
+type Answer = (StatusCode, Option<HeaderValue>, Bytes);
+
+async fn get(http: &Http, url: &str, limit: Duration) -> Result<Answer, HttpError> {
+    let answer = http.send(http.get(url).timeout(limit)).await?;
+    Ok((answer.status(), answer.headers().get(LOCATION).cloned(), answer.bytes().await?))
+}
+
 #[tokio::test]
-#[should_panic(expected = "a garbled page was believed")]
-async fn a_page_that_is_garbled_over_http_is_not_believed() {
-    let rig = Rig::start(1).await;
-    let shop = rig.create("shop", 0).await;
-    shop.state().await;
-    let server = shop.tenant.route().await.unwrap().url.replace("http://", "");
-    let address = relay(&server, NOWHERE, PAGE_BYTES).await;
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let url = format!("http://{address}/v1/tenants/shop/pages/0?lsn=0");
-    let page = http.get(url).send().await.unwrap().bytes().await.unwrap();
-    assert_eq!(page.len(), PAGE_BYTES);
-    assert!(page.iter().all(|&byte| byte == 0), "a garbled page was believed");
+async fn no_garbled_byte_of_a_page_a_redirect_or_a_refusal_over_http_is_believed() {
+    let (rig, mut shop, _neighbour) = twins().await;
+    let tip = shop.save(8).await;
+    let server = Relay::to(&shop.tenant.route().await.unwrap().url).await;
+    let controller = Relay::to(&rig.cluster.url()).await;
+    let page = format!("/v1/tenants/shop0/pages/0?lsn={}", tip.lsn);
+    for (relay, path, status) in [
+        (&server, &*page, 200),
+        (&controller, &page, 307),
+        (&server, "/v1/tenants/shop0/pages/none", 400),
+    ] {
+        let url = format!("http://{}{path}", relay.address);
+        let recorded = relay.garble(Direction::Answers, []);
+        let sound = get(&http(), &url, PATIENCE).await.unwrap();
+        assert_eq!(sound.0, status);
+        let answer_bytes = recorded.passed().end;
+        let head_bytes = answer_bytes - sound.2.len();
+
+        // Some bytes of the head, such as those of its date, mean nothing to a client.
+        for offset in 0..head_bytes {
+            relay.garble(Direction::Answers, [offset]);
+            if let Ok(answer) = get(&http(), &url, ENDLESS_ANSWER_LIMIT).await {
+                assert!(answer == sound, "{path} garbled at {offset} was believed");
+            }
+        }
+
+        // One connection carries all of these. Answer N has byte N of its body garbled.
+        let offsets = (0..sound.2.len()).map(|number| number * answer_bytes + head_bytes + number);
+        relay.garble(Direction::Answers, offsets.clone());
+        let http = http();
+        for offset in offsets {
+            let outcome = get(&http, &url, PATIENCE).await;
+            assert!(matches!(outcome, Err(HttpError::Crc(_))), "{path} garbled at {offset}");
+        }
+    }
+}
+
+/// Appends the entry `lsn` with no digest at all, so that only the CRCs protect it.
+async fn append(base: &str, tenant: &str, after: u64, lsn: u64) -> Result<u16, HttpError> {
+    let change = json!({"page": 0, "kind": "add", "offset": 0, "value": 1});
+    let body = json!({"prev_lsn": after, "entries": [{"lsn": lsn, "changes": [change]}]});
+    let http = http();
+    let request = http.post(format!("{base}/v1/tenants/{tenant}/log?wait_ms=60000")).json(&body);
+    Ok(http.send(request.timeout(PATIENCE)).await?.status().as_u16())
+}
+
+#[tokio::test]
+async fn no_tenant_ingests_a_garbled_append_over_http_even_if_it_has_no_digest() {
+    /// From here on, every append has the same length.
+    const FIRST_LSN: u64 = 1000;
+    let (_rig, shop, neighbour) = twins().await;
+    let direct = shop.tenant.route().await.unwrap().url;
+    let relay = Relay::to(&direct).await;
+    let relayed = format!("http://{}", relay.address);
+    for tenant in ["shop0", "shop1"] {
+        assert_eq!(append(&direct, tenant, 0, FIRST_LSN).await.unwrap(), 200);
+    }
+    let sound = relay.garble(Direction::Requests, []);
+    assert_eq!(append(&relayed, "shop0", 9998, 9999).await.unwrap(), 409);
+    let request = String::from_utf8(sound.sent.lock().unwrap().clone()).unwrap();
+    let host_start = request.find(&relay.address).unwrap();
+    let host = host_start..host_start + relay.address.len();
+
+    for (offset, after) in sound.passed().zip(FIRST_LSN..) {
+        relay.garble(Direction::Requests, [offset]);
+        let was_taken = match append(&relayed, "shop0", after, after + 1).await {
+            // The byte meant nothing to the server, as the digests below show.
+            Ok(200) => true,
+            Ok(503) | Err(_) => false,
+            // Proxies rewrite `Host`, so no CRC covers it.
+            Ok(403) if host.contains(&offset) => false,
+            Ok(status) => panic!("garbled at {offset}, it got the final answer {status}"),
+        };
+        let repeat = append(&direct, "shop0", after, after + 1).await.unwrap();
+        assert_eq!(repeat, if was_taken { 409 } else { 200 }, "garbled at {offset}");
+        let for_neighbour = append(&direct, "shop1", after, after + 1).await.unwrap();
+        assert_eq!(for_neighbour, 200, "another tenant ingested it, garbled at {offset}");
+    }
+    assert_eq!(ingested(&shop.state().await), ingested(&neighbour.state().await));
 }

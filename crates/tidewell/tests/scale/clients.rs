@@ -135,8 +135,7 @@ async fn reads_that_wait_for_log_cannot_shut_out_the_append_that_they_wait_for()
     let image = |page| (PageNo(page), Change::Image { data: Pattern::DENSE.page(page) });
     let mut entries = Vec::new();
     Entry { lsn: Lsn(11), changes: (10..256).map(image).collect() }.encode(&mut entries).unwrap();
-    let append =
-        Operation::Append { previous: marks.ingested, end_digest: None, entries: entries.into() };
+    let append = Operation::append(marks.ingested, entries).unwrap();
     wire.send([(1000, request(u32::MAX, append))]).await;
     for _ in 0..=waiting_reads {
         match wire.next().await {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::BytesMut;
-use tidewell_protocol::wire::{Frame, Request, Response};
+use tidewell_protocol::wire::{Frame, Response};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -28,13 +28,10 @@ async fn a_flood_of_hits_stays_in_its_socket_and_is_answered_in_full() {
     pattern.save(&tenant, 0..1).await;
     pattern.check(&tenant, 0..1).await;
     let mut wire = Wire::open(&rig).await;
-    // The answers are then tiny, so the server never stops receiving for want of room to send.
-    wire.send([(1, Request::AcceptPackedPages)]).await;
-    assert!(matches!(wire.next().await, (1, Response::Pong)));
-
     let (read, mut frames) =
         (read_request(&tenant.route().await.unwrap(), 1, [0]), BytesMut::new());
-    (1..=READS).for_each(|id| read.encode(id, &mut frames));
+    // Packed answers are tiny, so the server never stops receiving for want of room to send.
+    (1..=READS).for_each(|id| read.encode_with(id, true, &mut frames));
     let (mut from_server, mut to_server) = wire.stream.split();
     let take_answers = async {
         let (mut received, mut answered) = (BytesMut::new(), 0);

@@ -6,19 +6,43 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use bytes::BytesMut;
 use tidewell_local::{Detour, Node};
-use tidewell_protocol::wire::GREETING;
+use tidewell_protocol::wire::{Frame, GREETING};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::rig::{Rig, eventually};
 
-const CHECKED_APPEND: u8 = 7;
+const APPEND: u8 = 7;
 
-/// While it is set, each append loses its last byte. It counts those appends.
-#[derive(Debug, Default)]
-struct Garbler(AtomicBool, watch::Sender<usize>);
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    /// An append's last byte changes in transit, so the server closes the connection.
+    InTransit,
+    /// It loses its last byte before its CRC is computed, so the server refuses it as `invalid`.
+    BeforeCrc,
+}
+
+impl Damage {
+    fn to(self, append: Frame) -> Vec<u8> {
+        match self {
+            Damage::InTransit => {
+                let mut sent = append.encode();
+                *sent.last_mut().unwrap() ^= 1;
+                sent
+            }
+            Damage::BeforeCrc => {
+                Frame { body: append.body.slice(..append.body.len() - 1), ..append }.encode()
+            }
+        }
+    }
+}
+
+/// While it is set, it damages each append. It counts those appends.
+#[derive(Debug)]
+struct Garbler(AtomicBool, watch::Sender<usize>, Damage);
 
 impl Detour for Garbler {
     fn front(self: Arc<Self>, node: Node, back: SocketAddr) -> io::Result<SocketAddr> {
@@ -38,6 +62,10 @@ impl Detour for Garbler {
 }
 
 impl Garbler {
+    fn new(damage: Damage) -> Arc<Garbler> {
+        Arc::new(Garbler(false.into(), watch::Sender::new(0), damage))
+    }
+
     async fn relay(self: Arc<Self>, mut near: TcpStream, back: SocketAddr) -> io::Result<u64> {
         let mut far = TcpStream::connect(back).await?;
         let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
@@ -48,16 +76,18 @@ impl Garbler {
             if start != GREETING {
                 return copy(&mut requests, &mut to_far).await;
             }
-            loop {
-                let mut frame = vec![0; requests.read_u32_le().await? as usize];
-                requests.read_exact(&mut frame).await?;
-                if frame[0] == CHECKED_APPEND && self.0.load(SeqCst) {
-                    frame.pop();
-                    self.1.send_modify(|count| *count += 1);
+            let mut received = BytesMut::new();
+            while requests.read_buf(&mut received).await? > 0 {
+                while let Some(frame) = Frame::split_from(&mut received).unwrap() {
+                    if frame.kind == APPEND && self.0.load(SeqCst) {
+                        self.1.send_modify(|count| *count += 1);
+                        to_far.write_all(&self.2.to(frame)).await?;
+                    } else {
+                        to_far.write_all(&frame.encode()).await?;
+                    }
                 }
-                let length = (frame.len() as u32).to_le_bytes();
-                to_far.write_all(&[&length, &frame[..]].concat()).await?;
             }
+            Ok(0)
         };
         tokio::select! {
             ended = send => ended,
@@ -68,7 +98,7 @@ impl Garbler {
 
 #[tokio::test]
 async fn a_confirmed_commit_that_its_server_lost_outlasts_a_spell_of_garbled_appends() {
-    let garbler = Arc::new(Garbler::default());
+    let garbler = Garbler::new(Damage::BeforeCrc);
     let rig = Rig::start_with(1, |options| {
         options.detour = Some(garbler.clone());
         options.servers[0].args.push("--max-undurable-seconds=1000000".into());
@@ -93,7 +123,13 @@ async fn a_confirmed_commit_that_its_server_lost_outlasts_a_spell_of_garbled_app
 
 #[tokio::test]
 async fn a_connection_that_closes_saves_its_confirmed_commit_after_a_spell_of_garbled_appends() {
-    let garbler = Arc::new(Garbler::default());
+    for damage in [Damage::InTransit, Damage::BeforeCrc] {
+        close_during_a_spell_of(damage).await;
+    }
+}
+
+async fn close_during_a_spell_of(damage: Damage) {
+    let garbler = Garbler::new(damage);
     let rig = Rig::start_with(1, |options| {
         options.detour = Some(garbler.clone());
         options.servers[0].args.push("--max-undurable-seconds=1000000".into());

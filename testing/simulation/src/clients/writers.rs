@@ -125,9 +125,12 @@ pub async fn rival(job: Job, is_stubborn: bool) {
             entries.iter().for_each(|entry| entry.encode(&mut encoded).expect("it is valid"));
             let end = model::tenant(id, |tenant| tenant.sending(previous, &entries));
             let is_done;
-            (known, is_done) =
-                ask(Operation::Append { previous, end_digest: None, entries: encoded.into() })
-                    .await?;
+            (known, is_done) = ask(Operation::Append {
+                previous,
+                end_digest: end.digest,
+                entries: encoded.into(),
+            })
+            .await?;
             demand!(
                 !is_done || known.ingested == end,
                 "HonestMarks",

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewell_client::Connection;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Operation, Request, Response, Target};
-use tidewell_types::{Generation, Lsn, Mark, scan_log};
+use tidewell_types::{Generation, Lsn, Mark};
 use tokio::time::{Instant, sleep};
 
 use super::run::Run;
@@ -71,11 +71,8 @@ impl<'a> Rival<'a> {
             }
             // Nothing was heard from it if `held` is still empty, and it can only refuse.
             self.fork = self.fork.or((previous.lsn > Lsn(0)).then_some(previous.lsn));
-            let end_digest = scan_log(previous, &encoded, |_| Ok(())).ok().map(|end| end.digest);
-            if self
-                .call(Operation::Append { previous, end_digest, entries: encoded.into() }, 0)
-                .await
-            {
+            let append = Operation::append(previous, encoded).expect("generated positions rise");
+            if self.call(append, 0).await {
                 self.accepted_entries += end - first;
             }
             self.call(Operation::Flush { through: self.held }, FLUSH_WAIT_MS).await;

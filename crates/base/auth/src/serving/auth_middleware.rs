@@ -1,11 +1,13 @@
 //! Serves HTTP. Every request passes here before any router sees it, so no route can be left open.
 //!
+//! Its [CRCs](super::crc_layer) are checked first, so that a garbled path is not taken for a forbidden one.
 //! A request without the token that it needs has none of its body kept, and is the last of its
 //! connection. A request that is let in claims its connection's permit, is charged for its body and for
 //! a large answer, and ends when its token does.
 
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +15,8 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Request;
-use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::{FutureExt, StreamExt, stream};
 use hyper::server::conn::http1;
@@ -22,7 +24,9 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tidewell_net::{Listener, Stream, WriteTimeout};
-use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, check_host, check_same_origin};
+use tidewell_protocol::serving::{
+    Refusal, SMALL_BODY_BYTES, body_error, check_host, check_same_origin,
+};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::Error;
 use tokio::task::JoinSet;
@@ -32,6 +36,8 @@ use tower::ServiceExt;
 
 use super::budget::{Budget, Lease};
 use super::connection_limiter::{ConnectionLimiter, ConnectionPermit};
+use super::crc_layer::{Transport, check_crcs};
+use super::early_refusal::{closing, refuse_and_close};
 use super::pace::{STALL_LIMIT, patience};
 use super::rules::{Need, need};
 use super::server_keys::ServerKeys;
@@ -44,8 +50,6 @@ const BUFFER_BYTES: usize = 64 << 10;
 pub const HTTP_CONNECTION_BYTES: u64 = 320 << 10;
 /// A longer answer is charged only this much, so that it can be had at all.
 const MOST_CHARGED_ANSWER_BYTES: u64 = 64 << 20;
-/// A client that is answered while it still sends may see a broken pipe, and not the answer.
-const DISCARD_LIMIT: Duration = Duration::from_secs(2);
 
 /// A router, and all that protects it.
 pub struct AuthMiddleware {
@@ -80,7 +84,8 @@ impl AuthMiddleware {
                 let (stream, peer) = listener.accept().await;
                 let permit = middleware.limiter.acquire(peer.ip()).await;
                 let eviction = permit.eviction();
-                let conversation = middleware.clone().converse(stream, permit, stop.clone());
+                let conversation =
+                    middleware.clone().converse(stream, peer.ip(), permit, stop.clone());
                 connections.spawn(eviction.run_until_cancelled_owned(conversation));
                 while connections.try_join_next().is_some() {}
             }
@@ -93,14 +98,17 @@ impl AuthMiddleware {
     async fn converse(
         self: Arc<Self>,
         mut stream: Stream,
+        peer: IpAddr,
         permit: ConnectionPermit,
         stop: CancellationToken,
     ) -> io::Result<()> {
         permit.turn_to_shake_hands(stream.readable()).await;
         let (stream, permit) = (self.keys.secure(stream).await?, Mutex::new(permit));
+        let transport = Transport::of(matches!(stream, Stream::Tls(_)), peer);
         let stream = WriteTimeout::new(stream, STALL_LIMIT);
         let service = service_fn(|request: Request<_>| {
-            self.answer(request.map(Body::new), &permit).map(Ok::<_, Infallible>)
+            let answer = |request| self.answer(request, &permit);
+            check_crcs(request.map(Body::new), transport, answer).map(Ok::<_, Infallible>)
         });
         let mut http = http1::Builder::new();
         let http = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service);
@@ -113,26 +121,17 @@ impl AuthMiddleware {
     }
 
     async fn answer(&self, request: Request, permit: &Mutex<ConnectionPermit>) -> Response {
-        // No limit on connections would bound the work of strangers who could pipeline requests.
-        let mut may_stay_open = false;
-        let mut response = match self.admit(&request, permit) {
-            Ok(None) => self.route(request.map(|_| Body::empty())).await,
+        match self.admit(&request, permit) {
+            // No limit on connections would bound the work of strangers who could pipeline requests.
+            Ok(None) => closing(self.route(request.map(|_| Body::empty())).await),
             Ok(Some((scope, time_left))) => {
                 let eviction = permit.lock().eviction();
                 let response = self.route_for(scope, time_left, eviction, request).await;
-                may_stay_open = permit.lock().release();
-                response
+                let may_stay_open = permit.lock().release();
+                if may_stay_open { response } else { closing(response) }
             }
-            Err(refusal) => {
-                let body = request.into_body().into_data_stream().all(async |part| part.is_ok());
-                _ = timeout(DISCARD_LIMIT, body).await;
-                *refusal
-            }
-        };
-        if !may_stay_open {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            Err(refusal) => refuse_and_close(request.into_body(), *refusal).await,
         }
-        response
     }
 
     /// Claims the permit, and tells the caller's scope and how long it lasts. `None` is a stranger
@@ -237,7 +236,7 @@ fn metered(body: Body, lease: Option<Arc<Mutex<Lease>>>) -> Body {
         let stalled = |_| Error::unavailable("the rest of the body has not come");
         let began = Instant::now();
         let next = timeout(patience(bytes, waited), parts.next()).await.map_err(stalled)?;
-        let Some(part) = next.transpose().map_err(Error::invalid)? else {
+        let Some(part) = next.transpose().map_err(|why| body_error(&why))? else {
             return Ok::<_, Error>(None);
         };
         let (bytes, waited) = (bytes + part.len(), waited + began.elapsed());

@@ -1,4 +1,5 @@
-//! Which token each HTTP request needs. This is the whole policy, for servers and controllers alike.
+//! Which token each HTTP request needs, and whether it needs protection from being garbled. This is
+//! the whole policy, for servers and controllers alike.
 //!
 //! Whatever is not listed needs administration, so a new route is closed until somebody opens it.
 //! Paths are matched as they were sent: one with an escape or a `..` in it matches nothing.
@@ -41,6 +42,17 @@ pub(crate) fn need(method: &Method, path: &str) -> Need {
         },
         _ => Scope::Admin,
     })
+}
+
+/// Whether a request carries pages or log, or may change anything. Off loopback, such a request needs
+/// TLS or CRCs. The others only report, so a browser or a scraper may make them.
+pub(crate) fn needs_integrity(method: &Method, path: &str) -> bool {
+    let segments: Vec<&str> = path.split('/').skip(1).collect();
+    match (method.as_str(), &segments[..]) {
+        (_, ["v1", "tenants", _, "pages" | "log", ..]) => true,
+        ("GET" | "HEAD", _) | ("POST", ["v1", "routes"]) => false,
+        _ => true,
+    }
 }
 
 #[cfg(test)]

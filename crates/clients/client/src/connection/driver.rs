@@ -11,14 +11,13 @@ use std::task::{Context, Poll};
 
 use bytes::{Buf, BytesMut};
 use tidewell_net::{Network, Stream};
-use tidewell_protocol::checksums::Verifier;
-use tidewell_protocol::wire::{CONNECTION_ID, GREETING, Request, Response};
+use tidewell_protocol::wire::{CONNECTION_ID, Frame, FrameError, GREETING, Request, Response};
 use tidewell_types::Malformed;
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::io::poll_read_buf;
 
-use super::link::{Agenda, CHECKSUMS_ID, Link, PING_ID};
+use super::link::{Agenda, Link, PING_ID};
 use super::liveness::{Liveness, Verdict};
 
 /// The receive buffer starts small, for there may be thousands, and doubles whenever it is filled.
@@ -37,6 +36,8 @@ enum Failure {
     Silent,
     #[error("the server broke the protocol: {0}")]
     Malformed(#[from] Malformed),
+    #[error("{0}")]
+    Frame(#[from] FrameError),
     #[error("the server ended it with {0}")]
     Refused(tidewell_types::Error),
 }
@@ -48,7 +49,6 @@ pub(super) struct Driver {
     received: BytesMut,
     buffer_bytes: usize,
     greeted: bool,
-    verifier: Verifier,
     liveness: Liveness,
     /// Whether a ping is given the time that the appends ahead of it may need.
     is_patient: bool,
@@ -70,7 +70,6 @@ impl Driver {
             received: BytesMut::new(),
             buffer_bytes: FIRST_BUFFER_BYTES,
             greeted: false,
-            verifier: Verifier::default(),
             liveness: Liveness::Idle,
             is_patient,
             timer: Box::pin(sleep_until(Instant::now())),
@@ -78,11 +77,6 @@ impl Driver {
     }
 
     pub async fn run(mut self, network: Network) {
-        // TLS has checksums of its own.
-        if !network.has_tls() {
-            Request::AcceptChecksums.encode(CHECKSUMS_ID, &mut self.sending);
-            self.verifier = Verifier::asked();
-        }
         let address = self.link.address.to_string();
         let mut connecting = pin!(network.connect(&address));
         let mut socket = None;
@@ -100,10 +94,9 @@ impl Driver {
     }
 
     fn turn(&mut self, socket: Option<&mut Stream>, cx: &mut Context) -> Result<(), Failure> {
-        let (now, noted_bytes) = (Instant::now(), self.sending.len());
+        let now = Instant::now();
         let agenda =
             self.link.check_in(cx.waker(), &mut self.sending, now).ok_or(Failure::Closed)?;
-        self.verifier.note_requests(&self.sending[noted_bytes..]);
         if !self.sending.is_empty() {
             self.liveness.sent(now);
         }
@@ -178,7 +171,7 @@ impl Driver {
     fn hand_out(&mut self) -> Result<(), Failure> {
         if !self.greeted {
             if !self.received.iter().zip(&GREETING).all(|(got, expected)| got == expected) {
-                return Err(Malformed("its greeting is not that of this version").into());
+                return Err(Malformed("its greeting is not that of version 2").into());
             }
             if self.received.len() < GREETING.len() {
                 return Ok(());
@@ -187,7 +180,7 @@ impl Driver {
             self.greeted = true;
             self.link.greeted();
         }
-        while let Some(frame) = self.verifier.split_from(&mut self.received)? {
+        while let Some(frame) = Frame::split_from(&mut self.received)? {
             match (frame.id, Response::decode(&frame)?) {
                 (CONNECTION_ID, Response::Refused { error, .. }) => {
                     return Err(Failure::Refused(error));

@@ -27,12 +27,9 @@ use crate::fair_queue::{Origin, QueueKey};
 
 const OUTBOX_BYTES: usize = 4 << 20;
 /// Ids that no call has, because their serial number is 0: the ping that asks whether the server is
-/// alive, the window's probe, the requests for packed pages and for checksums, and every announcement.
+/// alive, and the window's probe.
 pub(super) const PING_ID: u64 = 1;
 const PROBE_ID: u64 = 2;
-const PACKED_PAGES_ID: u64 = 3;
-pub(super) const CHECKSUMS_ID: u64 = 4;
-const ANNOUNCEMENT_ID: u64 = 5;
 /// Finding overdue calls visits every call. So it is not done more often than this, nor again
 /// before a microsecond for each call has passed.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -76,8 +73,6 @@ pub(crate) enum Health {
 #[derive(Debug)]
 pub(super) struct Link {
     pub address: Box<str>,
-    /// Without TLS, each append is [announced](Request::AnnounceAppend).
-    has_tls: bool,
     state: Mutex<State>,
     room: Notify,
 }
@@ -86,6 +81,8 @@ pub(super) struct Link {
 struct State {
     health: Health,
     outbox: BytesMut,
+    /// Whether reads are sent with the flag that lets the server pack their pages.
+    accepts_packed_pages: bool,
     calls: Slab<Call>,
     serial: NonZeroU32,
     /// No call's deadline or reminder is earlier. The call that set it may be gone.
@@ -112,7 +109,7 @@ impl State {
             if let Request::Tenant { wait_ms, .. } = &mut unsent.request {
                 *wait_ms = left.as_millis().min((*wait_ms).into()) as u32;
             }
-            unsent.request.encode(call.id, &mut self.outbox);
+            unsent.request.encode_with(call.id, self.accepts_packed_pages, &mut self.outbox);
         }
         if self.window.send_probe() {
             Request::Ping.encode(PROBE_ID, &mut self.outbox);
@@ -173,17 +170,18 @@ pub(super) struct Agenda {
 }
 
 impl Link {
-    pub fn new(address: &str, has_tls: bool) -> Self {
+    pub fn new(address: &str) -> Self {
         let state = State {
             health: Health::Connecting,
             outbox: BytesMut::new(),
+            accepts_packed_pages: false,
             calls: Slab::new(),
             serial: NonZeroU32::MIN,
             first_deadline: None,
             driver: None,
             window: SendWindow::new(),
         };
-        Link { address: address.into(), has_tls, state: Mutex::new(state), room: Notify::new() }
+        Link { address: address.into(), state: Mutex::new(state), room: Notify::new() }
     }
 
     pub fn health(&self) -> Health {
@@ -233,13 +231,7 @@ impl Link {
             }
             _ => {
                 call.receipt = state.window.send(work(request));
-                if let Request::Tenant { target, operation: Operation::Append { .. }, .. } = request
-                    && !self.has_tls
-                {
-                    let announcement = Request::AnnounceAppend(target.clone());
-                    announcement.encode(ANNOUNCEMENT_ID, &mut state.outbox);
-                }
-                request.encode(id, &mut state.outbox);
+                request.encode_with(id, state.accepts_packed_pages, &mut state.outbox);
             }
         }
         state.first_deadline = state.first_deadline.into_iter().chain([call.alarm()]).min();
@@ -250,13 +242,8 @@ impl Link {
         Ok(Some(Ticket { link: self, key: Some(key) }))
     }
 
-    /// Queues the request for packed pages. Nothing waits for its response, since reads work either way.
     pub fn accept_packed_pages(&self) {
-        let mut state = self.state.lock();
-        Request::AcceptPackedPages.encode(PACKED_PAGES_ID, &mut state.outbox);
-        let driver = state.driver.take();
-        drop(state);
-        driver.into_iter().for_each(Waker::wake);
+        self.state.lock().accepts_packed_pages = true;
     }
 
     /// Waits until the outbox is not full.
@@ -428,7 +415,7 @@ impl Drop for Ticket<'_> {
 #[cfg(test)]
 mod tests {
     use tidewell_protocol::wire::{Operation, Target};
-    use tidewell_types::Mark;
+    use tidewell_types::{Digest, Mark};
 
     use super::*;
 
@@ -436,11 +423,11 @@ mod tests {
     fn the_appends_of_many_writers_put_a_ping_off_no_longer_than_one_does() {
         let (tenant, (incarnation, generation)) = ("t".parse().unwrap(), Default::default());
         let entries = vec![0; 64 << 10].into();
-        let operation = Operation::Append { previous: Mark::default(), end_digest: None, entries };
+        let operation =
+            Operation::Append { previous: Mark::default(), end_digest: Digest(0), entries };
         let (of_one, target) =
             (transfer_time(&operation), Target { tenant, incarnation, generation });
-        let (request, link) =
-            (Request::Tenant { target, wait_ms: 0, operation }, Link::new("a:1", false));
+        let (request, link) = (Request::Tenant { target, wait_ms: 0, operation }, Link::new("a:1"));
         let submit = |()| link.submit(&request, Instant::now() + of_one, None).unwrap().unwrap();
         let _unanswered = [(); 3].map(submit);
         assert_eq!(link.transfer_time(), of_one);

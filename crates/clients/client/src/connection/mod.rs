@@ -4,9 +4,8 @@
 //! it sends all that has gathered in one write, hands out responses, and keeps the only timer. So
 //! a request costs no task, no channel and no timer of its own.
 //!
-//! A connection that fails stays failed, and fails every call that was waiting on it. Without TLS it
-//! asks for [checksums](tidewell_protocol::checksums), and fails at the first that is wrong. It then also
-//! [announces](Request::AnnounceAppend) each append.
+//! A connection that fails stays failed, and fails every call that was waiting on it. A frame that was
+//! garbled in either direction fails it.
 
 mod driver;
 mod link;
@@ -70,13 +69,12 @@ impl Connection {
 
     /// One that `is_patient` takes its server for silent only once its appends have had time to arrive.
     pub(crate) fn start(network: &Network, address: &str, is_patient: bool) -> Self {
-        let link = Arc::new(Link::new(address, network.has_tls()));
+        let link = Arc::new(Link::new(address));
         tokio::spawn(Driver::new(link.clone(), is_patient).run(network.clone()));
         Connection(Arc::new(CloseOnDrop(link)))
     }
 
-    /// Lets the server answer later reads with packed pages, which the connection unpacks. A server
-    /// that predates packed pages goes on sending plain ones.
+    /// Lets the server answer later reads with packed pages, which the connection unpacks.
     pub fn accept_packed_pages(&self) {
         self.0.0.accept_packed_pages();
     }

@@ -155,7 +155,7 @@ impl ResendBuffer {
             1 => first.clone(),
             _ => fitting.map(|entries| &entries[..]).collect::<Vec<_>>().concat().into(),
         };
-        let end_digest = Some(self.segments[self.ingested_segments + count - 1].end.digest);
+        let end_digest = self.segments[self.ingested_segments + count - 1].end.digest;
         Some(Operation::Append { previous: self.ingested(), end_digest, entries })
     }
 

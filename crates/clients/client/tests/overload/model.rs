@@ -13,6 +13,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewell_client::{Client, ClientOptions};
+use tidewell_net::http_crc::RequestCrcs;
 use tidewell_net::simulated::{Exchange, Interface, Port, Socket};
 use tidewell_net::{HttpError, HttpOptions, Network};
 use tidewell_protocol::http::Route;
@@ -162,6 +163,9 @@ impl Exchange for Cluster {
             url: "http://server:2".into(),
         };
         let routes = serde_json::to_vec(&Vec::from_iter(names.into_iter().map(route))).unwrap();
-        Box::pin(async { Ok(axum::http::Response::new(routes).into()) })
+        let (mut head, routes) = axum::http::Response::new(routes).into_parts();
+        let crcs = RequestCrcs::stated(request.headers()).unwrap();
+        crcs.add_to_answer(head.status, &mut head.headers, Some(&routes));
+        Box::pin(async { Ok(axum::http::Response::from_parts(head, routes).into()) })
     }
 }

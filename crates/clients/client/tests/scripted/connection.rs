@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewell_client::{Connection, ConnectionError};
-use tidewell_protocol::wire::{CONNECTION_ID, Operation, Request, Response, Target};
+use tidewell_protocol::wire::{CONNECTION_ID, Header, Operation, Request, Response, Target};
 use tidewell_types::{Error, Generation, Incarnation, Mark};
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinHandle;
@@ -18,7 +18,7 @@ fn call_within(connection: &Connection, bytes: usize, time: Duration) -> Call {
         Target { tenant: name("t"), incarnation: Incarnation(1), generation: Generation(1) };
     let operation = Operation::Append {
         previous: Mark::default(),
-        end_digest: None,
+        end_digest: Default::default(),
         entries: vec![1; bytes].into(),
     };
     let (connection, request) =
@@ -46,14 +46,9 @@ fn connect(server: Server) -> (Server, Connection) {
     (server, connection)
 }
 
-/// A server with checksums, and one that predates them.
-async fn both_servers() -> [Server; 2] {
-    [Server::start().await, Server::start_without_checksums().await]
-}
-
 #[tokio::test]
 async fn answers_find_their_calls_in_any_order_and_in_any_pieces() {
-    let (mut server, connection) = connect(Server::start_without_checksums().await);
+    let (mut server, connection) = connect(Server::start().await);
     let (first, first_asked) = (call(&connection), server.next().await);
     let (second, second_asked) = (call(&connection), server.next().await);
     for byte in [frame(second_asked.id, answer(2)), frame(first_asked.id, answer(1))].concat() {
@@ -65,63 +60,58 @@ async fn answers_find_their_calls_in_any_order_and_in_any_pieces() {
 
 #[tokio::test]
 async fn the_late_answer_to_a_dropped_call_does_not_reach_the_next_one() {
-    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
-        let (dropped, late) = (call(&connection), server.next().await);
-        dropped.abort();
-        assert!(dropped.await.unwrap_err().is_cancelled());
-        let (next, asked) = (call(&connection), server.next().await);
-        late.answer(answer(1));
-        asked.answer(answer(2));
-        assert_eq!(next.await.unwrap(), Ok(answer(2)));
-    }
+    let (mut server, connection) = connect(Server::start().await);
+    let (dropped, late) = (call(&connection), server.next().await);
+    dropped.abort();
+    assert!(dropped.await.unwrap_err().is_cancelled());
+    let (next, asked) = (call(&connection), server.next().await);
+    late.answer(answer(1));
+    asked.answer(answer(2));
+    assert_eq!(next.await.unwrap(), Ok(answer(2)));
 }
 
 #[tokio::test]
 async fn a_deadline_fails_only_its_own_call() {
-    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
-        let (patient, asked) = (call(&connection), server.next().await);
-        let hurried = [10, 40].map(|ms| call_within(&connection, 0, Duration::from_millis(ms)));
-        for call in hurried {
-            assert_eq!(soon(call).await.unwrap(), Err(ConnectionError::TimedOut));
-        }
-        asked.answer(answer(1));
-        assert_eq!(patient.await.unwrap(), Ok(answer(1)));
+    let (mut server, connection) = connect(Server::start().await);
+    let (patient, asked) = (call(&connection), server.next().await);
+    let hurried = [10, 40].map(|ms| call_within(&connection, 0, Duration::from_millis(ms)));
+    for call in hurried {
+        assert_eq!(soon(call).await.unwrap(), Err(ConnectionError::TimedOut));
     }
+    asked.answer(answer(1));
+    assert_eq!(patient.await.unwrap(), Ok(answer(1)));
 }
 
 #[tokio::test]
 async fn a_call_may_wait_for_as_long_as_pings_are_answered() {
-    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
-        let (slow, asked) = (call(&connection), server.next().await);
-        soon(server.pings.wait_for(|&count| count >= 5)).await.unwrap();
-        asked.answer(answer(1));
-        assert_eq!(slow.await.unwrap(), Ok(answer(1)));
-    }
+    let (mut server, connection) = connect(Server::start().await);
+    let (slow, asked) = (call(&connection), server.next().await);
+    soon(server.pings.wait_for(|&count| count >= 5)).await.unwrap();
+    asked.answer(answer(1));
+    assert_eq!(slow.await.unwrap(), Ok(answer(1)));
 }
 
 #[tokio::test]
 async fn a_frozen_server_fails_every_call_even_those_that_wait_for_room() {
-    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
-        let (sent, _asked) = (call(&connection), server.next().await);
-        server.freeze(true);
-        let unsent: Vec<_> = (0..40).map(|_| call_within(&connection, 1 << 20, PATIENCE)).collect();
-        for call in unsent.into_iter().chain([sent]) {
-            assert!(failure(call).await.contains("silent"));
-        }
-        assert!(!connection.is_open());
+    let (mut server, connection) = connect(Server::start().await);
+    let (sent, _asked) = (call(&connection), server.next().await);
+    server.freeze(true);
+    let unsent: Vec<_> = (0..40).map(|_| call_within(&connection, 1 << 20, PATIENCE)).collect();
+    for call in unsent.into_iter().chain([sent]) {
+        assert!(failure(call).await.contains("silent"));
     }
+    assert!(!connection.is_open());
 }
 
 #[tokio::test]
 async fn more_than_the_outbox_holds_is_held_back_and_not_lost() {
-    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
-        let calls: Vec<_> = (0..20).map(|_| call_within(&connection, 1 << 20, PATIENCE)).collect();
-        for _ in &calls {
-            server.next().await.answer(answer(1));
-        }
-        for call in calls {
-            assert_eq!(call.await.unwrap(), Ok(answer(1)));
-        }
+    let (mut server, connection) = connect(Server::start().await);
+    let calls: Vec<_> = (0..20).map(|_| call_within(&connection, 1 << 20, PATIENCE)).collect();
+    for _ in &calls {
+        server.next().await.answer(answer(1));
+    }
+    for call in calls {
+        assert_eq!(call.await.unwrap(), Ok(answer(1)));
     }
 }
 
@@ -129,12 +119,13 @@ async fn more_than_the_outbox_holds_is_held_back_and_not_lost() {
 async fn nonsense_closes_the_connection_and_says_what_was_wrong() {
     let farewell = Response::Refused { error: Error::invalid("too long"), marks: None };
     for (bytes, clue) in [
-        (&[0xff; 16][..], "length"),
-        (&[9, 0, 0, 0, 0x42, 1, 0, 0, 0, 0, 0, 0, 0], "kind"),
+        (&[0xff; Header::BYTES][..], "garbled"),
+        (&Header { body_bytes: u32::MAX, ..Header::default() }.encode(), "length"),
+        (&Header { kind: 0x42, id: 1, ..Header::default() }.encode(), "kind"),
         (&frame(CONNECTION_ID, farewell), "too long"),
         (&[], "closed"),
     ] {
-        let (mut server, connection) = connect(Server::start_without_checksums().await);
+        let (mut server, connection) = connect(Server::start().await);
         let waiting = call(&connection);
         server.next().await.send_raw(bytes);
         assert!(failure(waiting).await.contains(clue), "{clue}");

@@ -8,12 +8,11 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use bytes::{Bytes, BytesMut};
-use parking_lot::Mutex;
+use tidewell_auth::serving::with_crcs;
 use tidewell_client::{Client, ClientOptions, Tenant};
-use tidewell_protocol::checksums::Checksummer;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{
-    Frame, GREETING, Marks, Operation, Pages, Request, Response, Target,
+    Frame, GREETING, Header, Marks, Operation, Pages, Request, Response, Target,
 };
 use tidewell_types::{Error, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, ServerId, TenantName};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -63,6 +62,12 @@ impl Asked {
         self.send_raw(&frame(self.id, response));
     }
 
+    /// Answers with `sent`, whose body the network turns into that of `received`.
+    pub fn answer_garbled(&self, sent: Response, received: Response) {
+        let [sent, received] = [sent, received].map(|response| frame(self.id, response));
+        self.send_raw(&[&sent[..Header::BYTES], &received[Header::BYTES..]].concat());
+    }
+
     pub fn refuse(&self, error: Error) {
         self.answer(Response::Refused { error, marks: None });
     }
@@ -95,76 +100,40 @@ pub fn frame(id: u64, response: Response) -> BytesMut {
     frame
 }
 
-/// Answers pings by itself, and refuses packed pages as a server does that predates them.
-/// Dropping it closes its sockets, as a crash would.
+/// Answers pings by itself. Dropping it closes its sockets, as a crash would.
 pub struct Server {
     pub address: String,
     asked: mpsc::UnboundedReceiver<Asked>,
     frozen: watch::Sender<bool>,
     pub pings: watch::Receiver<usize>,
-    garbling: Arc<Mutex<Option<Garbling>>>,
     _listening: AbortOnDropHandle<()>,
 }
-
-/// A frame that is changed on its way to the client, and what it becomes.
-type Garbling = (BytesMut, BytesMut);
 
 #[derive(Clone)]
 struct Wiring {
     asked: mpsc::UnboundedSender<Asked>,
     frozen: watch::Receiver<bool>,
     pings: watch::Sender<usize>,
-    has_checksums: bool,
-    garbling: Arc<Mutex<Option<Garbling>>>,
 }
 
 impl Server {
     pub async fn start() -> Server {
-        Server::listen(true).await
-    }
-
-    /// One that predates checksums, so that a test may send any bytes.
-    pub async fn start_without_checksums() -> Server {
-        Server::listen(false).await
-    }
-
-    async fn listen(has_checksums: bool) -> Server {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (sender, asked) = mpsc::unbounded_channel();
         let (frozen, (counter, pings)) = (watch::Sender::new(false), watch::channel(0));
-        let garbling = Arc::<Mutex<_>>::default();
-        let wiring = Wiring {
-            asked: sender,
-            frozen: frozen.subscribe(),
-            pings: counter,
-            has_checksums,
-            garbling: garbling.clone(),
-        };
+        let wiring = Wiring { asked: sender, frozen: frozen.subscribe(), pings: counter };
         let listening = tokio::spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((socket, _)) = listener.accept().await {
                 connections.spawn(converse(socket, connections.len(), wiring.clone()));
             }
         });
-        Server {
-            address,
-            asked,
-            frozen,
-            pings,
-            garbling,
-            _listening: AbortOnDropHandle::new(listening),
-        }
+        Server { address, asked, frozen, pings, _listening: AbortOnDropHandle::new(listening) }
     }
 
     pub async fn next(&mut self) -> Asked {
         soon(self.asked.recv()).await.unwrap()
-    }
-
-    /// Answers with `sent`, which the network turns into `received`.
-    pub fn answer_garbled(&self, asked: &Asked, sent: Response, received: Response) {
-        *self.garbling.lock() = Some((frame(asked.id, sent.clone()), frame(asked.id, received)));
-        asked.answer(sent);
     }
 
     pub fn has_requests(&self) -> bool {
@@ -185,30 +154,16 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
     socket.write_all(&GREETING).await.ok()?;
     socket.read_exact(&mut greeting).await.ok()?;
     assert_eq!(greeting, GREETING);
-    let mut checksummer = None::<Checksummer>;
     loop {
         wiring.frozen.wait_for(|frozen| !frozen).await.ok()?;
         while let Some(received) = Frame::split_from(&mut buffer).unwrap() {
             let (id, socket) = (received.id, sender.clone());
-            checksummer.iter_mut().for_each(|it| it.note_request(&received));
             match Request::decode(&received).unwrap() {
                 Request::Tenant { target, wait_ms, operation } => {
                     let asked = Asked { target, wait_ms, operation, connection, id, socket };
                     wiring.asked.send(asked).ok()?;
                 }
-                Request::AcceptChecksums if wiring.has_checksums => {
-                    checksummer = Some(Checksummer::default());
-                    socket.send(frame(id, Response::Pong).freeze()).ok()?;
-                }
-                Request::AcceptPackedPages
-                | Request::AcceptChecksums
-                | Request::AnnounceAppend(_) => {
-                    let error = Error::invalid("the request is malformed");
-                    socket
-                        .send(frame(id, Response::Refused { error, marks: None }).freeze())
-                        .ok()?;
-                }
-                Request::Ping | Request::PingRun(_) | Request::Token(_) => {
+                Request::Ping | Request::Token(_) => {
                     socket.send(frame(id, Response::Pong).freeze()).ok()?;
                     wiring.pings.send_modify(|count| *count += 1);
                 }
@@ -217,11 +172,7 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
         buffer.reserve(64 << 10);
         tokio::select! {
             bytes = outgoing.recv() => {
-                let (bytes, mut out) = (bytes.filter(|bytes| !bytes.is_empty())?, BytesMut::new());
-                checksummer.iter().for_each(|it| it.encode(&bytes, &mut out));
-                let garbling = wiring.garbling.lock().take_if(|(sent, _)| *sent == bytes);
-                out.extend_from_slice(&garbling.map_or(bytes, |(_, received)| received.freeze()));
-                socket.write_all(&out).await.ok()?;
+                socket.write_all(&bytes.filter(|bytes| !bytes.is_empty())?).await.ok()?;
             }
             count = socket.read_buf(&mut buffer) => count.ok().filter(|&count| count > 0).map(drop)?,
         }
@@ -232,7 +183,7 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
 pub async fn serve_http(router: Router) -> (String, AbortOnDropHandle<()>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let serving = tokio::spawn(async { axum::serve(listener, router).await.unwrap() });
+    let serving = tokio::spawn(async { axum::serve(listener, with_crcs(router)).await.unwrap() });
     (url, AbortOnDropHandle::new(serving))
 }
 

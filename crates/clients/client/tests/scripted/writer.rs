@@ -40,7 +40,7 @@ impl Asked {
             (*previous, scan_log(*previous, entries, |_| Ok(()))),
             (mark(from), Ok(mark(to)))
         );
-        assert_eq!(*end_digest, Some(mark(to).digest));
+        assert_eq!(*end_digest, mark(to).digest);
         self
     }
 
@@ -402,26 +402,13 @@ async fn a_writer_keeps_its_log_however_often_an_append_is_garbled_into_nonsense
 
 #[tokio::test]
 async fn a_garbled_answer_does_not_stop_a_writer() {
-    garble_an_acknowledgement(Scene::new().await).await;
-}
-
-/// Given up: such a server sends no checksum, and the garbled marks could be a second writer's.
-#[tokio::test]
-#[should_panic(expected = "it dropped its log")]
-async fn an_earlier_servers_garbled_answer_does_not_stop_a_writer() {
     let mut scene = Scene::new().await;
-    scene.server = Server::start_without_checksums().await;
-    scene.controller.set(route("t", &scene.server.address, 1));
-    garble_an_acknowledgement(scene).await;
-}
-
-async fn garble_an_acknowledgement(mut scene: Scene) {
     let writer = open(&mut scene).await;
     writer.append(&entry(1)).await.unwrap();
     let garbled = Mark { digest: Digest(mark(1).digest.0 ^ 1), ..mark(1) };
     let [sent, received] = [mark(1), garbled].map(|it| Response::Marks(marks(1, it, EMPTY)));
     let asked = scene.server.next().await.appends(0, 1);
-    scene.server.answer_garbled(&asked, sent, received);
+    asked.answer_garbled(sent, received);
     tokio::select! {
         again = scene.server.next() => again.tell(marks(1, mark(1), mark(1))),
         stopped = writer.wait_ingested(Lsn(1)) => panic!("it dropped its log: {stopped:?}"),

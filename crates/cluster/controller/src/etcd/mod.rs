@@ -49,7 +49,8 @@ impl Etcd {
         lease_seconds: u32,
     ) -> Result<Etcd, HttpError> {
         let needs_certificates = members.urls().iter().any(|url| !url.starts_with("http:"));
-        let http = network.http(&HttpOptions { needs_certificates, ..Default::default() })?;
+        let options = HttpOptions { needs_certificates, uses_crcs: false, ..Default::default() };
+        let http = network.http(&options)?;
         let lease_time = Duration::from_secs(lease_seconds.into());
         Ok(Etcd {
             gateway: Gateway { members, http },

@@ -10,7 +10,7 @@ use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tidewell_auth::serving::ServerKeys;
+use tidewell_auth::serving::{ServerKeys, with_crcs};
 use tidewell_controller::{Records, RunError, Standing, Storage, StorageError, Timing, serve};
 use tidewell_net::Network;
 use tidewell_protocol::control::{
@@ -202,7 +202,7 @@ impl Rig {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let router = routes.route(PROBE_PATH, get("ok")).fallback(pass_to_test).with_state(sender);
-        tokio::spawn(axum::serve(listener, router).into_future());
+        tokio::spawn(axum::serve(listener, with_crcs(router)).into_future());
         let server = Server { id, url, requests };
         assert_eq!(self.register(&server, 1).await.unwrap().status, 200);
         server

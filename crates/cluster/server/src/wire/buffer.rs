@@ -50,8 +50,7 @@ impl Buffer {
             }
             end += bytes;
         }
-        let start = Pages::frame_start(id, generation, end - Pages::FRAME_START_BYTES);
-        self.0[..start.len()].copy_from_slice(&start);
+        Pages::finish_frame(id, generation, &mut self.0[..end]);
         let kept_bytes = self.0.len();
         let mut frame = Bytes::from_owner(self);
         frame.truncate(end);

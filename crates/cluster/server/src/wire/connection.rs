@@ -65,7 +65,7 @@ async fn serve(server: Arc<Server>, mut stream: Stream, caller: Caller) -> io::R
     let requests = Requests::new(ServerRef::on(server), caller);
     let mut connection = Connection::new(stream, Inbox::default(), requests);
     if greeting != GREETING {
-        let error = Error::invalid("this port speaks version 1 of Tidewell's binary protocol");
+        let error = Error::invalid("this port speaks version 2 of Tidewell's binary protocol");
         return connection.refuse(error).await;
     }
     let mut moved = connection.run().await?;
@@ -86,6 +86,7 @@ enum Turn {
     Progressed,
     /// This read, and the connection with it, belongs on another thread.
     MoveWith(Frame, ReadThread),
+    /// A frame is garbled or too long, so the start of the next one cannot be found.
     Malformed(Error),
     /// The client has closed its side, and has been sent every answer.
     Finished,
@@ -234,7 +235,7 @@ impl Connection {
             let (was_over, unsent) = (self.requests.is_turn_over(), self.requests.outbox.bytes());
             let mut is_read = false;
             let Requests { server, caller, outbox, .. } = &mut self.requests;
-            match self.inbox.next(outbox.checksummer.as_mut(), || caller.lease(&server.admission)) {
+            match self.inbox.next(|| caller.lease(&server.admission)) {
                 Ok(Arrival::Frame(frame, lease)) => {
                     is_read = frame.is_read();
                     // A large read is malformed, and its frame must not outlive its lease.
@@ -250,7 +251,7 @@ impl Connection {
                 }
                 Ok(Arrival::Refused(id, error)) => outbox.push(id, refusal(error)),
                 Ok(Arrival::Nothing) => return None,
-                Err(why) => return Some(Turn::Malformed(Error::invalid(why))),
+                Err(why) => return Some(Turn::Malformed(why.into())),
             }
             if was_over && (!is_read || self.requests.outbox.bytes() > unsent) {
                 return Some(Turn::UsedUp);

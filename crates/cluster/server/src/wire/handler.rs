@@ -25,7 +25,7 @@ pub struct Read {
     pub queued_for_disk: Option<Instant>,
     /// The memory for its answer, if that was reserved when it was admitted.
     pub reserved: Option<Reservation>,
-    /// Whether its client has asked for packed pages.
+    /// Whether its answer may hold packed pages.
     pub may_pack: bool,
 }
 
@@ -125,6 +125,7 @@ pub async fn answer_log_request(
         Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),
         Operation::Append { previous, end_digest, entries } => {
             let digest = Some(previous.digest);
+            let end_digest = Some(end_digest);
             tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait).await
         }
         Operation::Flush { through } => Box::pin(tenant.flush(Some(through), wait)).await,

@@ -1,15 +1,14 @@
 //! What has arrived on a connection, and is not yet a whole frame.
 //!
-//! A large frame is paid for as soon as its length is known, and has a buffer of its own that goes
+//! A large frame is paid for as soon as its header is verified, and has a buffer of its own that goes
 //! with it. One that cannot be paid for is refused and skipped, and the connection goes on. The buffer
 //! for other frames grows to fit them, and is given up when the connection has nothing more to read.
 
 use bytes::{Buf, BufMut, BytesMut};
 use tidewell_auth::serving::Lease;
-use tidewell_protocol::checksums::Checksummer;
-use tidewell_protocol::wire::Frame;
+use tidewell_protocol::wire::{Frame, FrameDecoder, FrameError, Header};
 use tidewell_resources::PROCESS_MEMORY;
-use tidewell_types::{Error, Malformed};
+use tidewell_types::Error;
 
 /// The least that one read from the socket has room for.
 const RECEIVE_BYTES: usize = 8 << 10;
@@ -25,6 +24,7 @@ const FRUGAL_FRAME_BYTES: usize = 16 << 10;
 pub struct Inbox {
     pub is_frugal: bool,
     received: BytesMut,
+    decoder: FrameDecoder,
     /// The size of the buffer that `received` lies in, if that has grown and has no lease.
     grown_bytes: usize,
     /// Pays for the first frame in `received`.
@@ -44,21 +44,19 @@ pub enum Arrival {
 }
 
 impl Inbox {
-    /// `lease` is asked for an empty lease, to pay for a large frame. `checksummer` is told of a frame
-    /// that is skipped, so with one a large frame is not paid for until its target has arrived.
+    /// `lease` is asked for an empty lease, to pay for a large frame.
     #[inline]
     pub fn next(
         &mut self,
-        checksummer: Option<&mut Checksummer>,
         lease: impl FnOnce() -> Result<Lease, Error>,
-    ) -> Result<Arrival, Malformed> {
+    ) -> Result<Arrival, FrameError> {
         if self.skipping > 0 {
             let skipped = self.skipping.min(self.received.len());
             self.received.advance(skipped);
             self.skipping -= skipped;
             self.refused.take_if(|_| self.skipping == 0);
         }
-        if let Some(frame) = Frame::split_from(&mut self.received)? {
+        if let Some(frame) = self.decoder.split_from(&mut self.received)? {
             let mut lease = self.lease.take();
             if let Some(lease) = &mut lease {
                 lease.mark_filled();
@@ -66,29 +64,22 @@ impl Inbox {
             }
             return Ok(Arrival::Frame(frame, lease));
         }
-        if checksummer.is_some() && self.received.len() < Checksummer::APPEND_START_BYTES {
+        let Some(header) = Header::peek(&self.received)? else { return Ok(Arrival::Nothing) };
+        let bytes = header.frame_bytes();
+        if bytes <= self.small_frame_bytes() || self.lease.is_some() {
             return Ok(Arrival::Nothing);
         }
-        match Frame::announced(&self.received) {
-            Some((id, bytes)) if bytes > self.small_frame_bytes() && self.lease.is_none() => {
-                match lease().and_then(|lease| self.refused.insert(lease).grow(bytes as u64)) {
-                    Ok(()) => self.lease = self.refused.take(),
-                    Err(error) => {
-                        if let Some(checksummer) = checksummer {
-                            checksummer.note_skipped_request(id, &self.received);
-                        }
-                        self.skipping = bytes - self.received.len();
-                        self.received.clear();
-                        return Ok(Arrival::Refused(id, error));
-                    }
-                }
-                let start = std::mem::replace(&mut self.received, BytesMut::with_capacity(bytes));
-                self.received.extend_from_slice(&start);
-                self.grown_bytes = 0;
-                Ok(Arrival::Nothing)
-            }
-            _ => Ok(Arrival::Nothing),
+        if let Err(error) = lease().and_then(|it| self.refused.insert(it).grow(bytes as u64)) {
+            self.skipping = bytes - self.received.len();
+            self.received.clear();
+            self.decoder = FrameDecoder::default();
+            return Ok(Arrival::Refused(header.id, error));
         }
+        self.lease = self.refused.take();
+        let start = std::mem::replace(&mut self.received, BytesMut::with_capacity(bytes));
+        self.received.extend_from_slice(&start);
+        self.grown_bytes = 0;
+        Ok(Arrival::Nothing)
     }
 
     fn small_frame_bytes(&self) -> usize {
@@ -127,10 +118,11 @@ impl Inbox {
     /// Where to put more input, once [`Inbox::next`] has found nothing.
     pub fn room(&mut self) -> impl BufMut {
         if self.lease.is_none() {
-            let missing = match Frame::announced(&self.received) {
+            let header = Header::peek(&self.received).ok().flatten();
+            let missing = match header.map(|header| header.frame_bytes()) {
                 // It has not been paid for yet.
-                Some((_, bytes)) if bytes > self.small_frame_bytes() => 0,
-                Some((_, bytes)) => bytes.saturating_sub(self.received.len()),
+                Some(bytes) if bytes > self.small_frame_bytes() => 0,
+                Some(bytes) => bytes.saturating_sub(self.received.len()),
                 None if self.is_frugal => 0,
                 None => self.skipping.min(SMALL_FRAME_BYTES),
             };
@@ -156,21 +148,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_skipped_append_counts_for_checksums_however_it_arrives_and_takes_no_memory() {
-        let mut append = vec![7; 1 << 20];
-        append[..4].copy_from_slice(&((1u32 << 20) - 4).to_le_bytes());
-        let (mut inbox, mut skipping) = (Inbox::default(), Checksummer::default());
-        let is_refused = append[..1000].iter().any(|&byte| {
-            inbox.room().put_u8(byte);
-            assert_eq!(inbox.kept_bytes(), 0);
-            let arrival = inbox.next(Some(&mut skipping), || Err(Error::overloaded("full")));
-            matches!(arrival, Ok(Arrival::Refused(..)))
-        });
-        assert!(is_refused);
-        let mut taking = Checksummer::default();
-        taking.note_request(&Frame::split_from(&mut append[..].into()).unwrap().unwrap());
-        assert_eq!(skipping, taking);
-        assert_ne!(skipping, Checksummer::default());
+    fn a_refused_frame_is_skipped_however_it_arrives_and_the_next_one_is_taken() {
+        let large = Frame { kind: 3, flags: 0, id: 1, body: vec![7; 200 << 10].into() };
+        let small = Frame { kind: 3, flags: 0, id: 2, body: vec![7; 10].into() };
+        for piece_bytes in [1, 100 << 10] {
+            let mut inbox = Inbox::default();
+            let mut arrivals = Vec::new();
+            for piece in [large.encode(), small.encode()].concat().chunks(piece_bytes) {
+                inbox.received.put_slice(piece);
+                match inbox.next(|| Err(Error::overloaded("full"))).unwrap() {
+                    Arrival::Frame(frame, _) => arrivals.push(Ok(frame)),
+                    Arrival::Refused(id, _) => arrivals.push(Err(id)),
+                    Arrival::Nothing => {}
+                }
+                assert!(inbox.received_bytes() < Header::BYTES + small.body.len());
+            }
+            assert_eq!(arrivals, [Err(1), Ok(small.clone())]);
+        }
     }
 
     #[test]
@@ -187,14 +181,13 @@ mod tests {
     ) -> (Inbox, CancellationToken) {
         let (mut inbox, eviction) = (Inbox::default(), CancellationToken::new());
         let lease = || Ok(budget.lease(&Scope::Write(tenant.parse().unwrap()), eviction.clone()));
-        inbox.received.put_u32_le(64 << 20);
-        inbox.received.put_slice(&[3; 9]);
-        inbox.next(None, lease).unwrap();
+        inbox.received.put_slice(&Header { body_bytes: 64 << 20, ..Header::default() }.encode());
+        inbox.next(lease).unwrap();
         for _ in 0..seconds {
             tokio::time::advance(Duration::from_secs(1)).await;
             inbox.received.put_bytes(0, 1 << 20);
             inbox.note_arrival(1 << 20);
-            inbox.next(None, lease).unwrap();
+            inbox.next(lease).unwrap();
         }
         (inbox, eviction)
     }

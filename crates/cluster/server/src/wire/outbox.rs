@@ -1,6 +1,6 @@
 //! Responses that wait for their socket. Many leave in one system call, and pages are not copied.
 //!
-//! So a response can keep far more memory than it has bytes to send: 15 empty pages, packed, are 156
+//! So a response can keep far more memory than it has bytes to send: 15 empty pages, packed, are 195
 //! bytes in a buffer of 123 KB. The outbox counts both.
 
 use std::collections::VecDeque;
@@ -11,8 +11,7 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes, BytesMut};
 use smallvec::SmallVec;
 use tidewell_net::WriteTimeout;
-use tidewell_protocol::checksums::Checksummer;
-use tidewell_protocol::wire::Response;
+use tidewell_protocol::wire::{Frame, Response};
 use tokio::io::AsyncWrite;
 
 use crate::wire::buffer::Answer;
@@ -35,8 +34,6 @@ struct Piece {
 #[derive(Default)]
 pub struct Outbox {
     pub is_frugal: bool,
-    /// Present once the client has asked for checksums.
-    pub checksummer: Option<Checksummer>,
     pieces: VecDeque<Piece>,
     bytes: usize,
     kept_bytes: usize,
@@ -62,24 +59,25 @@ impl Outbox {
     }
 
     pub fn push(&mut self, id: u64, response: Response) {
-        let pages = response.encode(id, with_room(&mut self.headers));
+        // Many small frames share one allocation.
+        if self.headers.capacity() < 128 {
+            self.headers.reserve(2048);
+        }
+        let pages = response.encode(id, &mut self.headers);
         // This copies nothing in practice, since the answer to a read comes as an `Answer`.
         self.headers.extend_from_slice(&pages);
         let frame = self.headers.split().freeze();
         self.push_answer(Answer { kept_bytes: frame.len(), frame }, false);
     }
 
-    /// `was_active` tells that its read was admitted to the budget for active reads.
-    pub fn push_answer(&mut self, answer: Answer, was_active: bool) {
-        if let Some(checksummer) = &self.checksummer {
-            checksummer.encode(&answer.frame, with_room(&mut self.headers));
-            let frame = self.headers.split().freeze();
-            self.push_piece(Answer { kept_bytes: frame.len(), frame }, was_active);
-        }
-        self.push_piece(answer, was_active);
+    /// Answers a ping.
+    pub fn push_pong(&mut self, id: u64, boot: u64) {
+        let frame = Bytes::from(Frame::pong(id, boot).encode());
+        self.push_answer(Answer { kept_bytes: frame.len(), frame }, false);
     }
 
-    fn push_piece(&mut self, answer: Answer, was_active: bool) {
+    /// `was_active` tells that its read was admitted to the budget for active reads.
+    pub fn push_answer(&mut self, answer: Answer, was_active: bool) {
         // A queue's storage may be twice its length.
         let kept_bytes = answer.kept_bytes + 2 * size_of::<Piece>();
         self.bytes += answer.frame.len();
@@ -119,12 +117,4 @@ impl Outbox {
             partial.unsent.advance(written);
         }
     }
-}
-
-/// Many small frames share one allocation.
-fn with_room(headers: &mut BytesMut) -> &mut BytesMut {
-    if headers.capacity() < 128 {
-        headers.reserve(2048);
-    }
-    headers
 }

@@ -112,10 +112,6 @@ pub struct Requests {
     pub outbox: Outbox,
     /// Whether the connection runs on a thread that answers reads.
     pub is_among_reads: bool,
-    /// Whether the client has asked for packed pages.
-    may_pack: bool,
-    /// The target that the client has announced for its next append.
-    announced: Option<Target>,
     queue: ReadQueue<QueuedRead>,
     /// None is empty. Each waits for its turn among `waiting_reads`, or else is in `disk_turns`.
     disk_queues: HashMap<TenantName, TenantQueue<QueuedRead>>,
@@ -132,8 +128,6 @@ impl Requests {
             caller,
             outbox: Outbox::default(),
             is_among_reads: false,
-            may_pack: false,
-            announced: None,
             queue: ReadQueue::default(),
             disk_queues: HashMap::default(),
             disk_turns: VecDeque::new(),
@@ -182,31 +176,12 @@ impl Requests {
 
     fn admit_frame(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
         let id = frame.id;
-        if let Some(checksummer) = &mut self.outbox.checksummer {
-            checksummer.note_request(frame);
-        }
         let admitted = match Request::decode(frame) {
             Ok(Request::Tenant { target, wait_ms, operation }) => {
                 let wait = Duration::from_millis(wait_ms.into());
-                self.admit_operation(id, target, wait, operation, lease, now)
+                self.admit_operation(frame, target, wait, operation, lease, now)
             }
-            Ok(Request::Ping) => return self.outbox.push(id, Response::Pong),
-            Ok(Request::PingRun(boot)) if boot == self.server.boot => {
-                return self.outbox.push(id, Response::Pong);
-            }
-            Ok(Request::PingRun(_)) => Err(Error::moved("this is another process")),
-            Ok(Request::AcceptPackedPages) => {
-                self.may_pack = true;
-                return self.outbox.push(id, Response::Pong);
-            }
-            Ok(Request::AcceptChecksums) => {
-                self.outbox.checksummer.get_or_insert_default();
-                return self.outbox.push(id, Response::Pong);
-            }
-            Ok(Request::AnnounceAppend(target)) => {
-                self.announced = Some(target);
-                return self.outbox.push(id, Response::Pong);
-            }
+            Ok(Request::Ping) => return self.outbox.push_pong(id, self.server.boot),
             Ok(Request::Token(token)) => (self.caller.present(&self.server.admission, &token))
                 .map(|()| self.outbox.push(id, Response::Pong)),
             Err(why) => Err(Error::invalid(format!("the request is malformed: {why}"))),
@@ -243,20 +218,14 @@ impl Requests {
 
     fn admit_operation(
         &mut self,
-        id: u64,
+        frame: &Frame,
         target: Target,
         wait: Duration,
         operation: Operation,
         lease: Option<Lease>,
         now: Instant,
     ) -> Result<(), Error> {
-        if matches!(operation, Operation::Append { .. })
-            && self.announced.take().is_some_and(|announced| announced != target)
-        {
-            return Err(Error::unavailable(
-                "the append or its announcement was garbled in transit",
-            ));
-        }
+        let id = frame.id;
         let wait = self.caller.check(&self.server.admission, &target.tenant, &operation, wait)?;
         self.server.visits.note();
         let Operation::Read { lsn, pages } = operation else {
@@ -269,16 +238,15 @@ impl Requests {
             reserved =
                 Some(self.reserve(WaitKind::ActiveRead, &target.tenant, active_bytes(&pages)));
         }
-        let (wait_until, may_pack) = (now + wait, self.may_pack);
         let read = Read {
             target,
             lsn,
             pages,
             arrived: now,
-            wait_until,
+            wait_until: now + wait,
             queued_for_disk: None,
             reserved,
-            may_pack,
+            may_pack: frame.accepts_packed_pages(),
         };
         if self.queue.is_empty() && !self.is_turn_over() {
             return self.run(id, read, false);

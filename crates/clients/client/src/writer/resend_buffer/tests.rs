@@ -25,7 +25,7 @@ fn next(buffer: &mut ResendBuffer) -> Option<(Mark, Mark, usize)> {
         unreachable!()
     };
     let end = scan_log(previous, &entries, |_| Ok(())).unwrap();
-    assert_eq!(end_digest, Some(end.digest));
+    assert_eq!(end_digest, end.digest);
     Some((previous, end, entries.len()))
 }
 
