@@ -56,6 +56,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Recorded runs of stampedes, thrashing, restarts, outages and failovers](recovery-runs.md)
 - [Runs on separate machines](separate-machines.md)
 - [Access control](access-control.md)
+- [Every message has a CRC, and nothing is negotiated](message-checksums.md)
 - [What a writer's choice of positions may do](writers-positions.md)
 - [Bounding clients that flood, stall or vanish](unruly-clients.md)
 - [Requests whose cost the client chooses](slow-inputs.md)

@@ -43,6 +43,8 @@ No workload was run to measure it. The Python example waits for one more round t
 
 ## What remains
 
+This fix has since been replaced by [CRCs on every message](message-checksums.md). Before that:
+
 These are given up. TLS covers all of them, and a process listens beyond loopback without TLS only if it is told `--insecure`.
 
 - **HTTP has no checksum on its answers.** A server could add a header, but `curl` and browsers would not check it. Tidewell's own clients read pages and marks over the binary protocol.

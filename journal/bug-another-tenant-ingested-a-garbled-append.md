@@ -32,6 +32,8 @@ The protocol has one more kind of request. Without TLS, each append takes 30 mor
 
 ## What remains
 
+This fix has since been replaced by [CRCs on every message](message-checksums.md). Before that:
+
 An append that is not announced can still be ingested by another tenant: one from an earlier client, to an earlier server, or over HTTP, and one whose announcement is garbled too.
 That is given up, since such an append is byte for byte a sound one for the other tenant, and to refuse all of them would stop earlier clients and `curl`. TLS prevents the fault.
 `an_unannounced_append_whose_name…` is expected to fail.

@@ -28,9 +28,9 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`tidewell append` reported a conflict, and a delayed copy of its entry was then applied](bug-append-failed-before-its-rival-was-durable.md)
 - [An append that was garbled in transit was saved](bug-a-garbled-append-was-saved.md)
 - [An append that was garbled twice made the writer drop its log](bug-garbled-appends-made-the-writer-drop-its-log.md)
-- [An answer that was garbled in transit was believed](bug-a-garbled-answer-was-believed.md) (partly open)
+- [An answer that was garbled in transit was believed](bug-a-garbled-answer-was-believed.md)
 - [The refusal of a read whose kind was garbled was believed](bug-a-garbled-kind-was-believed.md)
-- [Another tenant's answer to a garbled append or flush was believed](bug-another-tenants-answer-was-believed.md) (partly open)
+- [Another tenant's answer to a garbled append or flush was believed](bug-another-tenants-answer-was-believed.md)
 - [Another tenant ingested an append whose name was garbled](bug-another-tenant-ingested-a-garbled-append.md)
 - [The Python example dropped an entry that the server had](bug-python-dropped-an-entry-that-had-arrived.md)
 - [The Python example never finished an append that took over 12 s to send](bug-python-never-finished-a-slow-append.md)

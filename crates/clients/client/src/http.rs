@@ -130,7 +130,7 @@ async fn decode<T: DeserializeOwned>(response: reqwest::Response) -> Result<T, E
     if let Ok(refusal) = serde_json::from_slice::<ErrorBody>(&body) {
         return Err(refusal.into());
     }
-    // Without a body of ours it may come from a proxy, whose 404 says nothing about any tenant.
+    // Without an error body it comes from the router, whose 404 says nothing about any tenant.
     let message = format!("{url} answered {status}");
     Err(match status {
         StatusCode::TOO_MANY_REQUESTS => Error::overloaded(message),

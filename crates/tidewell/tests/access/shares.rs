@@ -7,7 +7,7 @@ use reqwest::Method;
 use tidewell_auth::Scope;
 use tidewell_local::Node;
 use tidewell_net::Network;
-use tidewell_protocol::wire::{Operation, Request, Response};
+use tidewell_protocol::wire::{Header, Operation, Request, Response};
 use tidewell_types::{ErrorCode, Lsn};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};

@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::StatusCode;
-use reqwest::header::{HeaderValue, LOCATION};
+use reqwest::header::{CONNECTION, HeaderValue, LOCATION};
 use serde_json::json;
 use tidewell_check::Direct;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
@@ -16,9 +15,6 @@ use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::rig::{PATIENCE, Rig, Subject, ingested};
-
-/// An answer whose `Content-Length` was raised never ends.
-const ENDLESS_ANSWER_LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Direction {
@@ -85,6 +81,8 @@ impl Relay {
 
     async fn pass(mut near: TcpStream, behind: String, garblers: [Garbler; 2]) -> io::Result<()> {
         let mut far = TcpStream::connect(behind).await?;
+        near.set_nodelay(true)?;
+        far.set_nodelay(true)?;
         let (requests, to_near) = near.split();
         let (answers, to_far) = far.split();
         tokio::select! {
@@ -145,13 +143,15 @@ async fn no_garbled_byte_of_a_read_a_flush_a_watch_or_their_answers_is_believed(
     }
 
     // Each attempt costs a connection, so a long answer is sampled. The protocol's own tests flip
-    // every bit of one.
+    // every bit of one. Its pages are plain, since the length of packed ones depends on the cache.
     let pages = shop.author.pages();
+    let relayed = Route { address: relay.address.clone(), ..route };
+    let read = async || Direct::new(relayed.clone()).read(tip.lsn, &pages).await;
     let sound = relay.garble(Direction::Answers, []);
-    shop.assert_answer(tip.lsn, &relay.line(&route).read(tip.lsn, &pages).await.unwrap());
+    shop.assert_answer(tip.lsn, &read().await.unwrap());
     for offset in sound.passed().rev().step_by(251) {
         relay.garble(Direction::Answers, [offset]);
-        assert_detected(relay.line(&route).read(tip.lsn, &pages).await, Direction::Answers, offset);
+        assert_detected(read().await, Direction::Answers, offset);
     }
 }
 
@@ -206,8 +206,8 @@ fn http() -> Http {
 /// All that a client uses of an answer.
 type Answer = (StatusCode, Option<HeaderValue>, Bytes);
 
-async fn get(http: &Http, url: &str, limit: Duration) -> Result<Answer, HttpError> {
-    let answer = http.send(http.get(url).timeout(limit)).await?;
+async fn get(http: &Http, url: &str, connection: &str) -> Result<Answer, HttpError> {
+    let answer = http.send(http.get(url).header(CONNECTION, connection).timeout(PATIENCE)).await?;
     Ok((answer.status(), answer.headers().get(LOCATION).cloned(), answer.bytes().await?))
 }
 
@@ -224,26 +224,31 @@ async fn no_garbled_byte_of_a_page_a_redirect_or_a_refusal_over_http_is_believed
         (&server, "/v1/tenants/shop0/pages/none", 400),
     ] {
         let url = format!("http://{}{path}", relay.address);
-        let recorded = relay.garble(Direction::Answers, []);
-        let sound = get(&http(), &url, PATIENCE).await.unwrap();
-        assert_eq!(sound.0, status);
-        let answer_bytes = recorded.passed().end;
-        let head_bytes = answer_bytes - sound.2.len();
+        let measure = async |connection| {
+            let recorded = relay.garble(Direction::Answers, []);
+            let sound = get(&http(), &url, connection).await.unwrap();
+            assert_eq!(sound.0, status);
+            (recorded.passed().end - sound.2.len(), sound)
+        };
 
-        // Some bytes of the head, such as those of its date, mean nothing to a client.
+        // Some bytes of the head, such as those of its date, mean nothing to a client. The server
+        // closes each connection, or an answer whose `Content-Length` is hit would never end.
+        let (head_bytes, sound) = measure("close").await;
         for offset in 0..head_bytes {
             relay.garble(Direction::Answers, [offset]);
-            if let Ok(answer) = get(&http(), &url, ENDLESS_ANSWER_LIMIT).await {
+            if let Ok(answer) = get(&http(), &url, "close").await {
                 assert!(answer == sound, "{path} garbled at {offset} was believed");
             }
         }
 
         // One connection carries all of these. Answer N has byte N of its body garbled.
+        let (head_bytes, sound) = measure("keep-alive").await;
+        let answer_bytes = head_bytes + sound.2.len();
         let offsets = (0..sound.2.len()).map(|number| number * answer_bytes + head_bytes + number);
         relay.garble(Direction::Answers, offsets.clone());
         let http = http();
         for offset in offsets {
-            let outcome = get(&http, &url, PATIENCE).await;
+            let outcome = get(&http, &url, "keep-alive").await;
             assert!(matches!(outcome, Err(HttpError::Crc(_))), "{path} garbled at {offset}");
         }
     }
@@ -272,8 +277,8 @@ async fn no_tenant_ingests_a_garbled_append_over_http_even_if_it_has_no_digest()
     let sound = relay.garble(Direction::Requests, []);
     assert_eq!(append(&relayed, "shop0", 9998, 9999).await.unwrap(), 409);
     let request = String::from_utf8(sound.sent.lock().unwrap().clone()).unwrap();
-    let host_start = request.find(&relay.address).unwrap();
-    let host = host_start..host_start + relay.address.len();
+    let host_start = request.find("host:").unwrap() + "host:".len();
+    let host = host_start..host_start + " ".len() + relay.address.len();
 
     for (offset, after) in sound.passed().zip(FIRST_LSN..) {
         relay.garble(Direction::Requests, [offset]);

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use crate::rig::{Rig, eventually};
 
-const APPEND: u8 = 7;
+const APPEND: u8 = 3;
 
 #[derive(Clone, Copy, Debug)]
 enum Damage {
@@ -149,6 +149,7 @@ async fn close_during_a_spell_of(damage: Damage) {
         pending().await
     };
     tokio::select! { () = shell.quit() => {} () = mend => {} }
+    assert!(*garbler.1.borrow() >= enough, "it closed before the spell had ended");
     garbler.0.store(false, SeqCst);
     assert_eq!(rig.open("shop").await.ok("SELECT n FROM t;").await, "1");
 }

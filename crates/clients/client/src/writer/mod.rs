@@ -38,7 +38,7 @@ pub use state::{OnProgress, WriterOptions};
 /// second writer), or if the tenant is deleted.
 ///
 /// `unauthorized`, `corrupt` and a server's `invalid` may pass, as when a token is renewed or requests
-/// were garbled in transit. A call that is waiting returns such a refusal, but the writer keeps its log
+/// were damaged in memory. A call that is waiting returns such a refusal, but the writer keeps its log
 /// and goes on trying. So repeat the wait, and not an append that was taken. To give that log up, drop
 /// the writer.
 ///

@@ -177,7 +177,7 @@ impl SendTask {
     /// Fails only if no later request could save the log, since the writer then lets go of it.
     async fn note(&mut self, error: Error) -> Result<(), Error> {
         let may_pass = matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt);
-        // A request that is garbled in transit may be malformed, so `invalid` may pass too.
+        // A request that was damaged before its CRC was computed is `invalid`, so that may pass too.
         let may_be_garbled = error.code == ErrorCode::Invalid;
         if !(error.code.is_retryable() || may_pass || may_be_garbled) {
             return Err(error);
