@@ -20,7 +20,7 @@ use crate::wire::{Wire, code, encoded};
 /// Leaves refusals untaken on all of `wires` until they are closed. Meanwhile the budgets for requests
 /// that wait must stay empty, and the buffers of sockets within `most_buffer_bytes`.
 async fn leave_refusals(rig: &Rig, mut wires: Vec<Wire>, most_buffer_bytes: u64) {
-    let flood = [padding(16 << 10), padding(14).repeat(10_000)].concat();
+    let flood = [padding(16 << 10), padding(Header::BYTES + 1).repeat(10_000)].concat();
     let watch = async {
         loop {
             assert_eq!(rig.metric("waiting_bytes").await, 0);
