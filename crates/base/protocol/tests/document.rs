@@ -7,8 +7,8 @@ use tidewell_protocol::wire::{
     Frame, FrameError, GREETING, Marks, Operation, Pages, Request, Response, Target,
 };
 use tidewell_types::{
-    Change, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo, Redo,
-    SyntheticRedo, scan_log,
+    Change, DatedEntry, Entry, Error, ErrorCode, Generation, Incarnation, LogEntry, Lsn, Mark,
+    PAGE_BYTES, PageNo, Redo, SyntheticRedo, scan_log,
 };
 
 const DOCUMENT: &str = include_str!("../../../../docs/protocol.md");
@@ -67,6 +67,12 @@ fn the_entries_and_their_digests_are_as_shown() {
     assert!(DOCUMENT.contains(&format!("second one it is `{}`", second.digest)));
     let third = scan_log(second, &hex("third-entry"), |_| Ok(())).unwrap();
     assert!(DOCUMENT.contains(&format!("has, it is `{}`", third.digest)));
+
+    let mut dated = Vec::new();
+    entries()[0].clone().at(1_896_091_200_250).encode(&mut dated).unwrap();
+    assert_eq!(dated, hex("dated-entry"));
+    let dated = scan_log(Mark::default(), &dated, |_| Ok(())).unwrap();
+    assert!(DOCUMENT.contains(&format!("would be `{}`", dated.digest)));
 }
 
 #[test]
@@ -159,8 +165,9 @@ fn every_error_code_has_its_row() {
 
 #[test]
 fn the_json_bodies_are_as_shown() {
-    let append = json::<AppendLog>("append").entries.into_iter().map(Entry::try_from);
-    assert_eq!(append.collect::<Result<Vec<_>, _>>().unwrap(), entries());
+    let append = json::<AppendLog>("append").entries.into_iter().map(DatedEntry::try_from);
+    let undated = entries().map(|entry| DatedEntry { entry, unix_ms: None });
+    assert_eq!(append.collect::<Result<Vec<_>, _>>().unwrap(), undated);
     let state: TenantState = json("state");
     assert_eq!((state.durable_digest, state.digest), (ends().0.digest, ends().1.digest));
     assert_eq!(state.settings, Default::default());

@@ -10,7 +10,9 @@ use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
     Explanation, LayerInfo, LsnAt, MarkBefore, RaiseHorizon, TenantState,
 };
-use tidewell_types::{Error, Generation, Lsn, Mark, PageNo, TenantSettings};
+use tidewell_types::{
+    Error, ErrorCode, Generation, Lsn, Mark, PageNo, TenantSettings, end_of_second_ms,
+};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::http::Call;
@@ -51,8 +53,15 @@ impl Tenant {
 
     /// Replaces the tenant's settings. A delayed copy of the request cannot undo a later change.
     pub async fn set_settings(&self, settings: TenantSettings) -> Result<TenantState, Error> {
-        // The owner redirects this to its present ticket, which is good for one change.
-        self.ask_for_state(self.call(Method::POST, "/settings?ticket=0").with_body(&settings)).await
+        let deadline = Instant::now() + self.context.work_deadline;
+        loop {
+            // The owner redirects this to the present version, which another change may then take.
+            let call = self.call(Method::POST, "/settings").with_body(&settings);
+            match self.ask_for_state(call).await {
+                Err(why) if why.code == ErrorCode::Conflict && Instant::now() < deadline => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Deletes the tenant's objects that nothing can reach any more.
@@ -74,10 +83,16 @@ impl Tenant {
         self.ask_owner(call, |answer: &Explanation| Some(answer.generation)).await
     }
 
-    /// The highest position that is known to have been durable at a time.
+    /// The last entry that is dated at or before a time, in milliseconds since 1970. It may not be
+    /// durable yet. If an earlier entry is dated later, this is a `conflict` that names both positions.
+    pub async fn lsn_at_ms(&self, unix_ms: u64) -> Result<LsnAt, Error> {
+        let call = self.call(Method::GET, &format!("/lsn-at?unix_ms={unix_ms}"));
+        self.ask_owner(call, |answer: &LsnAt| Some(answer.generation)).await
+    }
+
+    /// The position that [`Tenant::lsn_at_ms`] finds for the end of a Unix second.
     pub async fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
-        let call = self.call(Method::GET, &format!("/lsn-at?unix_seconds={unix_seconds}"));
-        self.ask_owner(call, |_: &LsnAt| None).await.map(|answer| answer.lsn)
+        Ok(self.lsn_at_ms(end_of_second_ms(unix_seconds)).await?.lsn)
     }
 
     /// The last end of an append below `lsn` that the owner remembers, or else the empty log.

@@ -9,7 +9,7 @@ use tidewell_auth::serving::{AccessConfig, HTTP_CONNECTION_BYTES};
 use tidewell_cache::FileSystem;
 use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
 use tidewell_protocol::peers::Peers;
-use tidewell_types::ServerId;
+use tidewell_types::{ClusterId, ServerId};
 
 const MB: u64 = 1_000_000;
 /// With a smaller budget, the process cannot keep to it.
@@ -32,7 +32,10 @@ pub struct Config {
     /// The bucket, as s3://BUCKET[/PREFIX]; the AWS_* variables say how to reach it
     #[arg(long)]
     pub store: String,
-    /// A name for the cluster, the same on all its servers, which keeps other clusters off its bucket
+    /// The cluster's id, as `tidewell init` printed it
+    #[arg(long, value_name = "ID")]
+    pub cluster_id: ClusterId,
+    /// The cluster's name, which the bucket's label must then have too
     #[arg(long, value_name = "NAME", value_parser = cluster_name)]
     pub cluster: Option<String>,
     /// The address to listen on for the binary protocol
@@ -83,20 +86,18 @@ pub struct Config {
     /// Runs even on a store that verifies no upload, where one that is garbled loses durable data
     #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
     pub accept_unverified_uploads: bool,
-    // This makes retention and `lsn-at` go on at once, where they would stand still until the time
-    // that an earlier owner's clocks had reached. The gain is that wait, and was not measured. It
-    // is off because a server cannot tell that case from its own clocks being behind. Turn it on
-    // for one start, after checking both clocks. See journal/bug-wrong-clock-erased-history.md.
-    /// Vouch for the clocks, and date anew the commits whose time stamps are later than now. With
-    /// clocks that are behind, lsn-at then gives positions that are too new
-    #[arg(long)]
-    pub drop_future_stamps: bool,
     /// For tests: a file that says how many seconds ahead the clock is that retention goes by
     #[arg(long, hide = true)]
     pub clock_skew_file: Option<PathBuf>,
     /// For tests: the memory for indexes, which --memory-mb never makes less than 250 MB
     #[arg(long, hide = true)]
     pub index_limit_bytes: Option<u64>,
+    // This lets tests see old indexes and deleted tenants go within seconds. It is off because a
+    // read of a head must then finish in a quarter of this time, and data can be lost unless every
+    // role has the same value. Turn it on only in tests. See journal/leases-and-revocations.md.
+    /// For tests: how long a superseded index is kept, in milliseconds
+    #[arg(long, hide = true)]
+    pub index_deletion_delay_ms: Option<u64>,
     // This lets a replaced owner answer beside its successor, so that tests reach the defences
     // behind the lease. It is not for speed, and no gain was measured. It is off because such an
     // owner gives stale answers. Turn it on only in those tests. See journal/serving-lease.md.
@@ -215,6 +216,7 @@ mod tests {
 
         for memory_mb in (500..4000).step_by(50).chain([8000, 56_000]) {
             let flags = format!("server --id 0 --dir . --store s3://b --memory-mb {memory_mb}");
+            let flags = format!("{flags} --cluster-id {}", ClusterId(1));
             let flags =
                 Config::augment_args(Command::new("server")).get_matches_from(flags.split(' '));
             let config = Config::from_arg_matches(&flags).unwrap();

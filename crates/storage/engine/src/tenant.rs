@@ -17,8 +17,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 
 use crate::compact;
-use crate::gc::retention;
-use crate::gc::sweep;
+use crate::gc::{expiry, retention, sweep};
 use crate::heat;
 use crate::ingest;
 use crate::read::{
@@ -29,10 +28,10 @@ use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::layer_report::{LayerList, LayerReport};
-use crate::state::ownership;
 use crate::state::reader::Progress;
 use crate::state::traffic::Traffic;
 use crate::state::view::View;
+use crate::times::{self, FoundByTime};
 use crate::write::backpressure::{WritePressure, decide};
 use crate::write::flush;
 use crate::write::inline_image;
@@ -95,12 +94,14 @@ impl Tenant {
         drop(attachment.spawn(inline_image::write_images_when_woken));
         drop(attachment.spawn(page_cache_refresh::refresh_when_woken));
         drop(attachment.spawn(compact::compact_when_woken));
+        drop(attachment.spawn(compact::inline_run::merge_when_woken));
         drop(attachment.spawn(retention::expire_while_idle));
+        drop(attachment.spawn(expiry::expire_retired_indexes));
         drop(attachment.spawn(sweep::sweep_now_and_then));
         Tenant(attachment)
     }
 
-    /// Its name and incarnation.
+    /// Its name, and the directory of its objects.
     pub fn namespace(&self) -> &Namespace {
         &self.0.namespace
     }
@@ -110,28 +111,26 @@ impl Tenant {
         self.0.generation
     }
 
-    /// Ends the attachment at once, so that it never again passes a check of its index. The end is
-    /// reported as a loss.
-    pub fn resign(&self) {
-        self.0.writer.lease.close();
-        self.0.lose(self.0.generation);
+    /// Which history of the name it is.
+    pub fn incarnation(&self) -> Incarnation {
+        self.0.incarnation
     }
 
     /// Whether its serving lease lets it answer a request now. `arrived` must be no earlier than
     /// the moment at which the request was received.
     pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {
-        ownership::passes(&self.0, arrived)
+        self.0.may_answer(arrived)
     }
 
     /// Waits until it [may answer](Tenant::may_answer): up to `wait` for the attachment to open, and
-    /// up to `wait` or a second, whichever is longer, for its lease to be renewed.
+    /// up to `wait` or two seconds, whichever is longer, for its lease to restart.
     pub async fn wait_for_lease(&self, arrived: Instant, wait: Duration) -> Result<(), Error> {
-        ownership::wait_to_pass(&self.0, arrived, wait).await
+        self.0.wait_for_lease(arrived, wait).await
     }
 
     /// Whether every earlier attachment's lease is known to be over.
     pub fn has_opened(&self) -> bool {
-        self.0.writer.lease.has_opened_by(Instant::now())
+        self.0.writer.lease.has_opened()
     }
 
     /// Fails unless this is the tenant that a request means by `incarnation` and `generation`.
@@ -140,13 +139,14 @@ impl Tenant {
         incarnation: Option<Incarnation>,
         generation: Option<Generation>,
     ) -> Result<Tenant, Error> {
-        let Namespace { tenant: name, incarnation: own } = self.namespace();
-        if generation > Some(self.generation()) || incarnation > Some(*own) {
+        let name = &self.namespace().tenant;
+        let own = self.incarnation();
+        if generation > Some(self.generation()) || incarnation > Some(own) {
             self.0.suspect_replacement();
             return Err(Error::moved(format!("{name} has generation {} here", self.generation())));
         }
-        if incarnation.is_some_and(|incarnation| incarnation < *own) {
-            return Err(Error::no_such_tenant(format!("that {name} has been deleted")));
+        if incarnation.is_some_and(|incarnation| incarnation < own) {
+            return Err(Error::no_such_tenant(format!("that {name} has been deleted or restored")));
         }
         Ok(self)
     }
@@ -171,12 +171,10 @@ impl Tenant {
         self.0.reader.view.load().index.clone()
     }
 
-    /// The newest position that is known to have been durable by the end of this Unix second.
-    pub fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
-        let index = self.index();
-        let found = self.0.context.store.lsn_at(&index, unix_seconds);
-        let kept = found.map_err(Error::unavailable)?.filter(|&lsn| lsn >= index.horizon());
-        kept.ok_or_else(|| Error::below_horizon("that time is before the history that is kept"))
+    /// The last ingested entry that is dated at or before this Unix millisecond. It is a `conflict` if
+    /// an earlier entry is dated later.
+    pub async fn lsn_at(&self, unix_ms: u64) -> Result<FoundByTime, Error> {
+        times::lsn_at(&self.0, unix_ms).await
     }
 
     /// The size of its log that is not durable.
@@ -333,7 +331,7 @@ impl Tenant {
         let mut read = pin!(async {
             match read.await {
                 Ok(found) => Ok(found),
-                Err(error) => Err(Box::pin(self.0.explain(view, error)).await),
+                Err(error) => Err(Box::pin(self.0.explain(error)).await),
             }
         });
         // Intervals are counted, so that storage is not blamed for a time when the read did not run.
@@ -518,25 +516,24 @@ impl Tenant {
         self.commit(Edit { horizon: Some(lsn), ..Edit::default() }).await
     }
 
-    /// Replaces its settings.
-    pub async fn configure(&self, settings: TenantSettings) -> Result<(), Error> {
-        self.commit(Edit { settings: Some(settings), ..Edit::default() }).await
-    }
-
-    /// Replaces its settings, unless they have been set or it has been attached again since `ticket`
-    /// was given out. In that case it changes nothing, and returns the present ticket.
-    pub async fn configure_with_ticket(
+    /// Replaces its settings, and so raises its version. It is a `conflict`, and changes nothing, if
+    /// the tenant's version is not the one that is expected.
+    pub async fn configure(
         &self,
         settings: TenantSettings,
-        ticket: u64,
-    ) -> Result<Option<u64>, Error> {
+        expected_version: Option<u64>,
+    ) -> Result<(), Error> {
         let configure = async move |attachment: Arc<Attachment>| {
             let mut committer = attachment.writer.committer.lock().await;
-            if committer.settings_ticket() != ticket {
-                return Ok(Some(committer.settings_ticket()));
+            let version = committer.index().version();
+            if let Some(expected) = expected_version.filter(|&expected| expected != version) {
+                let name = &attachment.namespace.tenant;
+                return Err(Error::conflict(format!(
+                    "{name} has version {version}, not {expected}"
+                )));
             }
             let edit = Edit { settings: Some(settings), ..Edit::default() };
-            attachment.commit_with(&mut committer, edit, Vec::new()).await.map(|()| None)
+            attachment.commit_with(&mut committer, edit, || ()).await
         };
         self.0.spawn(configure).await
     }

@@ -4,10 +4,11 @@ use std::mem;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use tidewell_types::{Lsn, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, pack};
+use tidewell_types::{Lsn, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, TimeRun, pack};
 
 use crate::block::put_version;
 use crate::table::TableBuilder;
+use crate::times::TimeListWriter;
 use crate::{Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
 
 /// Room for one whole page and a little more, so that reading a page decompresses little else.
@@ -19,6 +20,7 @@ const SPARE_BYTES: usize = 512 << 10;
 pub struct LayerWriter {
     object: ObjectName,
     id: LayerId,
+    times: TimeListWriter,
     table: TableBuilder,
     mask: PageMask,
     last: Option<(PageNo, Lsn)>,
@@ -48,6 +50,7 @@ impl LayerWriter {
         LayerWriter {
             object,
             id,
+            times: TimeListWriter::default(),
             table: TableBuilder::default(),
             mask: PageMask::default(),
             last: None,
@@ -62,6 +65,19 @@ impl LayerWriter {
     /// Makes room for this many bytes to be ready at once, which saves copying them as they grow.
     pub fn reserve(&mut self, bytes: usize) {
         self.ready.reserve_exact(bytes + SPARE_BYTES);
+    }
+
+    /// Adds a run to the time list.
+    ///
+    /// # Panics
+    /// If a version has been added, or the run does not end above the last one.
+    pub fn add_time(&mut self, run: TimeRun) {
+        assert!(self.last.is_none(), "times must be added before versions");
+        if self.times.is_block_full() {
+            let offset = self.bytes();
+            self.times.end_block(&mut self.ready, self.id, offset, false);
+        }
+        self.times.add(run);
     }
 
     /// Adds a version. Those at one position of one page are applied in the order they are added.
@@ -80,6 +96,9 @@ impl LayerWriter {
             pack(plain, &mut packed);
             return self.add(Version { record: Record::PackedBase(&packed), ..version }, true);
         }
+        if self.last.is_none() {
+            self.end_times();
+        }
         let is_packed = matches!(record, Record::PackedBase(_));
         if is_packed
             || self.has_packed_base && self.last.is_some_and(|(last, _)| last != page)
@@ -95,7 +114,12 @@ impl LayerWriter {
         self.last = Some((page, lsn));
     }
 
-    /// The size of its finished blocks.
+    /// The size of its finished blocks of versions.
+    pub fn version_bytes(&self) -> u64 {
+        self.table.block_bytes()
+    }
+
+    /// The size of its finished blocks, with those of its time list.
     pub fn bytes(&self) -> u64 {
         self.taken_bytes + self.ready.len() as u64
     }
@@ -119,6 +143,9 @@ impl LayerWriter {
 
     /// Adds the table and the footer.
     pub fn finish(mut self) -> Finished {
+        if self.last.is_none() {
+            self.end_times();
+        }
         self.end_block();
         let (table, tail) = mem::take(&mut self.table).finish(self.id);
         self.ready.extend_from_slice(&tail);
@@ -127,12 +154,19 @@ impl LayerWriter {
         let layer = Layer {
             bytes: self.bytes(),
             object: self.object,
+            place: Default::default(),
             id: self.id,
             tail_bytes: tail.len() as u32,
             checksum: self.checksum.finalize() as u32,
             mask: self.mask,
         };
         Finished { layer, table, rest: self.ready.into() }
+    }
+
+    fn end_times(&mut self) {
+        let offset = self.bytes();
+        self.times.end_block(&mut self.ready, self.id, offset, true);
+        self.table.note_blocks_start(self.bytes());
     }
 
     fn end_block(&mut self) {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
 use tidewell_resources::Charge;
-use tidewell_types::{Error, Generation, Lsn, Mark};
+use tidewell_types::{Error, Generation, Incarnation, Lsn, Mark};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -34,12 +34,15 @@ const MAX_LAYER_BYTES: u64 = 4 << 30;
 pub struct Attachment {
     pub context: Arc<Context>,
     pub namespace: Arc<Namespace>,
+    pub incarnation: Incarnation,
     pub generation: Generation,
     pub reader: Reader,
     pub writer: Writer,
     pub heat: Heat,
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
+    /// Held while the inline run is being merged.
+    pub merging_inline_run: tokio::sync::Mutex<()>,
     pub damage: Damage,
     /// The end and the first layer of each stratum whose long chains have yet to be cut.
     pub uncut: Mutex<VecDeque<(Lsn, LayerId)>>,
@@ -62,6 +65,7 @@ pub struct Wakers {
     pub inline_images: Notify,
     pub page_cache_refresh: Notify,
     pub compactor: Notify,
+    pub inline_run: Notify,
     pub retention: Notify,
     pub sweeper: Notify,
 }
@@ -70,12 +74,13 @@ impl Attachment {
     pub fn new(
         context: Arc<Context>,
         committer: Committer,
-        lease: Lease,
+        lease: Arc<Lease>,
         ended: CancellationToken,
     ) -> Self {
         let index = committer.index().clone();
         Attachment {
             namespace: index.namespace().clone(),
+            incarnation: index.incarnation(),
             generation: index.generation(),
             heat: Heat::new(&index, &ended),
             backlog_end: Mutex::new(index.durable().lsn),
@@ -83,6 +88,7 @@ impl Attachment {
             writer: Writer::new(committer, lease),
             context,
             compacting: tokio::sync::Mutex::default(),
+            merging_inline_run: tokio::sync::Mutex::default(),
             damage: Damage::default(),
             uncut: Mutex::default(),
             imaging: tokio::sync::Mutex::default(),

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use tidewell_index::Expect;
 use tidewell_index::testing::{Kind, Logged};
 use tidewell_types::{ErrorCode, Generation, PageNo};
 use tokio::time::{sleep, timeout};
@@ -26,18 +25,17 @@ fn an_idle_tenant_makes_no_requests_but_to_save_the_age_of_its_history() {
         written.flush().await;
         server.bucket.take_log();
         sleep(DAY).await;
-        let is_sweep = |it: &Logged| {
-            let is_old_marker = it.kind == Kind::Delete && it.key.starts_with("floors/written/");
-            is_old_marker || !it.is_write() && it.key.contains("written")
-        };
-        // A save is followed by its floor marker and, since no leader gives a lease, by a check.
+        let is_sweep = |it: &Logged| !it.is_write() && it.key.contains("written");
+        // A save is followed by the deletion of the index that it has made too old, unless that has a layer.
         let take_saves = || {
-            let (mut log, mut saves) = (server.bucket.take_log(), Vec::new());
+            let mut log = server.bucket.take_log();
+            let mut saves = Vec::new();
             let is_save = |it: &Logged| it.is_index_put() && it.key.contains("written");
             while let Some(at) = log.iter().position(is_save) {
-                let save: Vec<_> = log.drain(at..at + 4).map(|it| it.kind).collect();
-                assert_eq!(save, [Kind::Put, Kind::Put, Kind::Get, Kind::List]);
-                saves.push(save);
+                saves.push(log.remove(at));
+                if log.get(at).is_some_and(|it| it.kind == Kind::Delete) {
+                    assert!(log.remove(at).key.starts_with("index/written/"));
+                }
             }
             (saves, log)
         };
@@ -119,7 +117,6 @@ fn a_detached_tenant_gives_back_its_memory_and_its_disk_and_its_next_owner_sweep
         let usage = server.host.usage();
         assert_eq!((usage.attached_tenants, usage.undurable_bytes), (0, 0));
         assert_eq!((usage.log_memory_bytes, usage.cache_memory_bytes, usage.disk_bytes), (0, 0, 0));
-        assert!(server.host.take_losses().is_empty());
         new.check_history().await;
         next.assert_bucket_is_tidy().await;
     });
@@ -134,7 +131,7 @@ fn what_a_failed_compaction_uploaded_is_swept_even_if_the_tenant_never_commits_a
         checked.flush().await;
         sleep(DAY).await;
         checked.tenant.evict().await;
-        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.object.to_string());
+        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.key());
         assert_eq!(refusal(checked.tenant.compact(WAIT).await), ErrorCode::Corrupt);
         assert!(!server.bucket.orphans().is_empty());
         sleep(DAY).await;
@@ -184,7 +181,7 @@ fn a_compaction_that_fails_leaves_no_file() {
         checked.fill(0..12).await;
         checked.flush().await;
         checked.tenant.evict().await;
-        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.object.to_string());
+        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.key());
         assert_eq!(refusal(checked.tenant.compact(WAIT).await), ErrorCode::Corrupt);
         settle().await;
         assert!(!server.bucket.orphans().is_empty(), "it failed before it had written a layer");
@@ -207,7 +204,7 @@ fn a_read_that_is_fetching_when_its_tenant_leaves_brings_no_file_back() {
                     let tenant = &checked.tenant;
                     if is_fenced {
                         checked.successor(&next).await;
-                        tenant.configure(tenant.index().settings()).await.unwrap_err();
+                        tenant.configure(tenant.index().settings(), None).await.unwrap_err();
                     } else {
                         server.host.detach(&tenant.namespace().tenant, tenant.generation()).await;
                     }
@@ -248,11 +245,8 @@ fn a_tenant_that_is_detached_while_it_is_being_attached_again_leaves_no_file() {
         let (server, checked) = on_a_slow_disk().await;
         let (namespace, commit) =
             (checked.tenant.namespace(), server.bucket.hold(Logged::is_index_put));
-        let (next, expect) = (
-            Generation(checked.tenant.generation().0 + 1),
-            Expect::Existing(namespace.incarnation),
-        );
-        drop(server.host.attach(namespace.tenant.clone(), next, expect));
+        let next = Generation(checked.tenant.generation().0 + 1);
+        drop(server.host.attach_alone(namespace.tenant.clone(), next, None));
         commit.caught(1).await;
         server.host.detach(&namespace.tenant, next).await;
         settle().await;

@@ -4,6 +4,7 @@
 //! last to write that version. A `+` in a file's name stands for a `/` in its key.
 
 use tidewell_index::testing::Faults;
+use tidewell_index::upgrade;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo};
 use tokio::time::sleep;
 
@@ -34,7 +35,7 @@ async fn write_old_history(server: &Server) -> Checked {
     checked
 }
 
-/// The tenant, attached to a bucket that has only the stored objects.
+/// The tenant, attached to a bucket that had only the stored objects and has been upgraded.
 pub async fn attach_old_tenant(server: &Server) -> Checked {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/tenant/version-1");
     let mut files = Vec::from_iter(std::fs::read_dir(directory).unwrap().map(Result::unwrap));
@@ -46,6 +47,7 @@ pub async fn attach_old_tenant(server: &Server) -> Checked {
         assert!(!key.starts_with("objects/") || object.ends_with(b"\x01\0\0\0TIDELAYR"), "{key}");
         server.bucket.plant(&key, object);
     }
+    upgrade(&server.store, "s3://bucket", None, |_, _| ()).await.unwrap();
     write_old_history(&Server::new(Setup::manual())).await.successor(server).await
 }
 
@@ -113,7 +115,8 @@ fn old_history_is_found_by_time_and_expires_a_whole_period_after_the_upgrade() {
         let written = server.bucket.seconds();
         server.bucket.set_clock(written + 100 * 24 * HOUR.as_secs());
         let checked = attach_old_tenant(&server).await;
-        assert_eq!(checked.tenant.lsn_at(written + 60), Ok(checked.tip()));
+        let found = checked.tenant.lsn_at(1000 * (written + 60)).await.unwrap();
+        assert_eq!((found.lsn, found.is_exact), (checked.tip(), false));
         sleep(29 * 24 * HOUR).await;
         assert_eq!(checked.tenant.progress().horizon, Lsn(0));
         sleep(2 * 24 * HOUR).await;

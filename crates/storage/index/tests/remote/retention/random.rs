@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use tidewell_index::{Dating, Edit};
+use tidewell_index::Edit;
 use tidewell_types::{Retention, TenantSettings};
 use tokio::time::sleep_until;
 
 use super::{Clocked, HOUR, pass};
 
 const PERIOD: u64 = 2 * HOUR;
-/// Clocks that are this close are taken to agree, and an inherited commit is dated a second late.
-const SKEW_SECONDS: u64 = 6;
 
 /// Which wall clocks a history lets go wrong.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,27 +22,16 @@ enum Wrong {
     Both,
 }
 
-struct Commit {
-    /// The true seconds in which it landed and was confirmed.
-    landed: u64,
-    confirmed: u64,
-    /// Whether a clock was right for it, and two had never been a quarter of an hour ahead.
-    has_a_witness: bool,
-}
-
 struct History {
     tenant: Clocked,
     rng: fastrand::Rng,
     wrong: Wrong,
     /// How far the server's clock and the store's are ahead of the true time.
     skews: (i64, i64),
-    /// The most that both have been ahead at once, and behind.
-    both_ahead_seconds: u64,
-    both_behind_seconds: u64,
     /// How far the true time is ahead of the monotonic clock.
     unmeasured_seconds: i64,
-    /// Each makes ten more positions durable.
-    commits: Vec<Commit>,
+    /// The true second in which each commit landed. Each makes ten more positions durable.
+    commits: Vec<u64>,
     story: Vec<String>,
 }
 
@@ -54,17 +41,7 @@ impl History {
         let settings = TenantSettings { retention: Retention::Seconds(PERIOD), layer_bytes: None };
         tenant.owner.commit(Edit { settings: Some(settings), ..Edit::default() }).await.unwrap();
         let (rng, story) = (fastrand::Rng::with_seed(seed), vec![format!("seed {seed}")]);
-        History {
-            tenant,
-            rng,
-            wrong,
-            skews: (0, 0),
-            both_ahead_seconds: 0,
-            both_behind_seconds: 0,
-            unmeasured_seconds: 0,
-            commits: vec![],
-            story,
-        }
+        History { tenant, rng, wrong, skews: (0, 0), unmeasured_seconds: 0, commits: vec![], story }
     }
 
     fn now(&self) -> u64 {
@@ -83,9 +60,6 @@ impl History {
 
     fn set_clocks(&mut self, skews: (i64, i64)) {
         self.skews = skews;
-        let (ahead, behind) = (skews.0.min(skews.1).max(0), -skews.0.max(skews.1).min(0));
-        self.both_ahead_seconds = self.both_ahead_seconds.max(ahead as u64);
-        self.both_behind_seconds = self.both_behind_seconds.max(behind as u64);
         let unmeasured = self.unmeasured_seconds;
         self.tenant.skew_by_seconds(unmeasured + skews.0, unmeasured + skews.1);
     }
@@ -106,22 +80,9 @@ impl History {
     }
 
     async fn commit(&mut self, held_seconds: u64) {
-        let has_a_witness =
-            (self.skews.0 == 0 || self.skews.1 == 0) && self.both_ahead_seconds <= 14 * 60;
         let landed = self.tenant.flush_held_up(held_seconds, self.rng.bool()).await;
         let landed = landed.strict_add_signed(self.unmeasured_seconds);
-        self.commits.push(Commit { landed, confirmed: self.now(), has_a_witness });
-        // The owner follows a slow commit with another. If it ends first, times may be refused.
-        if self.wrong == Wrong::Neither || self.rng.bool() {
-            self.date_last_commit().await;
-        }
-    }
-
-    async fn date_last_commit(&mut self) {
-        let owner = &mut self.tenant.owner;
-        if owner.store.dating(owner.committer.index()) == Dating::Due {
-            owner.commit(Edit::default()).await.unwrap();
-        }
+        self.commits.push(landed);
     }
 
     async fn step(&mut self) {
@@ -157,8 +118,8 @@ impl History {
                 "idle"
             }
             7 => {
-                self.date_last_commit().await;
-                "dating"
+                self.tenant.owner.commit(Edit::default()).await.unwrap();
+                "empty commit"
             }
             8 => {
                 self.commit(seconds / 4).await;
@@ -178,40 +139,16 @@ impl History {
     }
 
     fn landed_by(&self, seconds: u64) -> u64 {
-        10 * self.commits.partition_point(|it| it.landed <= seconds) as u64
+        10 * self.commits.partition_point(|&landed| landed <= seconds) as u64
     }
 
-    fn check(&mut self) {
+    fn check(&self) {
         let now = self.now();
         let (horizon, old) = (self.tenant.horizon(), self.landed_by(now - PERIOD));
         assert!(horizon <= old, "history expired early: {:#?}", self.story);
-        let mut times = Vec::from_iter((0..8).map(|_| now - self.any(13)));
-        for commit in self.commits.iter().rev().take(8) {
-            let after = [7, 20, 55, 200].map(|seconds| commit.confirmed + seconds);
-            times.extend(after.into_iter().chain([commit.landed - 1]).filter(|&at| at <= now));
-        }
-        times.into_iter().for_each(|asked| self.check_answer(asked));
     }
 
-    fn check_answer(&self, asked: u64) {
-        let (answer, story) = (self.tenant.ask(asked), &self.story);
-        let Ok(found) = answer.map(Option::unwrap_or_default) else {
-            return assert!(self.wrong != Wrong::Neither, "{asked} is refused: {story:#?}");
-        };
-        let allowed = self.landed_by(asked + self.both_behind_seconds);
-        assert!(found <= allowed, "{found} is too late at {asked}: {story:#?}");
-
-        // A clock that is ahead makes every time seem older than it is.
-        let age = self.now().saturating_add_signed(self.skews.0.min(self.skews.1).max(0)) - asked;
-        let is_owed = |it: &Commit| {
-            let excused_seconds = if it.has_a_witness { 0 } else { self.both_ahead_seconds };
-            it.confirmed + excused_seconds + SKEW_SECONDS + age / 10 < asked
-        };
-        let owed = self.commits.iter().rposition(is_owed).map_or(0, |at| 10 * (at as u64 + 1));
-        assert!(found >= owed, "{found} is too early at {asked}: {story:#?}");
-    }
-
-    /// Puts the clocks right, and waits until the largest step has been believed.
+    /// Puts the clocks right, after which all history must expire.
     async fn check_recovery(&mut self) {
         self.set_clocks((0, 0));
         for _ in 0..2 {
@@ -220,9 +157,6 @@ impl History {
         }
         let (before, story) = (self.tenant.owner.durable(), self.story.clone());
         assert_eq!(self.tenant.horizon(), before, "history is kept for good: {story:#?}");
-        self.commit(0).await;
-        let found = [self.now() - 1, self.now() + 1].map(|at| self.tenant.ask(at));
-        assert_eq!(found, [before, before + 10].map(Some).map(Ok), "no recovery: {story:#?}");
     }
 }
 
@@ -240,21 +174,21 @@ async fn check_histories(wrong: Wrong) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn with_right_clocks_every_time_has_its_position() {
+async fn with_right_clocks_history_keeps_its_period_and_then_expires() {
     check_histories(Wrong::Neither).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn while_one_clock_is_right_a_time_has_its_position_or_is_refused() {
+async fn one_wrong_clock_neither_erases_history_nor_keeps_it_for_good() {
     check_histories(Wrong::One).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_clocks_that_are_ahead_spoil_only_the_commits_of_that_time() {
+async fn two_clocks_that_are_ahead_neither_erase_history_nor_keep_it_for_good() {
     check_histories(Wrong::BothAhead).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_clocks_erase_history_and_their_errors_are_bounded_and_end() {
+async fn no_clocks_erase_history_or_keep_it_for_good() {
     check_histories(Wrong::Both).await;
 }
