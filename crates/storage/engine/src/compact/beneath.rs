@@ -127,8 +127,7 @@ impl<'a> Beneath<'a> {
     }
 
     fn has_time(&self) -> bool {
-        self.turn.may_load_beneath()
-            && (2 * self.loading_time <= self.turn.elapsed() || !self.turn.is_in_a_hurry())
+        self.turn.may_load_for_cuts(self.loading_time)
     }
 
     fn note_load(&mut self, began: Instant) {

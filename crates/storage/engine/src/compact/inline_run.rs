@@ -2,7 +2,8 @@
 //!
 //! Each small flush adds one inline layer. If the planner saw them, it would start a job for every six
 //! commits, and their number alone would slow the tenant's appends. So the newest inline layers form
-//! the view's *inline run*, which the planner does not see and which does not count as debt.
+//! the view's *inline run*, which the planner does not see and which delays no append. It counts only
+//! towards the hard limit on a tenant's depth.
 //!
 //! One task for each tenant empties that run in one of two ways. It replaces the layers by their
 //! merge, or it *releases* them to the planner as ordinary deltas. It releases them when the tenant
@@ -18,8 +19,9 @@ use tidewell_types::{Error, Lsn, PageNo};
 use tokio::time::timeout;
 
 use super::plan::DEPTH;
+use super::policy::is_tiny;
 use super::turn::Turn;
-use super::{Requester, merge, uncut};
+use super::{Requester, merge};
 use crate::state::attachment::Attachment;
 use crate::state::view::{View, is_inline};
 use crate::write::run_writer::{Destination, RunWriter, Written};
@@ -46,14 +48,14 @@ enum Step {
     Wait,
 }
 
-/// Decides from the strata of the run, oldest first. Each is its size if it is inline.
+/// Decides from the strata of the run, oldest first. Each is its size, if it is a small inline layer.
 fn next_step(run: impl Iterator<Item = Option<u64>>) -> Step {
     let mut layers = 0;
     let mut bytes = 0;
     for stratum in run {
         match stratum {
             // A larger flush has ended the inline layers, and must not wait for more of them.
-            None if layers < DEPTH && bytes < RUN_BYTES => return Step::Release(layers),
+            None if layers < DEPTH && bytes < RUN_BYTES => return Step::Release(layers + 1),
             None => return Step::Merge(layers),
             Some(inline_bytes) => bytes += inline_bytes,
         }
@@ -87,7 +89,9 @@ async fn empty_the_run(attachment: &Arc<Attachment>) -> Result<(), Error> {
             return Ok(());
         }
         let is_paused = *attachment.context.compaction_paused.borrow();
-        match next_step(run.iter().map(|stratum| is_inline(stratum).then(|| stratum.bytes()))) {
+        let layer_bytes = attachment.context.config.layer_bytes;
+        let is_small = |stratum| is_inline(stratum) && is_tiny(stratum, layer_bytes);
+        match next_step(run.iter().map(|stratum| is_small(stratum).then(|| stratum.bytes()))) {
             Step::Merge(count) if !is_paused => merge(attachment, &run[..count]).await?,
             Step::Merge(count) | Step::Release(count) => release(attachment, run[count - 1].end()),
             Step::Wait => {
@@ -103,6 +107,7 @@ async fn empty_the_run(attachment: &Arc<Attachment>) -> Result<(), Error> {
 fn release(attachment: &Attachment, end: Lsn) {
     attachment.reader.view.rcu(|view| view.with_inline_run_above(end));
     attachment.wake.compactor.notify_one();
+    attachment.reader.wake_commit_watchers();
 }
 
 /// Replaces `inputs` by their merge, or else releases them.
@@ -117,7 +122,6 @@ async fn merge(attachment: &Arc<Attachment>, inputs: &[Stratum]) -> Result<(), E
         release(attachment, inputs[inputs.len() - 1].end());
         return Ok(());
     };
-    uncut::pass_on(attachment, inputs, &stratum);
     let metrics = &attachment.context.metrics;
     metrics.compacted_bytes.inc_by(stratum.bytes());
     let uploaded = uploaded.into_iter().flatten().collect();
@@ -168,6 +172,6 @@ mod tests {
     #[test]
     fn a_larger_flush_ends_the_run_beneath_it() {
         let step = |layers| next_step(repeat_n(Some(100), layers).chain([None, Some(100)]));
-        assert_eq!([step(DEPTH - 1), step(DEPTH)], [Step::Release(DEPTH - 1), Step::Merge(DEPTH)]);
+        assert_eq!([step(DEPTH - 1), step(DEPTH)], [Step::Release(DEPTH), Step::Merge(DEPTH)]);
     }
 }

@@ -36,7 +36,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::plan::{
-    MAX_DEPTH, Plan, Postponement, above_damage, are_images_due, leave_room, plan_above,
+    MAX_DEPTH, Plan, Postponement, Strata, above_damage, are_images_due, leave_room, plan_above,
     plan_around, plan_thorough,
 };
 use self::policy::{Debt, may_defer};
@@ -55,7 +55,7 @@ pub enum Requester {
     Server,
     /// Somebody is waiting for the answer.
     Operator,
-    /// The merge of an inline run, which does not queue and loads nothing but its inputs.
+    /// The merge of an inline run, which does not queue.
     InlineRun,
 }
 
@@ -142,18 +142,25 @@ fn debt(attachment: &Attachment) -> Debt {
     Debt::by_depth(sound()).max(Debt::by_reads(sound(), attachment.reader.traffic.excess_reads()))
 }
 
-/// The debt that back-pressure goes by. While compaction is paused there is none.
+/// The debt that back-pressure goes by. While compaction is paused there is none. The inline run
+/// counts only if it takes the tenant to the limit of its depth.
 pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
-    let (least, view) = (Debt::SLOWS_INGEST.0 as usize, attachment.reader.view.load());
-    if view.deltas_on_top(least) < least || *attachment.context.compaction_paused.borrow() {
+    let least = Debt::SLOWS_INGEST.0 as usize;
+    let view = attachment.reader.view.load();
+    let is_shallow = view.deltas_on_top(least) + view.inline_run_length() < least;
+    if is_shallow || *attachment.context.compaction_paused.borrow() {
         return Debt::default();
     }
-    debt_by_size(attachment)
+    let with_run = weigh(attachment, view.index.map().iter());
+    if with_run >= Debt::STOPS_INGEST { with_run } else { weigh(attachment, view.compactable()) }
 }
 
 fn debt_by_size(attachment: &Attachment) -> Debt {
-    let view = attachment.reader.view.load();
-    let sound = above_damage(view.compactable(), attachment.damage.highest());
+    weigh(attachment, attachment.reader.view.load().compactable())
+}
+
+fn weigh<'a>(attachment: &Attachment, strata: impl Strata<'a>) -> Debt {
+    let sound = above_damage(strata, attachment.damage.highest());
     Debt::by_size(sound, attachment.context.config.layer_bytes, *attachment.backlog_end.lock())
 }
 

@@ -63,7 +63,7 @@ impl Debt {
     ) -> Debt {
         let weight = |delta: &Stratum| {
             let least = if delta.end() > backlog_end { LEAST_WEIGHT } else { 0.0 };
-            (8.0 * delta.bytes() as f64 / layer_bytes as f64).clamp(least, 1.0)
+            weight_by_size(delta, layer_bytes).clamp(least, 1.0)
         };
         let deltas = downward.take_while(|stratum| stratum.kind() == StratumKind::Delta);
         Debt(deltas.take((Debt::STOPS_INGEST.0 / LEAST_WEIGHT) as usize).map(weight).sum())
@@ -89,6 +89,16 @@ impl Debt {
     pub fn head_start(self) -> Duration {
         HEAD_START_PER_DEBT.mul_f64(self.0.min(Debt::URGENT.0))
     }
+}
+
+/// Whether a delta counts for the least against ingest. With layers of the default size, every inline
+/// layer does.
+pub fn is_tiny(delta: &Stratum, layer_bytes: u64) -> bool {
+    weight_by_size(delta, layer_bytes) <= LEAST_WEIGHT
+}
+
+fn weight_by_size(delta: &Stratum, layer_bytes: u64) -> f64 {
+    8.0 * delta.bytes() as f64 / layer_bytes as f64
 }
 
 /// Whether a job that would rather wait may do so.

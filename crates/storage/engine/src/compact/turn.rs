@@ -31,6 +31,8 @@ pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
 const LONGEST_TURN: Duration = Duration::from_secs(8);
 /// A job that will be done within this time does not give way.
 pub const FINISHING_TURN: Duration = Duration::from_secs(20);
+/// The next inline run may be due in a second, so its merge spends at most this long on loads for cuts.
+const INLINE_RUN_CUT_TIME: Duration = Duration::from_millis(500);
 /// A turn ends when one load has failed this often.
 const MOST_FAILURES: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -132,13 +134,17 @@ impl<'a> Turn<'a> {
             && scheduler.has_waiter_before(self.requester.urgency(self.attachment))
     }
 
-    /// Whether it may load layers beneath its inputs, in order to cut chains.
-    pub fn may_load_beneath(&self) -> bool {
-        self.requester != Requester::InlineRun
+    /// Whether it may load more layers beneath its inputs in order to cut chains, when it has `spent`
+    /// so long on that.
+    pub fn may_load_for_cuts(&self, spent: Duration) -> bool {
+        match self.requester {
+            Requester::InlineRun => spent < INLINE_RUN_CUT_TIME,
+            _ => 2 * spent <= self.elapsed() || !self.is_in_a_hurry(),
+        }
     }
 
     /// Whether the work that is optional would now delay somebody.
-    pub fn is_in_a_hurry(&self) -> bool {
+    fn is_in_a_hurry(&self) -> bool {
         debt(self.attachment) >= Debt::URGENT || self.is_over()
     }
 

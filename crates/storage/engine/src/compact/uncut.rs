@@ -45,13 +45,6 @@ pub fn cut_if_inherited(attachment: &Arc<Attachment>, view: &View, lsn: Lsn) {
     }
 }
 
-/// The merge of an inline run leaves long chains uncut, so `merged` takes the place of its inputs.
-pub fn pass_on(attachment: &Arc<Attachment>, inputs: &[Stratum], merged: &Stratum) {
-    if inputs.iter().any(|input| attachment.uncut.lock().contains(&identity(input))) {
-        cut_later(attachment, merged);
-    }
-}
-
 fn identity(stratum: &Stratum) -> (Lsn, LayerId) {
     (stratum.end(), stratum.tiles()[0].layer.id)
 }

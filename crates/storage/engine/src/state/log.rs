@@ -19,6 +19,8 @@ pub const MEMTABLE_BYTES: u64 = 1 << 10;
 pub const FLUSH_BYTES: u64 = 6 << 10;
 /// The same for each further layer.
 pub const LAYER_BYTES: u64 = 5 << 10;
+/// What an inline flush takes beyond that: its commit, which lasts for the whole of an outage.
+pub const INLINE_COMMIT_BYTES: u64 = 6 << 10;
 /// What an append takes until its commit: its mark in a queue that grows by doubling, and in that commit.
 pub const MARK_BYTES: u64 = 3 * size_of::<Mark>() as u64;
 

@@ -38,7 +38,7 @@ pub struct Reader {
     pub traffic: TrafficCounter,
     /// The reads that are waiting for the disk or the store.
     pub storage_reads: TaskTracker,
-    /// Its receivers are woken by commits alone.
+    /// Its receivers are not woken by appends.
     progress: watch::Sender<Progress>,
     lsn_waiters: LsnWaiters,
 }
@@ -68,6 +68,11 @@ impl Reader {
     /// Changes with each commit.
     pub fn commits(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
+    }
+
+    /// Has those who wait for a commit look at the view again, although there was none.
+    pub fn wake_commit_watchers(&self) {
+        self.progress.send_modify(|_| ());
     }
 
     pub fn has_ingested(&self, lsn: Lsn) -> bool {

@@ -24,7 +24,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::compact::uncut;
 use crate::memtable::Memtable;
 use crate::state::attachment::Attachment;
-use crate::state::log::{ActiveMemtable, FLUSH_BYTES, LAYER_BYTES, Log, Ready};
+use crate::state::log::{
+    ActiveMemtable, FLUSH_BYTES, INLINE_COMMIT_BYTES, LAYER_BYTES, Log, Ready,
+};
 use crate::write::inline_image::write_deferred_images;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
@@ -237,6 +239,7 @@ async fn queue_for_commit(
         let inline = upload.into_inline(staged.layer().clone(), staged.pieces().collect());
         ready.uploaded.push(inline.map_err(|error| attachment.abandon(&error))?);
         ready.pinned = Some(staged);
+        ready.charges.extend(attachment.charge_bookkeeping(INLINE_COMMIT_BYTES));
         log.ready.insert(ready.stratum.start(), ready);
         context.metrics.inline_flushes.inc();
         return Ok(());

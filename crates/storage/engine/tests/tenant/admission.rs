@@ -327,7 +327,7 @@ fn an_append_of_nearly_all_the_undurable_log_has_room_made_for_it() {
         for checked in small {
             checked.fill(0..12).await;
         }
-        let outage = server.bucket.hold(is_layer_write);
+        let outage = server.bucket.hold(|request| request.is_write());
         let entries = large.images(0..110);
         assert_eq!(refusal(large.try_append(entries, SECOND).await), ErrorCode::Overloaded);
         outage.release();

@@ -115,17 +115,20 @@ fn pages_that_become_zeros_do_not_show_through_from_older_images() {
 
 #[test]
 fn a_tenant_that_trickles_keeps_few_files() {
-    simulate(async {
-        let server = Server::new(Setup::roomy());
-        let mut checked = Checked::create(&server, "a").await;
-        for round in 0..500 {
-            checked.touch([round % 3]).await;
-            checked.flush().await;
-            sleep(SECOND).await;
-            assert!(checked.tenant.layers().len() <= 32, "after {round} flushes");
-        }
-        checked.check_history().await;
-    });
+    // One that commits every second has an inline run on top of them.
+    for (pause, most_layers) in [(3 * SECOND, 32), (SECOND, 32 + 32)] {
+        simulate(async {
+            let server = Server::new(Setup::roomy());
+            let mut checked = Checked::create(&server, "a").await;
+            for round in 0..500 {
+                checked.touch([round % 3]).await;
+                checked.flush().await;
+                sleep(pause).await;
+                assert!(checked.tenant.layers().len() <= most_layers, "after {round} flushes");
+            }
+            checked.check_history().await;
+        });
+    }
 }
 
 #[test]
@@ -153,7 +156,7 @@ fn flushes_that_commit_during_a_compaction_are_compacted_with_no_further_wake_up
 #[test]
 fn fresh_deltas_are_merged_beside_a_long_job() {
     simulate(async {
-        let mut server = Server::new(Setup::manual().layers_of(16 << 10));
+        let mut server = Server::new(Setup::manual().without_inline_layers().layers_of(16 << 10));
         let mut checked = Checked::create(&server, "a").await;
         for _ in 0..6 {
             checked.fill(0..20).await;

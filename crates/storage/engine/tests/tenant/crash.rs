@@ -69,9 +69,12 @@ fn at_every_request(trial: impl AsyncFn(usize, Fate) -> bool) {
     }
 }
 
-/// Layers of two pages each, which go up in parts, and a disk that holds only a few.
+/// Layers of two pages each, which go up in parts, and a disk that holds only a few. Only flushes with no
+/// whole page are inline.
 fn setup() -> Setup {
-    Setup { part_bytes: 6 << 10, disk_bytes: 40 << 10, ..Setup::manual() }.layers_of(12 << 10)
+    Setup { part_bytes: 6 << 10, disk_bytes: 40 << 10, ..Setup::manual() }
+        .layers_of(12 << 10)
+        .with(|config| config.inline_layer_bytes = 4 << 10)
 }
 
 /// Images, a few deltas above them, and log that is not durable.
@@ -252,6 +255,7 @@ fn a_crash_at_any_request_of_a_sweep_removes_nothing_that_is_needed() {
         async |server, checked| {
             // One layer is uploaded and never committed, and another is left in parts.
             let commit = server.bucket.hold(Logged::is_index_put);
+            checked.fill([0]).await;
             checked.tenant.flush(None, SECOND).await.unwrap_err();
             commit.caught(1).await;
             let parts = server.bucket.hold_replies(|request| request.kind == Kind::PutPart);

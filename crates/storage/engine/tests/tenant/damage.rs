@@ -95,7 +95,9 @@ fn deltas_under_a_damaged_one_hold_no_ingest_back_and_are_compacted_once_it_is_p
 #[test]
 fn a_fetch_from_before_a_layers_upload_is_never_made_even_if_its_local_copy_is_lost() {
     simulate(async {
-        let server = Server::new(Setup { buffer_bytes: 0, ..Setup::manual() }.without_cache());
+        let server = Server::new(
+            Setup { buffer_bytes: 0, ..Setup::manual().without_inline_layers() }.without_cache(),
+        );
         let mut checked = Checked::create(&server, "a").await;
         let is_layer = |request: &Logged| request.key.starts_with(keys::OBJECTS);
         let uploads = server.bucket.hold(move |request| is_layer(request) && request.is_write());

@@ -67,7 +67,8 @@ fn a_tenant_that_outruns_compaction_with_tiny_deltas_is_held_until_that_catches_
 fn tiny_deltas_from_a_pause_an_outage_or_an_earlier_owner_hold_no_log_back() {
     for cause in ["pause", "outage", "earlier owner"] {
         simulate(async {
-            let mut server = Server::new(Setup::manual().without_cache().without_disk());
+            let mut server =
+                Server::new(Setup::manual().without_inline_layers().without_cache().without_disk());
             let mut checked = Checked::create(&server, "a").await;
             let mut _reads = server.bucket.hold(is_layer_read);
             server.host.pause_compaction(cause != "outage");
@@ -98,7 +99,7 @@ fn tiny_deltas_from_a_pause_an_outage_or_an_earlier_owner_hold_no_log_back() {
 #[test]
 fn a_tenant_with_many_tiny_deltas_is_compacted_before_those_that_have_few() {
     simulate(async {
-        let server = Server::new(cold().layers_of(64 << 20));
+        let server = Server::new(cold().without_inline_layers().layers_of(64 << 20));
         let mut tenants = Vec::new();
         for number in 0..21 {
             tenants.push(Checked::create(&server, &format!("t{number}")).await);
@@ -113,14 +114,16 @@ fn a_tenant_with_many_tiny_deltas_is_compacted_before_those_that_have_few() {
         reads.release();
         settle().await;
         let commits = server.bucket.take_log().into_iter().filter(|it| it.is_index_put());
-        assert!(commits.take(5).any(|it| it.key.ends_with("/t20")));
+        assert!(commits.take(5).any(|it| it.key.contains("/t20/")));
     });
 }
 
 #[test]
 fn a_disk_that_is_always_busy_puts_compaction_off_only_for_its_first_minute() {
     simulate(async {
-        let server = Server::new(Setup::roomy().with(|config| config.busy_disk_queue = 0.0));
+        let server = Server::new(
+            Setup::roomy().without_inline_layers().with(|config| config.busy_disk_queue = 0.0),
+        );
         let mut checked = Checked::create(&server, "a").await;
         sleep(SECOND).await;
         pile_up(&mut checked, 6, 2).await;

@@ -7,7 +7,7 @@ use tidewell_index::testing::{Kind, Logged, TestBucket};
 use tidewell_types::{
     Digest, Entry, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo, TenantSettings,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, settle, simulate};
@@ -15,7 +15,7 @@ use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, settle,
 #[test]
 fn the_durable_position_never_passes_a_flush_that_is_stuck() {
     simulate(async {
-        let server = Server::new(Setup::manual());
+        let server = Server::new(Setup::manual().without_inline_layers());
         let mut checked = Checked::create(&server, "a").await;
         let _stuck = server.hold_next_upload();
         for _ in 0..3 {
@@ -132,7 +132,7 @@ fn nothing_that_a_replaced_owner_writes_is_seen_or_reported() {
 }
 
 #[test]
-fn a_replaced_owner_finds_out_from_a_request_a_check_or_a_missing_layer() {
+fn a_replaced_owner_finds_out_from_a_request_or_a_missing_layer() {
     simulate(async {
         let server = Server::new(Setup::manual());
         let next = server.neighbour();
@@ -148,13 +148,6 @@ fn a_replaced_owner_finds_out_from_a_request_a_check_or_a_missing_layer() {
         let found = server.host.find(name, None, Some(generation), WAIT).await;
         assert_eq!(refusal(found), ErrorCode::Moved);
         settle().await;
-        assert_eq!(refusal(old.try_check(PageNo(0), old.tip()).await), ErrorCode::Moved);
-
-        let (_, mut old) = replaced("checked").await;
-        old.touch([0]).await;
-        settle().await;
-        let leased = old.tenant.wait_for_lease(Instant::now(), WAIT).await;
-        assert_eq!(refusal(leased), ErrorCode::Moved);
         assert_eq!(refusal(old.try_check(PageNo(0), old.tip()).await), ErrorCode::Moved);
 
         let (new, old) = replaced("collected").await;

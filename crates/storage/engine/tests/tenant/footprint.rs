@@ -260,7 +260,11 @@ fn a_sweep_does_not_keep_a_listing_of_every_layer() {
         append(&checked, 0..4000, Change::Image { data: vec![0; PAGE_BYTES] }).await.unwrap();
         checked.flush().await;
         settle().await;
-        let last_listing = server.bucket.hold(|request| request.key.starts_with("heat/"));
+        // The sweep lists the indexes once more at its end, to check that it is still the owner.
+        let listings = std::sync::Mutex::new(0..);
+        let last_listing = server.bucket.hold(move |request| {
+            request.key == "index/a/" && listings.lock().unwrap().next() > Some(0)
+        });
         drop(server.bucket.take_log());
         let (before, mut sweep) = (ALLOCATED_BYTES.get(), pin!(checked.tenant.sweep()));
         assert!(timeout(SECOND, &mut sweep).await.is_err());

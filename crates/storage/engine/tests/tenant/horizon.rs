@@ -9,7 +9,9 @@ use tidewell_types::{ErrorCode, Lsn, PAGE_BYTES, PageNo, Retention, TenantSettin
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, MINUTE, Server, Setup, settle, simulate, simulate_for};
+use crate::server::{
+    HOUR, MINUTE, Server, Setup, outlast_old_indexes, settle, simulate, simulate_for,
+};
 use crate::timed_disk::TimedDisk;
 
 async fn retaining(server: &Server, retention: Retention) -> Checked {
@@ -108,7 +110,7 @@ async fn rewrite(checked: &mut Checked, flushes: usize) {
 
 /// The size of the bucket in pages, once compaction has finished and every answer has been checked.
 async fn settled_bucket_pages(server: &Server, checked: &Checked) -> usize {
-    settle().await;
+    outlast_old_indexes().await;
     checked.check_history().await;
     let objects = server.bucket.keys().into_iter().filter_map(|key| server.bucket.object(&key));
     objects.map(|object| object.len()).sum::<usize>() / PAGE_BYTES

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{
-    HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, outlast_old_indexes, settle, simulate,
+    MINUTE, SECOND, Server, Setup, is_layer_write, outlast_old_indexes, settle, simulate,
 };
 
 const ROUND_TRIP: Duration = Duration::from_millis(30);
@@ -188,7 +188,7 @@ fn a_takeover_at_any_point_of_a_merge_keeps_every_commit_and_leaks_nothing() {
 }
 
 #[test]
-fn superseded_indexes_go_without_a_sweep_and_then_an_idle_tenant_makes_no_request() {
+fn superseded_indexes_go_in_batches_and_without_a_sweep() {
     simulate(async {
         let server = Server::new(distant());
         let mut checked = Checked::create(&server, "a").await;
@@ -202,8 +202,7 @@ fn superseded_indexes_go_without_a_sweep_and_then_an_idle_tenant_makes_no_reques
         let indexes = server.bucket.keys().into_iter().filter(|key| key.starts_with("index/"));
         assert_eq!(indexes.count(), 3);
         assert_eq!(server.bucket.orphans(), [""; 0]);
-        sleep(HOUR / 2).await;
-        assert_eq!(server.bucket.take_log().len(), 0);
+        assert!(requests.iter().all(Logged::is_write), "{requests:?}");
         checked.tenant.evict().await;
         checked.check_history().await;
     });

@@ -59,7 +59,7 @@ fn an_idle_tenant_makes_no_requests_but_to_save_the_age_of_its_history() {
 #[test]
 fn what_a_crash_left_in_the_bucket_and_on_the_disk_goes_without_being_asked_for() {
     simulate(async {
-        let mut server = Server::new(Setup::manual());
+        let mut server = Server::new(Setup::manual().without_inline_layers());
         let mut checked = Checked::create(&server, "a").await;
         checked.touch(0..4).await;
         checked.flush().await;
@@ -131,9 +131,13 @@ fn what_a_failed_compaction_uploaded_is_swept_even_if_the_tenant_never_commits_a
         checked.flush().await;
         sleep(DAY).await;
         checked.tenant.evict().await;
-        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.key());
+        let key = checked.tenant.layers().pop().unwrap().layer.key();
+        let whole = server.bucket.object(&key).unwrap();
+        server.bucket.lose(&key);
         assert_eq!(refusal(checked.tenant.compact(WAIT).await), ErrorCode::Corrupt);
         assert!(!server.bucket.orphans().is_empty());
+        // A sweep deletes nothing while a layer is missing.
+        server.bucket.plant(&key, whole);
         sleep(DAY).await;
         assert_eq!(server.bucket.orphans(), [""; 0]);
     });

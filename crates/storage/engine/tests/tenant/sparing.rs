@@ -52,7 +52,7 @@ fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
     // Reading brings layers to the disk, so each stage is looked at in a run of its own.
     for stage in ["unsaved", "unsaved and evicted", "saved", "evicted", "crashed"] {
         simulate(async {
-            let mut server = Server::new(busy().layers_of(1 << 20));
+            let mut server = Server::new(busy().without_inline_layers().layers_of(1 << 20));
             let mut checked = keeping(&server, "a", PAGES).await;
             checked.touch((0..PAGES).chain(0..PAGES)).await;
             let (uploads, tip) = (server.bucket.hold(is_layer_write), checked.tip());
@@ -82,7 +82,7 @@ fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
 #[test]
 fn a_crash_before_a_spared_flush_is_uploaded_loses_only_what_was_not_durable() {
     simulate(async {
-        let mut server = Server::new(busy());
+        let mut server = Server::new(busy().without_inline_layers());
         let mut checked = keeping(&server, "a", PAGES).await;
         checked.flush().await;
         let (durable, uploads) = (checked.tip(), server.bucket.hold(is_layer_write));
@@ -102,7 +102,9 @@ fn a_crash_before_a_spared_flush_is_uploaded_loses_only_what_was_not_durable() {
 fn while_the_store_is_down_spared_flushes_stay_readable_and_memory_stays_bounded() {
     const LIMIT_BYTES: u64 = 8 << 20;
     simulate(async {
-        let server = Server::new(busy().with(|config| config.log_memory_bytes = LIMIT_BYTES));
+        let server = Server::new(
+            busy().without_inline_layers().with(|config| config.log_memory_bytes = LIMIT_BYTES),
+        );
         let mut checked = keeping(&server, "a", PAGES).await;
         let uploads = server.bucket.hold(is_layer_write);
         for round in 1.. {

@@ -13,7 +13,11 @@ const PAGES: u64 = 256;
 const STUCK_PAGES: [u64; 2] = [PAGES / 4 * 3, 2 * PAGES];
 
 fn small_server() -> Server {
-    Server::new(Setup::manual().with(|it| it.log_memory_bytes = PAGES * PAGE_BYTES as u64))
+    Server::new(
+        Setup::manual()
+            .without_inline_layers()
+            .with(|it| it.log_memory_bytes = PAGES * PAGE_BYTES as u64),
+    )
 }
 
 /// Leaves the process about this much to lend.

@@ -5,7 +5,7 @@
 
 use tidewell_index::testing::Faults;
 use tidewell_index::upgrade;
-use tidewell_types::{Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Change, Entry, ErrorCode, Generation, Lsn, PAGE_BYTES, PageNo};
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT};
@@ -48,7 +48,7 @@ pub async fn attach_old_tenant(server: &Server) -> Checked {
         server.bucket.plant(&key, object);
     }
     upgrade(&server.store, "s3://bucket", None, |_, _| ()).await.unwrap();
-    write_old_history(&Server::new(Setup::manual())).await.successor(server).await
+    write_old_history(&Server::new(Setup::manual())).await.successor_in(server, Generation(3)).await
 }
 
 #[test]

@@ -244,7 +244,7 @@ fn a_very_large_append_gets_in_although_another_tenants_log_has_overdrawn_the_me
         let server = Server::new(Setup::manual().with(|config| config.log_memory_bytes = 1000));
         let (mut stuck, mut large) =
             (Checked::create(&server, "stuck").await, Checked::create(&server, "large").await);
-        let _stuck = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("stuck"));
+        let _stuck = server.bucket.hold(|it| it.is_write() && it.key.contains("stuck"));
         stuck.fill(0..10).await;
         let small = large.images([0]);
         assert_eq!(refusal(large.try_append(small, 5 * SECOND).await), ErrorCode::Overloaded);
