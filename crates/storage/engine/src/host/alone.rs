@@ -74,9 +74,12 @@ impl Host {
             change: Change::Create(settings),
             unix_ms: 0,
         };
-        match self.commit(order).await {
-            Outcome::Committed(_) => Ok(()),
-            failure => Err(AttachFailure::of(failure)),
+        loop {
+            match self.commit(order.clone()).await {
+                Outcome::Running => {}
+                Outcome::Committed(_) => return Ok(()),
+                failure => return Err(AttachFailure::of(failure)),
+            }
         }
     }
 }

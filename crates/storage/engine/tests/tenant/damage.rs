@@ -69,8 +69,13 @@ fn damage_that_is_found_under_a_deep_top_holds_ingest_back_only_until_that_is_me
 #[test]
 fn deltas_under_a_damaged_one_hold_no_ingest_back_and_are_compacted_once_it_is_put_back() {
     simulate(async {
-        let server =
-            Server::new(Setup::manual().layers_of(64 << 10).without_cache().without_disk());
+        let server = Server::new(
+            Setup::manual()
+                .without_inline_layers()
+                .layers_of(64 << 10)
+                .without_cache()
+                .without_disk(),
+        );
         let mut checked = Checked::create(&server, "a").await;
         for _ in 0..60 {
             checked.fill(0..2).await;

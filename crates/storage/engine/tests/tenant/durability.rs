@@ -10,7 +10,9 @@ use tidewell_types::{
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, settle, simulate};
+use crate::server::{
+    HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, outlast_old_indexes, settle, simulate,
+};
 
 #[test]
 fn the_durable_position_never_passes_a_flush_that_is_stuck() {
@@ -154,7 +156,7 @@ fn a_replaced_owner_finds_out_from_a_request_or_a_missing_layer() {
         new.tenant.raise_horizon(new.tip(), WAIT).await.unwrap();
         new.compact().await;
         old.tenant.evict().await;
-        settle().await;
+        outlast_old_indexes().await;
         assert_eq!(refusal(old.try_check(PageNo(0), old.tip()).await), ErrorCode::Moved);
     });
 }

@@ -35,6 +35,7 @@ mod reads;
 mod record_cache;
 mod recovery;
 mod server;
+mod settings;
 mod slow_reads;
 mod sparing;
 mod stratum_end;

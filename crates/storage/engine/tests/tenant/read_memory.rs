@@ -60,8 +60,8 @@ fn start_reads(reads: &mut JoinSet<()>, checked: &Checked, pages: Range<u64>) {
 
 fn hold_reads_of(server: &Server, name: &'static str) -> Hold {
     server.bucket.take_log();
-    let prefix = format!("objects/{name}");
-    server.bucket.hold(move |request| is_layer_read(request) && request.key.starts_with(&prefix))
+    let folder = format!("/{name}");
+    server.bucket.hold(move |request| is_layer_read(request) && request.key.contains(&folder))
 }
 
 /// The bytes that the store has been asked for by the time that nothing more happens.
@@ -106,7 +106,7 @@ fn many_tenants_cold_reads_keep_to_the_pool_and_stop_no_local_read_or_cut() {
         server.bucket.take_log();
         let store = server.bucket.hold(|request| {
             let is_large = |range: &Range<u64>| range.end - range.start > 10_000;
-            request.key.starts_with("objects/hog") && request.range.as_ref().is_some_and(is_large)
+            request.key.contains("/hog") && request.range.as_ref().is_some_and(is_large)
         });
         // Without this, small layers would be downloaded whole for their tables.
         server.cache.set_disk_saturated(true);
@@ -128,7 +128,7 @@ fn many_tenants_cold_reads_keep_to_the_pool_and_stop_no_local_read_or_cut() {
 fn hold_blocks_of_hogs(server: &Server) -> Hold {
     server.bucket.hold(|request| {
         let is_large = |range: &Range<u64>| range.end - range.start > 10_000;
-        request.key.starts_with("objects/hog") && request.range.as_ref().is_some_and(is_large)
+        request.key.contains("/hog") && request.range.as_ref().is_some_and(is_large)
     })
 }
 

@@ -300,9 +300,12 @@ fn a_read_that_resumes_after_its_stampede_and_an_eviction_fetches_nothing_again(
 #[test]
 fn a_read_of_a_page_that_trickles_applies_at_most_128_records_at_any_position() {
     // A large tenant gets merges where a small one gets images.
-    for pages in [0, 400] {
+    // Chains in an inline run are cut only when that is merged or has been quiet for a moment.
+    let cases = [(false, false, 128), (true, true, 128), (true, false, 256)];
+    for (pages, (is_inline, is_quiet, bound)) in itertools::iproduct!([0, 400], cases) {
         simulate(async {
-            let server = Server::new(Setup::roomy().without_disk());
+            let setup = Setup::roomy().without_disk();
+            let server = Server::new(if is_inline { setup } else { setup.without_inline_layers() });
             let mut checked = Checked::create(&server, "a").await;
             checked.fill(0..=pages).await;
             checked.compact().await;
@@ -311,7 +314,10 @@ fn a_read_of_a_page_that_trickles_applies_at_most_128_records_at_any_position() 
                 checked.flush().await;
                 sleep(SECOND / 10).await;
             }
-            assert_records_within(128, &server, &checked, PageNo(7)).await;
+            if is_quiet {
+                settle().await;
+            }
+            assert_records_within(bound, &server, &checked, PageNo(7)).await;
         });
     }
 }

@@ -1,0 +1,88 @@
+//! Settings change only at the version that is expected, and retired indexes expire by a commit.
+
+use tidewell_index::{AttachOptions, TenantChange, attach};
+use tidewell_types::{ErrorCode, Generation, TenantSettings};
+use tokio::time::sleep;
+
+use crate::checked::{Checked, WAIT, refusal};
+use crate::server::{HOUR, Server, Setup, simulate, simulate_for};
+
+#[test]
+fn of_two_changes_that_expect_one_version_the_second_conflicts_even_after_a_move() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        let version = checked.tenant.index().version();
+        checked.touch(0..4).await;
+        checked.flush().await;
+        let settings = |bytes| TenantSettings { layer_bytes: Some(bytes), ..Default::default() };
+        let (first, second) = tokio::join!(
+            checked.tenant.configure(settings(1), Some(version)),
+            checked.tenant.configure(settings(2), Some(version)),
+        );
+        assert_eq!((first, refusal(second)), (Ok(()), ErrorCode::Conflict));
+
+        checked.reattach(&server).await;
+        let late = checked.tenant.configure(settings(2), Some(version)).await;
+        assert_eq!(refusal(late), ErrorCode::Conflict);
+        assert_eq!(checked.tenant.index().settings(), settings(1));
+        checked.tenant.configure(settings(2), Some(version + 1)).await.unwrap();
+    });
+}
+
+/// A new tenant of a name whose former tenant is kept for ten hours, and the keys of that one's layers.
+async fn after_a_deletion(server: &Server) -> (Checked, Vec<String>) {
+    let mut old = Checked::create(server, "a").await;
+    old.fill(0..4).await;
+    old.compact().await;
+    let keys = old.tenant.layers().iter().map(|report| report.layer.key()).collect();
+    let name = &old.tenant.namespace().tenant;
+    server.host.detach(name, Generation(1)).await;
+    let attached = attach(&server.store, name, Generation(2), AttachOptions::default()).await;
+    attached.unwrap().change(TenantChange::Delete { grace: Some(10 * HOUR) }, None).await.unwrap();
+    (Checked::create_in(server, "a", Generation(3)).await, keys)
+}
+
+async fn pass_hours(server: &Server, hours: u32, leader_skew_hours: i64) {
+    for _ in 0..hours {
+        let leader_seconds = server.bucket.seconds().strict_add_signed(leader_skew_hours * 3600);
+        server.host.note_leader_time(leader_seconds * 1000);
+        sleep(HOUR).await;
+    }
+}
+
+#[test]
+fn a_retired_index_keeps_its_layers_until_the_servers_clock_and_the_leaders_have_both_passed() {
+    for (leader_skew_hours, kept_hours) in [(0, 9), (100, 9), (-100, 30)] {
+        simulate_for(100 * HOUR, async {
+            let server = Server::new(Setup::manual());
+            let (checked, keys) = after_a_deletion(&server).await;
+            let stored = || keys.iter().filter_map(|key| server.bucket.object(key)).count();
+            pass_hours(&server, kept_hours, leader_skew_hours).await;
+            checked.tenant.sweep().await.unwrap();
+            assert_eq!((stored(), checked.tenant.index().header().retired.len()), (2, 1));
+
+            pass_hours(&server, 4, 0).await;
+            assert_eq!((stored(), checked.tenant.index().header().retired.len()), (0, 0));
+            server.assert_bucket_is_tidy().await;
+        });
+    }
+}
+
+#[test]
+fn a_tenant_with_a_retired_index_leaks_nothing_and_makes_no_request_while_it_is_idle() {
+    simulate_for(100 * HOUR, async {
+        let server = Server::new(Setup::roomy());
+        let (mut checked, _) = after_a_deletion(&server).await;
+        for _ in 0..2 {
+            checked.fill(0..4).await;
+            checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+            checked.compact().await;
+        }
+        pass_hours(&server, 3, 0).await;
+        assert_eq!(server.bucket.orphans(), [""; 0]);
+        server.bucket.take_log();
+        pass_hours(&server, 6, 0).await;
+        assert_eq!(server.bucket.take_log().len(), 0);
+    });
+}
