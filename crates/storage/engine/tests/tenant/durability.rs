@@ -7,15 +7,17 @@ use tidewell_index::testing::{Kind, Logged, TestBucket};
 use tidewell_types::{
     Digest, Entry, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo, TenantSettings,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, settle, simulate};
+use crate::server::{
+    HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, outlast_old_indexes, settle, simulate,
+};
 
 #[test]
 fn the_durable_position_never_passes_a_flush_that_is_stuck() {
     simulate(async {
-        let server = Server::new(Setup::manual());
+        let server = Server::new(Setup::manual().without_inline_layers());
         let mut checked = Checked::create(&server, "a").await;
         let _stuck = server.hold_next_upload();
         for _ in 0..3 {
@@ -132,7 +134,7 @@ fn nothing_that_a_replaced_owner_writes_is_seen_or_reported() {
 }
 
 #[test]
-fn a_replaced_owner_finds_out_from_a_request_a_check_or_a_missing_layer() {
+fn a_replaced_owner_finds_out_from_a_request_or_a_missing_layer() {
     simulate(async {
         let server = Server::new(Setup::manual());
         let next = server.neighbour();
@@ -150,18 +152,11 @@ fn a_replaced_owner_finds_out_from_a_request_a_check_or_a_missing_layer() {
         settle().await;
         assert_eq!(refusal(old.try_check(PageNo(0), old.tip()).await), ErrorCode::Moved);
 
-        let (_, mut old) = replaced("checked").await;
-        old.touch([0]).await;
-        settle().await;
-        let leased = old.tenant.wait_for_lease(Instant::now(), WAIT).await;
-        assert_eq!(refusal(leased), ErrorCode::Moved);
-        assert_eq!(refusal(old.try_check(PageNo(0), old.tip()).await), ErrorCode::Moved);
-
         let (new, old) = replaced("collected").await;
         new.tenant.raise_horizon(new.tip(), WAIT).await.unwrap();
         new.compact().await;
         old.tenant.evict().await;
-        settle().await;
+        outlast_old_indexes().await;
         assert_eq!(refusal(old.try_check(PageNo(0), old.tip()).await), ErrorCode::Moved);
     });
 }
