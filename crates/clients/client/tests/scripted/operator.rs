@@ -35,7 +35,7 @@ fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
         horizon_lsn,
         undurable_bytes: 0,
         throttled_by: None,
-        held_for_indexes: false,
+        version: 1,
         layers: 0,
         layer_bytes: 0,
         settings: Default::default(),
