@@ -91,9 +91,9 @@ impl Cluster {
             }
             None => Default::default(),
         };
-        let client =
-            |network: &Network| network.http(&HttpOptions::default()).map_err(LaunchError::Http);
-        let (http, plain_http) = (client(&network)?, client(&Network::default())?);
+        let http = network.http(&HttpOptions::default()).map_err(LaunchError::Http)?;
+        let for_emulator = HttpOptions { uses_crcs: false, ..HttpOptions::default() };
+        let plain_http = Network::default().http(&for_emulator).map_err(LaunchError::Http)?;
         let mut cluster = Cluster {
             options,
             // The real id is known only once the store runs, and the emulator needs none.
