@@ -46,7 +46,7 @@ async fn after_a_deletion(server: &Server) -> (Checked, Vec<String>) {
 async fn pass_hours(server: &Server, hours: u32, leader_skew_hours: i64) {
     for _ in 0..hours {
         let leader_seconds = server.bucket.seconds().strict_add_signed(leader_skew_hours * 3600);
-        server.host.note_leader_time(leader_seconds * 1000);
+        server.host.note_leader_clock(leader_seconds * 1000);
         sleep(HOUR).await;
     }
 }

@@ -423,7 +423,7 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
 
         let new = Checked::create_in(&server, "t", Generation(3)).await;
         make_hot(&new, &[0]).await;
-        settle().await;
+        sleep(MINUTE).await;
         bucket.plant(&key, body);
         let report = scrub(&server.store, &ScrubOptions::default(), |_, _| ()).await.unwrap();
         let orphans: Vec<_> = report.orphans.iter().map(|it| (&it.key, it.garbage)).collect();
