@@ -28,6 +28,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 - [History as a stack of strata](strata.md)
 - [The layer format](layer-format.md)
+- [Exact times: entries carry them, and layers list them](exact-times.md)
 - [A compact block index in memory](compact-block-index.md)
 - [Bounded chains](bounded-chains.md)
 - [Compaction: tiered merges, and old images thinned](compaction.md)
@@ -57,6 +58,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Recorded runs of stampedes, thrashing, restarts, outages and failovers](recovery-runs.md)
 - [Runs on separate machines](separate-machines.md)
 - [Access control](access-control.md)
+- [Every message has a CRC, and nothing is negotiated](message-checksums.md)
 - [What a writer's choice of positions may do](writers-positions.md)
 - [Bounding clients that flood, stall or vanish](unruly-clients.md)
 - [Requests whose cost the client chooses](slow-inputs.md)

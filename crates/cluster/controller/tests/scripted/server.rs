@@ -9,6 +9,7 @@ use axum::http::{StatusCode, Uri};
 use axum::{Json, Router};
 use parking_lot::Mutex;
 use serde_json::{Value, from_value, json};
+use tidewell_auth::serving::with_crcs;
 use tidewell_protocol::control::{
     ATTACH_PATH, COMMIT_PATH, DETACH_PATH, Detach, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH,
     PURGE_PATH, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, WRITE_REVOCATION_PATH,
@@ -79,7 +80,7 @@ impl Server {
         let shared =
             Arc::new(Shared { id: ServerId(id), bucket, scripted: Mutex::default(), test });
         let router = Router::new().fallback(handle).with_state(shared.clone());
-        tokio::spawn(axum::serve(listener, router).into_future());
+        tokio::spawn(axum::serve(listener, with_crcs(router)).into_future());
         Server { id, url, requests, run: Arc::default(), shared }
     }
 
