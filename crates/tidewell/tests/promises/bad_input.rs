@@ -213,6 +213,7 @@ async fn refused_start(rig: &Rig, arguments: &[&str], dir: &std::path::Path) -> 
     if arguments[0] == "server" {
         command.args(["--controller", &rig.cluster.url(), "--store", &rig.cluster.store_url()]);
     }
+    command.env("TIDEWELL_CLUSTER_ID", rig.cluster.id().to_string());
     command.envs(rig.cluster.store_env("intruder")).stdin(Stdio::null()).kill_on_drop(true);
     let output = timeout(PATIENCE, command.output()).await.expect("it started").unwrap();
     assert!(!output.status.success());

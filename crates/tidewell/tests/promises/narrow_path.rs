@@ -44,6 +44,7 @@ async fn assert_failed_over(limit: (bool, usize), patience: Duration) {
             tokio::spawn(relay(outer, store.clone(), limit));
         }
     });
+    rig.cluster.add_endpoint(&endpoint).await.unwrap();
     let _narrow = rig.add_server_at(1, &rig, &endpoint, &[]).await;
     let tenant = rig.create("shop", 1).await.tenant;
 

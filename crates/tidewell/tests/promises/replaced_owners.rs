@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewell_client::Tenant;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::http::{Migrate, RouteAnswer};
+use tidewell_protocol::http::RouteAnswer;
 use tidewell_types::{ErrorCode, Lsn, PageNo, SERVING_LEASE, ServerId};
 use tokio::time::sleep;
 
@@ -85,15 +85,11 @@ async fn an_owner_answers_nothing_once_its_tenant_has_been_deleted_by_force() {
     old.read(saved, &[PageNo(0)]).await.unwrap();
     rig.store().set_faults_for("server-0", &outage()).await.unwrap();
     rig.damage_head("shop").await;
-    // The attach of a move finds the damage, and never opens.
-    let (name, hasty) = (shop.tenant.name(), rig.client.with_deadline(A_MOMENT));
-    let away = Migrate { server: ServerId(1), force: true };
-    eventually("the record has moved", async || {
-        _ = hasty.migrate(name, &away).await;
-        rig.client.list_tenants().await.unwrap()[0].server == away.server
-    })
-    .await;
-    rig.client.force_delete_tenant(name).await.unwrap();
+    // The owner hears of nothing until the deletion is confirmed, and then from no controller.
+    rig.cluster.pause(Node::Server(0)).await.unwrap();
+    rig.client.force_delete_tenant(shop.tenant.name()).await.unwrap();
+    rig.cluster.kill(Node::Controller).await;
+    rig.cluster.resume(Node::Server(0)).unwrap();
     assert!(refusal(old.read(saved, &[PageNo(0)]).await).is_retryable());
 }
 

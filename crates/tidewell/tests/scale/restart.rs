@@ -90,7 +90,7 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     println!("{files} files of {tenants} tenants were made in {:?}", began.elapsed());
 
     // One writer is killed with its layer in flight, and one with its commit.
-    let (saved, lost, resent) = (Pattern::sparse(1), Pattern::sparse(2), Pattern::sparse(3));
+    let (saved, lost, resent) = (Pattern::sparse(1), Pattern::DENSE, Pattern::sparse(3));
     let writers = [rig.create("uploading", None).await, rig.create("committing", None).await];
     for_all(&writers, async |writer| saved.save(writer, 0..10).await).await;
     rig.finish_writes().await;
@@ -99,7 +99,7 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     let mut holds = Vec::new();
     for (writer, key) in writers.iter().zip(["objects/uploading/", "index/committing"]) {
         let hold = rig.store.hold(Hold::before(Method::Put, key).first(1)).await.unwrap();
-        lost.write(writer, 10..20).await;
+        lost.write(writer, 10..210).await;
         tokio::select! {
             flushed = writer.flush() => panic!("the flush was not held: {flushed:?}"),
             held = rig.store.wait_until_held(hold, 1) => holds.push(held.map(|_| hold).unwrap()),
@@ -139,11 +139,11 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     let named = for_all(everyone(), async |tenant| tenant.layers().await.unwrap()).await;
     let named: BTreeSet<_> = named.into_iter().flatten().map(|layer| layer.object).collect();
     let stored = rig.store.list("objects/").await.unwrap().into_iter().map(|object| object.key);
-    assert!(stored.filter(|key| !key.ends_with(".chunk")).eq(named.iter().cloned()));
+    let own_objects = named.iter().filter(|key| key.starts_with("objects/")).cloned();
+    assert!(stored.filter(|key| !key.ends_with(".chunk")).eq(own_objects));
     let changes = rig.store.read_feed(0).await.unwrap().changes;
-    // Old floor markers and announcements of creations hold no data.
-    let is_note = |key: &str| key.starts_with("floors/") || key.starts_with("creations/");
-    let deleted = changes.iter().filter(|it| it.kind == ChangeKind::Delete && !is_note(&it.key));
+    let is_layer = |key: &str| key.starts_with("objects/") || named.contains(key);
+    let deleted = changes.iter().filter(|it| it.kind == ChangeKind::Delete && is_layer(&it.key));
     let deleted: Vec<_> = deleted.collect();
     assert_eq!(deleted.len(), 2, "only the two lost layers may go: {deleted:?}");
 

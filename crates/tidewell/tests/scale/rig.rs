@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use tempfile::TempDir;
 use tidewell_client::{Client, ClientOptions, Tenant, WriterOptions};
 use tidewell_emulator::{Control, LoggedRequest, Method};
-use tidewell_index::keys::{CHUNK_SUFFIX, OBJECTS};
+use tidewell_index::keys::{CHUNK_SUFFIX, INDEXES, OBJECTS};
 use tidewell_local::{Cluster, Node, Options};
 use tidewell_protocol::http::{Compaction, CreateTenant, Route};
 use tidewell_protocol::wire::{Operation, Request, Target};
@@ -99,7 +99,12 @@ impl Rig {
     /// The GETs of layers in the emulator's log.
     pub async fn layer_requests(&self) -> Vec<LoggedRequest> {
         let mut log = self.store.log().await.unwrap();
-        log.retain(|it| it.method == Method::Get && it.key.starts_with(OBJECTS));
+        // A root is read with its whole object, or as the last 64 KiB of that.
+        let is_inline_layer = |it: &LoggedRequest| {
+            it.key.starts_with(INDEXES) && it.range.is_some() && it.bytes != 64 << 10
+        };
+        log.retain(|it| it.method == Method::Get);
+        log.retain(|it| it.key.starts_with(OBJECTS) || is_inline_layer(it));
         log.retain(|it| !it.key.ends_with(CHUNK_SUFFIX));
         log
     }

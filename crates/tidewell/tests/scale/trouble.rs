@@ -20,9 +20,10 @@ async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
     let (rig, pattern) = (Rig::launch().await, Pattern::sparse(1));
     let (stuck, other) = (rig.create("stuck", None).await, rig.create("other", None).await);
     pattern.save(&other, 0..10).await;
-    pattern.save(&stuck, 0..10).await;
+    // These flushes are too large to travel inside an index.
+    Pattern::DENSE.save(&stuck, 0..200).await;
     stuck.evict().await.unwrap();
-    pattern.write(&stuck, 10..20).await;
+    Pattern::DENSE.write(&stuck, 200..400).await;
 
     let download = rig.store.hold(Hold::before(Method::Get, "objects/stuck/")).await.unwrap();
     let upload = rig.store.hold(Hold::before(Method::Put, "objects/stuck/")).await.unwrap();
@@ -34,7 +35,7 @@ async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
     };
     tokio::select! {
         () = meanwhile => {}
-        _ = pattern.check(&stuck, 0..10) => panic!("the read was not held"),
+        _ = Pattern::DENSE.check(&stuck, 0..10) => panic!("the read was not held"),
         _ = stuck.flush() => panic!("the flush was not held"),
     }
 
@@ -48,7 +49,7 @@ async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
         rig.store.release(hold).await.unwrap();
     }
     rig.start().await;
-    pattern.check(&stuck, 0..10).await;
+    Pattern::DENSE.check(&stuck, 0..10).await;
 }
 
 /// Reads of a position that never comes are the clock, so the server's speed does not matter.

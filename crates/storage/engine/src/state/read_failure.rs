@@ -17,12 +17,21 @@ impl Attachment {
     /// Turns a failure to read a layer into what a client should hear.
     pub async fn explain(&self, error: cache::Error) -> Error {
         let refusal = match self.is_damage(&error).await {
-            Ok(true) => Error::corrupt(error),
+            Ok(true) => Error::corrupt(self.with_key(&error)),
             Ok(false) => Error::unavailable(error),
             Err(verdict) => verdict,
         };
         self.context.metrics.record_failed_read(refusal.code);
         refusal
+    }
+
+    /// The name of an inline layer is no key in the bucket, so an operator needs its index's too.
+    fn with_key(&self, error: &cache::Error) -> String {
+        let view = self.reader.view.load();
+        match error.unreadable().and_then(|object| view.saved(object)) {
+            Some(layer) if layer.is_inline() => format!("{error} (it lies in {})", layer.key()),
+            _ => error.to_string(),
+        }
     }
 
     async fn is_damage(&self, error: &cache::Error) -> Result<bool, Error> {
