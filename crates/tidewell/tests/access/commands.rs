@@ -1,10 +1,13 @@
 //! Keys made and used from the command line, and the refusal to go without them.
 
 use std::fs;
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::LazyLock;
 
+use tidewell_types::ClusterId;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
@@ -18,6 +21,18 @@ const TLS: &str = "--tls-cert tidewell-keys/node.crt --tls-key tidewell-keys/nod
 fn command(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(TIDEWELL);
     command.args(line.split_whitespace()).current_dir(dir).kill_on_drop(true);
+    let role = line.split_whitespace().next();
+    if matches!(role, Some("server" | "controller")) {
+        command.args(["--cluster-id", &ClusterId(1).to_string()]);
+    }
+    if role == Some("server") {
+        // A server that fails to refuse its flags must reach no real store or controller.
+        static SILENT: LazyLock<TcpListener> =
+            LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap());
+        let url = format!("http://{}", SILENT.local_addr().unwrap());
+        command.args(["--controller", &url]).env("AWS_ENDPOINT_URL", url);
+        command.envs([("AWS_ACCESS_KEY_ID", "none"), ("AWS_SECRET_ACCESS_KEY", "none")]);
+    }
     command
 }
 

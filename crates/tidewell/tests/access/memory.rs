@@ -207,10 +207,8 @@ async fn a_controller_keeps_no_more_connections_than_fit_in_a_gigabyte_when_they
 async fn make_many_layers(rig: &Rig, append: &Request) {
     let (admin, token) = (rig.token(Scope::Admin), rig.token(Scope::Write(name("shop"))));
     let pause = (&Method::PUT, "/v1/compaction", r#"{"paused": true}"#);
-    let settings = (&Method::POST, "/v1/tenants/shop/settings", r#"{"layer_bytes": 1}"#);
-    for request in [pause, settings] {
-        assert_eq!(rig.ask(SERVER, request, Some(&admin)).await.status(), 200);
-    }
+    assert_eq!(rig.ask(SERVER, pause, Some(&admin)).await.status(), 200);
+    rig.configure(r#"{"layer_bytes": 1}"#).await;
     assert_eq!(code(&Wire::with(rig, &token).await.ask(append).await), None);
     // Each image names all the layers of the one before, and writes only one.
     let shop = rig.client.tenant(&name("shop"));
@@ -251,14 +249,12 @@ async fn a_long_list_of_layers_ends_with_its_attachment() {
     let change = Change::Patch { offset: 0, data: vec![1] };
     make_many_layers(&rig, &next_append_of(&rig, "shop", 8192, change).await).await;
     let (admin, token) = (rig.token(Scope::Admin), rig.token(Scope::Read(name("shop"))));
+    let version = rig.client.tenant(&name("shop")).state().await.unwrap().version;
     let list = rig.ask(SERVER, (&Method::GET, "/v1/tenants/shop/layers", ""), Some(&token)).await;
     assert_eq!(list.status(), 200);
     // The library would retry a refusal, perhaps until the list was cut off for having stalled.
-    let post =
-        async |path: &str| rig.ask(Node::Controller, (&Method::POST, path, ""), Some(&admin)).await;
-    let attach_again = "/v1/tenants/shop/accept-rollback";
-    let redirect = post(attach_again).await;
-    let (_, ticket) = redirect.headers()["location"].to_str().unwrap().split_once('?').unwrap();
-    assert_eq!(post(&format!("{attach_again}?{ticket}")).await.status(), 200);
+    let path = format!("/v1/tenants/shop?version={version}");
+    let deleted = rig.ask(Node::Controller, (&Method::DELETE, &path, ""), Some(&admin)).await;
+    assert_eq!(deleted.status(), 200);
     assert!(list.bytes().await.is_err(), "the list has outlived its attachment");
 }

@@ -13,8 +13,7 @@ use crate::wire::{Wire, code};
 async fn a_writer_that_appends_far_ahead_erases_no_history() {
     let rig = Rig::start().await;
     let settings = r#"{"retention": {"positions": 1000000000000}}"#;
-    let request = (&Method::POST, "/v1/tenants/shop/settings", settings);
-    assert_eq!(rig.ask(SERVER, request, Some(&rig.token(Scope::Admin))).await.status(), 200);
+    rig.configure(settings).await;
 
     let writing = Credentials::of(rig.token(Scope::Write(name("shop")))).unwrap();
     let as_writer = rig.client_with(writing).tenant(&name("shop"));

@@ -101,6 +101,15 @@ impl Rig {
         ]
     }
 
+    /// Replaces the settings of `shop` with this JSON.
+    pub async fn configure(&self, settings: &str) {
+        let version = self.client.tenant(&name("shop")).state().await.unwrap().version;
+        let path = format!("/v1/tenants/shop/settings?version={version}");
+        let token = self.token(Scope::Admin);
+        let answer = self.ask(SERVER, (&Method::POST, &path, settings), Some(&token)).await;
+        assert_eq!(answer.status(), 200);
+    }
+
     /// One request, whose redirect is not followed.
     pub async fn ask(
         &self,

@@ -193,8 +193,7 @@ async fn a_large_answer_over_http_is_charged_until_it_is_taken() {
     let rig = Rig::start().await;
     let shop = rig.client.tenant(&name("shop"));
     let token = rig.token(Scope::Write(name("shop")));
-    let settings = (&Method::POST, "/v1/tenants/shop/settings", r#"{"layer_bytes": 1}"#);
-    assert_eq!(rig.ask(SERVER, settings, Some(&rig.token(Scope::Admin))).await.status(), 200);
+    rig.configure(r#"{"layer_bytes": 1}"#).await;
     Wire::with(&rig, &token).await.ask(&next_append(&rig, "shop", 1500).await).await;
     shop.flush().await.unwrap();
     let listing =
