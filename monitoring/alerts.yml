@@ -39,6 +39,16 @@ groups:
             Calls keep failing, a server cannot reach the bucket, or a failed one has been neither
             started nor removed.
 
+      - alert: TidewellRenewalsAreLate
+        expr: rate(tidewell_lease_extensions_total[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The leader often answers the heartbeats of {{ $labels.instance }} late"
+          description: >-
+            The server keeps its leases by reading the revocations. Check its link to the
+            controllers, and the leader's load.
+
       - alert: TidewellIsNotScraped
         expr: up{job=~"tidewell-.*"} == 0
         for: 5m

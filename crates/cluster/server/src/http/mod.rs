@@ -34,9 +34,6 @@ use tokio_util::task::AbortOnDropHandle;
 use self::offload::joined;
 use crate::server::Server;
 
-/// If the controller still points here, a client goes round a few times a second and not thousands.
-const REDIRECT_PAUSE: Duration = Duration::from_millis(100);
-
 type Shared = State<Arc<Server>>;
 
 pub fn router(server: Arc<Server>) -> Router {
@@ -118,7 +115,6 @@ async fn redirect_moved(State(server): Shared, request: Request, next: Next) -> 
         if let Ok(location) = HeaderValue::from_str(&format!("{controller}{path}")) {
             response.headers_mut().insert(LOCATION, location);
         }
-        tokio::time::sleep(REDIRECT_PAUSE).await;
     }
     response
 }
