@@ -28,6 +28,8 @@ from xxh3 import xxh3_64
 
 PAGE_BYTES = 8192
 MAX_APPEND_BYTES = 64 << 20
+DATED = 1 << 31  # In the count of an entry that has a time.
+LATEST_UNIX_MS = 253_402_300_799_999
 GREETING = b"TIDEWELL" + struct.pack("<I", 2)
 READ, APPEND, FLUSH, WATCH, TOKEN, REFUSED = 0x02, 0x03, 0x04, 0x05, 0x06, 0xFF
 ABOVE_DURABLE = 0b10
@@ -41,6 +43,7 @@ CODES = dict(enumerate(RETRYABLE + FINAL, start=1))
 
 Mark = namedtuple("Mark", "lsn digest")
 Marks = namedtuple("Marks", "generation ingested durable horizon")
+Found = namedtuple("Found", "lsn generation exact")
 
 
 class Refused(Exception):
@@ -71,13 +74,21 @@ def _change(page, record):
     return struct.pack("<QH", page, len(record)) + record
 
 
-def _is_well_formed(changes):
+def _entry(lsn, changes, unix_ms):
+    if unix_ms is None:
+        return struct.pack("<QI", lsn, len(changes)) + b"".join(changes)
+    if not 0 <= unix_ms <= LATEST_UNIX_MS:
+        raise Refused("invalid", f"{unix_ms} is not a time in milliseconds since 1970")
+    return struct.pack("<QIQ", lsn, DATED + len(changes), int(unix_ms)) + b"".join(changes)
+
+
+def _is_well_formed(entry, changes):
     def fits(record):
         if record[0] == 0:  # An image.
             return len(record) == 1 + PAGE_BYTES
         return int.from_bytes(record[1:3], "little") + len(record[3:]) <= PAGE_BYTES
 
-    return 12 + sum(map(len, changes)) <= MAX_APPEND_BYTES and all(fits(it[10:]) for it in changes)
+    return len(entry) <= MAX_APPEND_BYTES and all(fits(it[10:]) for it in changes)
 
 
 def _marks(body):
@@ -120,6 +131,17 @@ class Tenant:
                 if self.route.get("unconfirmed") or self.route["generation"] > self.answered_in:
                     raise Refused("moved", "the server that answered may have been replaced")
             return [body[at + 1 : at + 1 + PAGE_BYTES] for at in starts]
+
+        return self.retry(attempt)
+
+    def lsn_at(self, unix_ms):
+        """The last entry dated at or before a time. Read it with the `generation` that comes with it."""
+
+        def attempt():
+            generation = max(self.answered_in, self.route["generation"])  # Rule 1.
+            target = f"incarnation={self.route['incarnation']}&generation={generation}"
+            found = self._http("GET", f"{self.url}/lsn-at?unix_ms={int(unix_ms)}&{target}")
+            return Found(found["lsn"], found["generation"], found["exact"])
 
         return self.retry(attempt)
 
@@ -265,8 +287,10 @@ class Writer:
         self.durable = self.sent = tenant.retry(self._inherit)
         self.in_doubt = None  # The changes of the last append, if it raised and may have been applied.
 
-    def append(self, *changes):
+    def append(self, *changes, unix_ms=None):
         """Adds an entry, and returns its position once it can be read. It is not saved yet.
+
+        `unix_ms` is the entry's time. Without one, the server dates the entry.
 
         If this raises and leaves `in_doubt` set, those changes may have been applied, and the next
         call sends them again first. If that is an append of the same changes, it is taken for a repeat.
@@ -276,7 +300,7 @@ class Writer:
         may_have_arrived = changes == self.in_doubt
         if not may_have_arrived:
             last = self._last()
-            entry = struct.pack("<QI", last.lsn + 1, len(changes)) + b"".join(changes)
+            entry = _entry(last.lsn + 1, changes, unix_ms)
             mark = Mark(last.lsn + 1, xxh3_64(entry, last.digest))
             self.in_doubt = changes
             self.unsaved += [(mark, entry)]
@@ -316,8 +340,9 @@ class Writer:
                 self.append(*self.in_doubt)
             except Refused as error:
                 # Rule 4: of a well-formed entry, an earlier copy may have arrived, or may yet.
-                if error.code == "invalid" and not _is_well_formed(self.in_doubt):
-                    self._drop()
+                if error.code == "invalid" and self.unsaved:
+                    if not _is_well_formed(self.unsaved[-1][1], self.in_doubt):
+                        self._drop()
                 raise
 
     def _drop(self):

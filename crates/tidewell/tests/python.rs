@@ -69,6 +69,34 @@ fn python() -> Command {
 }
 
 #[tokio::test]
+async fn entries_are_found_by_their_times() {
+    const SCRIPT: &str = r#"
+import sys, time
+from tidewell import *
+
+def code(call):
+    try:
+        call()
+    except Refused as refusal:
+        return refusal.code
+
+shop = Tenant(sys.argv[1], "shop", create=True)
+writer = Writer(shop)
+for unix_ms in [1000, 1001, 3000, 2000, None]:
+    assert code(lambda: writer.append(add(7, 0, 9), unix_ms=time.time_ns())) == "invalid"
+    writer.append(add(7, 0, 1), unix_ms=unix_ms)
+for unix_ms, lsn in [(1000, 1), (1999, 2), (3000, 4), (time.time() * 1000, 5)]:
+    found = shop.lsn_at(unix_ms)
+    assert found.exact and shop.read(found.lsn, 7, generation=found.generation)[0][0] == lsn
+writer.flush()
+assert [code(lambda: shop.lsn_at(it)) for it in [999, 2500]] == ["below_horizon", "conflict"]
+"#;
+    let (cluster, _dir) = launch(false).await;
+    let output = python().args(["-c", SCRIPT, &cluster.url()]).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[tokio::test]
 async fn the_example_writes_a_page_and_reads_both_its_versions() {
     let (cluster, _dir) = launch(false).await;
     let output = python().args(["tidewell.py", &cluster.url(), "shop"]).output().await.unwrap();
