@@ -51,8 +51,8 @@ pub fn demand_recovery(cluster: &mut Cluster) {
     stage(cluster, "every page to be read", |user, plan| Box::pin(read_everything(user, plan)));
     stage(cluster, "each tenant to have one well owner", |user, plan| Box::pin(settle(user, plan)));
     stage(cluster, "compaction to catch up", |user, plan| Box::pin(grow_shallow(user, plan)));
-    let have_landed = || store::with(|store| store.duplicates_in_flight == 0);
-    run_until(cluster, "the duplicates of PUTs to land", have_landed);
+    let landed_by = store::with(|store| store.late_writes_land_by);
+    run_until(cluster, "late writes to land", || world::now() > landed_by);
     stage(cluster, "sweeps to leave no garbage", |user, plan| Box::pin(sweep(user, plan)));
     let earlier = store::with(|store| store.contents.copy(keys::INDEXES));
     wipe_servers(cluster);

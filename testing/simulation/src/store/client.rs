@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::contents::{Contents, Object, verify};
 use super::link::{self, Direction};
-use super::{Kind, happens, injected, request, weather_of, with};
+use super::{Kind, expect_write_after, happens, injected, request, weather_of, with};
 use crate::dice;
 use crate::tally::{count, demand};
 use crate::world::{self, Host, Life};
@@ -55,13 +55,9 @@ impl Client {
     /// Has a duplicate of a PUT take effect after a long time, unknown to its sender.
     fn land_later<T>(&self, put: impl FnOnce(&mut Contents, &Life) -> T + 'static) {
         let life = self.life.clone();
-        with(|store| store.duplicates_in_flight += 1);
-        world::after(Host::Store, dice::number(1..LATEST_DUPLICATE), move || {
-            with(|store| {
-                store.duplicates_in_flight -= 1;
-                put(&mut store.contents, &life);
-            });
-        });
+        let delay = dice::number(1..LATEST_DUPLICATE);
+        expect_write_after(delay);
+        world::after(Host::Store, delay, move || _ = with(|store| put(&mut store.contents, &life)));
     }
 
     /// How many entries a page of a listing may have.

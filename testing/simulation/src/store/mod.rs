@@ -40,8 +40,8 @@ pub struct Store {
     pub archived: BTreeSet<String>,
     /// Uploads of layers under these prefixes get no answer.
     pub stuck_prefixes: Vec<String>,
-    /// How many duplicates of PUTs have yet to land.
-    pub duplicates_in_flight: usize,
+    /// The time by which every write that is stalled or duplicated will have landed.
+    pub late_writes_land_by: u64,
     pub is_rolled_back: bool,
     pub ignores_conditions: bool,
     pub ever_ignored_conditions: bool,
@@ -126,6 +126,10 @@ fn happens(chance: f64, fault: &str) -> bool {
     happens
 }
 
+fn expect_write_after(delay: u64) {
+    with(|store| store.late_writes_land_by = store.late_writes_land_by.max(world::now() + delay));
+}
+
 fn injected<T>() -> Result<T, Failure> {
     Err(Failure::Unsettled("an injected fault".into()))
 }
@@ -180,6 +184,9 @@ async fn request<T: Send + 'static>(
     let is_disowned = !kind.is_read()
         && happens(weather.errors / 2.0, "fault: store: an error, and the effect all the same");
     let (reply, lateness) = if is_disowned { (None, dice::scale(4000)) } else { (Some(reply), 0) };
+    if !kind.is_read() {
+        expect_write_after(delay + lateness);
+    }
     let request = Request { from: from.clone(), kind, effect, reply };
     world::after(Host::Store, delay + lateness, || request.arrive());
     if is_disowned {
