@@ -30,7 +30,7 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "retention moved a horizon",
         "every clock was ahead",
         "every clock was behind",
-        "lsn-at was exact after a clock had stepped",
+        "lsn-at answered after a clock had stepped",
         "a cut was compared with its kept page",
         "a read used cached records",
         "a flush was left off a busy disk",
@@ -39,6 +39,17 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "an evicted file was written over",
         "a gateway's 404",
         "a short page",
+        "a 409",
+        "a listing missed a new key",
+        "a duplicate brought a deleted index back",
+        "a stale copy laid over the bucket",
+        "a server's proxy refuses the leader",
+        "records were restored during the wait for a revocation",
+        "lsn-at refused entries that were out of order",
+        "done: inline layers",
+        "done: purges",
+        "done: undeletes",
+        "a retired index expired",
         "a compaction waited for the store in place",
         "an unconfirmed route named a replaced owner",
         "a route was confirmed after a deletion had been dropped",
@@ -69,7 +80,7 @@ fn an_overloaded_server_recovers_while_its_load_continues() {
 #[test]
 fn the_promises_hold_while_tenants_that_fit_nowhere_are_deleted_by_force() {
     let counts = simulate("seeds 0..8000 --cramped");
-    assert!(counts.contains("a tenant without room was deleted by force"), "{counts}");
+    assert!(counts.contains("a tenant was deleted by force"), "{counts}");
 }
 
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.

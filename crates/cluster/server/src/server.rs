@@ -84,7 +84,7 @@ impl Server {
             let left = || deadline.saturating_duration_since(Instant::now());
             self.wait_until_registered(left()).await?;
             let tenant = self.host.find(name, None, generation, left()).await?;
-            if !self.config.unsafe_ignore_lease {
+            if !self.ignores_lease_of(&tenant) {
                 tenant.wait_for_lease(arrived, left()).await?;
             }
             tenant.named_as(incarnation, generation)
@@ -103,11 +103,16 @@ impl Server {
         let tenant = self.host.attached(name).filter(|_| self.registered.initialized());
         // The lease comes first, since a replaced owner's final refusals would be untrue too.
         match tenant {
-            Some(tenant) if self.config.unsafe_ignore_lease || tenant.may_answer(arrived)? => {
+            Some(tenant) if self.ignores_lease_of(&tenant) || tenant.may_answer(arrived)? => {
                 tenant.named_as(incarnation, generation).map(Some)
             }
             _ => Ok(None),
         }
+    }
+
+    /// Even with `--unsafe-ignore-lease`, an attachment answers nothing until the leader opens it.
+    fn ignores_lease_of(&self, tenant: &Tenant) -> bool {
+        self.config.unsafe_ignore_lease && tenant.has_opened()
     }
 
     pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {

@@ -87,11 +87,11 @@ pub async fn delete_tenant(client: &Client, name: &TenantName, how: Deletion, gr
     trace!("{name} is to be deleted: {how:?}");
     let grace_seconds = (how != Deletion::Purge).then_some(grace_seconds);
     let meant = model::name(name, |it| it.begin_deleting(grace_seconds));
+    let version = model::name(name, |it| it.version());
     let mut is_hasty = model::name(name, |it| mem::take(&mut it.requests.is_deletion_wanted));
     loop {
         let hasty = client.with_deadline(HASTE);
         let client = if is_hasty { &hasty } else { client };
-        let version = model::name(name, |it| it.version());
         let deleted = match how {
             Deletion::WithGrace => client.delete_tenant(name).await.map(drop),
             Deletion::Forced => client.force_delete_tenant(name).await.map(drop),
@@ -102,6 +102,7 @@ pub async fn delete_tenant(client: &Client, name: &TenantName, how: Deletion, gr
         if error.code == ErrorCode::NoSuchTenant {
             break;
         }
+        // A repeated request joins the first, so a change of settings since then can refuse it.
         let has_changed = model::name(name, |it| it.version()) != version;
         demand!(
             error.code.is_retryable() || error.code == ErrorCode::Conflict && has_changed,
