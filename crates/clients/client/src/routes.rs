@@ -218,6 +218,11 @@ impl Whereabouts {
         self.news.notify_waiters();
     }
 
+    /// Whether the last lookup said that the tenant is corrupt.
+    pub fn was_corrupt(&self) -> bool {
+        self.damage.lock().is_some()
+    }
+
     pub fn forget_owner(&self) {
         self.owner.store(None);
         self.announce_move();

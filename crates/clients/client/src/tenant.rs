@@ -415,6 +415,10 @@ impl Tenant {
                 return Err(error);
             }
         } else if error.code.is_retryable() {
+            if error.code == ErrorCode::Moved && self.whereabouts.was_corrupt() {
+                // No server has such a tenant, so only the controller can tell if it still is.
+                Box::pin(self.look_up(run.cutoff)).await?;
+            }
             let cutoff = run.cutoff;
             let pause = async {
                 // A read that is ahead of the log has waited at the server, which paces it enough.

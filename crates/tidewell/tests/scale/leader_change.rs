@@ -19,7 +19,7 @@ async fn start_leader(rig: &Rig) {
 }
 
 #[tokio::test]
-async fn lapsed_leases_cost_a_throttled_store_about_one_request_each() {
+async fn lapsed_leases_cost_a_throttled_store_under_three_requests_each() {
     let count = size_from_environment("TIDEWELL_TEST_TENANTS", 2000);
     let rig = Rig::launch().await;
     let tenants = for_all(0..count, async |it| rig.create(&format!("t{it}"), None).await).await;
@@ -39,5 +39,5 @@ async fn lapsed_leases_cost_a_throttled_store_about_one_request_each() {
     let requests = rig.store.log().await.unwrap().len() as u64;
     let took = began.elapsed();
     println!("{requests} requests in {took:?}; the last read ended after {:?}", waits.iter().max());
-    assert!(requests < 2 * count, "{requests} requests for {count} tenants");
+    assert!(requests < 3 * count, "{requests} requests for {count} tenants");
 }

@@ -107,7 +107,7 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     }
     rig.finish_writes().await;
     rig.cluster.kill(SERVER).await;
-    assert_eq!(rig.files().len(), needed.len() + 2);
+    assert_eq!(rig.files().len(), needed.len() + 4, "each lost layer has two extents");
     plant_temporary_files(&needed);
 
     rig.store.start_log().await.unwrap();

@@ -22,6 +22,7 @@ use crate::server::Server;
 
 /// A frozen controller must be given up on before its successor gives up on this server.
 const REGISTER_LIMIT: Duration = Duration::from_secs(3);
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
 /// The leader does not admit this server, for the reason given.
 #[derive(Debug, thiserror::Error)]
@@ -73,10 +74,10 @@ impl ClusterLink {
                     return Err(NotAdmitted(why));
                 }
                 // The mistake may be the new leader's, so the server goes on serving.
-                Ok(Admission::Refused { why }) if attempt % 100 == 0 || self.is_new_trouble() => {
+                Ok(Admission::Refused { why }) => {
                     tracing::error!("{}", NotAdmitted(why));
+                    sleep_until(began + PAUSE_AFTER_REFUSAL).await;
                 }
-                Ok(Admission::Refused { .. }) => {}
                 Err(error) => self.note_failure(&error),
             }
             sleep_until(began + HEARTBEAT_PERIOD).await;
