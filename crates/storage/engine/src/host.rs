@@ -29,6 +29,7 @@ use crossbeam_utils::sync::ShardedLock;
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
 use tidewell_index::Store;
+use tidewell_protocol::control::Obstacle;
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -123,13 +124,15 @@ impl Host {
     }
 
     /// Brings what is hot in another server's tenant onto the disk, for at most `limit`.
+    /// It tells if an attach of that tenant would find no room.
     pub async fn warm(
         &self,
         tenant: TenantName,
         incarnation: Incarnation,
         limit: Duration,
-    ) -> Result<(), Error> {
-        heat::warm(&self.context, &tenant, incarnation, limit).await
+    ) -> Result<Option<Obstacle>, Error> {
+        let no_room = heat::warm(&self.context, &tenant, incarnation, limit).await?;
+        Ok(no_room.map(|it| Obstacle::NoRoom { why: it.to_string() }))
     }
 
     /// Whether no earlier run had left anything on the disk.

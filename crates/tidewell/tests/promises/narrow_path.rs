@@ -101,8 +101,7 @@ async fn a_server_that_can_upload_only_a_little_more_than_its_trial_is_failed_ov
 async fn a_server_whose_listings_hang_is_failed_over() {
     let rig = Rig::start(2).await;
     let shop = rig.create("shop", 0).await;
-    let hold =
-        Hold { access_key: Some("server-1".into()), ..Hold::before(Method::List, "") };
+    let hold = Hold { access_key: Some("server-1".into()), ..Hold::before(Method::List, "") };
     rig.store().hold(hold).await.unwrap();
     let (name, migrate) = (shop.tenant.name(), Migrate { server: ServerId(1), force: true });
     let is_given = async || rig.client.servers().await.unwrap()[1].tenants == 1;

@@ -50,7 +50,8 @@ pub fn delete_indexes_soon(options: &mut Options) {
 /// Waits until the note in a server's directory has a line that begins with `start`.
 pub async fn await_note(cluster: &Cluster, node: Node, start: &str) {
     let note = || fs::read_to_string(cluster.dir_of(node).join("note")).unwrap_or_default();
-    eventually("the note was written", async || note().lines().any(|it| it.starts_with(start))).await;
+    eventually("the note was written", async || note().lines().any(|it| it.starts_with(start)))
+        .await;
 }
 
 pub fn outage() -> Faults {

@@ -48,7 +48,11 @@ async fn an_empty_disk_is_warmed_unasked_and_a_plain_restart_fetches_nothing() {
     tokio::time::sleep(A_MOMENT).await;
     let mut log = store.log().await.unwrap();
     log.retain(|it| it.method == Method::Get && !it.key.starts_with("index/"));
-    log.retain(|it| !it.key.starts_with("probe") && !it.key.starts_with("label/") && !it.key.starts_with("revoked/"));
+    log.retain(|it| {
+        !it.key.starts_with("probe")
+            && !it.key.starts_with("label/")
+            && !it.key.starts_with("revoked/")
+    });
     assert!(log.is_empty(), "{log:?}");
     shop.assert_exact().await;
 }

@@ -12,7 +12,7 @@ use tidewell_protocol::control::{
     Attach, Commit, Detach, HandOver, Obstacle, Outcome, PublishHeat, Purge, Stop, WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, parse_body};
-use tidewell_types::{Error, NO_ROOM_FOR_TENANT, RevocationId, TenantName};
+use tidewell_types::{Error, RevocationId, TenantName};
 use tokio::time::Instant;
 
 use crate::server::Server;
@@ -75,12 +75,7 @@ pub async fn publish_heat(State(server): Shared, body: Body) -> Answer<()> {
 
 pub async fn warm(State(server): Shared, body: Body) -> Answer<Option<Obstacle>> {
     let Warm { tenant, incarnation } = receive(&server, body).await?;
-    match server.host.warm(tenant, incarnation, WARM_LIMIT).await {
-        Err(error) if error.message.contains(NO_ROOM_FOR_TENANT) => {
-            Ok(Json(Some(Obstacle::NoRoom { why: error.message })))
-        }
-        warmed => Ok(Json(warmed.map(|()| None)?)),
-    }
+    Ok(Json(server.host.warm(tenant, incarnation, WARM_LIMIT).await?))
 }
 
 pub async fn purge(State(server): Shared, body: Body) -> Answer<Outcome> {

@@ -68,15 +68,15 @@ pub async fn warm(
     tenant: &TenantName,
     incarnation: Incarnation,
     limit: Duration,
-) -> Result<(), Error> {
+) -> Result<Option<NoRoom>, Error> {
     let store = &context.store;
     let warm = async {
         let reserved = reserve_for_index(store, tenant, context.index_budget_for_newcomer()).await;
-        let Some((_memory, header)) = reserved.map_err(NoRoom::refusal)? else { return Ok(()) };
+        let Ok(Some((_memory, header))) = reserved else { return Ok(reserved.err()) };
         let (_, map) = read_heat(store, &header.namespace).await.map_err(Error::unavailable)?;
         let zones = still_hot(&map);
         if zones.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let index = Arc::new(read_index(store, tenant).await.map_err(Error::unavailable)?);
         if index.incarnation() == incarnation {
@@ -84,9 +84,9 @@ pub async fn warm(
             let _when_dropped = called_off.drop_guard_ref();
             fetch_zones(context, || index.clone(), zones, &called_off).await;
         }
-        Ok(())
+        Ok(None)
     };
-    timeout(limit, Box::pin(warm)).await.unwrap_or(Ok(()))
+    timeout(limit, Box::pin(warm)).await.unwrap_or(Ok(None))
 }
 
 /// Stops at the first refusal, since every zone after that is colder.

@@ -91,7 +91,7 @@ fn a_tenant_that_does_not_fit_is_refused_before_its_owner_is_fenced_or_its_chunk
         let (name, incarnation) = ("a".parse().unwrap(), checked.tenant.incarnation());
         settle().await;
         small.bucket.take_log();
-        assert!(is_lack_of_room(small.host.warm(name, incarnation, WAIT).await));
+        assert!(small.host.warm(name, incarnation, WAIT).await.unwrap().is_some(), "it has room");
         for generation in 2..4 {
             assert!(is_lack_of_room(attach(&small, &checked, generation).await));
             settle().await;
