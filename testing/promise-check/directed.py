@@ -8,7 +8,9 @@ import collections, contextlib, json, os, random, shutil, signal, socket, struct
 sys.dont_write_bytecode = True
 import fault_run
 from fault_run import BIN, shell
-from history_check import APPEND, CODES, FLUSH, GREETING, PAGE, READ, TOKEN, WATCH, encode, now
+from bucket_watch import index_key, split_index
+from history_check import APPEND, CODES, FLUSH, GREETING, HEADER_BYTES, PAGE, READ, TOKEN, WATCH, crc32c, crc_headers, encode, frame, now, parse_header
+from http.client import HTTPConnection
 
 CHECKS, PORT = {}, 21000
 
@@ -21,6 +23,7 @@ def promise(holds, what):
     print(f"  {'held' if holds else 'BROKEN'}: {what}", flush=True)
     if not holds:
         promise.broken = True
+        print(f"violated: {promise.check}: {what}")
 
 
 @contextlib.contextmanager
@@ -76,25 +79,26 @@ class Tenant:
         self.file = self.socket.makefile("rb")
         self.socket.sendall(GREETING), self.file.read(12)
         if self.token:
-            self.socket.sendall(struct.pack("<IBQ", 9 + len(self.token), TOKEN, 1) + self.token.encode()), self.take()
+            self.socket.sendall(frame(TOKEN, self.token.encode())), self.take()
         return self
 
     def frame(self, kind, body, number=1, wait_ms=5000):
         body = bytes([len(self.name)]) + self.name.encode() + struct.pack("<QQI", self.route["incarnation"], self.route["generation"], wait_ms) + body
-        return struct.pack("<IBQ", 9 + len(body), kind, number) + body
+        return frame(kind, body, number)
 
     def take(self):
-        length, kind, self.number = struct.unpack("<IBQ", self.file.read(13))
-        body = self.file.read(length - 9)
+        length, kind, self.number, crc = parse_header(self.file.read(HEADER_BYTES))
+        body = self.file.read(length)
+        assert crc == crc32c(body), "a frame's body has a wrong CRC"
         return CODES[body[0]] if kind == 0xff else "ok", body
 
     def call(self, kind, body, **options):
         self.socket.sendall(self.frame(kind, body, **options))
         return self.take()
 
-    def write(self, pages, version=0, **options):
-        data, digest = encode([(self.mark[0] + 10, [(page, b"\0" + content(page, version)) for page in pages])], self.mark[1])
-        code, _ = self.call(APPEND, struct.pack("<QQ", *self.mark) + data, **options)
+    def write(self, pages, version=0, dated=None, **options):
+        data, digest = encode([(self.mark[0] + 10, [(page, b"\0" + content(page, version)) for page in pages])], self.mark[1], dated)
+        code, _ = self.call(APPEND, struct.pack("<QQQ", *self.mark, digest) + data, **options)
         if code == "ok":
             self.mark = self.mark[0] + 10, digest
         return code
@@ -117,6 +121,18 @@ class Tenant:
     def owner(self):
         code, route = http(self.run, "GET", f"/v1/tenants/{self.name}/route")
         return code == "ok" and not route.get("unconfirmed") and (route["server"], route["generation"])
+
+
+def keys_under(run, prefix):
+    """Under index/, the head is the first."""
+    return [each["key"] for each in json.loads(run.emulator("GET", f"objects?prefix={prefix}"))]
+
+
+def wipe_and_restart(run, nodes):
+    with contextlib.ExitStack() as stack:
+        [stack.enter_context(node.busy) for node in nodes]
+        for act in fault_run.Node.kill, fault_run.Node.wipe, fault_run.Node.start:
+            [act(node) for node in nodes]
 
 
 def downloaded(run):
@@ -178,7 +194,8 @@ def restart():
         tenant, server = Tenant(run, "kept"), run.servers[0]
         tenant.fill(2000)
         saved, hold = tenant.mark, run.emulator("POST", "holds", {"stage": "before", "method": "put", "key_prefix": "objects/"})
-        tenant.write(range(100), 1), tenant.call(FLUSH, struct.pack("<QQ", *tenant.mark), wait_ms=300)
+        tenant.write(range(200), 1), tenant.call(FLUSH, struct.pack("<QQ", *tenant.mark), wait_ms=300)  # too much to go inline
+        assert run.emulator("GET", f"holds/{int(hold)}?at_least=1"), "no upload is in flight"
         with server.busy:
             server.kill()
             run.emulator("DELETE", f"holds/{int(hold)}")
@@ -190,7 +207,7 @@ def restart():
             server.start()
         served = until(60, lambda: http(run, "GET", f"/v1/tenants/kept/pages/5?lsn={saved[0]}") == ("ok", content(5)))
         promise(served and now() - began < 10, f"the first exact read came {now() - began:.1f} s after the start")
-        second = shell(BIN, "server", "--id", "7", "--dir", f"{server.dir}/data", "--store", "s3://tidewell", env=run.env, timeout=30)
+        second = shell(BIN, "server", "--id", "7", "--dir", f"{server.dir}/data", "--store", "s3://tidewell", "--controller", run.urls, env=run.env, timeout=30)
         promise(second.returncode == 1, f"a second process exits: {second.stderr.strip()[-90:]}")
 
 
@@ -199,19 +216,22 @@ def damaged_bucket():
     """P42, P57, P66: damaged and missing layers and indexes."""
     with cluster() as run:
         run.bucket.cursor = None
-        tenants = {name: Tenant(run, name) for name in ("damaged", "missing", "index", "no-index", "sound")}
-        [tenant.fill(50) for tenant in tenants.values()]
+        tenants = {name: Tenant(run, name) for name in ("damaged", "missing", "damaged-inline", "missing-inline", "index", "no-index", "no-head", "sound")}
+        [tenant.fill(200 if name in ("damaged", "missing") else 50) for name, tenant in tenants.items()]
+        inline = {name: keys_under(run, f"index/{name}/")[0] for name in ("damaged-inline", "missing-inline")}
+        assert all(tenants[name].write([99]) == "ok" == tenants[name].flush() for name in inline)
+        time.sleep(2)  # a lost head shows only through a receipt, which must have reached the leader
         scrub = lambda *more: shell(BIN, "scrub", "--deep", "--store", "s3://tidewell", *more, env=run.env).returncode
         run.emulator("PUT", "object?key=objects/sound/1/0-99", "an orphan")
         promise(scrub() == 0, "scrub passes a bucket with an orphan")
-        for name, key in ("damaged", "objects/damaged/1/1-0"), ("index", "indexes/index"):
+        for name, key in ("damaged", "objects/damaged/1/1-0"), ("damaged-inline", inline["damaged-inline"]), ("index", keys_under(run, "index/index/")[0]):
             body = bytearray(run.emulator("GET", f"object?key={key}"))
-            body[30] ^= 1
+            body[-30 if name == "index" else 130] ^= 1  # in the root, or in page 0, which follows the time list
             run.cluster.request("PUT", f"{run.env['AWS_ENDPOINT_URL']}/_emulator/object?key={key}", bytes(body), 5)
-        run.emulator("DELETE", "object?key=objects/missing/1/1-0"), run.emulator("DELETE", "object?key=indexes/no-index")
+        for key in "objects/missing/1/1-0", inline["missing-inline"], *keys_under(run, "index/no-index/"), keys_under(run, "index/no-head/")[0]:
+            run.emulator("DELETE", f"object?key={key}")
         for server in run.servers:
-            with server.busy:
-                server.kill(), server.wipe(), server.start()
+            wipe_and_restart(run, [server])
         for name in tenants:
             read = lambda: http(run, "GET", f"/v1/tenants/{name}/pages/0?lsn=10")
             until(20, lambda: read()[0] in ("ok", *CODES[5:]))
@@ -326,23 +346,125 @@ def access():
         promise(brief.read(1, 10) == "unauthorized", "a token expires on an open connection")
         promise(http(run, "GET", "/healthz", base=run.cluster.urls[0].replace("https", "http"))[0] == "disconnected", "the controller does not speak in the clear")
         promise(not any(token[-40:] in open(f"{node.dir}.log").read() for node in run.nodes for token in (admin, good)), "no token is in a log")
-        promise(shell(BIN, "controller", "--dir", f"{run.dir}/x", "--listen", f"0.0.0.0:{PORT + 49}", timeout=10).returncode != 0, "nothing listens beyond loopback without keys")
+        exposed = shell(BIN, "controller", "--dir", f"{run.dir}/x", "--listen", f"0.0.0.0:{PORT + 49}", env=run.env, timeout=10)
+        promise(exposed.returncode != 0 and "--insecure" in exposed.stderr, "nothing listens beyond loopback without keys")
 
 
 @check
 def lsn_at():
-    """P48: `lsn-at` gives no position that was not durable by then."""
+    """P48: `lsn-at` gives the last entry that is dated by then, whenever it is committed, and wherever its time is kept."""
+    with cluster() as run:
+        def ask(name, unix_ms):
+            code, answer = http(run, "GET", f"/v1/tenants/{name}/lsn-at?unix_ms={unix_ms}")
+            return answer["lsn"] if code == "ok" and answer["exact"] else code
+
+        def moment():
+            return time.sleep(0.005) or (int(time.time() * 1000), time.sleep(0.005))[0]
+        owners, writers = Tenant(run, "owners"), Tenant(run, "writers")
+        wanted = {("owners", moment() - 60_000): "below_horizon", ("owners", moment()): 0}
+        owners.fill(1)
+        wanted["owners", start := moment()] = 10
+        for offset in 100, 101, 101, 300, 200, 400:
+            assert writers.write([0], offset, dated=start + offset) == "ok"
+        wanted |= {("writers", start + offset): answer for offset, answer in {
+            99: 0, 100: 10, 101: 30, 199: 30, 200: "conflict", 299: "conflict", 300: 50, 399: 50, 400: 60, 10**9: 60}.items()}
+        hold = run.emulator("POST", "holds", {"stage": "before", "method": "put", "key_prefix": "index/"})
+        owners.write([0], 1)
+        wanted["owners", moment()] = 20
+
+        def release():
+            time.sleep(5), run.emulator("DELETE", f"holds/{int(hold)}")
+            assert until(30, lambda: owners.flush() == "ok" == writers.flush())
+
+        def each(verb, body=None):
+            assert all(tenant.post(verb, body)[0] == "ok" for tenant in (owners, writers)), verb
+        for stage, act in {
+            "while a commit is held": lambda: owners.call(FLUSH, struct.pack("<QQ", *owners.mark), wait_ms=3000),
+            "once it has landed": release, "after a compaction": lambda: each("compact"), "after a move": lambda: each("migrate", {"server": 1}),
+            "after an undelete": lambda: [http(run, "DELETE", f"/v1/tenants/{name}") for name in ("owners", "writers")] and each("undelete"),
+        }.items():
+            act()
+            wrong = {(name, at - start): (got, answer) for (name, at), answer in wanted.items() if (got := ask(name, at)) != answer}
+            promise(not wrong, f"{len(wanted)} times are resolved exactly {stage} {wrong or ''}")
+
+
+@check
+def undelete():
+    """P55, P62, P97, P98: a deleted tenant comes back whole within the grace period, and its objects go after that or with a purge."""
+    with cluster("--grace-seconds", "30", "--index-delay-seconds", "8", "--flush-seconds", "60") as run:
+        back, purged, expired = tenants = [Tenant(run, name) for name in ("back", "purged", "expired")]
+        for tenant in tenants:
+            tenant.fill(200), tenant.write([0], 1), tenant.flush(), tenant.write([1], 2)  # a layer, an inline layer and unsaved log
+        late = f"/v1/tenants/back?version={http(run, 'GET', '/v1/tenants/back/version')[1]['version']}"
+        answers = [http(run, "DELETE", path)[1] for path in (late, "/v1/tenants/purged?purge=true", "/v1/tenants/expired")]
+        promise([answer.get("retired_lsn") for answer in answers] == [30, None, 30], f"a deletion first saves the log: {answers}")
+        promise((code := purged.post("undelete")[0]) == "no_such_tenant", f"an undelete after a purge is {code}")
+        wipe_and_restart(run, run.nodes[1:])
+        promise(until(20, lambda: back.post("undelete")[0] == "ok"), "an undelete works after every server and the records were wiped")
+        old = back.route["incarnation"]
+        promise([back.connect().read(page) for page in (0, 1, 199)] == [content(0, 1), content(1, 2), content(199)] and back.read(0, 10) == content(0),
+                "it brings back the pages and their history")
+        promise((code := http(run, "GET", f"/v1/tenants/back/pages/0?lsn=10&incarnation={old}")[0]) == "no_such_tenant", f"an earlier client gets {code}")
+        promise((code := http(run, "DELETE", late)[0]) == "conflict" and back.write([2], 3) == "ok" == back.flush(), f"a late copy of the deletion is a {code}")
+
+        def page_data(name):
+            return keys_under(run, f"objects/{name}/") + keys_under(run, f"heat/{name}/") + [
+                key for key in keys_under(run, f"index/{name}/") if split_index(run.emulator("GET", f"object?key={key}") or bytes(4))[0]]
+        for name in "purged", "expired":
+            took = until(120, lambda: time.sleep(0.5) or not page_data(name))
+            promise(took, f"the pages of {name!r} had left the bucket {took} s later {page_data(name) or ''}")
+        promise((code := expired.post("undelete")[0]) == "no_such_tenant", f"an undelete after the grace period is {code}")
+        back.post("sweep"), back.post("evict")
+        promise(back.connect().read(199) == content(199), "the undeleted tenant outlasts the grace period")
+
+
+@check
+def stale_copy():
+    """P99, P53: old copies of the whole bucket are laid over it, and every server and the records are then wiped."""
+    with cluster("--index-delay-seconds", "8") as run:
+        kept, gone, reborn = tenants = [Tenant(run, name) for name in ("kept", "gone", "reborn")]
+        copies = []
+        for version in range(4):
+            assert all(tenant.write(range(200 if version % 2 else 5), version) == "ok" == tenant.flush() for tenant in tenants)
+            run.bucket.poll(), copies.append(run.copy_bucket(random))
+        assert all(http(run, "DELETE", f"/v1/tenants/{name}?purge=true")[0] == "ok" for name in ("gone", "reborn"))
+        reborn = Tenant(run, "reborn")
+        assert kept.write([0], 9) == "ok" == kept.post("horizon", {"lsn": 50})[0] == kept.post("compact")[0]
+        assert until(60, lambda: kept.post("sweep") and index_key("kept", 3) not in keys_under(run, "index/kept/")), "no index was deleted"
+        for stage, nodes in ("beside its owners", []), ("after the wipe", run.nodes[1:]):
+            [run.lay_over_bucket(random, copy) for copy in reversed(copies)]
+            wipe_and_restart(run, nodes)
+            promise(until(30, lambda: kept.connect().read(0) == content(0, 9)) and kept.read(0, 40) == "below_horizon" and kept.write([7]) == "ok" == kept.flush(),
+                    f"{stage}, a tenant keeps its log and its horizon, and saves more")
+            promise(until(30, lambda: http(run, "GET", "/v1/tenants/gone")[0] not in CODES[1:5]) and http(run, "GET", "/v1/tenants/gone")[0] == "no_such_tenant"
+                    and reborn.connect().call(WATCH, bytes(8), wait_ms=2000)[1][8:] == bytes(40), f"{stage}, no deleted tenant is back")
+        run.sweep(0, now() + 90, "sweeps left objects that no index names"), run.sweep(1, now() + 90, "sweeps left superseded indexes")
+
+
+@check
+def garbled_requests():
+    """P100: one bit is wrong in each byte of an append's frame in turn, and in each part of an HTTP request."""
     with cluster("--memory-mb", "500", "--disk-mb", "100") as run:
-        tenant = Tenant(run, "a")
-        tenant.fill(1), time.sleep(1.2)
-        hold = run.emulator("POST", "holds", {"stage": "before", "method": "put", "key_prefix": "indexes/"})
-        tenant.write([0], 1), tenant.call(FLUSH, struct.pack("<QQ", *tenant.mark), wait_ms=3000)
-        second = int(time.time())
-        time.sleep(5)
-        ask = lambda: http(run, "GET", f"/v1/tenants/a/lsn-at?unix_seconds={second}")[1]["lsn"]
-        durable, first = http(run, "GET", "/v1/tenants/a")[1]["durable_lsn"], ask()
-        run.emulator("DELETE", f"holds/{int(hold)}"), until(30, lambda: tenant.flush() == "ok")
-        promise(ask() <= durable, f"4 s after that second, durable was still {durable} and lsn-at gave {first}; it now gives {ask()}")
+        tenant, neighbour, answers = Tenant(run, "b"), Tenant(run, "c"), collections.Counter()
+        data, digest = encode([(10, [(0, b"\1\0\0hello")])], 0)
+        sound = tenant.frame(APPEND, struct.pack("<QQQ", 0, 0, digest) + data)
+        for at in range(len(sound)):
+            tenant.connect().socket.sendall(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1:])
+            answers[tenant.take()[0], tenant.number, tenant.file.read(1)] += 1
+        promise(set(answers) == {("unavailable", 0, b"")}, f"each frame is refused with id 0, and its connection is closed: {dict(answers)}")
+
+        def post(target, body, headers):
+            with contextlib.closing(HTTPConnection(tenant.route["url"].split("/")[2], timeout=30)) as link:
+                link.request("POST", target, body, headers | {"Content-Type": "application/json"})
+                return link.getresponse().status
+        target = "/v1/tenants/b/log?generation=1"
+        body = b'{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [{"page": 2, "kind": "add", "offset": 0, "value": 1}]}]}'
+        headers = crc_headers("POST", target, body)
+        statuses = [post(target.replace("/b/", "/c/"), body, headers), post(target.replace("=1", "=0"), body, headers), post(target, body.replace(b"2", b"3"), headers),
+                    *(post(target, body, headers | {name: "0" * 8}) for name in headers), *(post(target, body, {name: headers[name]}) for name in headers)]
+        promise(set(statuses) == {503}, f"a wrong path, query, body or CRC, or a lost CRC, gets {statuses}")
+        promise(all(each.connect().call(WATCH, bytes(8), wait_ms=0)[1][8:] == bytes(40) for each in (tenant, neighbour)), "nothing was ingested")
+        promise(post(target, body, headers) == 200, "the sound request is taken")
 
 
 @check
@@ -361,7 +483,7 @@ def wait_ms():
     with cluster("--memory-mb", "500", "--disk-mb", "100") as run:
         tenant, server = Tenant(run, "a"), run.servers[0]
         tenant.fill(1), server.kill()
-        hold = run.emulator("POST", "holds", {"stage": "before", "method": "put", "key_prefix": "indexes/"})
+        hold = run.emulator("POST", "holds", {"stage": "before", "method": "put", "key_prefix": "index/"})
         server.start(), run.emulator("GET", f"holds/{int(hold)}?at_least=1"), tenant.connect()
         threading.Timer(7, run.emulator, ["DELETE", f"holds/{int(hold)}"]).start()
         began = now()
@@ -495,9 +617,9 @@ def extremes():
             tenant, codes, pages = Tenant(run, f"t{number}", create=False), collections.Counter(), (0, 1, 2**63, last - 1, last)
             for version, lsn in enumerate((1, 2, 2**63, *range(last - 12, last + 1))):
                 data, digest = encode([(lsn, [(page, record) for page in pages for record in (b"\0" + content(page, version), b"\1\0\x20", b"\3\0\0")])], tenant.mark[1])
-                codes[tenant.call(APPEND, struct.pack("<QQ", *tenant.mark) + data, wait_ms=2**32 - 1)[0]] += 1
+                codes[tenant.call(APPEND, struct.pack("<QQQ", *tenant.mark, digest) + data, wait_ms=2**32 - 1)[0]] += 1
                 tenant.mark = lsn, digest
-                codes[tenant.call(APPEND, struct.pack("<QQ", *tenant.mark))[0]] += 1
+                codes[tenant.call(APPEND, struct.pack("<QQQ", *tenant.mark, digest))[0]] += 1
                 codes[tenant.flush()] += 1
             exact = []
             for verb, body in ("evict", None), ("compact", None), ("horizon", {"lsn": last}), ("compact", None), ("migrate", {"server": 1}), ("sweep", None):
@@ -530,17 +652,43 @@ def rolling_restart():
 
 @check
 def the_driver_can_fail():
-    """Plants what the driver itself must see: a named layer deleted, an old index put back, a death and a full cache."""
+    """Plants what the driver itself must see: each breach of the bucket's rules, a death and a full cache."""
     with cluster("--disk-mb", "10,10") as run:
-        tenant = Tenant(run, "a")
-        old = run.emulator("GET", "object?key=indexes/a")
-        tenant.fill(5), run.emulator("DELETE", "object?key=objects/a/1/1-0")
-        run.cluster.request("PUT", f"{run.env['AWS_ENDPOINT_URL']}/_emulator/object?key=indexes/a", old, 5)
+        tenant, deleted = Tenant(run, "a"), Tenant(run, "b")
+        empty = split_index(run.emulator("GET", f"object?key={index_key('a', 2)}"))[1]
+        tenant.fill(200), deleted.fill(200), http(run, "DELETE", "/v1/tenants/b"), run.bucket.poll()
+        head, [retired] = run.bucket.roots["a"]["number"], run.bucket.roots["b"]["retired"]
+        full = split_index(run.emulator("GET", f"object?key={index_key('a', head)}"))[1]
+
+        def forge(root, number):
+            root = root[:7] + bytes([number]) + root[8:-4]
+            run.emulator("PUT", f"object?key={index_key('a', number)}", root + struct.pack("<II", crc32c(root), len(root) + 4))
+
+        def overwrite():
+            victim = Tenant(run, "c")
+            run.emulator("PUT", f"object?key={index_key('c', 3)}", b"in the way"), run.set_faults("faults", {"ignore_conditions": True})
+            victim.fill(1), run.set_faults("faults", {})
+        delete = lambda key: run.emulator("DELETE", f"object?key={key}")
+        for what, plant, rule in [
+            ("a layer of the head deleted", lambda: delete("objects/a/1/1-0"), "that it names, was deleted"),
+            ("a layer of a retired index deleted", lambda: delete("objects/b/1/1-0"), "that it names, was deleted"),
+            ("a retired index deleted", lambda: delete(index_key("b", retired)), "that it names, was deleted"),
+            ("an attach index deleted", lambda: delete(index_key("a", 1)), "an attach index was deleted"),
+            ("a recent index deleted", lambda: delete(index_key("b", 2)), "deleted too soon"),
+            ("a name key deleted", lambda: delete("indexes/b"), "a name key or a label was deleted"),
+            ("a head that names a missing layer", lambda: forge(full, head + 1), "names an object that is missing"),
+            ("an old root as the head", lambda: forge(empty, head + 2), "durable position or horizon fell"),
+            ("a number skipped", lambda: forge(empty, head + 4), "did not follow"),
+            ("an index with other bytes", lambda: forge(empty, head), "used for another commit"),
+            ("a server's write over an index", overwrite, "was overwritten"),
+        ]:
+            run.violations.clear(), plant(), run.bucket.poll()
+            promise(any(rule in found for found in run.violations), f"it saw {what}")
         with open(f"{run.servers[0].dir}/data/layers/00/stray", "wb") as file:
             file.write(bytes(11_000_000))
         run.servers[1].process.send_signal(signal.SIGABRT), time.sleep(8)
         run.over = time.sleep(1.5) or True
-        for rule in "that it names, was deleted", "durable position or horizon fell", "ended by itself", "passed --disk-mb":
+        for rule in "ended by itself", "passed --disk-mb":
             promise(any(rule in found for found in run.violations), f"it saw: {rule}")
         run.violations.clear()
 
@@ -567,12 +715,15 @@ def main():
     if arguments[:1] == ["--port"]:
         PORT, arguments = int(arguments[1]), arguments[2:]
     promise.broken = False
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     for name in arguments or CHECKS:
         print(f"{name}: {CHECKS[name].__doc__}", flush=True)
+        promise.check = name
         try:
             CHECKS[name]()
-        except Exception:
+        except Exception as error:
             status = 2
+            print(f"could not tell: {name}: {error!r}")
             traceback.print_exc()
     print("BROKEN" if promise.broken else "COULD NOT TELL" if status else "HELD")
     return 1 if promise.broken else status

@@ -11,27 +11,32 @@ Written from the requirements and the documents alone. fault_run.py starts a clu
 A `run` owns the tenants that begin with its prefix, so start one for each core. All that it sends to a
 tenant forms a tree of appends. Each is recorded as a seed, from which `check` rebuilds every page.
 The "world" file has what clients cannot see: the faults, and every commit of an index in the bucket.
-XXH3 and LZ4 come from the system's libxxhash and liblz4, through ctypes.
+XXH3, LZ4 and CRC-32C come from the system's libxxhash, liblz4 and libisal, through ctypes.
 """
 import argparse, asyncio, base64, bisect, collections, concurrent.futures, copy, ctypes, gc, http.client
 import itertools, json, os, random, signal, ssl, struct, sys, time, urllib.parse
 
 PAGE = 8192
 ZEROS = bytes(PAGE)
-GREETING = b"TIDEWELL\1\0\0\0"
-PING, READ, APPEND, FLUSH, WATCH, TOKEN, CHECKED_APPEND, ACCEPT_PACKED = range(1, 9)
+GREETING = b"TIDEWELL\2\0\0\0"
+PING, READ, APPEND, FLUSH, WATCH, TOKEN = range(1, 7)
+HEADER_BYTES, ACCEPT_PACKED = 22, 1
 CODES = [None, "not_yet_ingested", "unavailable", "overloaded", "moved", "below_horizon",
          "no_such_tenant", "conflict", "invalid", "unauthorized", "corrupt"]
 FROM_STORE, ABOVE_DURABLE, PACKED = 1, 2, 4
 LAST = 2**64 - 1
 SLACK = 5  # seconds that are added to each documented bound on a request
 PATIENCE = 30  # seconds without a fault in which every tenant must make progress
+CLOCK_SLACK_MS = 10  # by which the record's monotonic clock may have drifted from the wall clock
+TIME_BOUNDS = "outlasted", "although", "did not recover", " s of "  # words of the rules that bound a time
 NEVER = float("inf")
 
 xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64], ctypes.c_uint64
 lz4 = ctypes.CDLL("liblz4.so.1").LZ4_decompress_safe
 lz4.argtypes, lz4.restype = [ctypes.c_char_p, ctypes.c_char_p, ctypes.c_int, ctypes.c_int], ctypes.c_int
+iscsi = ctypes.CDLL("libisal.so.2").crc32_iscsi
+iscsi.argtypes, iscsi.restype = [ctypes.c_char_p, ctypes.c_int, ctypes.c_uint32], ctypes.c_uint32
 LZ4_OUTPUT = ctypes.create_string_buffer(1 << 16)
 # Child processes inherit it, so that all records have one clock.
 EPOCH = float(os.environ.setdefault("HISTORY_CHECK_EPOCH", repr(time.time() - time.monotonic())))
@@ -39,6 +44,10 @@ EPOCH = float(os.environ.setdefault("HISTORY_CHECK_EPOCH", repr(time.time() - ti
 
 def now():
     return round(EPOCH + time.monotonic(), 6)
+
+
+def crc32c(data):
+    return iscsi(data, len(data), 0xffffffff) ^ 0xffffffff
 
 
 def fingerprint(page):
@@ -142,23 +151,30 @@ def redo(page, record):
     return page[:at] + data + page[at + len(data):]
 
 
-def encode(entries, digest):
-    """The entries' bytes, and the digest after them."""
+def time_of(dated, number):
+    """The time that a writer gives to an append's entry. Pairs of entries share a millisecond."""
+    return dated + min(number // 2, 20)
+
+
+def encode(entries, digest, dated=None):
+    """The entries' bytes, and the digest after them. `dated` is the writer's time for the first."""
     parts = []
-    for lsn, changes in entries:
-        parts.append(struct.pack("<QI", lsn, len(changes)) + b"".join(
+    for number, (lsn, changes) in enumerate(entries):
+        head = struct.pack("<QIQ", lsn, 2**31 + len(changes), time_of(dated, number)) if dated else struct.pack("<QI", lsn, len(changes))
+        parts.append(head + b"".join(
             struct.pack("<QH", page, len(record)) + record for page, record in changes))
         digest = xxh3(parts[-1], len(parts[-1]), digest)
     return b"".join(parts), digest
 
 
-def as_json(entries):
+def as_json(entries, dated):
     def change(page, record):
         if record[0] == 0:
             return {"page": page, "kind": "image", "data": base64.b64encode(record[1:]).decode()}
         head = {"page": page, "kind": (None, "patch", "add", "shift")[record[0]], "offset": record[1] | record[2] << 8}
         return head | ({"value": int.from_bytes(record[3:], "little")} if record[0] == 2 else {"data": base64.b64encode(record[3:]).decode()})
-    return [{"lsn": lsn, "changes": [change(*each) for each in changes]} for lsn, changes in entries]
+    return [{"lsn": lsn, "changes": [change(*each) for each in changes]} | ({"unix_ms": time_of(dated, number)} if dated else {})
+            for number, (lsn, changes) in enumerate(entries)]
 
 
 def demand(holds, why):
@@ -193,7 +209,7 @@ def decode_pages(data, asked_for_packed):
         if not data[at] & PACKED:
             page, base, at = data[at + 1:at + 1 + PAGE], None, at + 1 + PAGE
         else:
-            demand(asked_for_packed, "a packed page went to a connection that had not asked")
+            demand(asked_for_packed, "a packed page went to a read that had not asked")
             length, size = struct.unpack_from("<HH", data, at + 1)
             demand(length + 2 <= PAGE, "a packed page is longer than a plain one")
             end, page, at = at + 3 + length, unpack_base(data[at + 5:at + 5 + size]), at + 5 + size
@@ -211,31 +227,73 @@ def decode_pages(data, asked_for_packed):
 
 # ---------------------------------------------------------------- talking to the cluster
 
+def frame_header(length, kind, flags, number, body_crc):
+    header = struct.pack("<IBBQI", length, kind, flags, number, body_crc)
+    return header + struct.pack("<I", crc32c(header))
+
+
+def frame(kind, body, number=1, flags=0):
+    return frame_header(len(body), kind, flags, number, crc32c(body)) + body
+
+
+def parse_header(header):
+    """The length, kind, id and body CRC of a response."""
+    length, kind, flags, number, body_crc, header_crc = struct.unpack("<IBBQII", header)
+    demand(header_crc == crc32c(header[:18]) and not flags, "a frame has a bad header")
+    return length, kind, number, body_crc
+
+
+def head_crc(first_line, headers):
+    headers = {name.lower(): value for name, value in headers.items()}
+    covered = sorted(name for name in headers if name == "location" or name.startswith("tidewell-") and name != "tidewell-head-crc32c")
+    text = "".join(f"{line}\n" for line in [first_line, *(f"{name}:{headers[name]}" for name in covered)])
+    return f"{crc32c(text.encode()):08x}"
+
+
+def crc_headers(method, target, body):
+    headers = {"tidewell-body-crc32c": f"{crc32c(body):08x}"}
+    return headers | {"tidewell-head-crc32c": head_crc(f"{method} {target}", headers)}
+
+
+def checked_body(reply, data, request_crc):
+    """The content of an answer to a request that carried CRCs."""
+    demand(reply.headers["tidewell-head-crc32c"] == head_crc(f"{reply.status} {request_crc}", reply.headers), "an answer's head has no right CRC")
+    crc = reply.headers["tidewell-body-crc32c"]
+    if crc == "trailing":
+        data, crc = data[:-8], data[-8:].decode()
+    demand(crc == f"{crc32c(data):08x}", "an answer's body has no right CRC")
+    return data
+
+
+def named_version(urls):
+    """The fields to record of the version that the last of a request's redirects named."""
+    query = urllib.parse.parse_qs(urllib.parse.urlsplit(urls[-1]).query)
+    return {"named_version": int(query["version"][0])} if "version" in query else {}
+
+
 class Connection:
     """The binary protocol. A connection that is silent for `patience` seconds is given up."""
 
-    def __init__(self, cluster, address, patience, packed=False):
+    def __init__(self, cluster, address, patience):
         self.cluster, self.address, self.patience, self.end = cluster, address, patience, "disconnected"
         self.waiting, self.ids, self.writer = {}, itertools.count(1), None
         self.unsent, self.heard = [GREETING], now()
         if cluster.token:
             self.send(TOKEN, cluster.token.encode())
-        if packed:
-            self.send(ACCEPT_PACKED, b"")
         self.task = asyncio.create_task(self.receive())
         self.watchdog = asyncio.create_task(self.watch())
 
-    def send(self, kind, body):
+    def send(self, kind, body, flags=0):
         number = next(self.ids)
-        frame = struct.pack("<IBQ", 9 + len(body), kind, number) + body
+        data = frame(kind, body, number, flags)
         if not self.writer:
-            self.unsent.append(frame)
+            self.unsent.append(data)
         elif not self.writer.is_closing():
-            self.writer.write(frame)
+            self.writer.write(data)
         return number
 
-    async def call(self, kind, body, timeout):
-        number = self.send(kind, body)
+    async def call(self, kind, body, timeout, flags):
+        number = self.send(kind, body, flags)
         answer = self.waiting[number] = asyncio.get_running_loop().create_future()
         timer = answer.get_loop().call_later(timeout, lambda: answer.done() or answer.set_result(("timeout", b"")))
         try:
@@ -250,14 +308,17 @@ class Connection:
             reader, self.writer = await asyncio.open_connection(host, port, ssl=self.cluster.tls, limit=1 << 22,
                                                                 local_addr=self.cluster.source)
             self.writer.write(b"".join(self.unsent))
-            await reader.readexactly(len(GREETING))
+            demand(await reader.readexactly(len(GREETING)) == GREETING, "the greeting differs")
             while True:
-                length, kind, number = struct.unpack("<IBQ", await reader.readexactly(13))
-                body, self.heard = await reader.readexactly(length - 9), now()
+                length, kind, number, crc = parse_header(await reader.readexactly(HEADER_BYTES))
+                body, self.heard = await reader.readexactly(length), now()
+                demand(crc == crc32c(body), "a frame's body has a wrong CRC")
                 if number in self.waiting and not self.waiting[number].done():
                     self.waiting[number].set_result((kind, body))
         except (OSError, EOFError, asyncio.CancelledError):
             pass
+        except ValueError as error:
+            self.cluster.complain(f"{self.address}: {error}")
         if self.writer:
             self.writer.transport.abort()
         for answer in self.waiting.values():
@@ -275,7 +336,9 @@ class Connection:
 
 
 class Cluster:
-    def __init__(self, options):
+    def __init__(self, options, complain):
+        """`complain(message)` is told of each answer whose CRCs are missing or wrong. No link garbles any."""
+        self.complain = complain
         self.urls, self.connections, self.unreachable = options.url.split(","), {}, set()
         self.token = options.token_file and open(options.token_file).read().strip()
         self.tls = options.tls_ca and ssl.create_default_context(cafile=options.tls_ca)
@@ -288,28 +351,39 @@ class Cluster:
     def connection(self, address, lane):
         key = address, lane
         if key not in self.connections or self.connections[key].task.done():
-            self.connections[key] = Connection(self, address, 60 if lane.startswith("stale") else self.patience,
-                                               lane.endswith("packed"))
+            self.connections[key] = Connection(self, address, 60 if lane.startswith("stale") else self.patience)
         return self.connections[key]
 
-    def request(self, method, url, body, timeout):
-        headers = {"Content-Type": "application/json"}
+    def request(self, method, url, body, timeout, urls=None):
+        """Half of the requests carry CRCs, which are optional on loopback. Each URL that is tried is added to `urls`."""
+        headers, has_crcs = {"Content-Type": "application/json"}, "/_emulator/" not in url and random.random() < 0.5
+        body = body.encode() if isinstance(body, str) else body
         if self.token:
             headers["Authorization"] = f"Bearer {self.token}"
         for _ in range(50):  # as many as curl follows
             parts = urllib.parse.urlsplit(url)
+            target = parts._replace(scheme="", netloc="").geturl()
+            if urls is not None:
+                urls.append(url)
+            if has_crcs:
+                headers |= crc_headers(method, target, body or b"")
             link = (http.client.HTTPSConnection(parts.netloc, timeout=2, context=self.tls, source_address=self.source)
                     if parts.scheme == "https" else http.client.HTTPConnection(parts.netloc, timeout=2, source_address=self.source))
             try:
                 link.connect()
                 link.sock.settimeout(timeout)
-                link.request(method, parts._replace(scheme="", netloc="").geturl(), body, headers)
+                link.request(method, target, body, headers)
                 reply = link.getresponse()
                 data = reply.read()
             except (OSError, http.client.HTTPException):
                 return "disconnected", b""
             finally:
                 link.close()
+            try:
+                data = checked_body(reply, data, headers["tidewell-head-crc32c"]) if has_crcs else data
+            except ValueError as error:
+                self.complain(f"{method} {url}: {error}: {reply.status} {data[:200]}")
+                return "disconnected", b""
             if reply.status < 300:
                 return "ok", data
             if reply.status != 307:
@@ -317,10 +391,10 @@ class Cluster:
             url = urllib.parse.urljoin(url, reply.headers["Location"])
         return "redirect_loop", b""
 
-    async def http(self, method, path, body=None, timeout=25, base=None):
+    async def http(self, method, path, body=None, timeout=25, base=None, urls=None):
         url = base or self.preferred
         code, data = await asyncio.get_running_loop().run_in_executor(
-            self.threads, self.request, method, url + path, None if body is None else json.dumps(body), timeout)
+            self.threads, self.request, method, url + path, None if body is None else json.dumps(body), timeout, urls)
         if code in ("disconnected", "unavailable") and url == self.preferred:
             self.preferred = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
         return code, data
@@ -348,6 +422,7 @@ class Life:
         self.tips, self.acknowledged, self.born = collections.deque(maxlen=2000), collections.deque(maxlen=40), now()
         self.lag, self.packs = random.choice((0.1, 1, 3, 8)), random.choice((0, 0.5, 0.5, 1))
         self.positions, self.last_child, self.resends = [0], {}, random.random() < 0.4
+        self.clock, self.dates = random.choice(("owner's", "owner's", "writer's", "writer's", "erratic")), []
 
     def note(self, event, **fields):
         self.session.note(event, tenant=self.name, incarnation=self.incarnation, **fields)
@@ -379,14 +454,14 @@ class Life:
         named = route["generation"] if stale else max(route["generation"], self.answered)
         target = bytes([len(self.name)]) + self.name.encode() + struct.pack("<QQI", self.incarnation, named, wait_ms)
         packed = kind == READ and random.random() < self.packs
-        lane = ("stale" if stale else "read" if kind == READ else "bulk" if len(body) > 1 << 18 else "log") + " packed" * packed
+        lane = ("stale" if stale else "read" if kind == READ else "bulk" if len(body) > 1 << 18 else "log")
         if "abandoned_after" in fields:  # the client goes away while the server works on it
             connection = Connection(self.cluster, route["address"], 60)
             asyncio.get_running_loop().call_later(fields["abandoned_after"], connection.task.cancel)
         else:
             connection = self.cluster.connection(route["address"], lane)
         fields.update(named=named, server=route["server"], stale=bool(stale), began=now(), code="ok", wait_ms=wait_ms)
-        answer, data = await connection.call(kind, target + body, 60 if stale else 25 + 2 * wait_ms / 1000)
+        answer, data = await connection.call(kind, target + body, 60 if stale else 25 + 2 * wait_ms / 1000, ACCEPT_PACKED * packed)
         fields["ended"] = now()
         if answer == 0x82:
             try:
@@ -414,25 +489,29 @@ class Life:
                 await pause(0.1)
         return fields
 
+    def date(self):
+        """The time for a new append, or None to leave it to the owner."""
+        if self.clock == "owner's":
+            return None
+        error_ms = random.choices((0, -5000, 5000, -400 * 86_400_000, 400 * 86_400_000), (1000, 10, 10, 0.3, 0.3))[0]
+        self.dates.append(int(now() * 1000) + error_ms * (self.clock == "erratic"))
+        return self.dates[-1]
+
     async def append(self, previous, stale=None, rival=False, **fields):
-        seed = self.resends and not stale and not rival and self.last_child.get(previous) or random.getrandbits(62) + 1
+        seed, dated = self.resends and not stale and not rival and self.last_child.get(previous) or (random.getrandbits(62) + 1, self.date())
         entries = entries_of(seed, self.shape, previous[0])
-        data, digest = encode(entries, previous[1])
+        data, digest = encode(entries, previous[1], dated)
         mark = entries[-1][0], digest
-        if self.last_child.get(previous) != seed:
-            self.note("sent", previous=previous, mark=mark, seed=seed, began=now())
+        if self.last_child.get(previous) != (seed, dated):
+            self.note("sent", previous=previous, mark=mark, seed=seed, dated=dated, began=now())
         if not stale and not rival:
-            self.last_child[previous] = seed
+            self.last_child[previous] = seed, dated
         fields.update(mark=mark, previous=previous, bytes=len(data))
-        form = random.choices(["checked", "plain", "http"], [60, 38, 2])[0]
-        if form == "http" and self.route and not stale and not rival and len(data) < 1 << 20:
-            body = {"prev_lsn": previous[0], "prev_digest": f"{previous[1]:016x}", "entries": as_json(entries)}
-            answer = await self.post("append", "log", body, stale=False, form=form, **fields)
-        elif form == "plain":
-            answer = await self.call("append", APPEND, 2000, struct.pack("<QQ", *previous) + data, stale, form=form, **fields)
+        if random.random() < 0.02 and self.route and not stale and not rival and len(data) < 1 << 20:
+            body = {"prev_lsn": previous[0], "prev_digest": f"{previous[1]:016x}", "entries": as_json(entries, dated)}
+            answer = await self.post("append", "log", body, stale=False, form="http", **fields)
         else:
-            answer = await self.call("append", CHECKED_APPEND, 2000, struct.pack("<QQQ", *previous, digest) + data, stale,
-                                     form="checked", **fields)
+            answer = await self.call("append", APPEND, 2000, struct.pack("<QQQ", *previous, digest) + data, stale, form="binary", **fields)
         if answer["code"] == "ok" and not stale:
             self.acknowledged.append(mark)
         return answer
@@ -452,7 +531,7 @@ class Life:
             at = random.randrange(len(data))
             data = data[:at] + bytes([data[at] ^ 1 << random.randrange(8)]) + data[at + 1:]
         body = struct.pack("<QQQ", *previous, digest ^ (flaw == "wrong digest")) + data
-        return self.call("bad_append", CHECKED_APPEND, 2000, body, flaw=flaw, bytes=len(data))
+        return self.call("bad_append", APPEND, 2000, body, flaw=flaw, bytes=len(data))
 
     def query(self):
         return f"incarnation={self.incarnation}&generation={max(self.answered, self.route['generation'])}"
@@ -460,12 +539,13 @@ class Life:
     async def post(self, event, path, request, /, direct=True, **fields):
         """Sends one HTTP request that is answered with the tenant's state, and records it."""
         base, query, began = self.route["url"] if direct else None, "?" + self.query() if direct else "", now()
+        urls = []
         code, data = await self.cluster.http("POST", f"/v1/tenants/{self.name}/{path}{query}", request,
-                                             8 if event == "append" else 25, base)
+                                             8 if event == "append" else 25, base, urls)
         state = json.loads(data) if data.startswith(b"{") else {}
-        fields.update(began=began, ended=now(), code=code, http=True, routed_to=self.route["server"])
+        fields.update(began=began, ended=now(), code=code, http=True, routed_to=self.route["server"], **named_version(urls))
         if state.get("incarnation") == self.incarnation and "digest" in state:
-            fields.update(marks=marks_of(state), server=state["server"])
+            fields.update(marks=marks_of(state), server=state["server"], version=state["version"])
             self.learn(fields["marks"])
         else:
             fields["message"] = data.decode()[:200]
@@ -541,10 +621,15 @@ class Life:
         while self.busy():
             await pause(max(3, 5 * self.shape.read_pause))
             if self.route:
-                second, began = int(now() - (now() - self.born) * random.random() ** 2), now()
-                code, data = await self.cluster.http("GET", f"/v1/tenants/{self.name}/lsn-at?unix_seconds={second}&incarnation={self.incarnation}")
-                self.note("lsn_at", second=second, began=began, ended=now(), code=code,
-                          **({"found": json.loads(data)["lsn"]} if code == "ok" else {"message": data.decode()[:200]}))
+                unix_ms = int(1000 * (now() - (now() - self.born) * random.random() ** 2))
+                if self.dates and random.random() < 0.5:
+                    unix_ms = random.choice(self.dates[-random.choice((3, 100, 10**6)):]) + random.randint(-1, 2)
+                query, began = f"unix_ms={unix_ms}", now()
+                if random.random() < 0.3:
+                    query, unix_ms = f"unix_seconds={unix_ms // 1000}", unix_ms // 1000 * 1000 + 999
+                code, data = await self.cluster.http("GET", f"/v1/tenants/{self.name}/lsn-at?{query}&incarnation={self.incarnation}")
+                self.note("lsn_at", unix_ms=unix_ms, began=began, ended=now(), code=code,
+                          **({"found": json.loads(data)} if code == "ok" else {"message": data.decode()[:300]}))
 
     async def http_reader(self):
         """Knows a bare position, and goes through any controller."""
@@ -623,11 +708,14 @@ class Life:
 
 class Session:
     def __init__(self, options):
-        self.options, self.cluster, self.servers = options, Cluster(options), options.servers
+        self.options, self.cluster, self.servers = options, Cluster(options, self.complain), options.servers
         self.record, self.lives, self.tasks, self.writing = open(options.record, "a"), {}, set(), False
 
     def note(self, event, **fields):
         self.record.write(json.dumps({"event": event, **fields}, separators=(",", ":")) + "\n")
+
+    def complain(self, message):
+        self.note("bad_crc", tenant="", incarnation=0, message=message, began=now())
 
     def spawn(self, work):
         task = asyncio.create_task(work)
@@ -664,6 +752,66 @@ class Session:
                     life.lost = False
                     life.take_route(routes[name])
 
+    async def delete(self, life, purge):
+        """Repeats a deletion until it is answered. A change of settings may overtake the version that it was given."""
+        life.note("delete_asked", began=now(), purge=purge)
+        path, refused = f"/v1/tenants/{life.name}?incarnation={life.incarnation}" + "&purge=true" * purge, [{}]
+        while True:
+            urls, began = [], now()
+            code, data = await self.cluster.http("DELETE", path, urls=urls)
+            if code == "conflict" and named_version(urls) not in refused:
+                refused.append(named_version(urls))
+                life.note("delete_overtaken", began=began, ended=now(), code=code, message=data.decode()[:200], **refused[-1])
+            elif code in ("ok", "no_such_tenant", "conflict"):
+                break
+            elif code in CODES[5:]:
+                self.note("delete_refused", tenant=life.name, incarnation=0, code=code, message=data.decode()[:200], began=began)
+            await pause(0.5)
+        life.note("deleted", code=code, began=now(), answer=json.loads(data))
+        asyncio.get_running_loop().call_later(3, setattr, life, "over", True)  # its clients linger
+
+    async def undelete(self, life):
+        """The next life of a deleted tenant, or None if it was refused for good."""
+        await pause(random.choice((0, 1, 6)))
+        path, began, is_in_doubt = f"/v1/tenants/{life.name}", now(), False
+        while True:
+            code, data = await self.cluster.http("POST", path + "/undelete")
+            if code == "conflict" and is_in_doubt:  # an earlier copy has succeeded
+                code, data = await self.cluster.http("GET", path)
+            if code in CODES[5:]:
+                return life.note("undelete_refused", began=began, ended=now(), code=code, message=data.decode()[:200])
+            if code == "ok":
+                return self.begin(json.loads(data), life.shape_name, life.retention, began=began, undeletes=life.incarnation,
+                                  as_asked=json.loads(data)["settings"]["retention"] == life.retention)
+            is_in_doubt = True
+            await pause(0.5)
+
+    def begin(self, state, shape, retention, **fields):
+        former, life = self.lives.get(state["tenant"]), Life(self, state["tenant"], state["incarnation"], shape)
+        life.retention, life.shape_name, self.lives[life.name] = retention, shape, life
+        life.note("created", shape=shape, retention=retention, marks=marks_of(state), server=state["server"], version=state["version"],
+                  code="ok", ended=now(), **fields)
+        if "undeletes" in fields:
+            life.born, life.clock, life.dates = former.born, former.clock, list(former.dates)
+            life.learn(marks_of(state))
+        return life
+
+    async def live(self, life):
+        """Runs a tenant's clients until it is due to be deleted, which gives True, or until the load ends."""
+        writer = self.spawn(life.writer())
+        for work in [life.watcher(), life.http_reader(), life.historian(), life.inspector(),
+                     life.operator(life.shape_name in ("heavy", "wide", "giant") or random.random() < 0.7),
+                     *(life.reader(number) for number in range(life.shape.readers))]:
+            self.spawn(work)
+        until = now() + (life.shape.lifetime or 1e9) * random.uniform(0.05, 2)
+        while self.writing and now() < until:
+            await asyncio.sleep(0.2)
+        if not self.writing:
+            life.note("stopped", began=now())
+            await asyncio.wait([writer], timeout=20)
+            await life.settle(self.options.recovery_seconds)
+        return self.writing
+
     async def tenant(self, name, shape):
         stem, settings, unanswered = name, None, False
         while self.writing or settings:
@@ -681,28 +829,13 @@ class Session:
                 await pause(0.5)
                 continue
             state, wanted, settings = json.loads(data), settings, None
-            life = self.lives[name] = Life(self, name, state["incarnation"], shape)
-            life.retention = retention
-            life.note("created", shape=shape, retention=retention, marks=marks_of(state), server=state["server"],
-                      code="ok", began=began, ended=now(), as_asked=state["settings"] == wanted)
-            writer = self.spawn(life.writer())
-            for work in [life.watcher(), life.http_reader(), life.historian(), life.inspector(),
-                         life.operator(shape in ("heavy", "wide", "giant") or random.random() < 0.7),
-                         *(life.reader(number) for number in range(life.shape.readers))]:
-                self.spawn(work)
-            until = now() + (life.shape.lifetime or 1e9) * random.uniform(0.05, 2)
-            while self.writing and now() < until:
-                await asyncio.sleep(0.2)
-            if not self.writing:
-                life.note("stopped", began=now())
-                await asyncio.wait([writer], timeout=20)
-                return await life.settle(self.options.recovery_seconds)
-            life.note("delete_asked", began=now())
-            while (code := (await self.cluster.http("DELETE", f"/v1/tenants/{name}?incarnation={life.incarnation}"))[0]) \
-                    not in ("ok", "no_such_tenant", "conflict"):
-                await pause(0.5)
-            life.note("deleted", code=code, began=now())
-            asyncio.get_running_loop().call_later(3, setattr, life, "over", True)  # its clients linger
+            following = self.begin(state, shape, retention, began=began, as_asked=state["settings"] == wanted)
+            while following:
+                life, purge = following, random.random() < 0.3
+                if not await self.live(life):
+                    return
+                await self.delete(life, purge)
+                following = not purge and not unanswered and random.random() < 0.4 and await self.undelete(life)
             if random.random() < 0.15 and not unanswered:  # this name stays deleted
                 life.note("retired", began=now())
                 name = f"{stem}-{random.getrandbits(32):x}"
@@ -739,9 +872,18 @@ class Session:
 class Node:
     """One append in a tenant's tree. `first` and `last` number its subtree."""
 
-    def __init__(self, mark, parent=None, seed=None, sent=0):
+    def __init__(self, mark, parent=None, seed=None, sent=0, dated=None):
         self.mark, self.lsn, self.parent, self.seed, self.sent, self.children = mark, mark[0], parent, seed, sent, []
+        self.dated, self.positions = dated, []
         self.depth = parent.depth + 1 if parent else 0
+
+    def history(self):
+        """The appends that lead to this one, oldest first."""
+        nodes, node = [], self
+        while node.parent:
+            nodes.append(node)
+            node = node.parent
+        return nodes[::-1]
 
     def leads_to(self, other):
         return self.first <= other.first <= self.last
@@ -756,7 +898,7 @@ class Model:
         for event in sent:
             parent = self.nodes.get(tuple(event["previous"]))  # an unknown one is judged where it was reported
             if parent:
-                parent.children.append(Node(tuple(event["mark"]), parent, event["seed"], event["began"]))
+                parent.children.append(Node(tuple(event["mark"]), parent, event["seed"], event["began"], event["dated"]))
                 self.nodes[parent.children[-1].mark] = parent.children[-1]
         self.changes, order, stack = collections.Counter(), [], [(self.root, {})]
         while stack:
@@ -764,6 +906,7 @@ class Model:
             node.first = node.last = len(order)
             order.append(node)
             for lsn, changes in entries_of(node.seed, shape, node.parent.lsn) if node.parent else ():
+                node.positions.append(lsn)
                 for page, record in changes:  # also the versions within an entry, which only a base may show
                     pages[page] = redo(pages.get(page, ZEROS), record)
                     self.changes[("image", "patch", "add", "shift")[record[0]]] += 1
@@ -802,15 +945,18 @@ class World:
 
     def __init__(self, path):
         self.known, self.faults, self.drains, self.commits, self.flush_seconds = bool(path), [], [], collections.defaultdict(list), 60
+        self.versions, self.grace_seconds = collections.defaultdict(dict), 604800
         for event in map(json.loads, open(path) if path else ()):
             if event["event"] == "commit":
-                self.commits[event["tenant"], event["incarnation"]].append(event)
+                self.versions[event["tenant"]].setdefault(event["version"], event["at"])
+                if event["state"] == "live":
+                    self.commits[event["tenant"], event["incarnation"]].append(event)
             elif event["event"] == "fault":
                 self.faults.append(event)
             elif event["event"] == "drained":
                 self.drains.append(event)
             elif event["event"] == "settings":
-                self.flush_seconds = event["max_undurable_seconds"]
+                self.flush_seconds, self.grace_seconds = event["max_undurable_seconds"], event["grace_seconds"]
 
     def spells(self, effect, servers=()):
         """When a fault had that effect on everybody, or on one of these servers."""
@@ -840,6 +986,12 @@ class Highest:
         steps = self.steps.get(generation, ())
         index = bisect.bisect_left(steps, (at,))
         return steps[index - 1] if index else (0, 0, 0)
+
+    def reached(self, generation, value):
+        """When that generation first reported at least this value."""
+        steps = self.steps.get(generation, ())
+        index = bisect.bisect_left(steps, value, key=lambda step: step[1])
+        return steps[index][0] if index < len(steps) else NEVER
 
     def before(self, at, up_to=2**64):
         _, value, generation = self.step(None, at)
@@ -891,7 +1043,7 @@ class Judge:
         self.stored = {field: Highest((commit["at"], 0, commit[field]) for commit in self.commits)
                        for field in ("generation", "durable", "horizon")}
         # Of each generation: its longest history, and the durable mark that it must have inherited.
-        self.tips, saved = {}, {}
+        self.tips, saved, self.timelines = {}, {}, {}
         for event in self.reports:
             for table, field in (self.tips, 1), (saved, 3):
                 node = self.node(event, field)
@@ -933,6 +1085,8 @@ class Judge:
             if "code" in event:
                 self.verdict.counts[f"{event.get('verb', event['event'])} {event['code']}"] += 1
                 self.judge_refusal(event)
+            if "named_version" in event:
+                self.judge_version(event)
             if "got" in event:
                 self.judge_pages(event)
         for event in self.of["route"]:
@@ -941,6 +1095,9 @@ class Judge:
             self.find("a tenant did not recover", event)
         for event in self.of["lsn_at"]:
             self.judge_lsn_at(event)
+        for event in self.of["undelete_refused"]:
+            if event["ended"] < self.doomed + self.world.grace_seconds or event["code"] != "no_such_tenant":
+                self.find("an undelete was refused for good within the grace period", event)
         if not self.created["as_asked"]:
             self.find("a creation succeeded with other settings than it asked for", self.created)
         if self.world.known:
@@ -1054,21 +1211,103 @@ class Judge:
         else:
             self.find("a packed page's base was a state in the middle of an entry", read, page=page, base_lsn=seen[0])
 
+    def timeline(self, tip, generation):
+        """The entries of a history as (lsn, earliest, latest): the bounds of their times, in milliseconds."""
+        if (tip, generation) not in self.timelines:
+            entries, jumps = [], self.world.spells("misleads")
+            for node in tip.history():
+                if node.dated:
+                    entries += [(lsn, at := time_of(node.dated, number), at) for number, lsn in enumerate(node.positions)]
+                    continue
+                # The owner dated it after it was first sent, and before it was reported for the last time as new.
+                taken = min(self.ingested.reached(generation, node.lsn), self.durable.reached(None, node.lsn) if node.leads_to(self.saved) else NEVER)
+                is_misled = any(began < taken and ended > node.sent for began, ended in jumps)
+                bounds = (0, NEVER) if is_misled else (1000 * node.sent - CLOCK_SLACK_MS, 1000 * taken + CLOCK_SLACK_MS)
+                entries += [(lsn, *bounds) for lsn in node.positions]
+            self.timelines = {(tip, generation): entries}
+        return self.timelines[tip, generation]
+
+    def histories(self, event):
+        """Each history, with its generation, that the owner which answered may have held."""
+        newest = self.answered.before(event["began"])
+        for generation in [event["found"]["generation"]] if "found" in event else [*(g for g in self.tips if g >= newest), 2**64]:
+            if generation in self.tips:
+                stack = [self.tips[generation]]
+            else:  # no other answer came from it, so it holds some extension of what was durable
+                durable = self.durable.before(event["began"], generation)
+                stack = [next((node for node in self.saved.history() if node.lsn == durable), self.model.root)]
+            while stack:
+                yield (node := stack.pop()), generation
+                stack += [child for child in node.children if child.sent <= event["ended"]]
+
+    def lsn_at_fault(self, event, tip, generation):
+        """What is wrong with an answer of lsn-at, if the owner held that history."""
+        asked, began, entries = event["unix_ms"], event["began"], self.timeline(tip, generation)
+        held = max(self.ingested.step(generation, began)[1], self.durable.before(began, generation))
+        surely = max((lsn for lsn, _, latest in entries if latest <= asked and lsn <= held), default=0)
+        lowest_horizon = self.horizon.before(began, generation)
+        highest_horizon = self.stored["horizon"].before(event["ended"]) if self.world.known else self.horizon_allowed(event["ended"])
+        if event["code"] == "below_horizon":
+            is_unborn = not surely and (asked <= 1000 * self.created["ended"] + CLOCK_SLACK_MS or self.world.spells("misleads"))
+            return None if surely < highest_horizon or is_unborn else "refused a time whose entry is above the horizon"
+        if event["code"] == "conflict":
+            # An owner's clock does not go back unless it is made to jump.
+            later = next((lsn for lsn, earliest, latest in entries if lsn > lowest_horizon and latest > asked and earliest in (0, latest)), NEVER)
+            last = max((lsn for lsn, earliest, _ in entries if earliest <= asked), default=0)
+            return None if later < last or any(not earliest for _, earliest, _ in entries) else "reported a conflict among times that are in order"
+        found = event["found"]["lsn"]
+        if found and not any(lsn == found and earliest <= asked for lsn, earliest, _ in entries) or found > self.sent.before(event["ended"]):
+            return "gave a position that is no entry dated by then"
+        if found < surely:
+            return "passed over a later entry that is dated by then"
+        if any(highest_horizon < lsn < found and earliest > asked for lsn, earliest, _ in entries):
+            return "hid that an earlier entry is dated later"
+        if found < lowest_horizon:
+            return "gave a position below the horizon"
+        if generation < self.answered.before(began):
+            return "was answered by a replaced owner"
+        return None if event["found"]["exact"] else "called its answer inexact"
+
     def judge_lsn_at(self, event):
-        if event["code"] != "ok" or event["ended"] > self.doomed:
+        if event["code"] not in ("ok", "conflict", "below_horizon") or event["ended"] > self.doomed:
             return
-        second, age = event["second"], event["ended"] - event["second"]
-        durable = self.stored["durable"] if self.world.known else self.sent
         self.verdict.counts["lsn-at checked"] += 1
-        if event["found"] > durable.before(min(second + 1, event["ended"])):
-            landed = min((c["at"] for c in self.commits if c["durable"] >= event["found"]), default=NEVER)
-            self.verdict.measure("lsn-at: seconds by which a position was not yet durable", landed - second - 1, event["tenant"])
-            if event["found"] > self.sent.before(second + 1):
-                return self.find("lsn-at gave a position that had not even been sent by then", event)
-            self.find("lsn-at gave a position that was not durable by then", event, durable=durable.before(second + 1), landed=landed)
-        elif not self.world.spells("misleads") and event["found"] < self.durable.before(min(second - age / 10 - 2, event["began"])):
-            self.find("lsn-at gave a position that is earlier by more than a tenth of its age", event,
-                      durable=self.durable.before(second - age / 10 - 2))
+        first = None
+        for tip, generation in self.histories(event):
+            if not (fault := self.lsn_at_fault(event, tip, generation)):
+                return
+            first = first or fault
+        self.find(f"lsn-at {first}", event)
+
+    def judge_version(self, event):
+        """A change is given the present version, is refused only if that has passed, and raises it."""
+        named, stored = event["named_version"], self.world.versions[event["tenant"]]
+        self.verdict.counts["versions checked"] += 1
+        if any(e.get("version", 0) > named and e["ended"] < event["began"] for e in [self.created, *self.of["operate"]]):
+            self.find("a change was redirected to a version that had been reported as passed", event)
+        if event["code"] == "conflict" and self.world.known and not any(version > named and at < event["ended"] for version, at in stored.items()):
+            if not any(commit["version"] == named for commit in self.commits):
+                return  # it is the version of a later tenant of the name
+            self.find("a change that named the present version was a conflict", event)
+        if event["code"] == "ok" and event.get("version", NEVER) <= named:
+            self.find("a change did not raise the version", event)
+
+    def judge_undelete(self, former):
+        """This incarnation must begin with just what `former` had when it was deleted."""
+        marks, node = self.created["marks"], former.node(self.created, 3)
+        retired = [event["answer"].get("retired_lsn") for event in former.of["deleted"] if event["code"] == "ok"]
+        self.verdict.counts["undeletes checked"] += 1
+        if not node or not former.saved.leads_to(node) or node.sent > former.deleted or marks[1:3] != marks[3:5]:
+            self.find("an undelete did not bring back the saved log", self.created, saved=former.saved.mark)
+        if retired and retired != [marks[3]]:
+            self.find("an undelete did not end at the deletion's retired_lsn", self.created, retired=retired)
+        if marks[5] < former.horizon.before(NEVER):
+            self.find("the horizon fell", self.created)
+
+    def bequest(self, created):
+        """The events that an undeleted tenant takes over: the appends up to its first mark, and the horizons asked for."""
+        marks = {node.mark for node in (self.node(created, 3) or self.saved).history()}
+        return [event for event in self.of["sent"] if tuple(event["mark"]) in marks] + self.of["horizon_asked"]
 
     def judge_commits(self):
         for commit in self.commits:
@@ -1150,6 +1389,8 @@ class Judge:
             self.find("a response broke the protocol", event)
         elif code == "conflict" and event.get("verb") == "migrate" and "another request" in event["message"]:
             self.find("a move whose target failed was refused for good, as overtaken by another request", event)
+        elif code == "conflict" and (event["event"] == "lsn_at" or "named_version" in event):
+            pass  # judge_lsn_at and judge_version tell whether it is true
         elif code == "below_horizon" and not reading or code == "conflict" and "is drained" in event.get("message", ""):
             pass
         elif code == "below_horizon" and event["lsn"] >= self.horizon_allowed(event["ended"]):
@@ -1177,6 +1418,8 @@ class Judge:
         if route is None:
             if event["ended"] < self.doomed:
                 self.find("a living tenant had no route", event)
+        elif "corrupt" in route:
+            self.find("a fault caused the final refusal corrupt", event)
         elif "generation" in route and not route.get("unconfirmed"):
             if route["generation"] < self.answered.before(event["began"]):
                 self.find("a confirmed route named a replaced owner", event, answered=self.answered.before(event["began"]))
@@ -1198,7 +1441,7 @@ def load(path):
 
 def judge_file(path, world):
     gc.disable()
-    verdict, last, world, lives = Verdict(), {}, World(world), load(path)
+    verdict, judges, world, lives = Verdict(), {}, World(world), load(path)
     stalls = [(event["began"], event["ended"] + 0.5) for event in lives["", 0] if event["event"] == "stall"]
     for name, incarnation in list(lives):
         events = lives.pop((name, incarnation))
@@ -1207,17 +1450,25 @@ def judge_file(path, world):
                 verdict.counts[f"{event['event']} {event.get('code', '')}".strip()] += 1
                 if event["event"] == "recorder_failed":
                     verdict.find("the recorder failed", event)
+                elif event["event"] == "bad_crc":
+                    verdict.find("an answer's CRCs were missing or wrong", event)
+                elif event["event"] == "delete_refused":
+                    verdict.find("a deletion got a final refusal", event)
                 elif event.get("code") in CODES[5:] and not (event["code"] == "conflict" and event["after_unanswered"]):
                     verdict.find("a creation got a final refusal", event)
             continue
-        judge = Judge(events, verdict, world, stalls)
+        former, is_undeleted = judges.pop(name, None), "undeletes" in events[0]
+        judge = Judge((former.bequest(events[0]) if is_undeleted else []) + events, verdict, world, stalls)
         judge.judge()
         again = len(judge.of["created"]) - 1
         for event in judge.spared[:again]:
             verdict.find("a deletion that named the living incarnation was refused as a conflict", event)
-        if incarnation <= last.get(name, 0) or again > len(judge.spared) or any(judge.created["marks"][1:]):
+        if is_undeleted:
+            judge.judge_undelete(former)
+        if former and incarnation <= max(former.tips, default=0) or again > len(judge.spared) or any(judge.created["marks"][1:]) and not is_undeleted:
             verdict.find("a name that was used again is not a new, empty tenant", judge.of["created"][-1])
-        last[name] = max(judge.tips)
+        if judge.doomed != NEVER:
+            judges[name] = judge
     return verdict
 
 
@@ -1239,8 +1490,15 @@ def check(options):
         with open(options.json, "w") as file:
             json.dump({"counts": +total.counts, "highest": total.highest, "findings": total.findings}, file)
     violations = [rule for rule in total.violations() if not any(text in rule for text in options.known)]
-    print("violated:", violations or "nothing")
+    for rule in violations:
+        report(rule, total.counts[f"finding {rule}"], total.findings[rule][0])
     return bool(violations) or not total.counts["reads checked"]
+
+
+def report(rule, count, first):
+    """Prints the lines that scripts/check-independently gathers. A bound on time fails the check too, but a busy machine can miss one."""
+    print(f"first of {rule!r}: {json.dumps(brief(first))[:700]}")
+    print(f"{'missed in time' if any(words in rule for words in TIME_BOUNDS) else 'violated'}: {rule} ({count})")
 
 
 def brief(event):
@@ -1250,8 +1508,8 @@ def brief(event):
 def doctor(options):
     """Falsifies one answer at a time, and demands that each lie is found."""
     gc.disable()
-    world = World(options.world)
-    events = max((events for (_, incarnation), events in load(options.record).items() if incarnation), key=lambda events: (
+    world, lives = World(options.world), load(options.record)
+    events = max((events for (_, incarnation), events in lives.items() if incarnation and "undeletes" not in events[0]), key=lambda events: (
         any(e.get("code") == "below_horizon" for e in events), any("bases" in e for e in events), any(e["event"] == "read_back" for e in events),
         any(e["stale"] for e in events if e.get("code") == "ok" and e["event"] == "append"), -abs(len(events) - 20_000)))
     honest = Judge(events, Verdict(), world)
@@ -1276,6 +1534,16 @@ def doctor(options):
         older = [version for _, version in itertools.islice(model.past(saved, horizon, event["pages"][0]), 2)]
         return len(older) == 2 and older[1] != older[0] and older[1] not in readable and older[1]
 
+    def entry_near(event, side):
+        """The nearest entry that is surely dated after the time asked for (1), or that precedes one surely dated by then (-1)."""
+        if "found" not in event or event["ended"] > honest.doomed or (generation := event["found"]["generation"]) not in honest.tips:
+            return None
+        entries, held = honest.timeline(honest.tips[generation], generation), honest.ingested.step(generation, event["began"])[1]
+        if side > 0:
+            return next((lsn for lsn, earliest, _ in entries if earliest > event["unix_ms"] and event["found"]["lsn"] < lsn <= held), None)
+        earlier = [lsn for lsn, _, latest in entries if latest <= event["unix_ms"] and lsn <= held]
+        return len(earlier) > 1 and earlier[-2] > honest.stored["horizon"].before(event["ended"]) and earlier[-2]
+
     def calm(event):
         return longest_calm(world.spells("hinders", range(99)), event["began"] - 20, event["ended"]) >= 20
 
@@ -1290,10 +1558,10 @@ def doctor(options):
                                       and model.nodes[tuple(e["mark"])].leads_to(saved), lambda e: e.update(code="overloaded")),
         "durable before its commit": (lambda e: marked(e) and e["marks"][1] > honest.stored["durable"].before(e["ended"]),
                                       lambda e: e.update(marks=[*e["marks"][:3], *e["marks"][1:3], e["marks"][5]])),
-        "lsn-at too late": (lambda e: e.get("found") and honest.stored["durable"].before(e["second"] + 1) < saved.lsn,
-                            lambda e: e.update(found=saved.lsn)),
-        "lsn-at too early": (lambda e: e.get("found") and not world.spells("misleads") and honest.durable.before(e["second"] - (e["ended"] - e["second"]) / 10 - 2),
-                             lambda e: e.update(found=0)),
+        "lsn-at too late": (lambda e: entry_near(e, 1), lambda e: e["found"].update(lsn=entry_near(e, 1))),
+        "lsn-at too early": (lambda e: entry_near(e, -1), lambda e: e["found"].update(lsn=entry_near(e, -1))),
+        "lsn-at refused as too old": (lambda e: entry_near(e, -1), lambda e: e.update(code="below_horizon")),
+        "settings that kept their version": (lambda e: "named_version" in e and "version" in e, lambda e: e.update(version=e["named_version"])),
         "a watch that hung": (lambda e: marked(e) and calm(e), lambda e: e.update(began=e["began"] - 15)),
         "log saved late": (lambda e: e["event"] == "append" and e["code"] == "ok" and calm(e) and e["mark"][0] <= saved.lsn,
                            lambda e: e.update(ended=e["ended"] - 12 - world.flush_seconds)),
@@ -1334,7 +1602,21 @@ def doctor(options):
     found = [rule for rule in verdict.violations() if "progress" in rule]
     print(f"no read served at the end of the last lull: {found or 'MISSED'}")
     missed |= world.known and not found
-    return missed
+    return missed | doctor_undelete(lives, world)
+
+
+def doctor_undelete(lives, world):
+    """Has an undelete lose the last saved append. Gives True if that is missed."""
+    for (name, _), events in lives.items():
+        earlier = events and lives.get((name, events[0].get("undeletes")))
+        if earlier and "undeletes" not in earlier[0] and (former := Judge(earlier, Verdict(), world)).saved.parent:
+            lie, verdict = copy.deepcopy(events[0]), Verdict()
+            lie["marks"][1:5] = former.saved.parent.mark * 2
+            Judge([*former.bequest(lie), lie], verdict, world).judge_undelete(former)
+            print(f"an undelete without the last saved append: {verdict.violations() or 'MISSED'}")
+            return not verdict.violations()
+    print("an undelete without the last saved append: the record has no such answer")
+    return False
 
 
 def main():
