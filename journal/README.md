@@ -79,4 +79,5 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Fuzzing](fuzzing.md)
 - [The deterministic simulation](simulation.md)
 - [Checking the promises from outside](promise-check.md)
+- [The independent check](independent-check.md)
 - [Bugs](bugs.md)
