@@ -6,11 +6,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_controller::{ServerRecord, TenantRecord};
 use tidewell_protocol::control::{
-    Assignments, Attach, Census, Delete, Detach, Heartbeat, HeartbeatReply, Outcome, Register, Warm,
+    Admission, Attach, Commit, Detach, Heartbeat, HeartbeatReply, Inspect, Outcome,
+    ReadRevocations, Register, Revocations, Stop, Warm,
 };
 use tidewell_protocol::http::{
-    AppendLog, CreateTenant, ErrorBody, Flush, LayerInfo, Located, Migrate, RaiseHorizon,
-    ServerInfo, TenantState,
+    AppendLog, CreateTenant, ErrorBody, Flush, LayerInfo, Located, Migrate, RaiseHorizon, Restore,
+    ServerInfo, TenantState, Undelete,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_types::{DatedEntry, LogEntry, Lsn, Mark, Redo, SyntheticRedo, scan_log};
@@ -29,14 +30,23 @@ pub const BODIES: Target = Target {
 pub const LOG: &str = r#"{"prev_lsn":0,"prev_digest":"0000000000000000","entries":[{"lsn":10,
     "changes":[{"page":0,"kind":"patch","offset":8187,"data":"aGVsbG8="},{"page":1,"kind":"add",
     "offset":8184,"value":1},{"page":0,"kind":"shift","offset":0,"data":"aGk="}]}]}"#;
-pub const REGISTER: &str = r#"{"server":1,"boot":7,"address":"a:1","url":"http://a:2",
+pub const REGISTER: &str = r#"{"cluster":"00000000000000000000000000000007","store":"s3://b",
+    "server":1,"boot":7,"attempt":1,"address":"a:1","url":"http://a:2","receipts":[],
     "holding":[{"tenant":"t","incarnation":1,"generation":2}]}"#;
-pub const HEARTBEAT: &str = r#"{"server":1,"boot":7,"status":{"disk_bytes":1},"is_sure":true,
-    "lost":[{"tenant":"t","generation":2,"stored":3}],"store":"lost","loads":[["t",[1,2,3]]]}"#;
+pub const HEARTBEAT: &str = r#"{"server":1,"session":7,"serial":0,"checked":[["t",2]],
+    "ended":[{"tenant":"t","generation":2,"had_opened":true}],"receipts":[["t",{"generation":1,
+    "nonce":"00000000000000000000000000000009","attach_number":1,"number":2}]],
+    "health":{"status":{"disk_bytes":1},"store":"lost","has_clients":true,"loads":[["t",[1,2,3]]]}}"#;
+const OUTCOME: &str = r#"{"committed":{"receipt":{"generation":1,"attach_number":1,"number":2,
+    "nonce":"00000000000000000000000000000009"},"incarnation":1,"version":1,"is_released":false,
+    "durable_lsn":5,"retired":[{"index":1,"expires_unix_ms":9}],"has_borrowers":false}}"#;
+const REVOCATIONS: &str = r#"{"cluster":"00000000000000000000000000000007",
+    "known":["00000000000000000000000000000001"],
+    "new":[{"id":"00000000000000000000000000000002","names":{"t":3}}]}"#;
 const STATE: &str = r#"{"code":"conflict","retryable":false,"message":"no","tenant":"t","server":0,
     "incarnation":1,"generation":1,"ingested_lsn":2,"digest":"00000000000000aa","durable_lsn":1,
     "durable_digest":"00000000000000bb","horizon_lsn":0,"undurable_bytes":1,"layers":1,
-    "layer_bytes":1,"settings":{}}"#;
+    "layer_bytes":1,"settings":{},"version":1}"#;
 
 /// A name, its parser, and an example.
 type Kind = (&'static str, fn(&[u8]) -> bool, &'static str);
@@ -50,12 +60,25 @@ const KINDS: &[Kind] = &[
     ("flush", parses::<Flush>, r#"{"lsn":1,"digest":"00000000000000aa"}"#),
     ("horizon", parses::<RaiseHorizon>, r#"{"lsn":1}"#),
     ("migrate", parses::<Migrate>, r#"{"server":1,"force":true}"#),
-    ("reply", parses::<HeartbeatReply>, r#"{"registered":true,"try_store":false}"#),
+    (
+        "reply",
+        parses::<HeartbeatReply>,
+        r#"{"renewed":{"serial":2,"changes":[["t",3],["u",null]],"try_store":false,"unix_ms":9}}"#,
+    ),
     ("detach", parses::<Detach>, r#"{"tenant":"t","generation":1}"#),
-    ("delete", parses::<Delete>, r#"{"tenant":"t","incarnation":1,"generation":2,"boot":7}"#),
+    ("stop", parses::<Stop>, r#"{"tenant":"t","generation":1,"session":7}"#),
+    (
+        "commit",
+        parses::<Commit>,
+        r#"{"tenant":"t","generation":2,"session":7,"change":{"delete":{"grace_ms":5}},"unix_ms":9}"#,
+    ),
+    ("inspect", parses::<Inspect>, r#"{"tenant":"t","receipts":[]}"#),
     ("warm", parses::<Warm>, r#"{"tenant":"t","incarnation":1}"#),
-    ("census", parses::<Census>, r#"{"living":["t"],"deleted":["u"]}"#),
-    ("outcome", parses::<Outcome>, r#"{"outcome":"found","incarnation":1,"stored":2}"#),
+    ("outcome", parses::<Outcome>, OUTCOME),
+    ("read revocations", parses::<ReadRevocations>, REVOCATIONS),
+    ("revocations", parses::<Revocations>, REVOCATIONS),
+    ("undelete", parses::<Undelete>, r#"{"index":5}"#),
+    ("restore", parses::<Restore>, r#"{"from":"index:newest","force":true}"#),
     (
         "create",
         parses::<CreateTenant>,
@@ -64,12 +87,13 @@ const KINDS: &[Kind] = &[
     (
         "attach",
         parses::<Attach>,
-        r#"{"tenant":"t","generation":1,"boot":7,"intent":{"create":{"settings":{},"seen":2}}}"#,
+        r#"{"tenant":"t","generation":1,"session":7,"purpose":"serve","receipts":[],"force":"e"}"#,
     ),
     (
-        "assignments",
-        parses::<Assignments>,
-        r#"{"tenants":[{"tenant":"t","generation":2,"boot":7,"intent":{"existing":1}}]}"#,
+        "admission",
+        parses::<Admission>,
+        r#"{"admitted":{"session":7,"attach":[{"tenant":"t","generation":2,"session":7,
+            "purpose":"replace","receipts":[]}]}}"#,
     ),
     (
         "routes",

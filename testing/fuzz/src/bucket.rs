@@ -6,12 +6,16 @@
 use std::sync::Arc;
 
 use memchr::memmem;
-use tidewell_index::keys::{CHUNK_SUFFIX, FLOORS, INDEXES, OBJECTS};
+use tidewell_index::keys::{CHUNK_SUFFIX, INDEXES, OBJECTS};
 use tidewell_index::testing::TestBucket;
 use tidewell_layer::Namespace;
-use tidewell_types::{Incarnation, TenantName};
+use tidewell_types::{Generation, TenantName};
 
 use crate::{disk, layer, parts};
+
+pub const URL: &str = "s3://b";
+/// Stands between an index's inline layer and its root, whose length is left out like its checksum.
+const ROOT_MARK: &[u8] = b"\n~root~\n";
 
 /// The one tenant that the targets ask for.
 pub fn tenant() -> TenantName {
@@ -19,7 +23,7 @@ pub fn tenant() -> TenantName {
 }
 
 pub fn namespace() -> Namespace {
-    Namespace { tenant: tenant(), incarnation: Incarnation(1) }
+    Namespace { tenant: tenant(), created: Generation(1) }
 }
 
 pub fn plant(input: &[u8]) -> Arc<TestBucket> {
@@ -34,31 +38,48 @@ pub fn plant(input: &[u8]) -> Arc<TestBucket> {
         if key.starts_with(INDEXES) {
             placeholders().zip(&checksums).for_each(|(it, sum)| replace(&mut body, it, *sum));
         }
-        if is_layer(key) {
-            layer::reseal(&mut body)
-        } else {
-            body.extend(checksum(&body))
-        }
-        bucket.plant(key, body);
+        bucket.plant(key, seal(key, body));
     }
     bucket
 }
 
-/// The inverse of [`plant`]. It leaves out floor markers, which would refuse most changed roots.
+/// The inverse of [`plant`]. It leaves out what belongs to no tenant, such as the label.
 pub fn dump(bucket: &TestBucket) -> Vec<u8> {
-    let content = |key: String| {
-        let body = bucket.object(&key).unwrap();
-        let end = body.len() - if is_layer(&key) { 0 } else { size_of::<u32>() };
-        (key, body[..end].to_vec())
-    };
-    let keys = bucket.keys().into_iter().filter(|key| !key.starts_with(FLOORS));
-    let mut objects: Vec<_> = keys.map(content).collect();
+    let content = |key: String| (key.clone(), unseal(&key, &bucket.object(&key).unwrap()));
+    let is_tenants = |key: &String| key.split('/').nth(1) == Some(tenant().as_str());
+    let mut objects: Vec<_> = bucket.keys().into_iter().filter(is_tenants).map(content).collect();
     let chunks = objects.iter().filter(|(key, _)| key.ends_with(CHUNK_SUFFIX));
     let checksums: Vec<_> = chunks.map(|(_, content)| checksum(content)).collect();
     for (_, root) in objects.iter_mut().filter(|(key, _)| key.starts_with(INDEXES)) {
         placeholders().zip(&checksums).for_each(|(it, sum)| replace(root, *sum, it));
     }
     parts::join(objects.iter().map(|(key, content)| parts::label(key, content)))
+}
+
+fn seal(key: &str, mut content: Vec<u8>) -> Vec<u8> {
+    if is_layer(key) {
+        layer::reseal(&mut content);
+    } else if key.starts_with(INDEXES) {
+        let Some(at) = memmem::rfind(&content, ROOT_MARK) else { return content };
+        let root = content.split_off(at).split_off(ROOT_MARK.len());
+        let length = (root.len() + size_of::<u32>()) as u32;
+        layer::reseal(&mut content);
+        content.extend([&root[..], &checksum(&root), &length.to_le_bytes()].concat());
+    } else if !content.is_empty() {
+        content.extend(checksum(&content));
+    }
+    content
+}
+
+fn unseal(key: &str, body: &[u8]) -> Vec<u8> {
+    match body.split_last_chunk() {
+        Some((rest, length)) if key.starts_with(INDEXES) => {
+            let (layer, root) = rest.split_at(rest.len() - u32::from_le_bytes(*length) as usize);
+            [layer, ROOT_MARK, &root[..root.len() - size_of::<u32>()]].concat()
+        }
+        Some((content, _)) if !is_layer(key) => content.to_vec(),
+        _ => body.to_vec(),
+    }
 }
 
 fn is_layer(key: &str) -> bool {

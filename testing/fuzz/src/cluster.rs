@@ -10,14 +10,20 @@ use clap::{Args, Command, FromArgMatches};
 use http::header::{AUTHORIZATION, LOCATION};
 use tidewell_auth::serving::{AccessConfig, ServerKeys};
 use tidewell_auth::{Scope, Token};
-use tidewell_controller::{Lease, Policy, Records, Standing, Storage, StorageError, Timing};
+use tidewell_controller::{
+    Lease, Policy, Records, RevocationReader, Standing, Storage, StorageError, Timing,
+};
+use tidewell_index::init_label;
 use tidewell_index::testing::TestBucket;
 use tidewell_net::Network;
+use tidewell_protocol::control::{REGISTER_PATH, Revocations};
 use tidewell_server::{Config, Environment, Threads};
+use tidewell_types::{ClusterId, RevocationId};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::bucket::URL;
 use crate::disk::Disk;
 use crate::loopback::Loopback;
 use crate::{bucket, parts, paused, token};
@@ -25,14 +31,17 @@ use crate::{bucket, parts, paused, token};
 pub const CONTROLLER: &str = "127.0.0.1:1";
 pub const SERVER: &str = "127.0.0.1:2";
 pub const BINARY: &str = "127.0.0.1:3";
-pub const BOOT: u64 = 7;
+const BOOT: u64 = 7;
+/// In a request, these stand for the cluster's id and the server's session, which are random.
+const PLACEHOLDER_ID: ClusterId = ClusterId(7);
+const PLACEHOLDER_SESSION: &str = r#""session":7"#;
 /// A request may ask to wait for weeks, so no answer is waited for longer than this. It allows
 /// for a new owner's wait for earlier leases.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
 static CONFIG: LazyLock<Config> = LazyLock::new(|| {
     parse(&format!(
-        "--id 0 --dir . --store s3://b --memory-mb 64 --disk-mb 8 \
+        "--id 0 --dir . --store {URL} --cluster-id {PLACEHOLDER_ID} --memory-mb 64 --disk-mb 8 \
          --controller http://{CONTROLLER} --http-listen {SERVER} --listen {BINARY}"
     ))
 });
@@ -54,6 +63,7 @@ fn parse<T: Args + FromArgMatches>(flags: &str) -> T {
 
 pub struct Cluster {
     pub network: Loopback,
+    id: ClusterId,
     bucket: Arc<TestBucket>,
     disk: Arc<Disk>,
 }
@@ -66,7 +76,9 @@ pub fn with_cluster<T>(state: &[u8], work: impl AsyncFnOnce(&Cluster) -> T) -> T
 impl Cluster {
     async fn start(state: &[u8]) -> Cluster {
         let (bucket, disk) = (bucket::plant(state), Disk::plant(state));
-        let cluster = Cluster { network: Loopback::default(), bucket, disk };
+        let id = label(&bucket).await;
+        let clock = bucket.options().wall_clock;
+        let cluster = Cluster { network: Loopback::default(), id, bucket, disk };
         let network = Network::simulated(Arc::new(cluster.network.clone()));
         let keys = keys(cluster.disk.path());
         let listener = network.listen(CONTROLLER.parse().unwrap()).unwrap();
@@ -78,12 +90,18 @@ impl Cluster {
             keys.clone(),
             listener,
             url,
-            Policy { timing: *TIMING, store: Some(CONFIG.store.clone()), one_endpoint: true },
+            Policy {
+                timing: *TIMING,
+                store: Some(CONFIG.store.clone()),
+                cluster_id: id,
+                seed: 1,
+                clock: Arc::new(move || clock().as_millis() as u64),
+            },
             never.clone(),
         );
         tokio::spawn(async { panic!("the controller stopped: {:?}", controller.await) });
 
-        let config = Config { dir: cluster.disk.path().into(), ..CONFIG.clone() };
+        let config = Config { cluster_id: id, dir: cluster.disk.path().into(), ..CONFIG.clone() };
         let environment = Environment {
             keys,
             boot: BOOT,
@@ -124,19 +142,30 @@ impl Cluster {
         body: &[u8],
     ) -> Option<Bytes> {
         let (method, path) = line.split_once(' ')?;
+        if names_a_backup(path, body) {
+            return None;
+        }
+        let body = str::from_utf8(body).map_or(body.to_vec(), |text| self.fill_in(text).into());
         let send = async |path: &str| {
             let request = http::Request::builder().method(method).uri(path);
             let request = request.header(AUTHORIZATION, format!("Bearer {}", token.expose()));
-            let request = request.body(body.to_vec().into()).ok()?;
+            let request = request.body(body.clone().into()).ok()?;
             timeout(PATIENCE, self.network.call(address, request)).await.ok()?.ok()
         };
         let mut response = send(path).await?;
-        // A deletion is carried out only with the ticket that a redirect adds.
-        if let ("DELETE", Some(next)) = (method, response.headers().get(LOCATION)) {
+        // A change is carried out only with the version that a redirect adds.
+        if let Some(next) = response.headers().get(LOCATION).filter(|_| method != "GET") {
             let next: http::Uri = next.to_str().ok()?.parse().ok()?;
             response = send(next.path_and_query()?.as_str()).await?;
         }
         response.status().is_success().then(|| response.into_body())
+    }
+
+    /// Puts the cluster's id and the server's session in the place of their placeholders.
+    fn fill_in(&self, body: &str) -> String {
+        let session = format!(r#""session":{}"#, self.network.session.lock());
+        body.replace(&PLACEHOLDER_ID.to_string(), &self.id.to_string())
+            .replace(PLACEHOLDER_SESSION, &session)
     }
 
     /// # Panics
@@ -147,6 +176,23 @@ impl Cluster {
             assert!(self.ask(address, line, "").await.is_some(), "{address} fails {line}");
         }
     }
+}
+
+/// The server would look for a backup on the real network, so no request that may name one is sent.
+/// An escape could hide the name.
+fn names_a_backup(path: &str, body: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(body);
+    let has = |word| text.contains(word);
+    has("\\u") || has("backup") || has("s3:") && path != REGISTER_PATH
+}
+
+/// Gives the bucket the label of a new cluster, in the place of any that the input had.
+async fn label(bucket: &TestBucket) -> ClusterId {
+    let empty = TestBucket::new(1);
+    let (label, _) = init_label(&empty.store(), URL, None).await.unwrap();
+    bucket.keys().iter().filter(|key| key.starts_with("label/")).for_each(|key| bucket.lose(key));
+    empty.keys().iter().for_each(|key| bucket.plant(key, empty.object(key).unwrap()));
+    label.id
 }
 
 /// The storage of a controller that starts with no records, and so need keep none.
@@ -160,11 +206,23 @@ impl Storage for NeverRestarts {
 
     async fn resign(&mut self) {}
 
+    fn revocation_reader(&self) -> Arc<dyn RevocationReader> {
+        Arc::new(NeverRestarts)
+    }
+
     async fn load(&mut self) -> Result<Records, StorageError> {
         Ok(Records::default())
     }
 
     async fn save(&mut self, _: Records) -> Result<(), StorageError> {
         Ok(())
+    }
+}
+
+#[async_trait]
+impl RevocationReader for NeverRestarts {
+    /// It has kept none, so it cannot answer, and the server goes by those in the bucket.
+    async fn read(&self, _: &[RevocationId]) -> Result<Revocations, StorageError> {
+        std::future::pending().await
     }
 }

@@ -5,44 +5,54 @@
 
 use std::sync::Arc;
 
-use tidewell_index::testing::{TestBucket, pretend_uploaded};
+use tidewell_index::testing::{TestBucket, create_tenant, pretend_uploaded, take_over};
 use tidewell_index::{
-    Committer, Edit, Expect, Index, ScrubOptions, Store, attach, delete_tenant, delete_unreadable,
-    keys, read_index, scrub, summarize_chunk, summarize_root,
+    AttachOptions, Committer, DEFAULT_GRACE, Edit, Force, Index, ScrubOptions, Store, TenantChange,
+    attach, keys, lookup, read_head, scrub, summarize_chunk,
 };
-use tidewell_layer::{Layer, PageMask, Stratum, StratumKind, Tile};
-use tidewell_types::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, TenantSettings};
+use tidewell_layer::{Layer, LayerPlace, PageMask, Stratum, StratumKind, Tile};
+use tidewell_types::{Digest, Generation, IndexState, Lsn, Mark, PageNo, TenantSettings};
 
 use crate::bucket::{self, tenant};
 use crate::{Target, paused};
 
 pub const INDEX: Target = Target {
     name: "index",
-    run: |input| paused::run(use_index(input)),
+    run: |input| paused::run(async { use_bucket(&bucket::plant(input)).await }),
     seeds: || paused::run(seeds()),
 };
 
-async fn use_index(input: &[u8]) -> bool {
-    let bucket = bucket::plant(input);
+/// Says whether the name's head could be read.
+pub async fn use_bucket(bucket: &Arc<TestBucket>) -> bool {
     let store = bucket.store();
     for body in bucket.keys().iter().filter_map(|key| bucket.object(key)) {
         _ = summarize_chunk(&body);
     }
     _ = scrub(&store, &ScrubOptions::default(), |_, _| {}).await;
-    if let Ok(index) = read_index(&store, &tenant()).await {
-        search(&index, &store);
-        let expect = Expect::Existing(index.namespace().incarnation);
-        let generation = Generation(index.generation().0.saturating_add(1));
-        if let Ok(mut owner) = attach(&store, &tenant(), generation, expect).await {
+    let head = read_head(&store, &tenant()).await;
+    let stored = head.as_ref().map_or(Generation(9), Index::generation);
+    let later = |steps| Generation(stored.0.saturating_add(steps));
+    if let Some(index) = head.as_ref().ok().filter(|it| it.header().state == IndexState::Live) {
+        search(index, &store);
+        if let Ok(mut owner) = take_over(&store, &tenant(), later(1)).await {
             edit(&mut owner, &store).await;
         }
-        return true;
     }
-    let root = bucket.object(&keys::index(&tenant())).and_then(|it| summarize_root(&it).ok());
-    _ = delete_tenant(&store, &tenant(), Incarnation(1), Generation(9)).await;
-    let (meant, permission) = (Some(Incarnation(1)), async { Ok::<_, ()>(()) });
-    _ = delete_unreadable(&store, &tenant(), meant, Generation(9), permission).await;
-    root.is_some_and(|root| root.incarnation.is_none())
+    force(&store, later(2), TenantChange::Undelete(None)).await;
+    force(&store, later(3), TenantChange::Delete { grace: None }).await;
+    head.is_ok()
+}
+
+/// Makes a change even to a corrupt name, and sweeps after it.
+async fn force(store: &Store, generation: Generation, change: TenantChange) -> Option<()> {
+    let etag = lookup(store, &tenant(), &[]).await.ok()?.etag;
+    let options =
+        AttachOptions { force: Some(Force { etag: etag.as_deref() }), ..AttachOptions::default() };
+    let attached = attach(store, &tenant(), generation, options).await.ok()?;
+    let owner = attached.change(change, None).await.ok()?;
+    assert_eq!(read_head(store, &tenant()).await.unwrap().summary(), owner.index().summary());
+    _ = owner.sweeper().sweep().await;
+    Some(())
 }
 
 /// Every retained position must lead down to an image, or to the start of the log.
@@ -69,13 +79,14 @@ fn search(index: &Index, store: &Store) {
 async fn edit(owner: &mut Committer, store: &Store) {
     for plan in [flush, merge_oldest, image, collect] {
         if owner.commit(plan(owner)).await.is_ok() {
-            let (stored, held) = (read_index(store, &tenant()).await.unwrap(), owner.index());
+            let (stored, held) = (read_head(store, &tenant()).await.unwrap(), owner.index());
             assert!(stored.map().iter().eq(held.map().iter()));
             assert_eq!((stored.durable(), stored.horizon()), (held.durable(), held.horizon()));
             assert_eq!(stored.map().layer_count(), held.map().layer_count());
         }
     }
-    owner.sweeper().sweep().await.unwrap();
+    // The layers exist only in the index, so the sweep may find the tenant corrupt.
+    _ = owner.sweeper().sweep().await;
 }
 
 fn flush(owner: &Committer) -> Edit {
@@ -108,7 +119,15 @@ fn add(owner: &Committer, start: Lsn, end: Lsn) -> Edit {
     let tiles = [PageNo(0), PageNo(100)].map(|first_page| {
         let new = owner.names().next();
         let (object, id, mask) = (new.name().clone(), new.id(), PageMask(1));
-        let layer = Arc::new(Layer { object, id, bytes: 99, tail_bytes: 50, checksum: 0, mask });
+        let layer = Arc::new(Layer {
+            object,
+            place: LayerPlace::default(),
+            id,
+            bytes: 99,
+            tail_bytes: 50,
+            checksum: 0,
+            mask,
+        });
         edit.uploaded.push(pretend_uploaded(new, layer.clone()));
         Tile { first_page, layer }
     });
@@ -119,24 +138,33 @@ fn add(owner: &Committer, start: Lsn, end: Lsn) -> Edit {
 /// One tenant at each stage of its life.
 async fn seeds() -> Vec<Vec<u8>> {
     let bucket = TestBucket::new(1);
-    let (store, expect) = (bucket.store(), Expect::first(TenantSettings::default()));
-    let mut owner = attach(&store, &tenant(), Generation(1), expect).await.unwrap();
+    let store = bucket.store();
+    let mut owner =
+        create_tenant(&store, &tenant(), Generation(1), TenantSettings::default()).await.unwrap();
     let mut seeds = vec![bucket::dump(&bucket)];
+    // Nothing reads a superseded index, so the seeds have none.
+    let mut commit = async |plan: fn(&Committer) -> Edit| {
+        let superseded = bucket.head_key(&tenant());
+        owner.commit(plan(&owner)).await.unwrap();
+        bucket.lose(&superseded);
+    };
     for plan in [flush, image, collect, flush, image, flush] {
         bucket.set_clock(bucket.seconds() + 100);
-        owner.commit(plan(&owner)).await.unwrap();
+        commit(plan).await;
         seeds.push(bucket::dump(&bucket));
     }
     while !bucket.keys().iter().any(|key| key.ends_with(keys::CHUNK_SUFFIX)) {
-        owner.commit(flush(&owner)).await.unwrap();
+        commit(flush).await;
     }
     seeds.push(bucket::dump(&bucket));
-    delete_tenant(&store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
-    bucket
-        .keys()
-        .iter()
-        .filter(|key| key.starts_with(keys::OBJECTS))
-        .for_each(|it| bucket.lose(it));
+    force(&store, Generation(2), TenantChange::Delete { grace: None }).await.unwrap();
+    seeds.push(bucket::dump(&bucket));
+    force(&store, Generation(3), TenantChange::Create(TenantSettings::default())).await.unwrap();
+    force(&store, Generation(4), TenantChange::Delete { grace: Some(DEFAULT_GRACE) })
+        .await
+        .unwrap();
+    seeds.push(bucket::dump(&bucket));
+    force(&store, Generation(5), TenantChange::Undelete(None)).await.unwrap();
     seeds.push(bucket::dump(&bucket));
     seeds
 }

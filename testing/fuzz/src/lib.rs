@@ -18,9 +18,11 @@ mod loopback;
 mod names;
 mod parts;
 mod paused;
+mod records;
 mod served;
 mod stored;
 mod token;
+mod upgrade;
 mod wire;
 
 pub use extreme::make_extreme;
@@ -43,7 +45,11 @@ pub const TARGETS: &[Target] = &[
     token::TOKEN,
     names::NAMES,
     heat::HEAT,
+    records::LABEL,
+    records::REVOCATION,
+    records::NOTE,
     index::INDEX,
+    upgrade::UPGRADE,
     layer::LAYER,
     served::BINARY_PORT,
     served::HTTP,

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use reqwest::{Body, ResponseBuilderExt};
 use tidewell_net::simulated::{Exchange, Interface, Port, Socket};
 use tidewell_net::{HttpError, HttpOptions};
+use tidewell_protocol::control::Heartbeat;
 use tokio::io::{DuplexStream, duplex};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -27,14 +28,19 @@ const BACKLOG: usize = 64;
 type Failure = Box<dyn Error + Send + Sync>;
 
 #[derive(Clone, Debug, Default)]
-pub struct Loopback(Arc<Mutex<HashMap<String, mpsc::Sender<DuplexStream>>>>);
+pub struct Loopback {
+    ports: Arc<Mutex<HashMap<String, mpsc::Sender<DuplexStream>>>>,
+    /// The session of the last heartbeat that the server sent.
+    pub session: Arc<Mutex<u64>>,
+}
 
 struct Backlog(mpsc::Receiver<DuplexStream>, SocketAddr);
 
 impl Loopback {
     pub fn dial(&self, address: &str) -> io::Result<DuplexStream> {
         let (ours, theirs) = duplex(WINDOW_BYTES);
-        let is_queued = self.0.lock().get(address).is_some_and(|it| it.try_send(theirs).is_ok());
+        let is_queued =
+            self.ports.lock().get(address).is_some_and(|it| it.try_send(theirs).is_ok());
         if is_queued { Ok(ours) } else { Err(ErrorKind::ConnectionRefused.into()) }
     }
 
@@ -56,7 +62,7 @@ impl Loopback {
 impl Interface for Loopback {
     fn listen(&self, address: SocketAddr) -> io::Result<(Box<dyn Port>, SocketAddr)> {
         let (sender, receiver) = mpsc::channel(BACKLOG);
-        self.0.lock().insert(address.to_string(), sender);
+        self.ports.lock().insert(address.to_string(), sender);
         Ok((Box::new(Backlog(receiver, address)), address))
     }
 
@@ -83,6 +89,10 @@ impl Exchange for Loopback {
         &self,
         request: reqwest::Request,
     ) -> BoxFuture<'_, Result<reqwest::Response, HttpError>> {
+        let body = request.body().and_then(Body::as_bytes).unwrap_or_default();
+        if let Ok(heartbeat) = serde_json::from_slice::<Heartbeat>(body) {
+            *self.session.lock() = heartbeat.session.0;
+        }
         let limit = request.timeout().copied().unwrap_or(Duration::MAX);
         let exchange = async {
             let url = request.url().clone();

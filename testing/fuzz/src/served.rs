@@ -17,9 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::bodies::{HEARTBEAT, LOG, REGISTER};
-use crate::cluster::{
-    ADMINISTRATOR, BINARY, BOOT, CONTROLLER, Cluster, PATIENCE, SERVER, with_cluster,
-};
+use crate::cluster::{ADMINISTRATOR, BINARY, CONTROLLER, Cluster, PATIENCE, SERVER, with_cluster};
 use crate::{Target, bucket, parts, token, wire};
 
 const BYSTANDER: &str = "bystander";
@@ -149,14 +147,14 @@ async fn ask_all(cluster: &Cluster, token: &Token, input: &[u8]) -> (Vec<Bytes>,
 fn http_seeds() -> Vec<Vec<u8>> {
     let (log, flush) = (("server POST /v1/tenants/t/log", LOG), "server POST /v1/tenants/t/flush");
     let settings = r#"{"layer_bytes":1000,"retention":{"positions":5}}"#;
-    let attach =
-        format!(r#"{{"tenant":"t","generation":2,"boot":{BOOT},"intent":{{"existing":1}}}}"#);
-    let delete = format!(r#"{{"tenant":"t","incarnation":1,"generation":2,"boot":{BOOT}}}"#);
+    let attach = r#"{"tenant":"t","generation":2,"session":7,"purpose":"serve","receipts":[]}"#;
+    let delete = r#"{"tenant":"t","generation":2,"session":7,"unix_ms":9,
+        "change":{"delete":{"grace_ms":5}}}"#;
     let heartbeat = HEARTBEAT
         .replace(r#""server":1"#, r#""server":0"#)
         .replace(r#""generation":2"#, r#""generation":1"#);
     let subject = r#"{"tenant":"t"}"#;
-    let conversations: [&[(&str, &str)]; 9] = [
+    let conversations: [&[(&str, &str)]; 10] = [
         &[
             log,
             ("server GET /v1/tenants/t/pages/0?lsn=10&wait_ms=5&incarnation=1&generation=1", ""),
@@ -179,16 +177,25 @@ fn http_seeds() -> Vec<Vec<u8>> {
         ],
         &[
             ("server POST /v1/internal/publish-heat", subject),
-            ("server POST /v1/internal/attach", &attach),
-            ("server POST /v1/internal/ended", r#"{"tenant":"t","incarnation":1,"generation":1}"#),
+            ("server POST /v1/internal/hand-over", r#"{"tenant":"t","generation":1}"#),
+            ("server POST /v1/internal/attach", attach),
             ("server POST /v1/internal/detach", r#"{"tenant":"t","generation":2}"#),
             ("server POST /v1/internal/warm", r#"{"tenant":"t","incarnation":1}"#),
         ],
         &[
-            ("server POST /v1/internal/delete", &delete),
-            ("server POST /v1/internal/purge", subject),
-            ("server POST /v1/internal/inspect", subject),
-            ("server POST /v1/internal/census", ""),
+            ("server POST /v1/internal/stop", r#"{"tenant":"t","generation":1,"session":7}"#),
+            ("server POST /v1/internal/attach", &attach.replace("serve", "remove")),
+            ("server POST /v1/internal/commit", delete),
+            ("server POST /v1/internal/purge", r#"{"tenant":"t","generation":2}"#),
+            ("server POST /v1/internal/inspect", r#"{"tenant":"t","receipts":[]}"#),
+            ("server POST /v1/internal/scan", ""),
+        ],
+        &[
+            log,
+            ("controller DELETE /v1/tenants/t", ""),
+            ("controller GET /v1/deleted-tenants", ""),
+            ("controller POST /v1/tenants/t/undelete", "{}"),
+            ("controller POST /v1/tenants/t/restore", r#"{"from":"index:newest","force":true}"#),
         ],
         &[
             ("controller DELETE /v1/tenants/t?incarnation=1", ""),
@@ -207,7 +214,6 @@ fn http_seeds() -> Vec<Vec<u8>> {
         ],
         &[
             ("controller POST /v1/internal/heartbeat", &heartbeat),
-            ("controller POST /v1/internal/renew-leases", r#"{"server":0,"boot":7,"attempt":1}"#),
             ("controller GET /v1/tenants", ""),
         ],
     ];

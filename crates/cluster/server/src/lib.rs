@@ -11,6 +11,7 @@ mod runtime;
 mod server;
 mod wire;
 
+pub use cluster::directory_note::decode as decode_directory_note;
 pub use config::Config;
 pub use run::{Environment, StartError, run, serve};
 pub use runtime::reclaimer::StartReclaimer;

@@ -97,7 +97,7 @@ fn one_durable_report_that_comes_too_early_is_caught() {
 /// Deletes the layers that the tenant's index names, and puts them back if asked.
 async fn delete_live_objects(store_url: &Path, put_back: bool) {
     let store = Control::new(std::fs::read_to_string(store_url).unwrap().trim()).unwrap();
-    let index = store.get(&store.list("indexes/").await.unwrap()[0].key).await.unwrap().unwrap();
+    let index = store.get(&store.list("index/").await.unwrap()[0].key).await.unwrap().unwrap();
     for layer in tidewell_index::summarize_root(&index).unwrap().layers {
         let Some(body) = store.get(&layer.key).await.unwrap() else { continue };
         store.delete(&layer.key).await.unwrap();

@@ -76,7 +76,8 @@ fn encode(cluster: ClusterId, receipts: &[(TenantName, Receipt)]) -> String {
     format!("{text}crc32c {:08x}\n", checksum(text.as_bytes()))
 }
 
-fn decode(text: &str, cluster: ClusterId) -> Option<Vec<(TenantName, Receipt)>> {
+/// The receipts in the text of a server's note, if that is whole and is this cluster's.
+pub fn decode(text: &str, cluster: ClusterId) -> Option<Vec<(TenantName, Receipt)>> {
     let (text, _) = (text.rsplit_once("crc32c "))
         .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))?;
     text.strip_prefix(&format!("cluster {cluster}\n"))?.lines().map(decode_line).collect()
