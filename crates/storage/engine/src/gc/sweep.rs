@@ -45,7 +45,7 @@ pub async fn sweep_until_done(attachment: &Attachment) {
 }
 
 pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
-    attachment.writer.sweeper.sweep().await.map_err(|error| match error {
+    Box::pin(attachment.writer.sweeper.sweep()).await.map_err(|error| match error {
         SweepError::Fenced { stored } => attachment.fenced(stored),
         SweepError::Unavailable(_) => Error::unavailable(error),
         SweepError::Corrupt(_) => Error::corrupt(error),
