@@ -140,7 +140,8 @@ impl Ledger {
             index: state.confirmed.clone(),
             deletable_below: state.long_confirmed,
             next_counter: state.next_counter,
-            claimed: state.claimed.clone(),
+            // A clone would copy the capacity that the largest flush has left.
+            claimed: state.claimed.iter().copied().collect(),
         }
     }
 }

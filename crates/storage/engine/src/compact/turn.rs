@@ -165,8 +165,8 @@ impl<'a> Turn<'a> {
     }
 
     /// Resolves once it has made no progress for as long as `patience` while another job waits, or
-    /// has kept one waiting that long for a single page. An outage does not count, since the other job
-    /// would fare no better.
+    /// has kept one waiting that long for a single page. An outage of writes does not count, since the
+    /// other job would fare no better. Failing reads do count, as they may be this job's own.
     pub async fn stalled(&self, permit: &mut JobPermit<'_>, patience: Duration) {
         let (context, mut advanced_at) = (&self.attachment.context, Instant::now());
         // Since when it has been both in one page and in somebody's way, once its inputs are open.
@@ -174,7 +174,8 @@ impl<'a> Turn<'a> {
         while advanced_at.elapsed() < patience || context.compactions.waiting_jobs() == 0 {
             self.stride.set_urgent(debt(self.attachment) >= Debt::URGENT);
             sleep(REVIEW_PERIOD).await;
-            let (is_over, is_down) = (self.is_over(), context.store.seems_down());
+            let is_over = self.is_over();
+            let is_down = context.store.seems_down_for_writes();
             self.is_long_over.store(self.has_worked(LONGEST_TURN) && is_over, Relaxed);
             let has_advanced = self.has_advanced.swap(false, Relaxed);
             if has_advanced || is_down {
