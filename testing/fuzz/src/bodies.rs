@@ -33,17 +33,26 @@ pub const LOG: &str = r#"{"prev_lsn":0,"prev_digest":"0000000000000000","entries
 pub const REGISTER: &str = r#"{"cluster":"00000000000000000000000000000007","store":"s3://b",
     "server":1,"boot":7,"attempt":1,"address":"a:1","url":"http://a:2","receipts":[],
     "holding":[{"tenant":"t","incarnation":1,"generation":2}]}"#;
-pub const HEARTBEAT: &str = r#"{"server":1,"session":7,"serial":0,"checked":[["t",2]],
+macro_rules! status {
+    () => {
+        r#"{"attached_tenants":1,"undurable_bytes":1,"log_memory_bytes":1,
+        "cache_memory_bytes":1,"disk_bytes":1,"disk_budget_bytes":1,
+        "disk_stalled":false,"disk_reads_stalled":false,"memory_budget_bytes":1,
+        "durable_lag_ms":1,"uptime_ms":1,"memory_reads":1,
+        "disk_reads":1,"store_reads":1,"ingested_bytes":1,
+        "read_p99_us":1,"refused_requests":1,"waiting_compactions":1,
+        "throttled_tenants":1,"throttled":[]}"#
+    };
+}
+pub const HEARTBEAT: &str = concat!(
+    r#"{"server":1,"session":7,"serial":0,"checked":[["t",2]],
     "ended":[{"tenant":"t","generation":2,"had_opened":true}],"receipts":[["t",{"generation":1,
     "nonce":"00000000000000000000000000000009","attach_number":1,"number":2}]],
-    "health":{"status":{"attached_tenants":1,"undurable_bytes":1,"log_memory_bytes":1,
-    "cache_memory_bytes":1,"disk_bytes":1,"disk_budget_bytes":1,
-    "disk_stalled":false,"disk_reads_stalled":false,"memory_budget_bytes":1,
-    "durable_lag_ms":1,"uptime_ms":1,"memory_reads":1,
-    "disk_reads":1,"store_reads":1,"ingested_bytes":1,
-    "read_p99_us":1,"refused_requests":1,"waiting_compactions":1,
-    "throttled_tenants":1,"throttled":[]},
-    "store":"lost","has_clients":true,"loads":[["t",[1,2,3]]]}}"#;
+    "health":{"status":"#,
+    status!(),
+    r#",
+    "store":"lost","has_clients":true,"loads":[["t",[1,2,3]]]}}"#
+);
 const OUTCOME: &str = r#"{"committed":{"receipt":{"generation":1,"attach_number":1,"number":2,
     "nonce":"00000000000000000000000000000009"},"incarnation":1,"version":1,"is_released":false,
     "durable_lsn":5,"retired":[{"index":1,"expires_unix_ms":9}],"has_borrowers":false}}"#;
@@ -117,8 +126,12 @@ const KINDS: &[Kind] = &[
     (
         "servers",
         parses::<Vec<ServerInfo>>,
-        r#"[{"server":0,"address":"a:1","url":"http://a:2","alive":true,"health":"well",
-            "duty":"serving","tenants":1,"weight":1,"status":{}}]"#,
+        concat!(
+            r#"[{"server":0,"address":"a:1","url":"http://a:2","alive":true,"health":"well",
+            "duty":"serving","tenants":1,"weight":1,"status":"#,
+            status!(),
+            "}]"
+        ),
     ),
     (
         "tenant record",

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tidewell_index::testing::{TestBucket, create_tenant, pretend_uploaded, take_over};
 use tidewell_index::{
-    AttachOptions, Committer, DEFAULT_GRACE, Edit, Force, Index, ScrubOptions, Store, TenantChange,
-    attach, keys, lookup, read_head, scrub, summarize_chunk,
+    AttachOptions, Committer, DEFAULT_GRACE, Edit, Force, Index, Lookup, ScrubOptions, Store,
+    TenantChange, attach, keys, lookup, read_head, scrub, summarize_chunk,
 };
 use tidewell_layer::{Layer, LayerPlace, PageMask, Stratum, StratumKind, Tile};
 use tidewell_types::{Digest, Generation, IndexState, Lsn, Mark, PageNo, TenantSettings};
@@ -43,11 +43,13 @@ pub async fn use_bucket(bucket: &Arc<TestBucket>) -> bool {
     head.is_ok()
 }
 
-/// Makes a change even to a corrupt name, and sweeps after it.
+/// Makes a change even to a corrupt name, and sweeps after it. A forced attach needs a generation
+/// above the Unix time in milliseconds.
 async fn force(store: &Store, generation: Generation, change: TenantChange) -> Option<()> {
-    let etag = lookup(store, &tenant(), &[]).await.ok()?.etag;
-    let options =
-        AttachOptions { force: Some(Force { etag: etag.as_deref() }), ..AttachOptions::default() };
+    let Lookup { etag, head } = lookup(store, &tenant(), &[]).await.ok()?;
+    let force = head.is_err().then_some(Force { etag: etag.as_deref() });
+    let generation = if force.is_some() { Generation(generation.0 | 1 << 42) } else { generation };
+    let options = AttachOptions { force, ..AttachOptions::default() };
     let attached = attach(store, &tenant(), generation, options).await.ok()?;
     let owner = attached.change(change, None).await.ok()?;
     assert_eq!(read_head(store, &tenant()).await.unwrap().summary(), owner.index().summary());

@@ -275,6 +275,8 @@ fn a_crash_at_any_request_of_deleting_a_busy_tenant_leaks_nothing_and_spares_its
         let mut old = with_history(&server).await;
         old.fill(0..3).await;
         let (name, bucket) = (old.tenant.namespace().tenant.clone(), server.bucket.clone());
+        // A purge would wait for the layers that this handle holds.
+        drop(old);
         let cut = Cut::after(requests, fate, &bucket);
         if !cut.interrupts(async { _ = server.purge(&name).await }).await {
             return false;
