@@ -35,7 +35,7 @@ impl Lifecycle {
     ) -> Result<Changed, Error> {
         let decision = loop {
             let earlier = self.ledger.wait_for(name, deadline, |placement| {
-                if let Some(earlier) = earlier_job(placement, name, request, named) {
+                if let Some(earlier) = earlier_job(placement, name, request, named, false) {
                     return Ok(Some(Some(earlier)));
                 }
                 placement.call_off_blocked_job(name, Instant::now());
@@ -75,7 +75,7 @@ impl Lifecycle {
         named: Option<&Expected>,
         reading: Reading,
     ) -> Result<Option<Decision>, Error> {
-        if let Some(earlier) = earlier_job(placement, name, request, named) {
+        if let Some(earlier) = earlier_job(placement, name, request, named, reading.is_ok()) {
             return Ok(Some(earlier));
         }
         let is_tombstone = matches!(&reading, Ok(Some(head)) if head.incarnation.is_none());
@@ -117,6 +117,7 @@ fn earlier_job(
     name: &TenantName,
     request: &Request,
     named: Option<&Expected>,
+    is_known_sound: bool,
 ) -> Option<Decision> {
     let tenant = placement.tenant(name)?;
     let running = tenant.job().filter(|job| job.request == *request);
@@ -124,8 +125,7 @@ fn earlier_job(
         return running.map(|job| Decision::MustName(job.expected.clone()));
     };
     // Keys that are put back can bring an old version or ETag back, and make the name corrupt.
-    let succeeded =
-        tenant.finished_job().filter(|it| it.result.is_ok() && tenant.obstacle().is_none());
+    let succeeded = tenant.finished_job().filter(|it| it.result.is_ok() && is_known_sound);
     let is_same = |job: &&Job| job.request == *request && job.expected == *named;
     let job = running.into_iter().chain(succeeded.map(|it| &it.job)).find(is_same)?;
     Some(Decision::WaitFor(job.id))

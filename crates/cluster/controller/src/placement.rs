@@ -18,8 +18,8 @@ mod survey;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use tidewell_protocol::control::Load;
-use tidewell_types::{Error, ServerId, TenantName};
+use tidewell_protocol::control::{Load, Obstacle, Outcome};
+use tidewell_types::{Error, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
@@ -113,6 +113,24 @@ impl Placement {
         };
         tenant.step(event, &context);
         self.put(name, tenant);
+    }
+
+    /// Takes in a server's answer to a call, which carried the receipts `tested`.
+    pub(crate) fn answered(
+        &mut self,
+        name: &TenantName,
+        call: &Call,
+        tested: &[Receipt],
+        outcome: &Outcome,
+        now: Instant,
+    ) {
+        if let Outcome::Blocked(Obstacle::NoRoom { why }) = outcome {
+            if self.is_taking_back(name, call.run.server, now) {
+                return self.apply(name, Event::Failed(Error::unavailable(why)), now);
+            }
+            self.note_lack_of_room(name, call.run.server, now);
+        }
+        self.apply(name, Event::Answered { call, tested, outcome }, now);
     }
 
     fn set_pin(&mut self, name: &TenantName, pin: Option<ServerId>) {

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_protocol::control::{Obstacle, Outcome};
+use tidewell_protocol::control::Outcome;
 use tidewell_types::{Error, ServerId, TenantName};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -124,14 +124,10 @@ impl Reconciler {
             }
             self.ledger.without_waiting(|placement| {
                 let now = Instant::now();
-                if matches!(answer, Ok(Outcome::Blocked(Obstacle::NoRoom { .. }))) {
-                    placement.note_lack_of_room(&name, call.run.server, now);
+                match &answer {
+                    Ok(outcome) => placement.answered(&name, &call, &receipts, outcome, now),
+                    Err(why) => placement.apply(&name, Event::Failed(why.clone()), now),
                 }
-                let event = match &answer {
-                    Ok(outcome) => Event::Answered { call: &call, tested: &receipts, outcome },
-                    Err(why) => Event::Failed(why.clone()),
-                };
-                placement.apply(&name, event, now);
             })?;
             sleep(pause).await;
             pause = SLOWEST_RETRY.min(pause * 2);

@@ -185,12 +185,14 @@ async fn load_early(
 
 /// Decides whether the head may be attached. Not even force replaces another version's format.
 fn admit(examined: &Examined, force: Option<Force<'_>>) -> Result<(), AttachError> {
-    let stored_etag = examined.head.as_ref().map(|head| head.version.bare());
+    let stored_etag = examined.head.as_ref().map(|head| head.etag());
     match (&examined.corruption, force) {
         (Some(corruption), _) if force.is_none() || !corruption.is_damage() => {
             Err(corruption.clone().into())
         }
-        (_, Some(Force { etag })) if etag != stored_etag => Err(AttachError::HeadChanged),
+        (_, Some(Force { etag })) if etag != stored_etag.as_deref() => {
+            Err(AttachError::HeadChanged)
+        }
         _ => Ok(()),
     }
 }

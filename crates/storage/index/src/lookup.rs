@@ -11,7 +11,7 @@ use crate::stored::{Head, Indexes};
 /// What the bucket says of a name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lookup {
-    /// The head's ETag, which a forced change must name. `None` if the name has no index.
+    /// The head's number and ETag, which a forced change must name. `None` if the name has no index.
     pub etag: Option<String>,
     /// The head, or `None` if the name has never been used. An error means that the head cannot be
     /// read, has gone back, or is marked as damaged.
@@ -27,7 +27,7 @@ pub async fn lookup(
     let indexes = Indexes { store, tenant, tries: Tries::Few };
     let Examined { head, corruption, .. } = Box::pin(indexes.examine(receipts)).await?;
     Ok(Lookup {
-        etag: head.as_ref().map(|head| head.version.bare().to_owned()),
+        etag: head.as_ref().map(Head::etag),
         head: match corruption {
             Some(corruption) => Err(corruption),
             None => head.map(|head| Ok(head.root?.header)).transpose(),

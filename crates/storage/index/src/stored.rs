@@ -30,6 +30,14 @@ pub(crate) struct Head {
     pub(crate) root: Result<Root, Corruption>,
 }
 
+impl Head {
+    /// Tells this head from any other. The store's ETag alone does not, since two indexes can be
+    /// damaged in the same way, as when both are cut to no bytes.
+    pub(crate) fn etag(&self) -> String {
+        format!("{}-{}", self.number, self.version.bare())
+    }
+}
+
 /// What became of the attempt to create an index.
 pub(crate) enum Creation {
     /// The key holds the proposed bytes.

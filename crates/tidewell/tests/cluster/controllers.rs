@@ -202,12 +202,14 @@ async fn old_records_do_not_vouch_for_a_replaced_owner_that_cannot_reach_the_sto
 
 #[tokio::test]
 async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_no_other() {
-    // With a new leader and no store nothing renews a lease, and this is a test of the controller.
+    // Without the store nothing restarts a lapsed lease, and this is a test of the controller.
     let rig = &Rig::start_with(1, ignore_lease).await;
     let mut shop = rig.create("shop", 0).await;
     shop.save(10).await;
     let start = Position { lsn: Lsn(0), generation: shop.state().await.generation };
     rig.store().set_faults(&outage()).await.unwrap();
+    rig.cluster.kill(Node::Controller).await;
+    tokio::time::sleep(2 * tidewell_types::SERVING_LEASE).await;
     rig.restart(Node::Controller).await;
 
     let client = rig.new_client();

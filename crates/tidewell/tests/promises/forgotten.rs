@@ -14,7 +14,7 @@ use tidewell_local::Node;
 use tidewell_protocol::control::{
     ATTACH_PATH, Attach, COMMIT_PATH, DETACH_PATH, Detach, STOP_PATH,
 };
-use tidewell_protocol::http::{CreateTenant, Migrate};
+use tidewell_protocol::http::{CreateTenant, Migrate, RouteAnswer};
 use tidewell_protocol::survey::Survey;
 use tidewell_types::{ErrorCode, ServerId, TenantName};
 use tokio::net::TcpListener;
@@ -194,12 +194,18 @@ async fn a_detach_from_a_forgotten_term_leaves_no_tenant_unserved() {
     let name = rig.create("shop", 0).await.tenant.name().clone();
     back_up(rig).await;
     rig.client.delete_tenant(&name).await.unwrap();
-    // Old records give a deleted tenant generations that its successor will be given again.
+    // Old records give a deleted tenant generations that its successor will be given again. They
+    // never reach the index, which cannot be read just then.
     site.delay(&[ATTACH_PATH]);
     restore(rig).await;
     site.move_on_record(&name, &[1, 0, 1, 0, 1]).await;
+    let head = rig.head_key("shop").await;
+    let tombstone = rig.store().get(&head).await.unwrap().unwrap();
+    rig.damage_head("shop").await;
     site.delay(&[DETACH_PATH]);
     let late = site.kept(DETACH_PATH).await;
+    rig.cluster.kill(Node::Controller).await;
+    rig.store().put(&head, tombstone).await.unwrap();
 
     site.forget(2).await;
     let mut shop = rig.create("shop", late.server).await;
@@ -286,7 +292,8 @@ async fn a_deletion_from_a_forgotten_term_that_was_under_way_leaves_the_name_usa
         // Until the next attach, the tombstone may still land, so nobody vouches for a route.
         let route = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
         site.kept(ATTACH_PATH).await;
-        assert_eq!(reqwest::get(route).await.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+        let answer: RouteAnswer = reqwest::get(route).await.unwrap().json().await.unwrap();
+        assert!(answer.unconfirmed);
         rig.store().release(tombstone).await.unwrap();
     });
     assert_eq!(status, StatusCode::OK);

@@ -7,17 +7,17 @@ use tidewell_layer::checksum;
 use tidewell_local::Node;
 use tidewell_types::{ErrorCode, Lsn, PageNo, put_varint};
 
-use crate::rig::{Rig, Subject, eventually, refusal};
+use crate::rig::{Rig, Subject, refusal};
 
 /// Has the root of `shop`, which has no layers, name a chunk of a terabyte. Reads of its objects are
 /// held, so that nobody can find that the chunk is missing, and take the index for a damaged one.
 async fn make_unfit(rig: &Rig) {
     let key = rig.head_key("shop").await;
     let whole = rig.store().get(&key).await.unwrap().unwrap();
-    // It ends with its numbers of chunks and strata, a checksum and a length.
-    let mut root = whole[..whole.len() - 8].strip_suffix(&[0, 0]).unwrap().to_vec();
+    // It ends with its number of chunks, three zeros for its strata, a checksum and a length.
+    let mut root = whole[..whole.len() - 8].strip_suffix(&[0; 4]).unwrap().to_vec();
     [1, 1, 999, 1 << 40].into_iter().for_each(|number| put_varint(&mut root, number));
-    root.extend([0; 4 + 1]);
+    root.extend([0; 4 + 3]);
     root.extend(checksum(&root).to_le_bytes());
     root.extend((root.len() as u32).to_le_bytes());
     rig.store().put(&key, root).await.unwrap();

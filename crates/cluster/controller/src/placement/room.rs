@@ -20,9 +20,11 @@ use crate::tenant::{Event, Job, Tenant};
 
 /// After this long a server is asked again.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(30);
-/// The time that a restarted server has to take its own tenants back. The last of them are refused at
-/// first, and tried again 5 s later.
+/// The time that a restarted server has to take its own tenants back.
 const HEAD_START: Duration = Duration::from_secs(30);
+/// An attach reserves more than its tenant keeps, so a full server refuses the last of its own tenants
+/// while the others are loading. For this long after its start, such a refusal is only tried again.
+const SECOND_CHANCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Room {
@@ -54,6 +56,12 @@ impl Placement {
         if names.any(|name| self.tenants[name].refused_by().is_none()) {
             self.room.restarts.insert(server, now);
         }
+    }
+
+    /// Whether the server has only just restarted, and the tenant is not known to lack room.
+    pub(super) fn is_taking_back(&self, name: &TenantName, server: ServerId, now: Instant) -> bool {
+        self.room.restarts.get(&server).is_some_and(|&at| now < at + SECOND_CHANCE)
+            && self.tenants[name].refused_by().is_none()
     }
 
     /// Whether the tenant is waiting for room on a server whose own tenants still have their head start.

@@ -243,11 +243,7 @@ impl World {
         let call = self.next_call(name).expect("no call is due");
         let tested = self.placement.tenants[name].receipts();
         let outcome = &outcome.unwrap_or_else(|| self.run(name, &call, &tested));
-        self.placement.apply(
-            name,
-            Event::Answered { call: &call, tested: &tested, outcome },
-            self.now,
-        );
+        self.placement.answered(name, &call, &tested, outcome, self.now);
         if let Some(owner) = self.placement.tenants[name].lease_holder() {
             self.model.renew(owner.server, &[(name.clone(), Some(owner.generation))]);
         }

@@ -143,3 +143,12 @@ fn a_tenant_that_is_waiting_for_room_on_a_restarted_server_goes_to_one_that_join
         }
     }
 }
+
+#[test]
+fn a_restarted_server_is_offered_its_own_tenant_for_a_while_before_another_is() {
+    let mut world = World::with_a(2);
+    world.register(0, 7).unwrap();
+    assert_eq!([(); 2].map(|()| world.refuse(&a())), [0, 0]);
+    world.wait(Duration::from_secs(5));
+    assert_eq!([(); 2].map(|()| world.refuse(&a())), [0, 1]);
+}
