@@ -4,7 +4,7 @@
 //! incarnation or version, so that none can act on what has become of the name since.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use reqwest::Method;
 use serde::Serialize;
@@ -58,6 +58,7 @@ impl Client {
         let whereabouts = router.whereabouts(name);
         let meant = OnceLock::new();
         let attempts = AtomicU32::new(0);
+        let is_known_to_exist = AtomicBool::new(false);
         let attempt = || async {
             attempts.fetch_add(1, Relaxed);
             // Incarnation 0 matches no live tenant. An unconfirmed route may name an earlier one.
@@ -65,12 +66,17 @@ impl Client {
                 && router.look_up(&whereabouts).await.is_ok()
                 && let (Some(owner), true) = whereabouts.last_answer()
             {
-                meant.get_or_init(|| owner.route.incarnation);
+                meant.get_or_init(|| format!("incarnation={}", owner.route.incarnation));
             }
-            let incarnation = meant.get().copied().unwrap_or_default();
+            // The route of a tenant that fits on no server may never be confirmed.
+            if meant.get().is_none() && is_known_to_exist.load(Relaxed) {
+                let present = self.version_of(name).await?;
+                meant.get_or_init(|| present.precondition.to_query());
+            }
+            let named = meant.get().map_or("incarnation=0", String::as_str);
             let purge = if purge { "&purge=true" } else { "" };
             let force = if force { "&force=true" } else { "" };
-            let path = format!("/v1/tenants/{name}?incarnation={incarnation}{purge}{force}");
+            let path = format!("/v1/tenants/{name}?{named}{purge}{force}");
             match router.controllers.ask::<Deleted>(&Call::new(Method::DELETE, path)).await {
                 Err(error) if error.code == ErrorCode::Conflict && meant.get().is_none() => {
                     Err(Error::unavailable(error.message))
