@@ -40,7 +40,7 @@ pub async fn use_bucket(bucket: &Arc<TestBucket>) -> bool {
     }
     force(&store, later(2), TenantChange::Undelete(None)).await;
     force(&store, later(3), TenantChange::Delete { grace: None }).await;
-    head.is_ok()
+    head.is_ok_and(|head| head.header().state != IndexState::Damaged)
 }
 
 /// Makes a change even to a corrupt name, and sweeps after it. A forced attach needs a generation
