@@ -221,7 +221,10 @@ impl Tenant {
     }
 
     pub(crate) fn replaced(&self) -> Error {
-        Error::no_such_tenant(format!("{} was deleted, and its name used again", self.name()))
+        Error::no_such_tenant(format!(
+            "{} was restored, or deleted and its name used again",
+            self.name()
+        ))
     }
 
     /// The setback of a server's refusal. As `moved`, one has the route checked and is tried again,

@@ -207,7 +207,9 @@ impl Database {
                 Ok(Some(Fate::Saved)) => saved.lsn = lsn,
                 Ok(Some(Fate::Displaced)) => return Err(Failure::Overtaken),
                 Ok(_) => return Err(Failure::InDoubt(lsn, error)),
-                Err(Failure::Cluster(why)) => return Err(Failure::InDoubt(lsn, why)),
+                Err(Failure::Cluster(why) | Failure::Gone(why)) => {
+                    return Err(Failure::InDoubt(lsn, why));
+                }
                 Err(failure) => return Err(failure),
             }
         } else {
@@ -249,8 +251,8 @@ impl Database {
         }
     }
 
-    /// Whether a log that ends at `mark` has the snapshot's pages. After an accepted rollback, a later
-    /// generation may have another commit at the same position, which only the digest shows.
+    /// Whether a log that ends at `mark` has the snapshot's pages. After a rollback of the bucket, a
+    /// later generation may have another commit at the same position, which only the digest shows.
     fn is_unchanged_at(&self, generation: Generation, mark: Mark) -> bool {
         last_commit(mark.lsn) == last_commit(self.snapshot.lsn())
             && (generation == self.seen.0 || mark == self.seen.1)

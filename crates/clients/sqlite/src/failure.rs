@@ -43,8 +43,19 @@ pub enum Failure {
     Doomed,
     #[error("the extension has a bug, and panicked; open the database again")]
     Panicked,
+    #[error("{0}; if the tenant has been restored or created anew, open the database again")]
+    Gone(Error),
     #[error(transparent)]
-    Cluster(#[from] Error),
+    Cluster(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        match error.code {
+            ErrorCode::NoSuchTenant => Failure::Gone(error),
+            _ => Failure::Cluster(error),
+        }
+    }
 }
 
 impl Failure {

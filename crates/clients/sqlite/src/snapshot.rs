@@ -4,10 +4,10 @@
 //! it. Nothing that a server holds above durable is ever read, so a snapshot cannot mix two
 //! histories, whatever is lost. The cache holds only pages of this very snapshot.
 //!
-//! An accepted rollback replaces even durable log, and begins a new generation. So pages from a new
-//! generation are taken only once it has shown that it has the snapshot's [`Witness`]. A tenant that
-//! is created anew after its bucket was lost can even have the same generation, so every read brings
-//! the stamp with it.
+//! A rollback of the bucket that the cluster does not notice replaces even durable log, and begins a
+//! new generation. So pages from a new generation are taken only once it has shown that it has the
+//! snapshot's [`Witness`]. A tenant that is created anew after its bucket was lost can even have the
+//! same generation, so every read brings the stamp with it.
 
 use std::collections::HashMap;
 use std::sync::Arc;

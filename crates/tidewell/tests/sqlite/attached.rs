@@ -230,7 +230,7 @@ async fn a_commit_that_is_too_large_for_a_later_tenant_under_a_super_journal_lea
 async fn a_tenant_that_is_overtaken_after_its_sync_fails_the_commit_under_a_super_journal() {
     let rig = Rig::for_sqlite(1).await;
     let mut mover = write_two_files_and_two_tenants(&rig).await;
-    let hold = Hold { limit: Some(1), ..Hold::after(Method::Put, "indexes/") };
+    let hold = Hold { limit: Some(1), ..Hold::after(Method::Put, "index/") };
     let hold = rig.store().hold(hold).await.unwrap();
     mover.send("COMMIT;").await;
     rig.store().wait_until_held(hold, 1).await.unwrap();
@@ -389,7 +389,7 @@ async fn a_commit_that_has_happened_in_one_tenant_is_neither_called_busy_nor_und
     let mut mover = shop_with_archive(&rig).await;
     mover.ok(&format!("BEGIN IMMEDIATE; {MOVE}")).await;
     // The first tenant to commit is saved unheard, and the other is then overtaken.
-    let hold = Hold { limit: Some(1), ..Hold::after(Method::Put, "indexes/") };
+    let hold = Hold { limit: Some(1), ..Hold::after(Method::Put, "index/") };
     let hold = rig.store().hold(hold).await.unwrap();
     mover.send("COMMIT;").await;
     rig.store().wait_until_held(hold, 1).await.unwrap();

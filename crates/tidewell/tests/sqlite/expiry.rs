@@ -1,6 +1,5 @@
 //! Connections whose snapshot the horizon passes, or whose history is replaced.
 
-use bytes::Bytes;
 use rustix::process::Signal;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
@@ -15,6 +14,7 @@ const STOCK: &str = "CREATE TABLE t AS SELECT 1 AS x; \
     CREATE TABLE stock AS SELECT value, zeroblob(4000) FROM generate_series(1, 99);";
 const SUM: &str = "SELECT sum(value) FROM stock;";
 const ROWS: &str = "SELECT group_concat(x, ' ') FROM t;";
+const NODES: [Node; 2] = [Node::Controller, Node::Server(0)];
 
 /// A shell that has read nothing of the stock.
 async fn start() -> (Rig, Shell) {
@@ -98,17 +98,66 @@ async fn an_exclusive_connection_that_must_read_its_expired_schema_goes_on() {
     sleeper.ok(ROWS).await;
 }
 
-async fn roll_back(rig: &Rig, index: Bytes) {
-    rig.cluster.kill(Node::Server(0)).await;
-    rig.store().put("indexes/shop", index).await.unwrap();
-    rig.restart(Node::Server(0)).await;
-    rig.client.accept_rollback(rig.tenant("shop").name()).await.unwrap();
+/// Removes the indexes that are newer than `head`. They sort before it.
+async fn remove_indexes_after(rig: &Rig, head: &str) {
+    for index in rig.store().list("index/shop/").await.unwrap() {
+        if index.key.as_str() < head {
+            rig.store().delete(&index.key).await.unwrap();
+        }
+    }
+}
+
+/// Sets the tenant back to the index `head`, and destroys every receipt. The cluster cannot notice
+/// that, so the tenant keeps its incarnation, and only the extension can tell the histories apart.
+async fn roll_back(rig: &Rig, head: String) {
+    let generation = rig.tenant("shop").route().await.unwrap().generation;
+    for node in NODES {
+        rig.cluster.kill(node).await;
+        rig.cluster.wipe(node).await.unwrap();
+    }
+    remove_indexes_after(rig, &head).await;
+    for node in NODES {
+        rig.restart(node).await;
+    }
+    // A client accepts no lower generation than it has seen, and each restart begins a new one.
+    let name = "shop".parse().unwrap();
+    while rig.new_client().tenant(&name).marks().await.unwrap().generation <= generation {
+        rig.restart(Node::Server(0)).await;
+    }
 }
 
 #[tokio::test]
-async fn no_snapshot_has_pages_from_both_sides_of_an_accepted_rollback() {
+async fn a_restore_ends_every_open_connection_and_says_to_open_the_database_again() {
+    let (rig, mut author) = start().await;
+    let earlier = rig.head_key("shop").await;
+    author.ok("INSERT INTO t VALUES ('given up');").await;
+    let mut idle = rig.open("shop").await;
+    idle.ok(ROWS).await;
+    let mut amid = rig.open("shop").await;
+    amid.ok(&format!("BEGIN; {ROWS}")).await;
+    let mut past = rig.open("shop?lsn=300").await;
+    past.ok(ROWS).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    remove_indexes_after(&rig, &earlier).await;
+    rig.restart(Node::Server(0)).await;
+    rig.client.restore_tenant(rig.tenant("shop").name(), "index:newest", true).await.unwrap();
+    // This gets the position of the commit that was given up.
+    rig.open("shop").await.ok("UPDATE stock SET value = value + 1;").await;
+
+    for shell in [&mut author, &mut idle, &mut amid, &mut past] {
+        shell.fails(SUM, "disk I/O error").await;
+        let why = shell.ok("PRAGMA tidewell_error;").await;
+        assert!(why.contains("open the database again"), "{why}");
+        assert!(shell.run("INSERT INTO t VALUES (0);").await.is_err());
+        shell.ok(".open file:shop?vfs=tidewell").await;
+        assert_eq!(shell.ok(&format!("{SUM} {ROWS}")).await, "5049\n1");
+    }
+}
+
+#[tokio::test]
+async fn no_snapshot_has_pages_from_both_sides_of_a_rollback() {
     let (rig, mut kept) = start().await;
-    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    let earlier = rig.head_key("shop").await;
     kept.ok(&format!("BEGIN; {ROWS}")).await;
     let mut author = rig.open("shop").await;
     author.ok("PRAGMA locking_mode=EXCLUSIVE; INSERT INTO t VALUES ('given up');").await;
@@ -159,9 +208,9 @@ async fn an_exclusive_connection_that_rolls_back_gives_up_the_write_lock() {
 }
 
 #[tokio::test]
-async fn a_connection_that_outlives_an_accepted_rollback_builds_on_nothing_that_was_given_up() {
+async fn a_connection_that_outlives_a_rollback_builds_on_nothing_that_was_given_up() {
     let (rig, mut survivor) = start().await;
-    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    let earlier = rig.head_key("shop").await;
     survivor.ok("INSERT INTO t VALUES ('given up');").await;
     let (mut idle, mut amid) = (rig.open("shop").await, rig.open("shop").await);
     idle.ok(ROWS).await;
@@ -179,9 +228,9 @@ async fn a_connection_that_outlives_an_accepted_rollback_builds_on_nothing_that_
 }
 
 #[tokio::test]
-async fn a_connection_that_outlives_an_accepted_rollback_forgets_the_schema_that_was_given_up() {
+async fn a_connection_that_outlives_a_rollback_forgets_the_schema_that_was_given_up() {
     let (rig, mut author) = start().await;
-    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    let earlier = rig.head_key("shop").await;
     author.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
     let (mut idle, mut moved) = (rig.open("shop").await, rig.open("shop").await);
     idle.ok("SELECT * FROM notes;").await;
@@ -211,10 +260,10 @@ async fn a_connection_that_never_heard_of_the_saving_of_its_commit_goes_on_after
     let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;
     shell.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
-    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    let earlier = rig.head_key("shop").await;
     shell.ok(&format!("PRAGMA synchronous=NORMAL; CREATE TABLE notes(x); BEGIN; {ROWS}")).await;
     shell.process().pause();
-    let hold = rig.store().hold(Hold::after(Method::Put, "indexes/shop")).await.unwrap();
+    let hold = rig.store().hold(Hold::after(Method::Put, "index/shop")).await.unwrap();
     let (tenant, store) = (rig.tenant("shop"), rig.store());
     tokio::select! {
         _ = tenant.flush() => panic!("the flush was answered"),
@@ -258,7 +307,7 @@ async fn a_restart_amid_a_first_read_fails_nothing_although_the_last_snapshot_ha
     expire_all_but_the_present(&rig).await;
     rig.finish_writes(Node::Server(0)).await;
     rig.tenant("shop").evict().await.unwrap();
-    let hold = rig.store().hold(Hold::before(Method::Get, "objects/shop/")).await.unwrap();
+    let hold = rig.store().hold(Hold::before(Method::Get, "index/shop/")).await.unwrap();
     shell.send("SELECT count(*) FROM t;").await;
     rig.store().wait_until_held(hold, 1).await.unwrap();
     shell.process().pause();
@@ -273,7 +322,7 @@ async fn a_restart_amid_a_first_read_fails_nothing_although_the_last_snapshot_ha
 #[tokio::test]
 async fn a_connection_that_is_paused_across_a_rollback_as_it_moves_forgets_its_schema() {
     let (rig, mut writer) = start().await;
-    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    let earlier = rig.head_key("shop").await;
     writer.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
     let mut shell = rig.open("shop").await;
     shell.ok("SELECT * FROM notes;").await;
@@ -281,7 +330,7 @@ async fn a_connection_that_is_paused_across_a_rollback_as_it_moves_forgets_its_s
     rig.finish_writes(Node::Server(0)).await;
     rig.tenant("shop").evict().await.unwrap();
     // It has the marks, and waits for its next witness.
-    let hold = rig.store().hold(Hold::before(Method::Get, "objects/shop/")).await.unwrap();
+    let hold = rig.store().hold(Hold::before(Method::Get, "index/shop/")).await.unwrap();
     shell.send("SELECT * FROM notes;").await;
     rig.store().wait_until_held(hold, 1).await.unwrap();
     shell.process().pause();
@@ -309,7 +358,7 @@ async fn a_restart_of_the_server_changes_no_schema_version() {
 async fn a_schema_that_one_survivor_makes_in_an_empty_history_is_read_by_another() {
     let rig = Rig::for_sqlite(1).await;
     let (mut first, mut second) = (rig.open("shop").await, rig.open("shop").await);
-    let empty = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    let empty = rig.head_key("shop").await;
     first.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
     second.ok("SELECT * FROM notes;").await;
     roll_back(&rig, empty).await;
@@ -339,15 +388,16 @@ async fn outlive_the_cluster(last: &str) {
     rig.tenant("shop").flush().await.unwrap();
     amid.ok(&format!("BEGIN; {ROWS}")).await;
     let generation = rig.tenant("shop").marks().await.unwrap().generation;
-    let nodes = [Node::Controller, Node::Server(0)];
-    for node in nodes {
+    for node in NODES {
         rig.cluster.kill(node).await;
         rig.cluster.wipe(node).await.unwrap();
     }
     for object in rig.store().list("").await.unwrap() {
-        rig.store().delete(&object.key).await.unwrap();
+        if !object.key.starts_with("label/") {
+            rig.store().delete(&object.key).await.unwrap();
+        }
     }
-    for node in nodes {
+    for node in NODES {
         rig.cluster.start(node).await.unwrap();
     }
     let other = "CREATE TABLE stock AS SELECT 5 AS value; \

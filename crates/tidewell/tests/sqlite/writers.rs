@@ -177,14 +177,14 @@ async fn commit_amid_a_crash(hold: Hold) -> (Rig, Result<String, String>) {
 
 #[tokio::test]
 async fn a_commit_that_was_saved_unheard_is_confirmed_and_never_called_busy() {
-    let (rig, outcome) = commit_amid_a_crash(Hold::after(Method::Put, "indexes/")).await;
+    let (rig, outcome) = commit_amid_a_crash(Hold::after(Method::Put, "index/")).await;
     assert_eq!(outcome, Ok(String::new()));
     assert_saved(&rig, "ann bo cy").await;
 }
 
 #[tokio::test]
 async fn a_commit_that_was_displaced_unsaved_is_busy() {
-    let (rig, outcome) = commit_amid_a_crash(Hold::before(Method::Put, "objects/")).await;
+    let (rig, outcome) = commit_amid_a_crash(Hold::before(Method::Put, "index/")).await;
     assert!(outcome.unwrap_err().contains(BUSY));
     assert_saved(&rig, "ann cy").await;
 }
