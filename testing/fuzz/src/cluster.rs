@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use clap::{Args, Command, FromArgMatches};
 use http::header::{AUTHORIZATION, LOCATION};
+use parking_lot::Mutex;
 use tidewell_auth::serving::{AccessConfig, ServerKeys};
 use tidewell_auth::{Scope, Token};
 use tidewell_controller::{
@@ -18,7 +19,7 @@ use tidewell_index::testing::TestBucket;
 use tidewell_net::Network;
 use tidewell_protocol::control::{REGISTER_PATH, Revocations};
 use tidewell_server::{Config, Environment, Threads};
-use tidewell_types::{ClusterId, RevocationId};
+use tidewell_types::{ClusterId, Revocation, RevocationId};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -83,7 +84,7 @@ impl Cluster {
         let keys = keys(cluster.disk.path());
         let listener = network.listen(CONTROLLER.parse().unwrap()).unwrap();
         let (url, never) = (format!("http://{CONTROLLER}"), CancellationToken::new());
-        let (storage, its_network) = (Box::new(NeverRestarts), network.clone());
+        let (storage, its_network) = (Box::new(NeverRestarts::default()), network.clone());
         let controller = tidewell_controller::serve(
             storage,
             its_network,
@@ -195,8 +196,9 @@ async fn label(bucket: &TestBucket) -> ClusterId {
     label.id
 }
 
-/// The storage of a controller that starts with no records, and so need keep none.
-struct NeverRestarts;
+/// The storage of a controller that starts with no records, and so need keep only its revocations.
+#[derive(Clone, Default)]
+struct NeverRestarts(Arc<Mutex<Vec<Revocation>>>);
 
 #[async_trait]
 impl Storage for NeverRestarts {
@@ -207,22 +209,26 @@ impl Storage for NeverRestarts {
     async fn resign(&mut self) {}
 
     fn revocation_reader(&self) -> Arc<dyn RevocationReader> {
-        Arc::new(NeverRestarts)
+        Arc::new(self.clone())
     }
 
     async fn load(&mut self) -> Result<Records, StorageError> {
         Ok(Records::default())
     }
 
-    async fn save(&mut self, _: Records) -> Result<(), StorageError> {
+    async fn save(&mut self, records: Records) -> Result<(), StorageError> {
+        let mut revocations = self.0.lock();
+        revocations.extend(records.revocations);
+        revocations.retain(|it| !records.removed_revocations.contains(&it.id));
         Ok(())
     }
 }
 
 #[async_trait]
 impl RevocationReader for NeverRestarts {
-    /// It has kept none, so it cannot answer, and the server goes by those in the bucket.
-    async fn read(&self, _: &[RevocationId]) -> Result<Revocations, StorageError> {
-        std::future::pending().await
+    async fn read(&self, known: &[RevocationId]) -> Result<Revocations, StorageError> {
+        let (old, new): (Vec<_>, _) =
+            self.0.lock().iter().cloned().partition(|it| known.contains(&it.id));
+        Ok(Revocations { known: old.iter().map(|it| it.id).collect(), new })
     }
 }

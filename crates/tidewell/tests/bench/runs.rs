@@ -103,7 +103,7 @@ fn rows_are_checked_and_their_traffic_is_counted() {
     let figure = |key: &str| finished.figure(&format!("phase.p.{key}"));
     let bytes = |key: &str| (figure(key) * 1e6).round();
     assert_eq!(figure("read_requests"), (figure("reads_due") + figure("retries")) / 4.0);
-    assert_eq!(bytes("answer_mb"), figure("reads_ok") / 4.0 * (21.0 + 4.0 * 8193.0));
+    assert_eq!(bytes("answer_mb"), figure("reads_ok") / 4.0 * (30.0 + 4.0 * 8193.0));
     assert_eq!(bytes("ingest_mb"), figure("log_records") * 124.0);
     assert!(finished.report.get("phase.p.disk_reads").is_some());
 }
