@@ -11,8 +11,7 @@
 //!
 //! SQLite also syncs after it has undone a transaction. That draft is commonly the snapshot again,
 //! and commits nothing. But once a write or a commit has failed, the draft cannot be trusted to be
-//! either, so everything fails until SQLite unlocks; it then drops its own cache too. In exclusive
-//! mode it never unlocks. It plays its journal back instead, which is ignored, and reads the version.
+//! either, so everything fails until SQLite unlocks; it then drops its own cache too.
 
 use std::borrow::Cow;
 use std::mem;
@@ -23,7 +22,7 @@ use crate::address::Address;
 use crate::database::{Confirm, Database};
 use crate::draft::Draft;
 use crate::failure::Failure;
-use crate::layout::shift_schema_cookie;
+use crate::layout::{WAL_FLAGS, is_in_wal_mode, shift_schema_cookie};
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
 
@@ -67,17 +66,6 @@ enum Stage {
     Committed,
 }
 
-/// What is known of the open write transaction. An exclusive connection makes no call as one begins.
-#[derive(Clone, Copy, Default)]
-struct Attempt {
-    /// It has made an entry, which proves that its snapshot was still the newest.
-    has_entry: bool,
-    /// The length that SQLite was told amid its writes.
-    measured_bytes: Option<u64>,
-    /// SQLite has then written within that length, which it does only to play its journal back.
-    is_undone: bool,
-}
-
 pub struct Connection {
     database: Database,
     /// Its thread resends log and renews the lock while the caller is elsewhere. Each connection
@@ -87,9 +75,10 @@ pub struct Connection {
     draft: Draft,
     is_doomed: bool,
     stage: Stage,
-    attempt: Attempt,
-    /// SQLite trusts its cache while the version in the header stays the same. A writer in
-    /// exclusive mode does not change it, so after anyone else's commit SQLite is shown a false one.
+    /// The open write transaction has made an entry, which proves that its snapshot was the newest.
+    has_entry: bool,
+    /// SQLite trusts its cache while the version in the header stays the same, but two histories
+    /// can have the same version. So SQLite is shown a false one whenever its cache may be wrong.
     is_cache_stale: bool,
     pub confirm: Confirm,
 }
@@ -108,7 +97,7 @@ impl Connection {
             draft: Draft::default(),
             is_doomed: false,
             stage: Stage::Open,
-            attempt: Attempt::default(),
+            has_entry: false,
             is_cache_stale: false,
             confirm: Confirm::Durable,
         })
@@ -144,6 +133,12 @@ impl Connection {
         Ok(self.database.snapshot.lsn())
     }
 
+    /// Fails if there is a later commit than the snapshot's.
+    pub fn check_snapshot_is_newest(&mut self) -> Result<(), Failure> {
+        let is_newest = self.runtime.block_on(self.database.is_newest())?;
+        if is_newest { Ok(()) } else { Err(Failure::KeptSnapshot) }
+    }
+
     pub fn is_exact(&self) -> bool {
         self.database.is_exact
     }
@@ -152,35 +147,17 @@ impl Connection {
         self.database.snapshot.fetched
     }
 
-    pub fn is_doomed(&self) -> bool {
-        self.is_doomed
-    }
-
-    /// The length of the file without the draft.
-    pub fn committed_file_bytes(&mut self) -> Result<u64, Failure> {
-        self.runtime.block_on(self.database.snapshot.file_bytes())
-    }
-
     pub fn file_bytes(&mut self) -> Result<u64, Failure> {
         self.check()?;
-        let bytes = self.fetch(|this| {
-            this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot))
-        })?;
-        self.attempt.measured_bytes = Some(bytes).filter(|_| !self.draft.is_empty());
-        Ok(bytes)
+        self.fetch(|this| this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot)))
     }
 
     /// Fills `buffer` as far as the file goes, and returns how far that is.
     pub fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Failure> {
         let is_version = (offset, buffer.len()) == (VERSION_OFFSET, VERSION_BYTES);
-        // SQLite reads it only between transactions. Without a journal, an exclusive connection's
-        // rollback leaves a draft, and this is the first that is heard of it.
-        if is_version && (self.is_doomed || !self.draft.is_empty()) {
-            self.is_doomed = true;
-            self.end_writing();
-            self.runtime.block_on(self.database.refresh())?;
-            (self.is_doomed, self.is_cache_stale) = (false, true);
-        }
+        // SQLite reads the version only between transactions. A draft is left by then only if the
+        // program got into exclusive mode amid a transaction, and rolled back without a journal.
+        self.is_doomed |= is_version && !self.draft.is_empty();
         self.check()?;
         if is_version && mem::take(&mut self.is_cache_stale) {
             buffer.fill(NO_VERSION);
@@ -198,8 +175,12 @@ impl Connection {
         if offset == 0 && self.database.cookie_shift != 0 {
             shift_schema_cookie(data.to_mut(), offset, self.database.cookie_shift.wrapping_neg());
         }
+        // A restore or a pragma may ask for WAL mode. SQLite must then read the header again.
+        if offset == 0 && is_in_wal_mode(&data) {
+            data.to_mut()[WAL_FLAGS].fill(1);
+            self.is_cache_stale = true;
+        }
         let data = &*data;
-        self.attempt.is_undone |= self.attempt.measured_bytes.is_some_and(|bytes| offset < bytes);
         self.change(|this| {
             if this.stage == Stage::Committed {
                 return Err(Failure::Committed);
@@ -220,19 +201,11 @@ impl Connection {
         self.runtime.block_on(self.database.renew_lock())
     }
 
-    /// Lets SQLite write without the lock. The commit then takes it, or fails.
-    pub fn put_off_lock(&mut self) {
-        self.lock = Lock::Write;
-    }
-
     pub fn sync(&mut self, turn: Turn, has_journal: bool) -> Result<(), Failure> {
         self.change(|this| match turn {
             _ if this.stage == Stage::Committed => Err(Failure::Committed),
-            // This is known to be a rollback. Even an exclusive connection gives up its lock.
-            _ if this.stage == Stage::Waiting => {
-                this.end_writing();
-                Err(Failure::Doomed)
-            }
+            // This is known to be a rollback.
+            _ if this.stage == Stage::Waiting => Err(Failure::Doomed),
             _ if !has_journal && !this.is_only_counted()? => Err(Failure::NoJournal),
             Turn::Only => this.commit(),
             Turn::Last => this.commit().map(|()| this.stage = Stage::Committed),
@@ -249,9 +222,9 @@ impl Connection {
     pub fn commit_prepared(&mut self) -> Result<(), Failure> {
         self.change(|this| {
             this.commit()?;
-            if !this.attempt.has_entry {
+            if !this.has_entry {
                 this.runtime.block_on(this.database.commit_nothing())?;
-                this.attempt.has_entry = true;
+                this.has_entry = true;
             }
             this.stage = Stage::Committed;
             if this.confirm == Confirm::Ingested {
@@ -285,17 +258,15 @@ impl Connection {
         if self.draft.is_empty() {
             return Ok(());
         }
-        let has_entry =
+        self.has_entry |=
             self.runtime.block_on(self.database.commit(self.draft.take(), self.confirm))?;
-        // A rollback can leave changes in free pages, and their entry proves nothing for the next transaction.
-        self.attempt =
-            Attempt { has_entry: has_entry && !self.attempt.is_undone, ..Attempt::default() };
         Ok(())
     }
 
     fn forget_transaction(&mut self) {
-        (self.draft, self.stage, self.attempt) =
-            (Draft::default(), Stage::Open, Attempt::default());
+        self.draft = Draft::default();
+        self.stage = Stage::Open;
+        self.has_entry = false;
     }
 
     /// Runs a step that may fetch pages, and once more if the position that it read has expired.

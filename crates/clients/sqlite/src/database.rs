@@ -137,6 +137,12 @@ impl Database {
         Ok(())
     }
 
+    /// Whether the snapshot has every commit that a new one could have.
+    pub async fn is_newest(&self) -> Result<bool, Failure> {
+        let Marks { generation, ingested, .. } = self.link.tenant.marks().await?;
+        Ok(self.is_past || self.is_unchanged_at(generation, ingested))
+    }
+
     /// Takes the write lock, provided that the snapshot is still the newest.
     pub async fn lock(&mut self) -> Result<(), Failure> {
         self.locked_pen(None).await.map(drop)

@@ -8,6 +8,11 @@ pub enum Failure {
     Locked,
     #[error("another connection has written since this transaction began")]
     Overtaken,
+    #[error(
+        "under locking_mode=EXCLUSIVE, SQLite kept a snapshot that is no longer the newest; \
+         the mode is now NORMAL, so run the statement again"
+    )]
+    KeptSnapshot,
     #[error("a transaction may change at most {0} pages")]
     TooLarge(usize),
     #[error("the tenant holds something other than a database")]

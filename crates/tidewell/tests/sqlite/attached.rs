@@ -416,38 +416,3 @@ async fn a_tenant_can_be_vacuumed_into_another_and_written_beside_a_temporary_ta
     shell.ok("DELETE FROM orders WHERE id IN gone; COMMIT; VACUUM INTO 'file:copy';").await;
     assert_eq!((sound_orders(&rig, "shop").await, sound_orders(&rig, "copy").await), (500, 500));
 }
-
-/// An exclusive tenant beside two plain files is overtaken, and then sets a row to what it last saw there.
-async fn overtake_an_attached_commit_that_changes_no_byte(before: &str, beside: &str) {
-    let rig = Rig::for_sqlite(1).await;
-    let mut rival = rig.open("shop").await;
-    rival.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
-    let (mut shell, dir) = (Shell::start(&rig.cluster.url()), rig.dir.path().display());
-    shell.ok(&format!(".load {}\n.open {dir}/main.db", extension().display())).await;
-    shell.ok(&format!("ATTACH '{SHOP}' AS shop; ATTACH '{dir}/other.db' AS other;")).await;
-    shell.ok("CREATE TABLE main.a(x); CREATE TABLE other.b(x);").await;
-    shell.ok(&format!("PRAGMA shop.locking_mode=EXCLUSIVE; {before} SELECT * FROM t;")).await;
-    rival.ok("UPDATE t SET x = 2;").await;
-    shell.ok(&format!("BEGIN; UPDATE t SET x = 1; {beside}")).await;
-    assert!(shell.run("COMMIT;").await.is_err(), "a commit without effect passed");
-}
-
-#[tokio::test]
-async fn an_overtaken_commit_that_changes_no_byte_fails_beside_one_plain_file() {
-    overtake_an_attached_commit_that_changes_no_byte("", "INSERT INTO a VALUES (1);").await;
-}
-
-/// Given up: SQLite makes no call on the file for such a transaction.
-#[tokio::test]
-#[should_panic(expected = "a commit without effect passed")]
-async fn such_a_commit_also_fails_with_a_persistent_journal() {
-    overtake_an_attached_commit_that_changes_no_byte("PRAGMA journal_mode=PERSIST;", "").await;
-}
-
-/// Given up: SQLite ignores the outcome of the only call that it makes on the file.
-#[tokio::test]
-#[should_panic(expected = "a commit without effect passed")]
-async fn such_a_commit_also_fails_beside_two_plain_files() {
-    let both = "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1);";
-    overtake_an_attached_commit_that_changes_no_byte("", both).await;
-}

@@ -4,10 +4,10 @@ use rustix::process::Signal;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::Compaction;
-use tidewell_types::{PageNo, ServerId};
+use tidewell_types::ServerId;
 
 use crate::rig::{Rig, outage};
-use crate::shell::{BUSY, Shell, extension};
+use crate::shell::{BUSY, Shell};
 
 /// Most of its pages are read only by [`SUM`].
 const STOCK: &str = "CREATE TABLE t AS SELECT 1 AS x; \
@@ -30,11 +30,11 @@ async fn expire_all_but_the_present(rig: &Rig) {
 }
 
 #[tokio::test]
-async fn an_exclusive_connection_reads_on_when_only_its_newest_commit_is_kept() {
+async fn a_writer_reads_on_when_only_its_newest_commit_is_kept() {
     for last in ["", "PRAGMA synchronous=FULL; UPDATE t SET x = x;"] {
         let (rig, mut shell) = start().await;
-        shell.ok("PRAGMA locking_mode=EXCLUSIVE; PRAGMA synchronous=NORMAL;").await;
-        shell.ok(&format!("INSERT INTO t VALUES (2); {last}")).await;
+        shell.ok("PRAGMA synchronous=NORMAL;").await;
+        shell.ok(&format!("INSERT INTO t VALUES (2); {last} BEGIN; {ROWS}")).await;
         expire_all_but_the_present(&rig).await;
         assert_eq!(shell.ok(&format!("{SUM} {ROWS}")).await, "4950\n1 2");
     }
@@ -61,41 +61,6 @@ async fn an_expired_snapshot_is_not_filled_from_the_commit_that_displaced_its_ow
     expire_all_but_the_present(&rig).await;
     first.process().signal(Signal::CONT);
     first.fails(SUM, "disk I/O error").await;
-}
-
-/// An exclusive connection that has read, and has then been overtaken by a commit and the horizon.
-async fn left_behind(first: &str) -> (Rig, Shell) {
-    let (rig, mut shell) = start().await;
-    shell.ok(&format!("PRAGMA locking_mode=EXCLUSIVE; {first}")).await;
-    rig.open("shop").await.ok("INSERT INTO t VALUES (2);").await;
-    expire_all_but_the_present(&rig).await;
-    (rig, shell)
-}
-
-#[tokio::test]
-async fn an_exclusive_connection_whose_snapshot_has_expired_goes_on_from_the_newest_commit() {
-    for first in [ROWS, "UPDATE t SET x = 0; UPDATE t SET x = 1;"] {
-        let (_rig, mut shell) = left_behind(first).await;
-        shell.fails(SUM, "disk I/O error").await;
-        assert_eq!(shell.ok(&format!("{SUM} {ROWS}")).await, "4950\n1 2");
-    }
-}
-
-/// Given up: while SQLite reads a schema, it runs no pragma that names a database.
-#[tokio::test]
-#[should_panic(expected = "is below the horizon")]
-async fn an_exclusive_connection_that_must_read_its_expired_schema_goes_on() {
-    let (rig, mut shell) = start().await;
-    let tables = String::from_iter((0..200).map(|n| format!("CREATE TABLE t{n}(x);")));
-    shell.ok(&format!("BEGIN; {tables} COMMIT;")).await;
-    let mut sleeper = Shell::start(&rig.cluster.url());
-    sleeper.ok(&format!(".load {}\n.open file:shop?vfs=tidewell", extension().display())).await;
-    // This takes the snapshot, and reads nothing but its header.
-    sleeper.ok("PRAGMA locking_mode=EXCLUSIVE; PRAGMA user_version;").await;
-    shell.ok("INSERT INTO t VALUES (2);").await;
-    expire_all_but_the_present(&rig).await;
-    _ = sleeper.run(ROWS).await;
-    sleeper.ok(ROWS).await;
 }
 
 /// Removes the indexes that are newer than `head`. They sort before it.
@@ -160,7 +125,7 @@ async fn no_snapshot_has_pages_from_both_sides_of_a_rollback() {
     let earlier = rig.head_key("shop").await;
     kept.ok(&format!("BEGIN; {ROWS}")).await;
     let mut author = rig.open("shop").await;
-    author.ok("PRAGMA locking_mode=EXCLUSIVE; INSERT INTO t VALUES ('given up');").await;
+    author.ok(&format!("INSERT INTO t VALUES ('given up'); BEGIN; {ROWS}")).await;
     let (mut amid, mut exclusive) = (rig.open("shop").await, rig.open("shop").await);
     let mut past = rig.open("shop?lsn=300").await;
     amid.ok(&format!("BEGIN; {ROWS}")).await;
@@ -172,7 +137,7 @@ async fn no_snapshot_has_pages_from_both_sides_of_a_rollback() {
 
     let both = "SELECT (SELECT count(*) FROM t), sum(value) FROM stock;";
     assert_eq!(kept.ok(both).await, "1|4950");
-    for shell in [&mut amid, &mut author, &mut exclusive, &mut past] {
+    for shell in [&mut amid, &mut author, &mut past] {
         shell.fails(both, "disk I/O error").await;
     }
     past.fails(both, "disk I/O error").await;
@@ -184,7 +149,7 @@ async fn no_snapshot_has_pages_from_both_sides_of_a_rollback() {
 #[tokio::test]
 async fn every_kind_of_snapshot_reads_on_after_a_restart_of_the_server() {
     let (rig, mut author) = start().await;
-    author.ok("PRAGMA locking_mode=EXCLUSIVE; INSERT INTO t VALUES (2);").await;
+    author.ok(&format!("INSERT INTO t VALUES (2); BEGIN; {ROWS}")).await;
     let (mut amid, mut past) = (rig.open("shop").await, rig.open("shop?lsn=250").await);
     amid.ok(&format!("BEGIN; {ROWS}")).await;
     past.ok(ROWS).await;
@@ -193,18 +158,6 @@ async fn every_kind_of_snapshot_reads_on_after_a_restart_of_the_server() {
     for shell in [&mut author, &mut amid, &mut past] {
         assert_eq!(shell.ok(SUM).await, "4950");
     }
-}
-
-/// Given up: SQLite makes no call on the file for such a rollback.
-#[tokio::test]
-#[should_panic(expected = "the lock is still held")]
-async fn an_exclusive_connection_that_rolls_back_gives_up_the_write_lock() {
-    let (rig, mut shell) = start().await;
-    shell.ok("PRAGMA locking_mode=EXCLUSIVE; BEGIN; INSERT INTO t VALUES (2); ROLLBACK;").await;
-    let end = rig.tenant("shop").marks().await.unwrap().ingested.lsn;
-    let stamp = rig.tenant("shop").read_page(end, PageNo(0)).await.unwrap().bytes;
-    // These bytes have the time of the lock, or 0 if it is free.
-    assert_eq!(stamp[24..32], [0; 8], "the lock is still held");
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod attached;
 mod bank;
 mod databases;
 mod endings;
+mod exclusive;
 mod expiry;
 mod garbled;
 mod past;

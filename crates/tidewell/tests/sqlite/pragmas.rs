@@ -74,3 +74,18 @@ async fn the_position_that_a_transaction_is_told_first_is_the_one_that_it_reads(
     writer.ok("UPDATE t SET x = 2;").await;
     assert_eq!(reader.ok("SELECT x FROM t; COMMIT; SELECT x FROM t;").await, "1\n2");
 }
+
+#[tokio::test]
+async fn a_mode_that_is_declined_is_answered_in_the_column_that_a_plain_file_uses() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok(".headers on\nATTACH 'file:other' AS other;").await;
+    for database in ["", "main.", "other."] {
+        for mode in ["WAL", "delete", "'truncate'", "p", "OFF", "memory", "nonsense"] {
+            let answer = shell.ok(&format!("PRAGMA {database}journal_mode={mode};")).await;
+            assert_eq!(answer, "journal_mode\nmemory", "{database} {mode}");
+        }
+        let answer = shell.ok(&format!("PRAGMA {database}locking_mode=Exclusive;")).await;
+        assert_eq!(answer, "locking_mode\nnormal", "{database}");
+    }
+}

@@ -190,7 +190,7 @@ async fn a_commit_that_was_displaced_unsaved_is_busy() {
 }
 
 #[tokio::test]
-async fn a_reader_notices_commits_that_leave_the_change_counter_alone() {
+async fn a_reader_notices_each_commit_of_a_writer_that_asked_for_exclusive_mode() {
     let (rig, mut first) = start().await;
     let mut reader = rig.open("inn").await;
     first.ok("PRAGMA locking_mode=EXCLUSIVE;").await;

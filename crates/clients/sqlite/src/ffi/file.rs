@@ -5,17 +5,21 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null;
-use std::{mem, slice};
+use std::slice;
 
 use libsqlite3_sys::*;
 use tidewell_types::PAGE_BYTES;
 
 use super::guard::{Guarded, shield};
+use super::locking_mode::{self, LockingMode};
+use super::pragma::Pragma;
 use super::schema::Schema;
 use super::{host, pragma, super_journal};
 use crate::connection::{Connection, Lock, Turn};
 use crate::failure::Failure;
-use crate::layout::{WAL_FLAGS, is_in_wal_mode};
+
+/// Our own operation for `xFileControl`. SQLite reserves the numbers below 100.
+const FCNTL_RESET_LOCKING_MODE: c_int = 0x7477_0001;
 
 #[repr(C)]
 pub struct File {
@@ -23,18 +27,7 @@ pub struct File {
     guarded: Box<Guarded<Connection>>,
     /// Where SQLite keeps the connection that is using the file, once it has told us.
     handle: *const *mut sqlite3,
-    /// The last sync failed with a code, such as "busy", after which SQLite still trusts its cache.
-    is_failure_unheeded: bool,
-    last_try: Try,
-}
-
-/// What came of SQLite's last request for the write lock.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Try {
-    NotBusy,
-    Busy,
-    /// It has said so, or it has unlocked since, as it does before it calls a busy handler.
-    BusyAndNotExclusive,
+    locking_mode: LockingMode,
 }
 
 /// Version 1 has no shared memory, and so no write-ahead log.
@@ -70,8 +63,7 @@ impl File {
             base,
             guarded: guarded.into(),
             handle: null(),
-            is_failure_unheeded: false,
-            last_try: Try::NotBusy,
+            locking_mode: LockingMode::Unknown,
         };
         // SAFETY: as above; SQLite aligns it to eight bytes.
         unsafe { at.cast::<File>().write(file) }
@@ -85,27 +77,45 @@ unsafe fn with(
     call: impl FnOnce(&mut Connection) -> Result<c_int, Failure>,
 ) -> c_int {
     // SAFETY: see the top.
-    let file = unsafe { &mut *file.cast::<File>() };
-    shield(otherwise, || file.guarded.call(otherwise, call).unwrap_or_else(|code| code))
+    shield(otherwise, || unsafe {
+        let has_kept_lock = has_kept_lock_of_schema(file);
+        let outcome = (*file.cast::<File>()).guarded.call(otherwise, |connection| {
+            if has_kept_lock {
+                connection.check_snapshot_is_newest()?;
+            }
+            call(connection)
+        });
+        // A connection recovers from a failure only when SQLite unlocks it.
+        if outcome.is_err() {
+            keep_normal_mode(file);
+        }
+        outcome.unwrap_or_else(|code| code)
+    })
 }
 
-/// As [`with`], for a call that reads. After a failed read an exclusive connection keeps its lock and
-/// its cache. So one whose snapshot is gone must leave that mode, or it would never move on.
-unsafe fn reading(
-    file: *mut sqlite3_file,
-    otherwise: c_int,
-    call: impl FnOnce(&mut Connection) -> Result<c_int, Failure>,
-) -> c_int {
-    let mut is_gone = false;
-    // SAFETY: see the top. The pragma touches no database, and runs once the file is not borrowed.
+/// Makes a reset of the mode that is due, and tells whether that has succeeded. SQLite may then
+/// have begun this statement under the lock with which it read the schema, and so on that snapshot.
+unsafe fn has_kept_lock_of_schema(file: *mut sqlite3_file) -> bool {
+    // SAFETY: see the top.
     unsafe {
-        let code = with(file, otherwise, |connection| {
-            call(connection).inspect_err(|it| is_gone = it.is_expiry() || *it == Failure::Replaced)
-        });
-        if is_gone && let Some(schema) = schema(file) {
-            _ = schema.run_pragma("locking_mode=normal");
+        let is_due = || (*file.cast::<File>()).locking_mode == LockingMode::ResetDue;
+        if !is_due() {
+            return false;
         }
-        code
+        keep_normal_mode(file);
+        !is_due()
+    }
+}
+
+/// Takes the database out of exclusive mode, if it may have got into it.
+unsafe fn keep_normal_mode(file: *mut sqlite3_file) {
+    // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
+    unsafe {
+        if (*file.cast::<File>()).locking_mode != LockingMode::StaysNormal
+            && let Some(schema) = schema(file)
+        {
+            schema.control_own_file(FCNTL_RESET_LOCKING_MODE);
+        }
     }
 }
 
@@ -113,20 +123,6 @@ unsafe fn reading(
 unsafe fn schema(file: *mut sqlite3_file) -> Option<Schema> {
     // SAFETY: see the top. The connection outlives its files.
     unsafe { Schema::new(*(*file.cast::<File>()).handle.as_ref()?, file) }
-}
-
-/// Whether SQLite is playing back, outside any transaction, the journal of one that failed. Its
-/// draft is dropped anyway. And its commit may have happened after all, so no undo may be written.
-///
-/// SQLite also repeats, outside any transaction, a rollback whose sync was busy. That must fail with
-/// an I/O error, or an exclusive connection would never read the version again.
-unsafe fn is_recovering(file: *mut sqlite3_file) -> bool {
-    // SAFETY: see the top.
-    unsafe {
-        !mem::take(&mut (*file.cast::<File>()).is_failure_unheeded)
-            && (*file.cast::<File>()).guarded.state().is_some_and(Connection::is_doomed)
-            && schema(file).is_some_and(|schema| !schema.is_being_written())
-    }
 }
 
 /// A failure must not mean "did not happen" once a file has carried out its part of the commit.
@@ -182,7 +178,7 @@ unsafe extern "C" fn read(
     unsafe {
         buffer.cast::<u8>().write_bytes(0, length as usize);
         let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
-        reading(file, SQLITE_IOERR_READ, |connection| {
+        with(file, SQLITE_IOERR_READ, |connection| {
             let is_whole = connection.read(offset as u64, buffer)? == buffer.len();
             Ok(if is_whole { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
         })
@@ -197,19 +193,11 @@ unsafe extern "C" fn write(
 ) -> c_int {
     // SAFETY: see the top.
     unsafe {
-        if is_recovering(file) {
-            return SQLITE_OK;
-        }
-        let bytes = || slice::from_raw_parts(data.cast(), length as usize);
-        // A restore or a pragma may set these flags. They are cleared in SQLite's own copy of the
-        // page, which is on its heap, because in exclusive mode it would never read that again.
-        if offset == 0 && is_in_wal_mode(bytes()) {
-            data.cast::<u8>().cast_mut().add(WAL_FLAGS.start).write_bytes(1, WAL_FLAGS.len());
-        }
+        let bytes = slice::from_raw_parts(data.cast(), length as usize);
         let schema = schema(file);
         with(file, SQLITE_IOERR_WRITE, |connection| {
             connection
-                .write(offset as u64, bytes())
+                .write(offset as u64, bytes)
                 .map(ok)
                 .map_err(|it| explain(schema.as_ref(), it))
         })
@@ -218,12 +206,7 @@ unsafe extern "C" fn write(
 
 unsafe extern "C" fn truncate(file: *mut sqlite3_file, bytes: sqlite3_int64) -> c_int {
     // SAFETY: see the top.
-    unsafe {
-        if is_recovering(file) {
-            return SQLITE_OK;
-        }
-        with(file, SQLITE_IOERR_TRUNCATE, |it| it.truncate(bytes as u64).map(ok))
-    }
+    unsafe { with(file, SQLITE_IOERR_TRUNCATE, |it| it.truncate(bytes as u64).map(ok)) }
 }
 
 /// The work was done on `SQLITE_FCNTL_SYNC`, which comes first, and even with `synchronous=OFF`.
@@ -234,13 +217,8 @@ unsafe extern "C" fn sync(_: *mut sqlite3_file, _: c_int) -> c_int {
 unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int64) -> c_int {
     // SAFETY: see the top.
     unsafe {
-        let size = if is_recovering(file) {
-            Connection::committed_file_bytes
-        } else {
-            Connection::file_bytes
-        };
-        reading(file, SQLITE_IOERR_FSTAT, |connection| {
-            *bytes = size(connection)? as sqlite3_int64;
+        with(file, SQLITE_IOERR_FSTAT, |connection| {
+            *bytes = connection.file_bytes()? as sqlite3_int64;
             Ok(SQLITE_OK)
         })
     }
@@ -253,44 +231,24 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         // one, it is too late to say "busy".
         let is_last_chance = level == SQLITE_LOCK_EXCLUSIVE
             && schema(file).is_some_and(|it| it.is_between_transactions() && it.follows_another());
-        let mut is_overtaken = false;
-        let code = with(file, SQLITE_IOERR_LOCK, |connection| {
-            let mut outcome = connection.lock(lock_of(level));
+        keep_normal_mode(file);
+        with(file, SQLITE_IOERR_LOCK, |connection| {
+            connection.lock(lock_of(level))?;
             if is_last_chance {
-                outcome = outcome.and_then(|()| connection.renew_lock());
+                connection.renew_lock()?;
             }
-            is_overtaken = outcome == Err(Failure::Overtaken);
-            outcome.map(ok)
-        });
-        if lock_of(level) < Lock::Write {
-            return code;
-        }
-        let this_try = if code == SQLITE_BUSY { Try::Busy } else { Try::NotBusy };
-        let last_try = mem::replace(&mut (*file.cast::<File>()).last_try, this_try);
-        // Only a commit that fails makes an exclusive connection drop its cache and move on. Asking
-        // for the mode at each try would keep a busy handler from ever giving up.
-        if is_overtaken
-            && last_try != Try::BusyAndNotExclusive
-            && schema(file).is_some_and(|schema| schema.is_exclusive())
-        {
-            return with(file, SQLITE_IOERR_LOCK, |connection| {
-                connection.put_off_lock();
-                Ok(SQLITE_OK)
-            });
-        }
-        if is_overtaken && is_last_chance {
-            (*file.cast::<File>()).last_try = Try::BusyAndNotExclusive;
-        }
-        code
+            Ok(SQLITE_OK)
+        })
     }
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the top.
     unsafe {
-        let last_try = &mut (*file.cast::<File>()).last_try;
-        if level == SQLITE_LOCK_NONE && *last_try == Try::Busy {
-            *last_try = Try::BusyAndNotExclusive;
+        // In exclusive mode SQLite would not unlock.
+        let mode = &mut (*file.cast::<File>()).locking_mode;
+        if *mode == LockingMode::ResetDue {
+            *mode = LockingMode::Unknown;
         }
         with(file, SQLITE_IOERR_UNLOCK, |connection| {
             connection.unlock(lock_of(level));
@@ -314,9 +272,9 @@ unsafe extern "C" fn file_control(
     // SAFETY: see the top. Each operation's argument is of the type that `sqlite3.h` gives.
     shield(SQLITE_IOERR, || unsafe {
         match op {
-            SQLITE_FCNTL_SYNC if is_recovering(file) => SQLITE_OK,
             SQLITE_FCNTL_SYNC => on_sync(file, argument.cast()),
             SQLITE_FCNTL_COMMIT_PHASETWO => {
+                keep_normal_mode(file);
                 let code = with(file, SQLITE_IOERR_FSYNC, |it| it.end_commit().map(ok));
                 schema(file).filter(|_| code == SQLITE_OK).inspect(Schema::doubt_later_files);
                 code
@@ -324,6 +282,12 @@ unsafe extern "C" fn file_control(
             SQLITE_FCNTL_PRAGMA => on_pragma(file, &mut *argument.cast()),
             SQLITE_FCNTL_PDB => {
                 (*file.cast::<File>()).handle = argument.cast();
+                SQLITE_OK
+            }
+            FCNTL_RESET_LOCKING_MODE => {
+                if let Some(schema) = schema(file) {
+                    (*file.cast::<File>()).locking_mode = locking_mode::reset(&schema);
+                }
                 SQLITE_OK
             }
             _ => SQLITE_NOTFOUND,
@@ -335,10 +299,11 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
     // SAFETY: see the top. The super-journal's name is null or a C string.
     unsafe {
         super_journal::withdraw(file);
+        keep_normal_mode(file);
         let Some(schema) = schema(file) else { return SQLITE_IOERR_FSYNC };
         let turn = if super_journal.is_null() { schema.turn() } else { Turn::UnderSuperJournal };
         let (has_journal, is_late) = (schema.has_journal(), schema.follows_another());
-        let code = with(file, SQLITE_IOERR_FSYNC, |connection| {
+        with(file, SQLITE_IOERR_FSYNC, |connection| {
             connection.sync(turn, has_journal).map_err(|failure| match failure {
                 // After "busy" SQLite would leave the transaction open, although a database that it
                 // has synced can no longer undo a further change. And if that is a kind of "busy" at
@@ -350,10 +315,7 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
                 super_journal::enlist(file, schema.main_vfs(), CStr::from_ptr(super_journal))?;
             }
             Ok(SQLITE_OK)
-        });
-        (*file.cast::<File>()).is_failure_unheeded =
-            !matches!(code, SQLITE_OK | SQLITE_IOERR_FSYNC | SQLITE_FULL);
-        code
+        })
     }
 }
 
@@ -365,9 +327,12 @@ unsafe fn on_pragma(
     // after the statements that a pragma runs first.
     let answer = unsafe {
         let Some(schema) = schema(file) else { return SQLITE_NOTFOUND };
-        let (name, value) = (host::text(*name).unwrap_or_default(), host::text(*value));
-        pragma::read(&schema, &name, value.as_deref())
-            .and_then(|pragma| pragma.answer(&mut (*file.cast::<File>()).guarded))
+        let name = host::text(*name).unwrap_or_default();
+        let pragma = pragma::read(&schema, &name, host::text(*value).as_deref());
+        if let Ok(Pragma::Declined) = pragma {
+            turn_into_query(*value);
+        }
+        pragma.and_then(|pragma| pragma.answer(&mut (*file.cast::<File>()).guarded))
     };
     match answer {
         Ok(Some(answer)) => {
@@ -376,6 +341,23 @@ unsafe fn on_pragma(
         }
         Ok(None) => SQLITE_NOTFOUND,
         Err(code) => code,
+    }
+}
+
+/// Makes the value of a pragma into a mode that SQLite does not know, so that it only reports the
+/// present mode. If the VFS answered instead, SQLite would name the column after the answer, and
+/// drivers look it up by the pragma's name.
+///
+/// # Safety
+///
+/// `value` is the `char*` that `SQLITE_FCNTL_PRAGMA` passed, and is not null. SQLite has copied it from
+/// the statement for this one pragma.
+unsafe fn turn_into_query(value: *mut c_char) {
+    // SAFETY: as above. The terminator of an empty string is left alone.
+    unsafe {
+        if *value != 0 {
+            *value = b'?' as c_char;
+        }
     }
 }
 

@@ -51,11 +51,6 @@ impl<T> Guarded<T> {
         Guarded { tenant, state: Some(state), last_failure: None }
     }
 
-    /// `None` if the connection has failed for good.
-    pub fn state(&self) -> Option<&T> {
-        self.state.as_ref()
-    }
-
     /// Runs `call`, unless the connection has failed for good. See [`report`] for `otherwise`.
     pub fn call<R>(
         &mut self,

@@ -14,7 +14,8 @@ pub enum Pragma {
     Fetched,
     Error,
     Synchronous(Confirm),
-    Answered(String),
+    /// The setting is not allowed, and SQLite is to report the present one instead.
+    Declined,
     LeftToSqlite,
 }
 
@@ -35,7 +36,12 @@ pub fn read(schema: &Schema, name: &str, value: Option<&str>) -> Result<Pragma, 
         // As for a database in memory, asking for another mode is harmless, and gives this one.
         // A pragma that names no database is shown only to the main one, and may have changed ours.
         ("journal_mode", Some(_)) => {
-            Pragma::Answered(schema.run_pragma("journal_mode=memory")?.unwrap_or("memory".into()))
+            schema.run_pragma("journal_mode=memory")?;
+            Pragma::Declined
+        }
+        ("locking_mode", Some("exclusive")) => {
+            schema.run_pragma("locking_mode=normal")?;
+            Pragma::Declined
         }
         // Syncs do not say which level they are for. SQLite refuses a change within a transaction,
         // or if it then cannot read the schemas, and a lax level that it refuses must not count.
@@ -65,8 +71,7 @@ impl Pragma {
                 connection.confirm = confirm;
                 Ok(None)
             })?,
-            Pragma::Answered(answer) => Some(answer),
-            Pragma::LeftToSqlite => None,
+            Pragma::Declined | Pragma::LeftToSqlite => None,
         })
     }
 }

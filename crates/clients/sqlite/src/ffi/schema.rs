@@ -4,7 +4,7 @@
 //! is assumed if the file is not in that list.
 
 use std::ffi::{CString, c_char, c_int, c_void};
-use std::ptr::{null, null_mut};
+use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use libsqlite3_sys::*;
@@ -27,6 +27,10 @@ struct Routines {
         *mut *mut c_char,
     ) -> c_int,
     db_name: unsafe extern "C" fn(*mut sqlite3, c_int) -> Text,
+    prepare:
+        unsafe extern "C" fn(*mut sqlite3, Text, c_int, *mut *mut sqlite3_stmt, *mut Text) -> c_int,
+    sql: unsafe extern "C" fn(*mut sqlite3_stmt) -> Text,
+    finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
 }
 
 static ROUTINES: OnceLock<Routines> = OnceLock::new();
@@ -43,6 +47,9 @@ pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
             file_control: (*api).file_control?,
             exec: (*api).exec?,
             db_name: (*api).db_name?,
+            prepare: (*api).prepare_v2?,
+            sql: (*api).sql?,
+            finalize: (*api).finalize?,
         }
     });
     Some(())
@@ -69,9 +76,17 @@ impl Schema {
         unsafe { (self.routines.get_autocommit)(self.handle) != 0 }
     }
 
-    /// Without a name, this is whether any database of the connection is being written.
-    pub fn is_being_written(&self) -> bool {
-        self.is_written(self.name().unwrap_or(null()))
+    pub fn is_main(&self) -> bool {
+        self.file_of(c"main".as_ptr(), SQLITE_FCNTL_FILE_POINTER) == self.file
+    }
+
+    /// Has SQLite call the file's own `xFileControl` with `op`. Every statement restarts the
+    /// connection's `busy_timeout`, but SQLite undoes that for statements that run within such a call.
+    pub fn control_own_file(&self, op: c_int) {
+        if let Some(name) = self.name() {
+            // SAFETY: see `new`. The operation is our own, and takes no argument.
+            unsafe { (self.routines.file_control)(self.handle, name, op, null_mut()) };
+        }
     }
 
     /// Without a name, another database may always follow.
@@ -137,11 +152,24 @@ impl Schema {
         self.run(&format!("PRAGMA \"{}\".{pragma}", name.replace('"', "\"\"")))
     }
 
-    /// Whether the locking mode is `EXCLUSIVE`, which is not assumed without a name. This pragma
-    /// touches no database. As for [`Schema::run_pragma`], nothing of the file may be borrowed.
-    /// Like any statement, it restarts the connection's `busy_timeout`.
-    pub fn is_exclusive(&self) -> bool {
-        self.run_pragma("locking_mode").is_ok_and(|mode| mode.as_deref() == Some("exclusive"))
+    /// Whether the connection's default locking mode is `EXCLUSIVE`. This pragma touches no
+    /// database. As for [`Schema::run_pragma`], nothing of the file may be borrowed.
+    pub fn is_exclusive_by_default(&self) -> bool {
+        self.run("PRAGMA locking_mode").is_ok_and(|mode| mode.as_deref() == Some("exclusive"))
+    }
+
+    /// Whether SQLite is loading a schema. A pragma that names a database then fails, and writes
+    /// "corrupt database" to the error log. The only harmless sign is that statements keep no text.
+    pub fn is_reading_a_schema(&self) -> bool {
+        let sql = c"PRAGMA locking_mode".as_ptr();
+        let mut statement = null_mut();
+        // SAFETY: see `new`. The last two routines accept a statement that is null.
+        unsafe {
+            (self.routines.prepare)(self.handle, sql, -1, &mut statement, null_mut());
+            let has_text = !(self.routines.sql)(statement).is_null();
+            (self.routines.finalize)(statement);
+            !has_text
+        }
     }
 
     /// Has SQLite read the schemas of all the connection's databases, unless it has already. As
