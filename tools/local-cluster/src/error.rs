@@ -29,6 +29,8 @@ pub enum LaunchError {
     /// The same, because the bucket is of an earlier version.
     #[error("{0}")]
     NeedsUpgrade(String),
+    #[error("{0}; or, to take the emulator's store as it is now, delete {file}", file = .1.display())]
+    OtherStore(Box<LaunchError>, PathBuf),
     #[error(
         "{url} belongs to the cluster {owner}, which this directory does not know; if that cluster \
          has stopped, continue it here with --cluster-id {owner}"

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use tidewell_local::{Cluster, LaunchError, Node, Options, Store};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 
 use crate::rig::{Rig, Subject, TIDEWELL, scratch};
 
@@ -46,6 +46,12 @@ async fn last_words(cluster: &Cluster, node: Node) -> String {
     assert!(matches!(ready, Err(LaunchError::Ended { .. })), "it was admitted: {ready:?}");
     let log = fs::read_to_string(cluster.log_of(node)).unwrap();
     log.lines().last().unwrap().to_owned()
+}
+
+/// The same for a server from [`Rig::add_server`].
+pub fn refusal_of_added(rig: &Rig, id: u32, mut server: Child) -> String {
+    assert!(server.try_wait().unwrap().is_some(), "it was admitted");
+    fs::read_to_string(rig.cluster.log_of(Node::Server(id)).with_extension("added")).unwrap()
 }
 
 /// Another cluster in `dir`, on a bucket in the rig's store.
@@ -167,10 +173,9 @@ async fn a_cluster_that_has_lost_all_but_its_bucket_gets_its_id_back_from_init()
 async fn a_server_that_has_another_name_than_its_cluster_is_refused() {
     let rig = Rig::start(0).await;
     run_on_store(&rig, "init --cluster prod").await.unwrap();
-    for (flag, is_refused) in [("--cluster=test", true), ("--cluster=prod", false)] {
-        let mut server = rig.add_server(0, &rig, &[flag]).await;
-        assert_eq!(server.try_wait().unwrap().is_some(), is_refused, "{flag}");
-    }
+    let said = refusal_of_added(&rig, 0, rig.add_server(0, &rig, &["--cluster=test"]).await);
+    assert!(said.contains("the cluster named prod"), "{said}");
+    assert!(rig.add_server(0, &rig, &["--cluster=prod"]).await.try_wait().unwrap().is_none());
 }
 
 #[tokio::test]

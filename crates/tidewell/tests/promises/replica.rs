@@ -3,7 +3,7 @@
 use tidewell_local::Node;
 use tidewell_types::ErrorCode;
 
-use crate::bucket::run_on_store;
+use crate::bucket::{refusal_of_added, run_on_store};
 use crate::rig::{Rig, durable, eventually, refusal};
 
 /// Another store, with what the rig's holds now.
@@ -33,8 +33,8 @@ async fn a_replica_is_refused_although_no_other_server_answers() {
         if is_owner_paused {
             rig.cluster.pause(Node::Server(0)).await.unwrap();
         }
-        let mut stray = rig.add_server(1, &replica, &[]).await;
-        assert!(stray.try_wait().unwrap().is_some(), "it was admitted");
+        let said = refusal_of_added(&rig, 1, rig.add_server(1, &replica, &[]).await);
+        assert!(said.contains("might lead to a replica"), "{said}");
     }
     rig.cluster.resume(Node::Server(0)).unwrap();
     shop.save(20).await;

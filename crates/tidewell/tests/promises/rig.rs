@@ -168,11 +168,12 @@ impl Rig {
         let mut command = Command::new(TIDEWELL);
         command.args(["server", "--shared-cores", "--memory-mb=256", "--id", &id.to_string()]);
         command.args(["--controller", &self.cluster.url(), "--store", &store.cluster.store_url()]);
-        command.args(["--cluster-id", &store.cluster.id().to_string()]);
+        command.args(["--cluster-id", &self.cluster.id().to_string()]);
         command.arg("--dir").arg(tempfile::tempdir_in(&self.dir).unwrap().keep()).args(flags);
         command.env_clear().envs(store.cluster.store_env(&name)).stdout(Stdio::null());
         command.env("AWS_ENDPOINT_URL", endpoint);
-        let mut server = command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+        let log = fs::File::create(self.cluster.log_of(Node::Server(id)).with_extension("added"));
+        let mut server = command.stderr(log.unwrap()).kill_on_drop(true).spawn().unwrap();
         let is_settled = async || urls().await != before || server.try_wait().unwrap().is_some();
         eventually("the server registered or ended", is_settled).await;
         server

@@ -34,12 +34,29 @@ impl Cluster {
 
     /// Labels or upgrades the bucket if it needs that, and returns the cluster's id.
     pub(super) async fn prepare_bucket(&self) -> Result<ClusterId, LaunchError> {
-        let (id, is_new) = match self.options.cluster_id {
-            Some(id) => (id, false),
-            None => self.recall_or_init().await?,
-        };
-        // The emulator has another port in each run, and no second one can have its directory.
-        if !is_new && matches!(self.options.store, Store::Emulator { .. }) {
+        if let Some(id) = self.options.cluster_id {
+            return self.follow_emulator(id).await;
+        }
+        if let Some(id) = self.saved_id()? {
+            match self.follow_emulator(id).await {
+                // The emulator's directory has been replaced by a backup from before the upgrade.
+                Err(LaunchError::NeedsUpgrade(_)) => {}
+                Err(why) => return Err(LaunchError::OtherStore(why.into(), self.id_file())),
+                Ok(id) => return Ok(id),
+            }
+        }
+        let Initialized { cluster_id, is_new } = self.init().await?;
+        if !is_new && !self.owns_bucket() {
+            return Err(LaunchError::BucketTaken { url: self.store_url(), owner: cluster_id });
+        }
+        self.save_id(cluster_id)?;
+        if is_new { Ok(cluster_id) } else { self.follow_emulator(cluster_id).await }
+    }
+
+    /// Permits the emulator's endpoint, if the cluster has an emulator. It has another port in each
+    /// run, and cannot be a replica, since it locks its directory.
+    async fn follow_emulator(&self, id: ClusterId) -> Result<ClusterId, LaunchError> {
+        if let Store::Emulator { .. } = self.options.store {
             let id = id.to_string();
             self.run(self.bucket_command(&["endpoint", "reset", "--cluster-id", &id])).await?;
         }
@@ -51,24 +68,17 @@ impl Cluster {
         let file = self.id_file();
         let new = file.with_extension("new");
         fs::write(&new, format!("{id}\n")).map_err(file_error(&new))?;
+        fs::File::open(&new).and_then(|new| new.sync_all()).map_err(file_error(&new))?;
         fs::rename(new, &file).map_err(file_error(&file))
     }
 
-    async fn recall_or_init(&self) -> Result<(ClusterId, bool), LaunchError> {
+    fn saved_id(&self) -> Result<Option<ClusterId>, LaunchError> {
         let file = self.id_file();
-        let saved = match fs::read(&file) {
-            Err(why) if why.kind() != ErrorKind::NotFound => return Err(file_error(&file)(why)),
-            saved => saved.unwrap_or_default(),
-        };
-        if let Ok(id) = String::from_utf8_lossy(&saved).trim().parse() {
-            return Ok((id, false));
+        match fs::read(&file) {
+            Ok(saved) => Ok(String::from_utf8_lossy(&saved).trim().parse().ok()),
+            Err(why) if why.kind() == ErrorKind::NotFound => Ok(None),
+            Err(why) => Err(file_error(&file)(why)),
         }
-        let Initialized { cluster_id, is_new } = self.init().await?;
-        if !is_new && !self.owns_bucket() {
-            return Err(LaunchError::BucketTaken { url: self.store_url(), owner: cluster_id });
-        }
-        self.save_id(cluster_id)?;
-        Ok((cluster_id, is_new))
     }
 
     async fn init(&self) -> Result<Initialized, LaunchError> {
