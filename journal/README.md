@@ -41,6 +41,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 - [One conditionally written index](one-conditional-index.md)
 - [Numbered indexes that are only ever created](numbered-indexes.md), which replaces it
+- [Upgrading a bucket to numbered indexes](upgrade.md)
 - [An index whose commits cost what changed](chunked-index.md)
 - [The store verifies every upload](upload-checksums.md)
 - [What the disk keeps](cache-policy.md)
@@ -50,6 +51,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 ## The cluster
 
 - [The controller records what is wanted, and converges](controller-converges.md)
+- [Every role is told its cluster's id](cluster-id.md)
 - [Failover, leaders and old records](failover.md)
 - [The serving lease: a replaced owner stops before its successor starts](serving-lease.md)
 - [A client's report fails no server over](clients-reports.md)

@@ -143,6 +143,10 @@ async fn upgrade_unasked_and_go_on(fixture: &str) {
     fixture.assert_same_answers(&up).await;
 
     let shell = &up.shell;
+    for name in fixture.expected.live.keys() {
+        let pinned_to = u32::from(name.as_str() == "moved");
+        assert_eq!(shell.json(&format!("tenant show {name}")).await["server"], pinned_to, "{name}");
+    }
     shell.text("tenant restore rolled-back --from index:newest --force").await;
     let others = fixture.expected.damaged.iter().filter(|name| name.as_str() != "rolled-back");
     join_all(others.map(async |name| shell.text(&format!("tenant delete {name} --force")).await))
@@ -233,4 +237,19 @@ async fn init_upgrades_once_no_controller_leads_in_etcd() {
     let etcd = Etcd::launch(fixture.scratch.path(), 1).await.unwrap();
     let records = format!("--etcd http://{}", etcd.addresses()[0]);
     upgrade_by_hand(&fixture, &records, &format!(" {records}")).await;
+}
+
+#[tokio::test]
+async fn up_refuses_a_store_that_has_vanished_and_upgrades_an_old_one_that_is_put_there() {
+    let fixture = Fixture::unpack("plain-roots").await;
+    let dir = fixture.scratch.path().join("new");
+    Up::start(&Shell::default(), &dir, "--servers 1", &[]).await.stop().await;
+    fs::remove_dir_all(dir.join("store")).unwrap();
+    let refused = Shell::default().run(&format!("up --port 0 --dir {}", dir.display()), b"").await;
+    assert!(String::from_utf8(refused.stderr).unwrap().ends_with("/new/cluster-id\n"));
+
+    fs::remove_dir_all(dir.join("store")).unwrap();
+    fs::rename(fixture.data().join("store"), dir.join("store")).unwrap();
+    let up = Up::start(&Shell::default(), &dir, "--servers 1", &[]).await;
+    fixture.assert_same_answers(&up).await;
 }
