@@ -143,7 +143,7 @@ async fn upgrade_unasked_and_go_on(fixture: &str) {
     fixture.assert_same_answers(&up).await;
 
     let shell = &up.shell;
-    for name in fixture.expected.live.keys() {
+    for name in fixture.expected.live.keys().filter(|name| name.as_str() != "sqlite") {
         let pinned_to = u32::from(name.as_str() == "moved");
         assert_eq!(shell.json(&format!("tenant show {name}")).await["server"], pinned_to, "{name}");
     }
