@@ -415,8 +415,9 @@ impl Tenant {
                 return Err(error);
             }
         } else if error.code.is_retryable() {
-            if error.code == ErrorCode::Moved && self.whereabouts.was_corrupt() {
-                // No server has such a tenant, so only the controller can tell if it still is.
+            if in_turns && self.whereabouts.was_corrupt() {
+                // The cached route leads to a server that is gone or lacks the tenant, and a corrupt
+                // tenant gets no other route. So only the controller can tell if it still is corrupt.
                 Box::pin(self.look_up(run.cutoff)).await?;
             }
             let cutoff = run.cutoff;
