@@ -439,7 +439,7 @@ def stale_copy():
                     f"{stage}, a tenant keeps its log and its horizon, and saves more")
             promise(until(30, lambda: http(run, "GET", "/v1/tenants/gone")[0] not in CODES[1:5]) and http(run, "GET", "/v1/tenants/gone")[0] == "no_such_tenant"
                     and reborn.connect().call(WATCH, bytes(8), wait_ms=2000)[1][8:] == bytes(40), f"{stage}, no deleted tenant is back")
-        run.sweep(0, now() + 90, "sweeps left objects that no index names"), run.sweep(1, now() + 90, "sweeps left superseded indexes")
+        run.clean_bucket()
 
 
 @check

@@ -1509,11 +1509,47 @@ def doctor(options):
     """Falsifies one answer at a time, and demands that each lie is found."""
     gc.disable()
     world, lives = World(options.world), load(options.record)
-    events = max((events for (_, incarnation), events in lives.items() if incarnation and "undeletes" not in events[0]), key=lambda events: (
+    ranked = sorted((events for (_, incarnation), events in lives.items() if incarnation and "undeletes" not in events[0]), reverse=True, key=lambda events: (
         any(e.get("code") == "below_horizon" for e in events), any("bases" in e for e in events), any(e["event"] == "read_back" for e in events),
         any(e["stale"] for e in events if e.get("code") == "ok" and e["event"] == "append"), -abs(len(events) - 20_000)))
+    found = {}
+    for events in ranked:  # a lie that suits no answer of one tenant is told about the next
+        tell_lies(events, world, found)
+        if None not in found.values():
+            break
+    if world.known:
+        found["no read served at the end of the last lull"] = hide_reads(next(
+            events for events in ranked if any(e["event"] == "read_back" for e in events)), world)
+    found["an undelete without the last saved append"] = shorten_undelete(lives, world)
+    for name, rules in found.items():
+        print(f"{name}: {'the record has no such answer' if rules is None else rules or 'MISSED'}")
+    return [] in found.values()
+
+
+def tell_lies(events, world, found):
+    """Tells each lie that has not been told yet, and enters in `found` the rules that caught it."""
     honest = Judge(events, Verdict(), world)
     honest.judge()
+    for name, (suits, falsify) in lies_about(honest, world).items():
+        if found.setdefault(name) is not None:
+            continue
+        index = next((index for index in range(len(events) - 1, -1, -1) if suits(events[index])), None)
+        if index is not None:
+            lie, verdict = copy.deepcopy(events[index]), Verdict()
+            falsify(lie)
+            Judge([*events[:index], lie, *events[index + 1:]], verdict, world, (), honest.model).judge()
+            found[name] = [rule for rule in verdict.violations() if verdict.counts[f"finding {rule}"] > honest.verdict.counts[f"finding {rule}"]]
+
+
+def hide_reads(events, world):
+    honest, verdict = Judge(events, Verdict(), world), Verdict()
+    Judge([e for e in events if not (e["event"] == "read" and honest.stopped - PATIENCE - 5 < e["ended"] < honest.stopped)],
+          verdict, world, (), honest.model).judge()
+    return [rule for rule in verdict.violations() if "progress" in rule]
+
+
+def lies_about(honest, world):
+    """Each lie by its name, as a test of whether it suits an answer and a function that falsifies that answer."""
     model, saved = honest.model, honest.saved
 
     def read(event):
@@ -1526,7 +1562,8 @@ def doctor(options):
         return event["event"] == "watch" and "marks" in event and event["marks"][3] > 0
 
     def zombie(event):
-        return event["event"] == "append" and event["code"] == "ok" and event["marks"][0] < honest.answered.before(event["began"])
+        return event["event"] == "append" and event["code"] == "ok" and "marks" in event and (
+            event["marks"][0] < max(honest.tips) and event["mark"][0] <= saved.lsn and not model.nodes[tuple(event["mark"])].leads_to(saved))
 
     def old_base(event):
         horizon = honest.horizon.before(event["began"], event["generation"])
@@ -1547,7 +1584,7 @@ def doctor(options):
     def calm(event):
         return longest_calm(world.spells("hinders", range(99)), event["began"] - 20, event["ended"]) >= 20
 
-    lies = {
+    return {
         "pages in another order": (lambda e: read(e) and e["got"] != e["got"][::-1], lambda e: e.update(got=e["got"][::-1])),
         "a page too few": (lambda e: read(e) and len(e["got"]) > 1, lambda e: e.update(got=e["got"][:-1])),
         "a base from below the horizon": (lambda e: read(e) and e["aim"] == "horizon" and old_base(e),
@@ -1584,39 +1621,17 @@ def doctor(options):
         "a stale route": (lambda e: "generation" in (e.get("route") or ()) and "unconfirmed" not in e["route"],
                           lambda e: e["route"].update(generation=0)),
     }
-    missed = False
-    for name, (suits, falsify) in lies.items():
-        index = next((index for index in range(len(events) - 1, -1, -1) if suits(events[index])), None)
-        if index is None:
-            print(f"{name}: the record has no such answer")
-            continue
-        lie, verdict = copy.deepcopy(events[index]), Verdict()
-        falsify(lie)
-        Judge([*events[:index], lie, *events[index + 1:]], verdict, world, (), model).judge()
-        found = [rule for rule in verdict.violations() if verdict.counts[f"finding {rule}"] > honest.verdict.counts[f"finding {rule}"]]
-        missed |= not found
-        print(f"{name}: {found or 'MISSED'}", flush=True)
-    verdict = Verdict()
-    Judge([e for e in events if not (e["event"] == "read" and honest.stopped - PATIENCE - 5 < e["ended"] < honest.stopped)],
-          verdict, world, (), model).judge()
-    found = [rule for rule in verdict.violations() if "progress" in rule]
-    print(f"no read served at the end of the last lull: {found or 'MISSED'}")
-    missed |= world.known and not found
-    return missed | doctor_undelete(lives, world)
 
 
-def doctor_undelete(lives, world):
-    """Has an undelete lose the last saved append. Gives True if that is missed."""
+def shorten_undelete(lives, world):
     for (name, _), events in lives.items():
         earlier = events and lives.get((name, events[0].get("undeletes")))
         if earlier and "undeletes" not in earlier[0] and (former := Judge(earlier, Verdict(), world)).saved.parent:
             lie, verdict = copy.deepcopy(events[0]), Verdict()
             lie["marks"][1:5] = former.saved.parent.mark * 2
             Judge([*former.bequest(lie), lie], verdict, world).judge_undelete(former)
-            print(f"an undelete without the last saved append: {verdict.violations() or 'MISSED'}")
-            return not verdict.violations()
-    print("an undelete without the last saved append: the record has no such answer")
-    return False
+            return verdict.violations()
+    return None
 
 
 def main():
