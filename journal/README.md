@@ -35,6 +35,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Images from kept pages](images-from-memory.md)
 - [Checking the page cache: checksums, samples, a stress test and a model checker](checking-the-page-cache.md)
 - [When to flush](flush-policy.md)
+- [A small commit takes one request](inline-layers.md)
+- [An attachment is a reader and a writer](reader-and-writer.md)
 - [Who keeps the log that is not yet durable](who-keeps-the-log.md)
 
 ## The store and the disk

@@ -2,8 +2,8 @@
 //!
 //! Each small flush adds one inline layer. If the planner saw them, it would start a job for every six
 //! commits, and their number alone would slow the tenant's appends. So the newest inline layers form
-//! the view's *inline run*, which the planner does not see and which delays no append. It counts only
-//! towards the hard limit on a tenant's depth.
+//! the view's *inline run*, which the planner does not see and which delays no append. It counts
+//! only towards the hard limit on a tenant's depth.
 //!
 //! One task for each tenant empties that run in one of two ways. It replaces the layers by their
 //! merge, or it *releases* them to the planner as ordinary deltas. It releases them when the tenant

@@ -1,7 +1,7 @@
 //! Knows which of a tenant's pages are hot, and hands that from each owner to the next.
 //!
 //! - Nothing here can change an answer. It only decides what is on the disk early.
-//! - An owner adds the stored map to its own [`tally`] before it replaces that map, so a new owner
+//! - An owner adds the stored map to its own tally before it replaces that map, so a new owner
 //!   that has seen few reads cannot lose what the last one knew. A former owner gives way.
 //! - An eviction that was asked for stops the prefetch and empties the map, so no owner undoes it.
 
