@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use loom::thread::{Builder, JoinHandle};
-use tidewell_index::testing::TestBucket;
-use tidewell_index::{Expect, Index, Store, attach};
+use tidewell_index::testing::{TestBucket, create_tenant};
+use tidewell_index::{Index, Store};
 use tidewell_resources::{ChunkPool, Meter};
 use tidewell_types::{Change, Generation, Lsn, PAGE_BYTES, Page, PageNo, TenantSettings};
 
@@ -79,7 +79,7 @@ fn any_index() -> Arc<Index> {
     runtime.block_on(async {
         let (bucket, name) = (TestBucket::new(1), "a".parse().unwrap());
         let store = Store::new(bucket.clone(), bucket.options());
-        let create = Expect::Create { settings: TenantSettings::default(), seen: Generation(0) };
-        attach(&store, &name, Generation(1), create).await.unwrap().index().clone()
+        let settings = TenantSettings::default();
+        create_tenant(&store, &name, Generation(1), settings).await.unwrap().index().clone()
     })
 }
