@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tidewell_client::{Client, LogWriter, Position, Progress, Tenant, WriterOptions};
 use tidewell_protocol::http::RouteAnswer;
 use tidewell_protocol::wire::{MAX_READ_PAGES, Marks};
-use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PageNo, TenantName};
+use tidewell_types::{DatedEntry, Error, ErrorCode, Lsn, Mark, PageNo, TenantName};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -142,18 +142,19 @@ impl Actor {
     /// `well` is kept at the last time that the writer was known to have no trouble.
     async fn write_until_stopped(
         &mut self,
-        log: &mut Vec<(Entry, Mark)>,
+        log: &mut Vec<(DatedEntry, Mark)>,
         well: &mut Duration,
     ) -> Result<(), Error> {
         let writer = self.open_writer().await?;
-        let held = log.partition_point(|(entry, _)| entry.lsn <= writer.progress().appended.lsn);
+        let held = log.partition_point(|(_, mark)| mark.lsn <= writer.progress().appended.lsn);
         for (entry, _) in &log[held..] {
             writer.append(entry).await?;
         }
         while self.goes_on(60).await {
             let tip = log.last().map_or(Mark::default(), |(_, mark)| *mark);
             let entries = self.author.entries(tip.lsn, self.rng.usize(1..=self.subject.part.batch));
-            log.extend(entries.iter().cloned().zip(self.subject.sending(tip, &entries)));
+            let (entries, marks) = self.subject.sending(tip, entries);
+            log.extend(entries.iter().cloned().zip(marks));
             let now = self.subject.now();
             *well = if writer.trouble().is_none() { now } else { *well };
             writer.append_all(&entries).await?;
@@ -210,7 +211,7 @@ impl Actor {
         let writer = self.open_writer().await?;
         let tip = writer.progress().appended;
         let entries = self.author.entries(tip.lsn, self.rng.usize(1..=8 * self.subject.part.batch));
-        self.subject.sending(tip, &entries);
+        let (entries, _) = self.subject.sending(tip, entries);
         writer.append_all(&entries).await?;
         let written = writer.wait_ingested(writer.progress().appended.lsn).await?;
         let pages = self.author.some_pages(1);
@@ -235,10 +236,10 @@ impl Actor {
         let previous = self.subject.ask(Asked::Other, line.marks()).await?.ingested;
         let entries =
             self.author.entries(previous.lsn, self.rng.usize(1..=self.subject.part.batch));
-        let marks = self.subject.sending(previous, &entries);
+        let (entries, marks) = self.subject.sending(previous, entries);
         let (first, last) = (marks[0], marks[marks.len() - 1]);
         self.subject.ask(Asked::Append(first, last), line.append(previous, &entries)).await?;
-        let pages = first_pages_of(&entries[0]);
+        let pages = first_pages_of(&entries[0].entry);
         read_directly(&self.subject, line, last.lsn, &pages).await?;
         if self.rng.u8(..12) == 0 {
             self.subject.ask(Asked::Flush(last), line.flush(last)).await?;
@@ -303,15 +304,14 @@ impl Actor {
             // In this order, a delay between the readings makes the second seem to end later.
             let (wall, asked) =
                 (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), self.subject.now());
-            let born = self.subject.born;
-            let age = asked.saturating_sub(born).mul_f64(self.rng.f64().powi(2));
+            let age = asked.saturating_sub(self.subject.born).mul_f64(self.rng.f64().powi(2));
             let second = wall.saturating_sub(age).as_secs();
             let moment = (asked + Duration::from_secs(second + 1)).saturating_sub(wall);
             match self.tenant.lsn_at(second).await {
                 _ if self.subject.doom.is_cancelled() => {}
-                Ok(lsn) => self.subject.note(asked, Fact::Dated { moment, born, lsn }),
+                Ok(lsn) => self.subject.note(asked, Fact::Dated { moment, lsn }),
                 Err(error) if error.code == ErrorCode::BelowHorizon => {}
-                Err(error) => self.subject.note(asked, Fact::Refused(Asked::Other, error)),
+                Err(error) => self.subject.note(asked, Fact::Refused(Asked::Time, error)),
             }
         }
     }

@@ -6,7 +6,7 @@ use tidewell_client::{Connection, Token};
 use tidewell_net::Network;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Pages, Request, Response, Target};
-use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PageNo};
+use tidewell_types::{Error, ErrorCode, LogEntry, Lsn, Mark, PageNo};
 use tokio::time::Instant;
 
 /// A line to the server that a route named, whether or not it still owns the tenant.
@@ -57,7 +57,7 @@ impl Direct {
     }
 
     /// Appends entries.
-    pub async fn append(&self, previous: Mark, entries: &[Entry]) -> Result<Marks, Error> {
+    pub async fn append(&self, previous: Mark, entries: &[impl LogEntry]) -> Result<Marks, Error> {
         let mut encoded = Vec::new();
         entries.iter().try_for_each(|entry| entry.encode(&mut encoded))?;
         self.ask_for_marks(Operation::append(previous, encoded)?).await

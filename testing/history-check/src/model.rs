@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, PageNo};
+use tidewell_types::{Change, DatedEntry, Entry, LogEntry, Lsn, Mark, PAGE_BYTES, PageNo};
 
 use crate::record::fingerprint;
 
@@ -61,15 +61,23 @@ impl Default for Model {
 
 impl Model {
     /// The mark of the history `previous` followed by `entry`, which must be valid.
-    pub fn mark_after(previous: Mark, entry: &Entry) -> Mark {
+    pub fn mark_after(previous: Mark, entry: &impl LogEntry) -> Mark {
         let mut encoded = Vec::new();
         entry.encode(&mut encoded).expect("only valid entries have a mark");
-        Mark { lsn: entry.lsn, digest: previous.digest.then(&encoded) }
+        Mark { lsn: entry.lsn(), digest: previous.digest.then(&encoded) }
     }
 
     /// Adds the history `previous` followed by `entry`, and returns its mark.
     pub fn extend(&mut self, previous: Mark, entry: &Entry) -> Mark {
-        let mark = Self::mark_after(previous, entry);
+        self.insert(previous, Self::mark_after(previous, entry), entry)
+    }
+
+    /// The same for an entry that may have a time.
+    pub(crate) fn extend_dated(&mut self, previous: Mark, dated: &DatedEntry) -> Mark {
+        self.insert(previous, Self::mark_after(previous, dated), &dated.entry)
+    }
+
+    fn insert(&mut self, previous: Mark, mark: Mark, entry: &Entry) -> Mark {
         let parent = self.by_mark[&previous];
         let near = &self.nodes[parent];
         let far = &self.nodes[near.jump];

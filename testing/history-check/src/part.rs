@@ -15,6 +15,8 @@ pub(crate) struct Part {
     pub settings: TenantSettings,
     /// Whether rivals write it, who never send lost log again. If not, the library's writer does.
     pub forks: bool,
+    /// Whether its writers give the entries their times. If not, the servers do.
+    pub is_dated_by_writers: bool,
     pub style: Style,
     pub dense_pages: u64,
     /// The most entries in one append.
@@ -58,6 +60,7 @@ impl Part {
             number,
             settings: TenantSettings { layer_bytes: layer_bytes[number % 5], retention },
             forks: number % 2 == 1,
+            is_dated_by_writers: number % 11 < 7,
             style: Style::Mixed,
             dense_pages: [8, 64, 300][number % 3],
             batch: 8,

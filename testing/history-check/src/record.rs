@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Entry, Error, Generation, Incarnation, Lsn, Mark, PageNo, ServerId};
+use tidewell_types::{DatedEntry, Error, Generation, Incarnation, Lsn, Mark, PageNo, ServerId};
 
 /// What a run saw and has not judged yet.
 #[derive(Clone, Debug, Default)]
@@ -30,7 +30,7 @@ pub struct Setting {
     pub drains: Vec<(ServerId, Range<Duration>)>,
     /// While the controllers' records were being erased, or replaced by old ones.
     pub amnesia: Vec<Range<Duration>>,
-    /// While some wall clock was wrong.
+    /// While some server's wall clock was wrong.
     pub wrong_clocks: Vec<Range<Duration>>,
     /// Whether the servers answer without a lease, so that a replaced owner may go on answering.
     pub ignores_leases: bool,
@@ -43,6 +43,8 @@ pub struct TenantRecord {
     pub incarnation: Incarnation,
     /// How many positions below durable it keeps, if its horizon moves by itself.
     pub kept_positions: Option<u64>,
+    /// Whether its writers gave the entries their times, so that no server's clock matters.
+    pub is_dated_by_writers: bool,
     /// In the order that they were recorded, so an entry comes after the one that it continues.
     pub events: Vec<Event>,
 }
@@ -62,7 +64,7 @@ pub struct Event {
 #[derive(Clone, Debug)]
 pub enum Fact {
     /// An entry that continues a history is about to be sent.
-    Sending(Mark, Entry),
+    Sending(Mark, DatedEntry),
     /// This horizon is about to be asked for.
     RaisingHorizon(Lsn),
     /// A request was answered with marks.
@@ -83,8 +85,6 @@ pub enum Fact {
     Dated {
         /// When the second that was asked about truly ended.
         moment: Duration,
-        /// When the tenant's creation was answered.
-        born: Duration,
         /// The answer.
         lsn: Lsn,
     },
@@ -126,6 +126,8 @@ pub enum Asked {
     Flush(Mark),
     /// To raise the horizon.
     Horizon(Lsn),
+    /// The last entry at a time.
+    Time,
     /// To flush or compact whatever the server holds.
     Rewrite,
     /// Anything else that names no history, or the work of the library's writer.

@@ -1,11 +1,13 @@
 //! One tenant under test, from its creation to its deletion, and all that was seen of it.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tidewell_protocol::http::TenantState;
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Entry, Error, Incarnation, Lsn, Mark, PageNo, Retention, TenantName};
+use tidewell_types::{
+    DatedEntry, Entry, Error, Incarnation, Lsn, Mark, PageNo, Retention, TenantName,
+};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -83,17 +85,23 @@ impl Subject {
         self.events.lock().push(Event { asked, answered: self.now(), fact });
     }
 
-    /// Notes entries that are about to be sent, and returns the mark after each.
-    pub fn sending(&self, mut previous: Mark, entries: &[Entry]) -> Vec<Mark> {
+    /// Notes entries that are about to be sent. Returns each with its time, and the mark after it.
+    pub fn sending(&self, mut previous: Mark, entries: Vec<Entry>) -> (Vec<DatedEntry>, Vec<Mark>) {
         if let Some(entry) = entries.last() {
             *self.last_sent.lock() = (entry.lsn, first_pages_of(entry));
         }
-        let note = |entry: &Entry| {
-            self.note(self.now(), Fact::Sending(previous, entry.clone()));
-            previous = Model::mark_after(previous, entry);
-            previous
+        let note = |entry| {
+            // In this order, no entry is dated before the time at which it is noted as sent.
+            let sent = self.now();
+            let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let unix_ms = self.part.is_dated_by_writers.then_some(wall.as_millis() as u64);
+            let entry = DatedEntry { entry, unix_ms };
+            let fact = Fact::Sending(previous, entry.clone());
+            self.events.lock().push(Event { asked: sent, answered: sent, fact });
+            previous = Model::mark_after(previous, &entry);
+            (entry, previous)
         };
-        entries.iter().map(note).collect()
+        entries.into_iter().map(note).unzip()
     }
 
     /// Makes a request that is answered with marks, and notes how it went.
@@ -138,6 +146,11 @@ impl Subject {
             Retention::Positions { positions, .. } => Some(positions),
             Retention::Seconds(_) => None,
         };
-        TenantRecord { incarnation: self.incarnation, kept_positions, events }
+        TenantRecord {
+            incarnation: self.incarnation,
+            kept_positions,
+            is_dated_by_writers: self.part.is_dated_by_writers,
+            events,
+        }
     }
 }

@@ -54,12 +54,14 @@ pub(super) async fn inject(stage: &Stage, site: &Site, mut rng: Rng, end: &End) 
         let size = rng.i64(31 * DAY_SECONDS..3000 * DAY_SECONDS);
         let skew = if let Way::Ahead = way { size } else { -size };
         stage.injected(format!("clocks: {whose:?} {way:?}"), format!("{skew} s"));
-        stage.record.lock().setting.wrong_clocks.push(stage.start.elapsed()..Duration::MAX);
+        if nodes != [Node::Emulator] {
+            stage.record.lock().setting.wrong_clocks.push(stage.start.elapsed()..Duration::MAX);
+        }
         set(stage, site, &nodes, skew);
         dawdle(&mut rng, LONGEST_FAULT_MS).await;
         set(stage, site, &nodes, 0);
         if let Some(during) = stage.record.lock().setting.wrong_clocks.last_mut() {
-            during.end = stage.start.elapsed();
+            during.end = during.end.min(stage.start.elapsed());
         }
     }
 }

@@ -47,7 +47,7 @@ impl Known {
             match &event.fact {
                 // An entry on top of an invented mark is left out; the mark is the violation.
                 Fact::Sending(previous, entry) if model.knows(*previous) => {
-                    model.extend(*previous, entry);
+                    model.extend_dated(*previous, entry);
                 }
                 _ => {}
             }
@@ -78,7 +78,7 @@ impl Known {
     fn learn(&mut self, Event { answered, fact, .. }: &Event) {
         let raise = |it: &mut Rising<Lsn>, lsn: Lsn| it.0.push((*answered, lsn.max(it.last())));
         match fact {
-            Fact::Sending(_, entry) => raise(&mut self.sent, entry.lsn),
+            Fact::Sending(_, dated) => raise(&mut self.sent, dated.entry.lsn),
             Fact::RaisingHorizon(lsn) => raise(&mut self.horizon_asked, *lsn),
             Fact::Deleting => self.dying.start = self.dying.start.min(*answered),
             Fact::Deleted => self.dying.end = self.dying.end.min(*answered),

@@ -46,7 +46,7 @@ pub(crate) fn judge_tenant(name: &str, tenant: &TenantRecord, setting: &Setting)
             Fact::RaisingHorizon(_) | Fact::Recovered | Fact::Deleting => {}
             Fact::Deleted => case.verdict.count("checked, deletions", 1),
             Fact::Intrusion(outcome) => case.intrusion(outcome),
-            Fact::Dated { moment, born, lsn } => case.dated(*moment, *born, *lsn),
+            Fact::Dated { moment, lsn } => case.dated(*moment, *lsn),
             Fact::Succeeded(next) => case.succession(*next),
             Fact::Route(incarnation, generation, at) => case.route(*incarnation, *generation, *at),
             Fact::Marks(asked, marks) => case.marks(*asked, *marks),
@@ -141,7 +141,7 @@ impl Case<'_> {
                 self.demand(continues(durable, through), Durability, "a flush saved too little");
             }
             Asked::Horizon(lsn) => _ = self.demand(horizon >= lsn, Horizon, "it was not raised"),
-            Asked::Read(..) | Asked::Rewrite | Asked::Other => {}
+            Asked::Read(..) | Asked::Time | Asked::Rewrite | Asked::Other => {}
         }
     }
 
@@ -242,15 +242,17 @@ impl Case<'_> {
         }
     }
 
-    /// A tenant that was created with a wrong clock may have no true stamp to keep the next from being
-    /// too early. What it is sent until the last wrong clock is right again may then be misdated.
-    fn dated(&mut self, moment: Duration, born: Duration, lsn: Lsn) {
-        let (faults, answered) = (&self.setting.wrong_clocks, self.event.answered);
-        let has_true_stamp = faults.first().is_none_or(|first| born < first.start);
-        let last = faults.iter().rfind(|fault| fault.start <= answered).filter(|_| !has_true_stamp);
-        let latest = moment.max(last.map_or(moment, |fault| fault.end));
+    /// The time until which a wrong clock may have dated this tenant's entries, if one may have.
+    fn misdated_until(&self) -> Option<Duration> {
+        let last = self.setting.wrong_clocks.iter().rfind(|it| it.start <= self.event.answered);
+        last.filter(|_| !self.tenant.is_dated_by_writers).map(|fault| fault.end)
+    }
+
+    fn dated(&mut self, moment: Duration, lsn: Lsn) {
+        let latest = moment.max(self.misdated_until().unwrap_or_default());
+        let is_since = |it: &Range<_>| it.end > moment && it.start <= self.event.answered;
         self.verdict.count("checked, positions found by time", 1);
-        if has_true_stamp && faults.iter().any(|it| it.end > moment && it.start <= answered) {
+        if self.tenant.is_dated_by_writers && self.setting.wrong_clocks.iter().any(is_since) {
             self.verdict.count("reached, times from before a wrong clock", 1);
         }
         self.demand(
@@ -295,6 +297,8 @@ impl Case<'_> {
             (Asked::Append(..) | Asked::Flush(_), ErrorCode::Conflict) => {}
             // The position was lost since it was seen, or a replaced owner never had it.
             (Asked::Horizon(_), ErrorCode::Invalid) => {}
+            // Its entries are out of order.
+            (Asked::Time, ErrorCode::Conflict) if self.misdated_until().is_some() => {}
             (_, ErrorCode::NoSuchTenant) if event.answered > known.dying.start => {}
             (_, code) => {
                 self.demand(code.is_retryable(), Promise::RetryableRefusals, "refused for good");

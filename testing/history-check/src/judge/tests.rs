@@ -1,6 +1,6 @@
 //! The judge passes an honest record, and catches each way of doctoring it.
 
-use tidewell_types::{Change, Digest, Entry, Mark};
+use tidewell_types::{Change, DatedEntry, Digest, Entry, Mark};
 
 use super::*;
 use crate::model::Model;
@@ -76,7 +76,7 @@ impl Story {
     fn send(&mut self, previous: Mark, lsn: u64, value: u64) -> Mark {
         let entry =
             Entry { lsn: Lsn(lsn), changes: vec![(PAGE, Change::Add { offset: 0, value })] };
-        self.add(Fact::Sending(previous, entry.clone()));
+        self.add(Fact::Sending(previous, DatedEntry { entry: entry.clone(), unix_ms: None }));
         self.model.extend(previous, &entry)
     }
 
@@ -103,7 +103,12 @@ impl Story {
 
     fn bare_record(self) -> Record {
         let Story { events, setting, .. } = self;
-        let tenant = TenantRecord { incarnation: Incarnation(1), kept_positions: None, events };
+        let tenant = TenantRecord {
+            incarnation: Incarnation(1),
+            kept_positions: None,
+            is_dated_by_writers: true,
+            events,
+        };
         Record { tenants: [("shop".into(), tenant)].into(), setting, ..Record::default() }
     }
 }
@@ -140,8 +145,7 @@ fn bytes_of_another_position_or_history_are_caught() {
 
 #[test]
 fn a_position_from_after_the_time_asked_is_caught_even_with_wrong_clocks() {
-    let found =
-        |lsn| Fact::Dated { moment: Duration::from_secs(3), born: Duration::ZERO, lsn: Lsn(lsn) };
+    let found = |lsn| Fact::Dated { moment: Duration::from_secs(3), lsn: Lsn(lsn) };
     let mut story = Story::honest();
     story.add(found(10));
     assert!(judge(&story.record()).violations.is_empty());
@@ -149,6 +153,19 @@ fn a_position_from_after_the_time_asked_is_caught_even_with_wrong_clocks() {
         it.setting.wrong_clocks.push(Duration::from_secs(1)..it.now());
         it.add(found(20));
     });
+}
+
+#[test]
+fn only_a_wrong_clock_that_dated_entries_excuses_the_refusal_of_a_time() {
+    let passes = |is_dated_by_writers, has_wrong_clock: bool| {
+        let mut story = Story::honest();
+        story.setting.wrong_clocks.extend(has_wrong_clock.then_some(Duration::ZERO..story.now()));
+        story.refuse(Asked::Time, ErrorCode::Conflict);
+        let mut record = story.record();
+        record.tenants.values_mut().for_each(|it| it.is_dated_by_writers = is_dated_by_writers);
+        judge(&record).violations.is_empty()
+    };
+    assert!(passes(false, true) && !passes(false, false) && !passes(true, true));
 }
 
 #[test]

@@ -30,9 +30,7 @@ const FAULTS: &[(&str, Fault)] = &[
     ("server: terminated", |_, cluster| cluster.node(cluster.plan.any_server()).shutdown.cancel()),
     ("server: paused", |it, cluster| it.pause(cluster.plan.any_server(), cluster, true)),
     ("server: suspended with its clock", |it, cluster| {
-        // A lease is measured on that clock, and so is the time that a listing takes.
-        store::with(|store| store.contents.are_listings_atomic = true);
-        model::excuse_replaced_owners();
+        model::clocks::suspended();
         it.pause(cluster.plan.any_server(), cluster, false)
     }),
     ("server: killed as it sends a request", |it, cluster| it.trap(cluster, Spring::Kill)),

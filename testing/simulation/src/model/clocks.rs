@@ -15,6 +15,18 @@ thread_local! {
     /// The most that any server's wall clock has been wrong by in this run, each way.
     static MOST_BEHIND_MS: Cell<u64> = const { Cell::new(0) };
     static MOST_AHEAD_MS: Cell<u64> = const { Cell::new(0) };
+    static WAS_SUSPENDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Notes that a server's monotonic clock has stood still, which the protocol assumes that none does.
+/// Leases are measured on that clock, and so is the time that a listing takes (rule 2).
+pub fn suspended() {
+    WAS_SUSPENDED.set(true);
+    super::excuse_replaced_owners();
+}
+
+pub fn was_suspended() -> bool {
+    WAS_SUSPENDED.get()
 }
 
 /// Notes that a server's wall clock is now so many seconds ahead.

@@ -194,7 +194,9 @@ impl Name {
     ) {
         count("done: routes checked");
         if route.generation < answered {
-            demand!(unconfirmed, "Routes", "{route:?} was confirmed after {answered} had answered");
+            // A new leader takes a running lease for a check (S2).
+            let is_excused = unconfirmed || clocks::was_suspended();
+            demand!(is_excused, "Routes", "{route:?} was confirmed after {answered} had answered");
             count("reached: an unconfirmed route named a replaced owner");
         }
         if self.announced.as_ref().is_none_or(|it| it.generation <= route.generation) {

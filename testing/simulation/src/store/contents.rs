@@ -35,8 +35,6 @@ pub struct Contents {
     pub clock_skew: i64,
     /// How long a superseded index must be kept (rule 9).
     pub index_deletion_delay: u64,
-    /// Set once a monotonic clock has stood still, since rule 2 cannot then bound a listing's time.
-    pub are_listings_atomic: bool,
     pub revocations_written: u64,
     uploads_begun: u64,
     sequences: BTreeMap<String, IndexSequence>,
@@ -162,7 +160,7 @@ impl Contents {
         most: usize,
         sent_at: Option<u64>,
     ) -> (Vec<Listed>, bool) {
-        let sent_at = sent_at.filter(|_| !self.are_listings_atomic).unwrap_or(u64::MAX);
+        let sent_at = sent_at.filter(|_| !model::clocks::was_suspended()).unwrap_or(u64::MAX);
         let listed = |(key, object): (&String, &Object)| {
             if object.created_at > sent_at {
                 count("fault: store: a listing missed a new key");

@@ -454,10 +454,8 @@ impl Tenant {
             self.state = Serving { incarnation };
             return;
         }
-        // An index that has outlived its grace has been kept by the server's clock (R4).
         let now_ms = context.unix_ms;
-        let expiries = after.retired.iter().map(|it| it.expires_unix_ms);
-        let expiries = expiries.map(|at| if at > now_ms { at } else { now_ms + HOUR_MS });
+        let expiries = after.retired.iter().map(|it| next_expiry_ms(it.expires_unix_ms, now_ms));
         let weekly = after.has_borrowers.then_some(now_ms + BORROWED_PURGE_PERIOD_MS);
         let next_purge_unix_ms = expiries.chain(weekly).min();
         let tombstone = Tombstone { retired: after.retired.clone(), next_purge_unix_ms };
@@ -489,6 +487,15 @@ impl Tenant {
         } else if (context.first_server)().is_some() {
             self.attach_anywhere(Goal::Settle, true, context);
         }
+    }
+}
+
+/// When to try to expire a retired index. One that is overdue has been carried over by a deletion,
+/// or kept by the server's clock (R4). Each try leaves an attach index, so the pauses grow.
+fn next_expiry_ms(expires_ms: u64, now_ms: u64) -> u64 {
+    match now_ms.checked_sub(expires_ms) {
+        None => expires_ms,
+        Some(overdue_ms) => now_ms + overdue_ms.saturating_mul(4).clamp(5000, HOUR_MS),
     }
 }
 
