@@ -8,6 +8,11 @@ pub enum Failure {
     Locked,
     #[error("another connection has written since this transaction began")]
     Overtaken,
+    #[error(
+        "under locking_mode=EXCLUSIVE, SQLite kept a snapshot that is no longer the newest; \
+         the mode is now NORMAL, so run the statement again"
+    )]
+    KeptSnapshot,
     #[error("a transaction may change at most {0} pages")]
     TooLarge(usize),
     #[error("the tenant holds something other than a database")]
@@ -43,8 +48,19 @@ pub enum Failure {
     Doomed,
     #[error("the extension has a bug, and panicked; open the database again")]
     Panicked,
+    #[error("{0}; if the tenant has been restored or created anew, open the database again")]
+    Gone(Error),
     #[error(transparent)]
-    Cluster(#[from] Error),
+    Cluster(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        match error.code {
+            ErrorCode::NoSuchTenant => Failure::Gone(error),
+            _ => Failure::Cluster(error),
+        }
+    }
 }
 
 impl Failure {

@@ -177,20 +177,20 @@ async fn commit_amid_a_crash(hold: Hold) -> (Rig, Result<String, String>) {
 
 #[tokio::test]
 async fn a_commit_that_was_saved_unheard_is_confirmed_and_never_called_busy() {
-    let (rig, outcome) = commit_amid_a_crash(Hold::after(Method::Put, "indexes/")).await;
+    let (rig, outcome) = commit_amid_a_crash(Hold::after(Method::Put, "index/")).await;
     assert_eq!(outcome, Ok(String::new()));
     assert_saved(&rig, "ann bo cy").await;
 }
 
 #[tokio::test]
 async fn a_commit_that_was_displaced_unsaved_is_busy() {
-    let (rig, outcome) = commit_amid_a_crash(Hold::before(Method::Put, "objects/")).await;
+    let (rig, outcome) = commit_amid_a_crash(Hold::before(Method::Put, "index/")).await;
     assert!(outcome.unwrap_err().contains(BUSY));
     assert_saved(&rig, "ann cy").await;
 }
 
 #[tokio::test]
-async fn a_reader_notices_commits_that_leave_the_change_counter_alone() {
+async fn a_reader_notices_each_commit_of_a_writer_that_asked_for_exclusive_mode() {
     let (rig, mut first) = start().await;
     let mut reader = rig.open("inn").await;
     first.ok("PRAGMA locking_mode=EXCLUSIVE;").await;
