@@ -122,7 +122,8 @@ impl Model {
         match order.change {
             Change::Delete { grace_ms: None } => head.retired.clear(),
             Change::Undelete { index } => head.retired.retain(|it| it.index != index),
-            _ => head.retired.retain(|it| it.expires_unix_ms > order.unix_ms),
+            Change::Release => head.retired.retain(|it| it.expires_unix_ms > order.unix_ms),
+            _ => {}
         }
         let index = head.receipt.number;
         let retire = |grace_ms| RetiredIndex { index, expires_unix_ms: order.unix_ms + grace_ms };

@@ -199,3 +199,17 @@ fn a_creation_that_a_restart_interrupted_keeps_its_server_if_it_had_landed() {
     world.wait(SILENCE);
     assert_eq!(world.attach(&a()).run.server, ServerId(1));
 }
+
+#[test]
+fn a_grace_that_ended_just_before_the_next_deletion_is_purged_within_seconds() {
+    let mut world = World::with_a(1);
+    world.request(DELETE);
+    world.converge(&a());
+    world.placement.create(&a(), &CreateTenant::default(), world.now).unwrap();
+    world.converge(&a());
+    world.wait(TIMING.grace);
+    world.request(DELETE);
+    assert_eq!(world.steps(), ["stop", "attach", "commit", "purge"]);
+    let purge_unix_ms = world.records().tenants[0].1.next_purge_unix_ms.unwrap();
+    assert!(purge_unix_ms < world.placement.unix_ms() + 60_000);
+}
