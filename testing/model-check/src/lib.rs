@@ -7,3 +7,4 @@
 pub mod ancestry;
 pub mod index;
 pub mod race;
+pub mod renumbering;

@@ -3,3 +3,4 @@
 mod ancestry;
 mod index;
 mod race;
+mod renumbering;
