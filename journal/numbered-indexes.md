@@ -63,10 +63,10 @@ by at most seven requests.
   deleted tenant's data for ever. The flag is set only if the last readable head had borrowers.
   Branching must change that.
 - **An attachment that has ended deletes no more indexes.** A restore copies its layers to new keys,
-  but after a rollback it uses the lost index numbers again. The former owner's queue of deletions,
-  which is two minutes long, would have removed the restored head. Jumping above the lost numbers
-  was rejected, because two attaches that jump to different numbers would not fence each other. An
-  owner that is paused throughout can still send such a deletion, and receipts then show the loss.
+  but after a rollback it at first used the lost index numbers again. The former owner's queue of deletions,
+  which is two minutes long, would have removed the restored head. A forced change now also
+  [skips the lost numbers](backup-and-restore.md#the-lost-numbers), so this only protects the source
+  of such a restore.
 - **A purge deletes as it lists.** As a plain sweep it listed everything first, so a large purge
   that was always cut short would never have advanced. An old test demanded progress. A tombstone
   without retired indexes keeps no object, so it needs no complete listing.

@@ -5,8 +5,8 @@ mod leader_lock;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tidewell_index::{
-    Label, LabelError, Store, StoreOptions, UpgradeReport, Upgraded, adopt_label, init_label,
-    read_label, upgrade,
+    Label, LabelError, Store, StoreOptions, UpgradeReport, Upgraded, adopt, init_label, read_label,
+    upgrade,
 };
 
 use self::leader_lock::LeaderLock;
@@ -23,7 +23,7 @@ pub struct Args {
     /// Convert a bucket of an earlier version, once every role has stopped; it cannot be undone
     #[arg(long, conflicts_with = "adopt")]
     upgrade: bool,
-    /// Give a copied or abandoned bucket a new cluster id; no cluster may be running on it
+    /// Give a backup, a copy or an abandoned bucket a new cluster id; no cluster may be running on it
     #[arg(long)]
     adopt: bool,
     // The server's flag of this name says what it gains, and why it is off.
@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
     let answer = match found {
         Err(error @ LabelError::Unavailable(_)) => return Err(error.into()),
         _ if args.adopt => {
-            let adopt = async { Ok(adopt_label(&store, url, name).await?) };
+            let adopt = async { Ok(adopt(&store, url, name).await?) };
             Answer { label: args.lock.hold_during(adopt).await?, is_new: true, upgraded: None }
         }
         // A mistyped prefix must not pass for an upgraded bucket that has no tenants.

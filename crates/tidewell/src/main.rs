@@ -4,6 +4,7 @@
 
 mod advice;
 mod allocator;
+mod backup;
 mod bench;
 mod bucket_args;
 mod credentials;
@@ -54,6 +55,8 @@ enum Command {
     Inspect(inspect::Args),
     /// Audits a bucket: missing or damaged objects, and orphans
     Scrub(scrub::Args),
+    /// Copies a running cluster's bucket, or brings an earlier copy up to date
+    Backup(backup::Args),
     /// Makes a bucket a new cluster's, or upgrades or adopts it, and prints the cluster's id
     Init(init::Args),
     /// Lists and changes the endpoints through which servers may reach the bucket
@@ -105,6 +108,7 @@ fn execute(command: Command) -> Result<()> {
         Command::Bench(args) => bench::run(args),
         Command::Inspect(args) => block_on(inspect::run(args)),
         Command::Scrub(args) => block_on(scrub::run(args)),
+        Command::Backup(args) => block_on(backup::run(args)),
         Command::Init(args) => block_on(init::run(args)),
         Command::Endpoint(args) => block_on(endpoint::run(args)),
         Command::Token(args) => token::run(args),

@@ -2,7 +2,7 @@
 
 pub mod append;
 mod confirm;
-mod connect;
+pub mod connect;
 pub mod get;
 pub mod node;
 pub mod status;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tidewell_index::{
-    LabelError, ScrubOptions, ScrubReport, Store, StoreOptions, read_label, scrub,
+    LabelError, ScrubOptions, ScrubReport, Store, StoreOptions, read_label, scrub, scrub_backup,
 };
 use tidewell_types::TenantName;
 
@@ -36,10 +36,16 @@ pub async fn run(Args { store, deep, tenant, format }: Args) -> Result<()> {
         bar.set_length(total as u64);
         bar.set_position(done as u64);
     };
-    let report = scrub(&bucket, &ScrubOptions { deep, tenant }, progress).await;
-    let report = report.with_context(|| format!("cannot list {store}"))?;
-    let is_unused = report == ScrubReport::default()
-        && matches!(read_label(&bucket, &store).await, Err(LabelError::Empty { .. }));
+    let options = ScrubOptions { deep, tenant };
+    let label = read_label(&bucket, &store).await;
+    let cannot_list = || format!("cannot list {store}");
+    let report = match &label {
+        Ok(label) if label.is_backup => scrub_backup(&bucket, &store, &options, progress).await?,
+        Err(LabelError::Unavailable(error)) => return Err(error.clone()).with_context(cannot_list),
+        _ => scrub(&bucket, &options, progress).await.with_context(cannot_list)?,
+    };
+    let is_unused =
+        report == ScrubReport::default() && matches!(label, Err(LabelError::Empty { .. }));
     ensure!(!is_unused, "no cluster has used {store}; check the bucket and the prefix");
 
     // Whether anyone reads the report to its end must not change the verdict.

@@ -16,8 +16,9 @@ use utoipa::{IntoParams, ToSchema};
 use crate::http::{
     AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, DeletedTenant, ErrorBody,
     Explanation, Flush, LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore,
-    MarkBeforeQuery, Migrate, NameVersion, PageQuery, Precondition, RaiseHorizon, Removed, Restore,
-    Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, Undelete, VersionQuery,
+    MarkBeforeQuery, Migrate, NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon,
+    Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
+    Undelete, VersionQuery,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -102,6 +103,10 @@ fn history(api: &mut Api) {
         .answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/sweep", "sweep", "Deletes objects that nothing can reach")
         .answers::<TenantState>();
+    api.add(Post, "/v1/tenants/{tenant}/pin", "pin", "Keeps its present layers for a day")
+        .answers::<PinnedIndex>();
+    api.add(Post, "/v1/tenants/{tenant}/unpin", "unpin", "Ends a pin early")
+        .takes::<PinnedIndex>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}/layers", "layers", "Its layers, oldest first")
         .query::<LayersQuery>().lists::<LayerInfo>();
     api.add(Get, "/v1/tenants/{tenant}/layers/deleting", "deleting", "Layers that await deletion")

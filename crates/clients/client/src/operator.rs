@@ -8,7 +8,7 @@ use std::sync::Arc;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
-    Explanation, LayerInfo, LsnAt, MarkBefore, RaiseHorizon, TenantState,
+    Explanation, LayerInfo, LsnAt, MarkBefore, PinnedIndex, RaiseHorizon, TenantState,
 };
 use tidewell_types::{
     Error, ErrorCode, Generation, Lsn, Mark, PageNo, TenantSettings, end_of_second_ms,
@@ -67,6 +67,20 @@ impl Tenant {
     /// Deletes the tenant's objects that nothing can reach any more.
     pub async fn sweep(&self) -> Result<TenantState, Error> {
         self.ask_for_state(self.call(Method::POST, "/sweep")).await
+    }
+
+    /// Has the bucket keep the tenant's present index and layers for a day, so that a backup can
+    /// copy them. It returns the number of that index. Only the newest eight pins are kept.
+    pub async fn pin(&self) -> Result<u64, Error> {
+        let PinnedIndex { index } =
+            self.ask_owner(self.call(Method::POST, "/pin"), |_| None).await?;
+        Ok(index)
+    }
+
+    /// Ends a pin early. One that has ended already is no error.
+    pub async fn unpin(&self, index: u64) -> Result<TenantState, Error> {
+        self.ask_for_state(self.call(Method::POST, "/unpin").with_body(&PinnedIndex { index }))
+            .await
     }
 
     /// The tenant's layers.

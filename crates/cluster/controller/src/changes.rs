@@ -3,9 +3,9 @@
 //! An attach drops the log that is not durable, so a request is first checked against a mere read
 //! of the head. Only one that passes becomes a job, which checks it again after its attach.
 
-use tidewell_protocol::control::Obstacle;
+use tidewell_protocol::control::{CheckRestore, Obstacle};
 use tidewell_types::{Error, TenantName};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::lifecycle::Lifecycle;
 use crate::lookup::{Reading, is_vacant};
@@ -44,8 +44,10 @@ impl Lifecycle {
             if let Some(decision) = earlier.await? {
                 break decision;
             }
-            let reading = self.read_head(name, deadline).await?;
-            let decision = self.ledger.with(|it| self.decide(it, name, request, named, reading));
+            let (reading, source) = tokio::join!(biased; self.read_head(name, deadline), self.check_source(name, request));
+            let reading = reading?;
+            let decision =
+                self.ledger.with(|it| self.decide(it, name, request, named, reading, source));
             if let Some(decision) = decision.await?? {
                 break decision;
             }
@@ -54,6 +56,16 @@ impl Lifecycle {
             Decision::WaitFor(job) => Changed::Done(self.wait_for_job(name, job, deadline).await??),
             Decision::MustName(expected) => Changed::MustName(expected),
         })
+    }
+
+    /// Has a server look at the source of a restore. Any other request passes.
+    async fn check_source(&self, name: &TenantName, request: &Request) -> Result<(), Error> {
+        let Request::Restore { source, .. } = request else { return Ok(()) };
+        let run = self.ledger.without_waiting(|it| it.roster().errand_run(0, Instant::now()))??;
+        let check = CheckRestore { tenant: name.clone(), source: source.clone() };
+        let checking = self.while_in_touch(&run, self.servers.check_restore(&run, &check));
+        // A very large source takes longer to list. The restore itself then finds any fault.
+        timeout(self.timing.operation / 2, checking).await.unwrap_or(Ok(()))
     }
 
     /// What a change must name now.
@@ -66,7 +78,7 @@ impl Lifecycle {
         }
     }
 
-    /// Begins the job if `reading` allows it. `None` if the name has to settle first.
+    /// Begins the job if `reading` and `source` allow it. `None` if the name has to settle first.
     fn decide(
         &self,
         placement: &mut Placement,
@@ -74,6 +86,7 @@ impl Lifecycle {
         request: &Request,
         named: Option<&Expected>,
         reading: Reading,
+        source: Result<(), Error>,
     ) -> Result<Option<Decision>, Error> {
         if let Some(earlier) = earlier_job(placement, name, request, named, reading.is_ok()) {
             return Ok(Some(earlier));
@@ -106,6 +119,7 @@ impl Lifecycle {
         if named != Some(&present) {
             return Ok(Some(Decision::MustName(present)));
         }
+        source?;
         let job = placement.begin_job(name, request.clone(), present, Instant::now())?;
         Ok(Some(Decision::WaitFor(job)))
     }

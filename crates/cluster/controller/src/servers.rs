@@ -10,10 +10,10 @@ use serde::de::DeserializeOwned;
 use tidewell_auth::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
-    ATTACH_PATH, Attach, BOOT_HEADER, COMMIT_PATH, Commit, DETACH_PATH, Detach, HAND_OVER_PATH,
-    HandOver, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH, Obstacle, Outcome, PROBE_PATH,
-    PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
-    STOP_PATH, Stop, WARM_PATH, WRITE_REVOCATION_PATH, Warm,
+    ATTACH_PATH, Attach, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, CheckRestore, Commit,
+    DETACH_PATH, Detach, HAND_OVER_PATH, HandOver, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH,
+    Obstacle, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge,
+    REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, Stop, WARM_PATH, WRITE_REVOCATION_PATH, Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
@@ -100,6 +100,15 @@ impl Servers {
             Outcome::Read(head) => Ok(Ok(head)),
             Outcome::Blocked(obstacle) => Ok(Err(obstacle)),
             other => Err(Error::unavailable(format!("server {} answered {other:?}", run.server))),
+        }
+    }
+
+    /// The error is the server's verdict on the source, or else `unavailable`.
+    pub(crate) async fn check_restore(&self, run: &Run, check: &CheckRestore) -> Result<(), Error> {
+        let request = self.post_to(run, CHECK_RESTORE_PATH).json(check).timeout(LISTING_LIMIT);
+        match self.send(run.server, request).await.map_err(Error::unavailable)? {
+            Some(Outcome::Refused { code, message }) => Err(Error { code, message }),
+            _ => Ok(()),
         }
     }
 

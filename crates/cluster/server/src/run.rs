@@ -164,6 +164,7 @@ fn this_machine(
             Duration::new(seconds, now.subsec_nanos())
         });
     }
+    options.copy_memory_bytes = (config.memory_bytes() / 8).min(1 << 30) as u32;
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     options.accept_unverified_uploads = config.accept_unverified_uploads;
     if let Some(delay_ms) = config.index_deletion_delay_ms {

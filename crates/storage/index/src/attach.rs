@@ -97,7 +97,8 @@ pub async fn attach(
         let mut root = Box::new(Box::pin(read_base(indexes, generation, options)).await?);
         let memory = reserve(options.budget, root.memory_bytes())?;
         let map = Box::pin(load_early(indexes, &root, options)).await?;
-        let replaced_released = root.header.is_released;
+        // After a loss an owner may still be answering, whatever an older index says.
+        let replaced_released = root.header.is_released && options.force.is_none();
         root.header = root.header.attached(generation, Nonce(store.nonce()));
         let now = Tenure::begin(&root.header.timeline).now(store);
         let durable = root.header.durable().lsn;
@@ -111,13 +112,11 @@ pub async fn attach(
         if number == 1 {
             indexes.create_name_key().await;
         }
-        let Creation::Stored(version) = indexes.create(&root.header, &root.encode().into()).await
-        else {
-            continue;
+        let confirmed = match options.force {
+            None => create_attach_index(indexes, &root).await,
+            Some(_) => Box::pin(create_forced_indexes(indexes, &mut root)).await,
         };
-        // The number may have been used and deleted long ago, so only a listing shows who won.
-        let head = store.retry_forever(|| indexes.list_head()).await;
-        if head.is_some_and(|(head, _)| head == number) {
+        if let Some(version) = confirmed {
             return Ok(Attached {
                 store: store.clone(),
                 root,
@@ -131,6 +130,26 @@ pub async fn attach(
     Err(AttachError::Contended)
 }
 
+/// Returns the ETag of the new index, if that has become the head.
+async fn create_attach_index(indexes: Indexes<'_>, root: &Root) -> Option<Version> {
+    let Creation::Stored(version) = indexes.create(&root.header, &root.encode().into()).await
+    else {
+        return None;
+    };
+    // The number may have been used and deleted long ago, so only a listing shows who won.
+    let (head, _) = indexes.store.retry_forever(|| indexes.list_head()).await?;
+    (head == root.header.number).then_some(version)
+}
+
+/// Creates the two damaged attach indexes of rule 15. The first wins the name from every rival, but
+/// a late DELETE of the lost history may remove it. The second is beyond that history's numbers.
+async fn create_forced_indexes(indexes: Indexes<'_>, root: &mut Root) -> Option<Version> {
+    root.header.state = IndexState::Damaged;
+    create_attach_index(indexes, root).await?;
+    root.header = root.header.attached(root.header.generation, Nonce(indexes.store.nonce()));
+    create_attach_index(indexes, root).await
+}
+
 /// Reads the head, and returns the root that the attach index is to be made from.
 async fn read_base(
     indexes: Indexes<'_>,
@@ -140,7 +159,7 @@ async fn read_base(
     let Indexes { store, tenant, .. } = indexes;
     let examined = store.retry_forever(|| indexes.examine(options.receipts)).await;
     admit(&examined, options.force)?;
-    let mut root = match examined.head {
+    let root = match examined.head {
         Some(Head { root: Ok(root), .. }) => root,
         Some(Head { number, .. }) => {
             Root::empty(Header { number, ..Header::unused(tenant.clone()) })
@@ -150,9 +169,6 @@ async fn read_base(
     let mut stored = root.header.generation;
     if options.force.is_some() {
         stored = stored.max(highest_lost_generation(indexes, options.receipts, generation).await);
-        // An owner of the lost indexes may still be answering, whatever an older index says.
-        root.header.is_released = false;
-        root.header.state = IndexState::Damaged;
     }
     if stored >= generation {
         return Err(AttachError::Superseded { stored });

@@ -12,7 +12,7 @@ use tidewell_types::{Error, Generation, Incarnation, IndexState, TenantSettings}
 use crate::attach::{AttachError, Attached, reserve};
 use crate::clock::Tenure;
 use crate::commit::{CommitError, Committer, encode_checked, settle};
-use crate::errors::{Corruption, MARKED_DAMAGED};
+use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
 use crate::index::{
     Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, RetiredFor, Timeline,
     TooManyRetired,
@@ -89,6 +89,16 @@ impl From<AttachError> for ChangeError {
     }
 }
 
+impl From<IndexError> for ChangeError {
+    fn from(error: IndexError) -> ChangeError {
+        match error {
+            IndexError::Corrupt(corruption) => corruption.into(),
+            IndexError::Unavailable(error) => ChangeError::Unavailable(error),
+            other => other.refusal().into(),
+        }
+    }
+}
+
 impl From<CommitError> for ChangeError {
     fn from(error: CommitError) -> ChangeError {
         match error {
@@ -114,15 +124,13 @@ impl TenantChange {
             {
                 Err(Error::conflict(TooManyRetired))
             }
-            (Self::Restore { index, .. }, _) if !describes_a_tenant(index.header()) => {
-                Err(Error::invalid(format!("{} has no tenant to restore", index.header().key())))
-            }
+            (Self::Restore { index, .. }, _) => check_has_tenant(index.header()),
             (Self::Undelete(wanted), IndexState::Tombstone)
                 if header.undeletable(*wanted).is_none() =>
             {
                 Err(nothing_to_undelete(header))
             }
-            (Self::Delete { .. } | Self::Restore { .. }, _) | (_, IndexState::Tombstone) => Ok(()),
+            (Self::Delete { .. }, _) | (_, IndexState::Tombstone) => Ok(()),
             (_, IndexState::Damaged) => {
                 Err(Corruption { key: header.key(), why: MARKED_DAMAGED }.refusal())
             }
@@ -131,10 +139,18 @@ impl TenantChange {
     }
 }
 
-/// A damaged index keeps the strata of the head that it replaced, if that could be read.
-fn describes_a_tenant(header: &Header) -> bool {
-    header.state == IndexState::Live
-        || header.state == IndexState::Damaged && header.durable().lsn.0 > 0
+/// Fails unless the index can be the source of a restore.
+pub(crate) fn check_has_tenant(header: &Header) -> Result<(), Error> {
+    match header.state {
+        IndexState::Live => Ok(()),
+        // It keeps the strata of the head that it replaced, if that could be read.
+        IndexState::Damaged if header.durable().lsn.0 > 0 => Ok(()),
+        _ => Err(Error::invalid(format!(
+            "index {} of {} has no tenant to restore; name another source, or undelete or delete it",
+            header.number,
+            header.tenant()
+        ))),
+    }
 }
 
 fn nothing_to_undelete(header: &Header) -> Error {
@@ -206,6 +222,8 @@ impl Attached {
         if state != IndexState::Tombstone {
             next.incarnation = Incarnation(previous.generation.0);
         }
+        // A pin that outlasted the grace would otherwise pass for the deleted tenant.
+        next.retired.retain(|retired| retired.reason != RetiredFor::Backup);
         if previous.state == IndexState::Damaged {
             next.void_below = previous.generation;
             // The generation is a time, so this is above any version that was lost.

@@ -43,8 +43,11 @@ pub struct Edit {
     pub horizon: Option<Lsn>,
     /// New settings. Even the same settings raise the version.
     pub settings: Option<TenantSettings>,
-    /// Retires the index that this commit follows for so long, so that a backup can copy it.
+    /// Retires the index that this commit follows for so long, so that a backup can copy it. Such a
+    /// *pin* replaces the oldest if there are eight already.
     pub retire_for: Option<Duration>,
+    /// Ends the pin of the index with this number.
+    pub unpin: Option<u64>,
     /// The leader's time, in Unix seconds. Retired indexes expire if their time is over by this, by
     /// the server's clock and by the store's. The next sweep deletes what only they named.
     pub expire_by_seconds: Option<u64>,
@@ -198,6 +201,7 @@ impl Committer {
             horizon: edit.horizon,
             settings: edit.settings,
             retire_for: edit.retire_for,
+            unpin: edit.unpin,
             expire_by_seconds: edit.expire_by_seconds,
             now: self.tenure.now(&self.store),
         };

@@ -6,7 +6,7 @@
 //!
 //! An index object waits for another two minutes, by rule 9. The old indexes of all tenants are then
 //! deleted together, a thousand to a request. Those of an attachment that has ended meanwhile are left
-//! to its successor's sweep: if a rollback ended it, a forced restore will use their numbers again.
+//! to its successor's sweep: if a rollback ended it, a forced restore may need them.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};

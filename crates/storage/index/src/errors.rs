@@ -5,6 +5,8 @@ use tidewell_types::{Error, Generation, Malformed, TenantName};
 use crate::store::{Found, ReadError, Version};
 
 pub(crate) const MISSING: Malformed = Malformed("it is missing from the store");
+pub(crate) const WRONG_CHECKSUM: Malformed =
+    Malformed("it does not have the checksum that its index gives");
 pub(crate) const NEEDS_UPGRADE: Malformed =
     Malformed("it was written by an earlier version of Tidewell; run `tidewell init --upgrade`");
 pub(crate) const ROLLED_BACK: Malformed = Malformed(
@@ -71,4 +73,15 @@ pub enum IndexError {
     /// The store gave no answer.
     #[error(transparent)]
     Unavailable(#[from] ReadError),
+}
+
+impl IndexError {
+    /// What a client or the controller is told.
+    pub fn refusal(&self) -> Error {
+        match self {
+            IndexError::Corrupt(corruption) => corruption.refusal(),
+            IndexError::Unavailable(_) => Error::unavailable(self),
+            IndexError::Missing(_) | IndexError::Deleted { .. } => Error::no_such_tenant(self),
+        }
+    }
 }

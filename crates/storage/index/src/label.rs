@@ -12,14 +12,14 @@ use tidewell_types::{ClusterId, Malformed};
 
 pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
 pub use self::error::LabelError;
-use self::format::Fields;
+pub(crate) use self::format::Fields;
 use crate::keys;
 use crate::store::{
     Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
 };
 
 /// What the key of every label starts with.
-const LABELS: &str = "label/";
+pub(crate) const LABELS: &str = "label/";
 /// The one label of a bucket in the old format.
 const OLD_LABEL: &str = "cluster";
 const MOST_BYTES: u64 = 1 << 20;
@@ -37,6 +37,9 @@ pub struct Label {
     pub name: Option<String>,
     /// The endpoints that are known to lead to this bucket, and not to a replica of it.
     pub endpoints: Vec<String>,
+    /// Whether the bucket is a backup of that cluster and URL, on which no server may run.
+    #[serde(skip)]
+    pub is_backup: bool,
 }
 
 /// What a process has been told about its cluster.
@@ -58,11 +61,15 @@ impl Label {
             url: normal_url(url).to_owned(),
             name: name.map(str::to_owned),
             endpoints: store.endpoint().into_iter().map(str::to_owned).collect(),
+            is_backup: false,
         }
     }
 
-    /// Fails if the label was written for another bucket than `url`, which is then a copy.
+    /// Fails if the label was written for another bucket than `url`, as in a copy or a backup.
     pub fn check_url(&self, url: &str) -> Result<(), LabelError> {
+        if self.is_backup {
+            return Err(LabelError::Backup { url: url.to_owned(), original: self.url.clone() });
+        }
         if self.url == normal_url(url) {
             return Ok(());
         }
@@ -170,6 +177,16 @@ pub async fn adopt_label(
     revise(store, |_| Ok(new.clone())).await
 }
 
+/// Labels an unlabelled bucket as a backup of the cluster `source`, and returns the label in force.
+pub(crate) async fn label_as_backup(
+    store: &Store,
+    url: &str,
+    source: &Label,
+) -> Result<Label, LabelError> {
+    let new = Label { is_backup: true, endpoints: Vec::new(), ..source.clone() };
+    revise(store, |newest| newest.map_or_else(|| Ok(new.clone()), |it| it.into_label(url))).await
+}
+
 /// The name in the label of the old format, if there is such a label and it can be read.
 pub(crate) async fn read_old_cluster_name(store: &Store) -> Result<Option<String>, ReadError> {
     let decode = |body: &[u8]| Ok(Fields::verify(body)?.values("name").next().map(str::to_owned));
@@ -235,7 +252,7 @@ async fn revise(
 }
 
 /// Writes an object if its key is free. False means that the store found the key taken.
-async fn create(store: &Store, key: &str, payload: Payload) -> Result<bool, LabelError> {
+pub(crate) async fn create(store: &Store, key: &str, payload: Payload) -> Result<bool, LabelError> {
     let put = || store.bucket().put(key, payload.clone(), Condition::Absent);
     match store.send(request(Operation::Put, key), put).await {
         Ok(_) => Ok(true),
@@ -260,7 +277,7 @@ async fn why_unlabelled(store: &Store, url: &str) -> Result<LabelError, ReadErro
 }
 
 /// The number is inverted, so that a listing shows the newest label first.
-fn key_of(number: u64) -> String {
+pub(crate) fn key_of(number: u64) -> String {
     format!("{LABELS}{:016x}", u64::MAX - number)
 }
 
@@ -273,6 +290,6 @@ fn normal_url(url: &str) -> &str {
     url.trim_end_matches('/')
 }
 
-fn request(operation: Operation, key: &str) -> Request<'_> {
+pub(crate) fn request(operation: Operation, key: &str) -> Request<'_> {
     Request { operation, lane: Lane::Index, tenant: None, key, bytes: 1024, tries: Tries::Many }
 }

@@ -15,6 +15,7 @@
 
 mod ancestry;
 mod attach;
+mod backup;
 mod change;
 mod clock;
 mod commit;
@@ -25,6 +26,7 @@ mod heat;
 mod index;
 pub mod keys;
 mod label;
+mod layer_copy;
 mod ledger;
 mod lookup;
 mod name_key;
@@ -41,6 +43,9 @@ mod upgrade;
 mod upload;
 
 pub use attach::{AttachError, AttachOptions, Attached, Force, attach};
+pub use backup::{
+    Backup, BackupError, BackupProgress, BackupReport, Pinner, adopt, find_in_backup,
+};
 pub use change::{ChangeError, DEFAULT_GRACE, TenantChange};
 pub use commit::{CommitError, Committed, Committer, Edit};
 pub use deleter::{Deleter, Deletion};
@@ -60,16 +65,17 @@ pub use ledger::{Names, NewObject};
 pub use lookup::{Lookup, lookup};
 pub use name_key::list_names;
 pub use ownership::{HeadChecker, Ownership};
+pub use restore::{check_restorable, find_newest_undamaged};
 pub use revocations::{
     StoredRevocation, list_revocations, read_revocation, remove_revocation, write_revocation,
 };
-pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub};
+pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub, scrub_backup};
 pub use store::{
     Body, Bucket, Checksums, Condition, Download, Failure, Listed, ObjectInfo, OpenError, Payload,
     Priority, ProbeError, ReadError, S3Bucket, Store, StoreOptions, StoredPart, Trial,
     UnfinishedUpload, Version, WallClock,
 };
-pub use stored::{read_head, read_index, read_index_at, read_newest_undamaged, reserve_for_index};
+pub use stored::{read_head, read_index, read_index_at, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept};
 pub use upgrade::{UpgradeReport, Upgraded, upgrade};
 pub use upload::{MOST_INLINE_BYTES, Upload, UploadError, Uploaded};

@@ -3,13 +3,15 @@
 //! One listing of these keys gives every name. Versions that kept a root under this key take the
 //! name key for a root of a later format, and so leave the name alone.
 
+use std::collections::BTreeSet;
+
 use tidewell_types::{Malformed, TenantName};
 
 use crate::errors::{Corruption, NEEDS_UPGRADE};
 use crate::index::fields::{begin, seal, unseal};
 use crate::keys;
 use crate::store::{
-    Condition, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Store, Tries,
+    Condition, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request, Store, Tries,
 };
 use crate::stored::Indexes;
 
@@ -24,6 +26,25 @@ pub async fn list_names(store: &Store) -> Result<Vec<TenantName>, ReadError> {
     let listed = store.list(None, keys::NAMES, Tries::Many).await;
     let listed = listed.map_err(|why| ReadError::unavailable(keys::NAMES, why))?;
     Ok(listed.iter().filter_map(|object| keys::parse_name(&object.key)).collect())
+}
+
+/// Every name that has a name key, an index or an object.
+pub(crate) async fn list_names_by_any_key(
+    store: &Store,
+) -> Result<BTreeSet<TenantName>, ReadError> {
+    let tenant_of = |key: &str| {
+        let tenant = keys::parse_object(key)?.namespace.tenant.clone();
+        let common = keys::objects_of(&tenant);
+        Some((tenant, common))
+    };
+    let request = Request::chore(Operation::List, None, keys::OBJECTS, Tries::Many);
+    let tenants = store.list_groups(request, tenant_of).await;
+    let mut tenants = tenants.map_err(|why| ReadError::unavailable(keys::OBJECTS, why))?;
+    tenants.extend(list_names(store).await?);
+    let folders = store.list_folders(keys::INDEXES, Tries::Many).await;
+    let folders = folders.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
+    tenants.extend(folders.iter().filter_map(|folder| folder.parse().ok()));
+    Ok(tenants)
 }
 
 impl Indexes<'_> {

@@ -3,27 +3,90 @@
 //! No deletion that is still on its way can reach the new keys. A restore that fails or is dropped
 //! leaves the old tenant as it was, and its copies are orphans for the next sweep.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt};
-use tidewell_layer::{Layer, LayerPlace, ObjectName, Stratum, Tile};
-use tidewell_types::{Digest, Error, IndexState, Lsn, Malformed, Mark};
+use tidewell_layer::{Layer, ObjectName, Stratum, Tile};
+use tidewell_types::{Digest, Error, IndexState, Lsn, Malformed, Mark, TenantName};
 
 use crate::attach::Attached;
-use crate::change::ChangeError;
+use crate::change::{ChangeError, check_has_tenant};
 use crate::commit::CommitError;
-use crate::errors::{Corruption, MISSING};
+use crate::errors::{Corruption, IndexError, MISSING};
 use crate::index::{Header, Index, LayerMap, Rejection, RetiredFor, lay_out};
-use crate::ledger::NewObject;
-use crate::store::{Priority, ReadError, Store};
-use crate::upload::UploadError;
+use crate::keys;
+use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer};
+use crate::store::{Found, Store, Tries};
+use crate::stored::Indexes;
 
-const LAYERS_IN_FLIGHT: usize = 8;
-const PIECE_BYTES: u64 = 1 << 20;
-/// A copy with the wrong checksum may have been garbled on its way, but not this many times.
-const COPY_ATTEMPTS: u32 = 4;
+/// The number of a name's newest index whose root is neither unreadable nor marked as damaged.
+/// Only a forced restore may pass over the indexes above it (rule 15). It may be a tombstone.
+pub async fn find_newest_undamaged(store: &Store, tenant: &TenantName) -> Result<u64, IndexError> {
+    let indexes = Indexes { store, tenant, tries: Tries::Many };
+    let prefix = keys::indexes_of(tenant);
+    let mut pages = pin!(store.list_pages(tenant, &prefix));
+    let mut unreadable = None;
+    let mut upgraded = None;
+    while let Some(page) = pages.try_next().await? {
+        for listed in page {
+            let Some((_, number)) = keys::parse_index(&listed.key) else { continue };
+            match indexes.read_listed(number, listed.bytes).await? {
+                Found::Whole(_, root) if root.header.state != IndexState::Damaged => {
+                    return Ok(number);
+                }
+                // The upgrade marks an index as damaged if its root had gone back. That index is
+                // then all that there is.
+                Found::Whole(_, root) if root.header.is_released => upgraded = Some(number),
+                Found::Unreadable(_, why @ Malformed::LATER_FORMAT) => {
+                    return Err(Corruption { key: listed.key, why }.into());
+                }
+                Found::Unreadable(_, why) => unreadable = Some(Corruption { key: listed.key, why }),
+                Found::Whole(..) | Found::Missing => {}
+            }
+        }
+    }
+    upgraded.ok_or_else(|| unreadable.map_or(IndexError::Missing(tenant.clone()), Into::into))
+}
+
+/// Fails unless this index describes a tenant, and the store lists every object that it names.
+/// It writes nothing, so a restore that is bound to fail need not disturb the name.
+pub async fn check_restorable(
+    store: &Store,
+    tenant: &TenantName,
+    number: u64,
+) -> Result<(), Error> {
+    let indexes = Indexes { store, tenant, tries: Tries::Many };
+    match indexes.read(number).await.map_err(Error::unavailable)? {
+        Found::Missing => return Err(Error::invalid(format!("{tenant} has no index {number}"))),
+        Found::Whole(_, root) => check_has_tenant(&root.header)?,
+        Found::Unreadable(..) => {}
+    }
+    check_objects(indexes, number).await.map_err(|error| error.refusal())
+}
+
+/// It keeps only hashes of the keys, since no memory has been reserved for this index.
+async fn check_objects(indexes: Indexes<'_>, number: u64) -> Result<(), IndexError> {
+    let Indexes { store, tenant, .. } = indexes;
+    let hash = |key: &str| xxhash_rust::xxh3::xxh3_64(key.as_bytes());
+    let mut listed = HashSet::default();
+    for prefix in [keys::objects_of(tenant), keys::indexes_of(tenant)] {
+        let mut pages = pin!(store.list_pages(tenant, &prefix));
+        while let Some(page) = pages.try_next().await? {
+            listed.extend(page.iter().map(|object| hash(&object.key)));
+        }
+    }
+    let mut missing = None;
+    let note = |key: String| {
+        if !listed.contains(&hash(&key)) {
+            missing = Some(Corruption { key, why: MISSING });
+        }
+    };
+    indexes.visit_stored_keys(number, note).await?;
+    missing.map_or(Ok(()), |missing| Err(missing.into()))
+}
 
 impl Attached {
     /// The header of the index that restores `source`.
@@ -71,7 +134,7 @@ impl Attached {
             let copy = copy_layer(from, &self.store, &layer, name).await?;
             Ok::<_, ChangeError>((layer.object.clone(), copy))
         };
-        let copies = futures::stream::iter(jobs).map(copy).buffer_unordered(LAYERS_IN_FLIGHT);
+        let copies = futures::stream::iter(jobs).map(copy).buffer_unordered(COPIES_IN_FLIGHT);
         let copies: HashMap<_, _> = copies.try_collect().await?;
         let laid_out = with_copies(source, &copies).and_then(|strata| lay_out(strata, next_name));
         let (map, chunks) = laid_out.map_err(CommitError::Rejected)?;
@@ -90,38 +153,4 @@ fn with_copies(
     };
     let strata = source.map().iter().map(|it| it.with_tiles(it.tiles().iter().map(copy).collect()));
     Ok(strata.collect::<Result<_, _>>()?)
-}
-
-/// The copy keeps the layer's id, which seeds the checksums inside it.
-async fn copy_layer(
-    from: &Store,
-    to: &Store,
-    layer: &Layer,
-    name: ObjectName,
-) -> Result<Arc<Layer>, ChangeError> {
-    let copy = Arc::new(Layer { object: name, place: LayerPlace::default(), ..layer.clone() });
-    let mut wrong_copies = 0;
-    while wrong_copies < COPY_ATTEMPTS {
-        let mut download = from.download(layer, 0..layer.bytes, Priority::Background);
-        let mut upload =
-            to.upload(NewObject::unclaimed(copy.object.clone(), copy.id)).sending_at_most(0);
-        for start in (0..layer.bytes).step_by(PIECE_BYTES as usize) {
-            match download.next(PIECE_BYTES.min(layer.bytes - start) as usize).await {
-                Ok(piece) => upload.push(piece).await,
-                Err(ReadError::Missing { key }) => {
-                    return Err(Corruption { key, why: MISSING }.into());
-                }
-                Err(error) => return Err(ChangeError::Unavailable(error)),
-            }
-        }
-        match upload.finish(copy.clone()).await {
-            Ok(_) => return Ok(copy),
-            Err(UploadError::WrongLayer(_)) => wrong_copies += 1,
-            Err(lost @ UploadError::PartsLost(_)) => {
-                return Err(ChangeError::Unavailable(ReadError::unavailable(&layer.key(), lost)));
-            }
-        }
-    }
-    let why = Malformed("it does not have the checksum that its index gives");
-    Err(Corruption { key: layer.key(), why }.into())
 }

@@ -12,10 +12,13 @@ use serde::Serialize;
 use tidewell_layer::{Layer, Stratum};
 use tidewell_types::{Generation, IndexState, TenantName};
 
+use crate::backup::BackupError;
+use crate::backup::manifest::{Entry, Manifest};
 use crate::errors::{IndexError, MARKED_DAMAGED};
-use crate::index::{Header, Index};
+use crate::index::{Header, Index, RetiredFor};
 use crate::keys;
-use crate::store::{Operation, Priority, ReadError, Request, Store, Tries, UnfinishedUpload};
+use crate::name_key::list_names_by_any_key;
+use crate::store::{Priority, ReadError, Store, Tries, UnfinishedUpload};
 use crate::stored::{Indexes, read_head};
 
 const TENANTS_IN_FLIGHT: usize = 32;
@@ -116,18 +119,50 @@ fn finding(key: impl ToString, why: impl ToString) -> Finding {
 pub async fn scrub(
     store: &Store,
     options: &ScrubOptions,
-    mut progress: impl FnMut(usize, usize),
+    progress: impl FnMut(usize, usize),
 ) -> Result<ScrubReport, ReadError> {
-    let mut report = ScrubReport::default();
     let (tenants, prefix) = match &options.tenant {
         Some(tenant) => (BTreeSet::from([tenant.clone()]), keys::objects_of(tenant)),
-        None => (tenants(store).await?, keys::OBJECTS.to_owned()),
+        None => (list_names_by_any_key(store).await?, keys::OBJECTS.to_owned()),
     };
     let uploads = store.list_uploads(None, &prefix, Tries::Many).await;
-    report.unfinished_uploads = uploads.map_err(|why| ReadError::unavailable(&prefix, why))?;
-    let total = tenants.len();
-    let mut audits = futures::stream::iter(tenants)
-        .map(|tenant| async move { Audit { store, tenant: &tenant, options }.run().await })
+    let unfinished_uploads = uploads.map_err(|why| ReadError::unavailable(&prefix, why))?;
+    let names = tenants.into_iter().map(|tenant| (tenant, None)).collect();
+    Ok(ScrubReport { unfinished_uploads, ..audit_all(store, options, names, progress).await })
+}
+
+/// Audits the backup at `url` by its newest manifest. It reports no orphans, since a backup keeps
+/// all that earlier runs have copied.
+pub async fn scrub_backup(
+    store: &Store,
+    url: &str,
+    options: &ScrubOptions,
+    progress: impl FnMut(usize, usize),
+) -> Result<ScrubReport, BackupError> {
+    let mut entries = Manifest::read_required(store, url).await?.entries;
+    if let Some(tenant) = &options.tenant {
+        entries.retain(|name, _| name == tenant);
+        if entries.is_empty() {
+            return Err(BackupError::NoSuchTenant { url: url.to_owned(), tenant: tenant.clone() });
+        }
+    }
+    let names = entries.into_iter().map(|(tenant, entry)| (tenant, Some(entry))).collect();
+    Ok(audit_all(store, options, names, progress).await)
+}
+
+/// Audits each name by its entry in a manifest, or else by its head.
+async fn audit_all(
+    store: &Store,
+    options: &ScrubOptions,
+    names: Vec<(TenantName, Option<Entry>)>,
+    mut progress: impl FnMut(usize, usize),
+) -> ScrubReport {
+    let mut report = ScrubReport::default();
+    let total = names.len();
+    let audit =
+        |(tenant, entry)| async move { Audit { store, tenant: &tenant, options }.run(entry).await };
+    let mut audits = futures::stream::iter(names)
+        .map(audit)
         .buffer_unordered(if options.deep { DEEP_TENANTS_IN_FLIGHT } else { TENANTS_IN_FLIGHT })
         .enumerate();
     while let Some((done, audit)) = audits.next().await {
@@ -138,24 +173,7 @@ pub async fn scrub(
     report.damaged.dedup();
     report.unchecked.sort();
     report.orphans.sort();
-    Ok(report)
-}
-
-/// Every name that has a name key, an index or an object.
-async fn tenants(store: &Store) -> Result<BTreeSet<TenantName>, ReadError> {
-    let tenant_of = |key: &str| {
-        let tenant = keys::parse_object(key)?.namespace.tenant.clone();
-        let common = keys::objects_of(&tenant);
-        Some((tenant, common))
-    };
-    let request = Request::chore(Operation::List, None, keys::OBJECTS, Tries::Many);
-    let tenants = store.list_groups(request, tenant_of).await;
-    let mut tenants = tenants.map_err(|why| ReadError::unavailable(keys::OBJECTS, why))?;
-    tenants.extend(crate::list_names(store).await?);
-    let folders = store.list_folders(keys::INDEXES, Tries::Many).await;
-    let folders = folders.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
-    tenants.extend(folders.iter().filter_map(|folder| folder.parse().ok()));
-    Ok(tenants)
+    report
 }
 
 #[derive(Clone, Copy)]
@@ -166,9 +184,13 @@ struct Audit<'a> {
 }
 
 impl Audit<'_> {
-    async fn run(self) -> ScrubReport {
+    async fn run(self, entry: Option<Entry>) -> ScrubReport {
         let mut report = ScrubReport::default();
-        match self.check_name(&mut report).await {
+        let checked = match entry {
+            Some(entry) => self.check_copy(entry, &mut report).await,
+            None => self.check_name(&mut report).await,
+        };
+        match checked {
             Ok(()) => {}
             // A creation can stop between the name key and the first index.
             Err(IndexError::Missing(_)) if self.options.tenant.is_none() => {}
@@ -181,6 +203,28 @@ impl Audit<'_> {
         Indexes { store: self.store, tenant: self.tenant, tries: Tries::Many }
     }
 
+    /// The sizes of the name's layers, chunks and heat maps.
+    async fn list_objects(self) -> Result<BTreeMap<String, u64>, ReadError> {
+        let mut listed = BTreeMap::new();
+        for prefix in [keys::objects_of(self.tenant), keys::heat_of(self.tenant)] {
+            let objects = self.store.list(Some(self.tenant), &prefix, Tries::Many).await;
+            let objects = objects.map_err(|why| ReadError::unavailable(&prefix, why))?;
+            listed.extend(objects.into_iter().map(|object| (object.key, object.bytes)));
+        }
+        Ok(listed)
+    }
+
+    /// A backup has none of the retired indexes that its copy of a head may list.
+    async fn check_copy(self, entry: Entry, report: &mut ScrubReport) -> Result<(), IndexError> {
+        let index = self.indexes().load(entry.read_root(self.indexes()).await?).await?;
+        *(if entry.is_deleted { &mut report.tombstones } else { &mut report.tenants }) = 1;
+        report.layers = index.map().layer_count() as u64;
+        report.layer_bytes = index.map().bytes();
+        let listed = self.list_objects().await?;
+        report.add(self.check_index(&index, &listed, &mut BTreeMap::new()).await);
+        Ok(())
+    }
+
     /// If it fails it reports no orphans, since an index that is lost or unread may name any object.
     async fn check_name(self, report: &mut ScrubReport) -> Result<(), IndexError> {
         if let Some(corruption) = self.indexes().examine(&[]).await?.corruption {
@@ -188,12 +232,7 @@ impl Audit<'_> {
         }
         let head = read_head(self.store, self.tenant).await?;
         let header = head.header();
-        let mut listed = BTreeMap::new();
-        for prefix in [keys::objects_of(self.tenant), keys::heat_of(self.tenant)] {
-            let objects = self.store.list(Some(self.tenant), &prefix, Tries::Many).await;
-            let objects = objects.map_err(|why| ReadError::unavailable(&prefix, why))?;
-            listed.extend(objects.into_iter().map(|object| (object.key, object.bytes)));
-        }
+        let mut listed = self.list_objects().await?;
         match header.state {
             IndexState::Damaged => report.damaged.push(finding(header.key(), MARKED_DAMAGED)),
             IndexState::Tombstone => report.tombstones = 1,
@@ -209,6 +248,10 @@ impl Audit<'_> {
         let mut found = self.check_index(&head, &listed, &mut unnamed).await;
         for retired in &header.retired {
             match crate::read_index_at(self.store, self.tenant, retired.number).await {
+                // Damage to these layers may be why the tenant was restored.
+                Ok(index) if retired.reason == RetiredFor::Restore => {
+                    remove_named(&index, &mut unnamed);
+                }
                 Ok(index) => found.add(self.check_index(&index, &listed, &mut unnamed).await),
                 Err(error) => {
                     found.note(error);
@@ -234,14 +277,9 @@ impl Audit<'_> {
         listed: &BTreeMap<String, u64>,
         unnamed: &mut BTreeMap<String, u64>,
     ) -> ScrubReport {
-        for chunk in index.map().chunks() {
-            unnamed.remove(&chunk.key());
-        }
-        let mut checks = Vec::new();
-        for (key, layer) in layers_of(index) {
-            unnamed.remove(&key);
-            checks.push(self.check_layer(layer, listed.get(&key).copied()));
-        }
+        remove_named(index, unnamed);
+        let check = |(key, layer)| self.check_layer(layer, listed.get(&key).copied());
+        let checks = Vec::from_iter(layers_of(index).into_iter().map(check));
         let mut results = futures::stream::iter(checks).buffer_unordered(DEEP_LAYERS_IN_FLIGHT);
         let mut report = ScrubReport::default();
         while let Some(result) = results.next().await {
@@ -311,6 +349,12 @@ impl Audit<'_> {
             Err(IndexError::Corrupt(corruption)) if corruption.is_damage() => {}
             Err(_) => report.unchecked.append(&mut report.damaged),
         }
+    }
+}
+
+fn remove_named(index: &Index, objects: &mut BTreeMap<String, u64>) {
+    for key in index.map().chunks().map(|chunk| chunk.key()).chain(layers_of(index).into_keys()) {
+        objects.remove(&key);
     }
 }
 

@@ -19,7 +19,7 @@ use crate::store::{
 /// Nearly every root fits in this much of the end of its object.
 const TAIL_BYTES: u64 = 64 << 10;
 /// The size assumed for an index object that has not been listed.
-const USUAL_INDEX_BYTES: u64 = 16 << 10;
+pub(crate) const USUAL_INDEX_BYTES: u64 = 16 << 10;
 const CHUNK_READS_IN_FLIGHT: usize = 64;
 const CHUNK_WRITES_IN_FLIGHT: usize = 16;
 
@@ -259,28 +259,6 @@ pub async fn read_index_at(
     let indexes = Indexes { store, tenant, tries: Tries::Many };
     let (_, root) = indexes.read(number).await?.required(|| keys::index(tenant, number))?;
     indexes.load(root).await
-}
-
-/// Reads the newest index of a name that is neither unreadable nor marked as damaged. Only a forced
-/// restore may pass over the indexes above it (rule 15). It may be a tombstone.
-pub async fn read_newest_undamaged(
-    store: &Store,
-    tenant: &TenantName,
-) -> Result<Index, IndexError> {
-    let prefix = keys::indexes_of(tenant);
-    let listed = store.list(Some(tenant), &prefix, Tries::Many).await;
-    let listed = listed.map_err(|why| ReadError::unavailable(&prefix, why))?;
-    let mut fallback = Err(IndexError::Missing(tenant.clone()));
-    for (_, number) in listed.iter().filter_map(|object| keys::parse_index(&object.key)) {
-        match read_index_at(store, tenant, number).await {
-            Ok(index) if index.header().state != IndexState::Damaged => return Ok(index),
-            // The upgrade marks the first index as damaged if its root had gone back. That index
-            // is then all that there is.
-            result @ (Ok(_) | Err(IndexError::Corrupt(_))) => fallback = result,
-            Err(error) => return Err(error),
-        }
-    }
-    fallback
 }
 
 /// Sets aside the memory for [`read_index`], and gives the head's header too.

@@ -15,7 +15,7 @@ const LOG: &str = r#"{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [
     {"page": 8, "kind": "add", "offset": 0, "value": 1}]}]}"#;
 
 /// Every operation, in an order in which each has the status shown.
-const TOUR: [(&str, &str, u16); 44] = [
+const TOUR: [(&str, &str, u16); 46] = [
     ("put /v1/tenants/{tenant}", r#"{"server": 0}"#, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 409),
@@ -23,6 +23,8 @@ const TOUR: [(&str, &str, u16); 44] = [
     ("post /v1/tenants/{tenant}/compact", "", 200),
     ("post /v1/tenants/{tenant}/evict", "", 200),
     ("post /v1/tenants/{tenant}/sweep", "", 200),
+    ("post /v1/tenants/{tenant}/pin", "", 200),
+    ("post /v1/tenants/{tenant}/unpin", r#"{"index": 1}"#, 200),
     ("get /v1/tenants/{tenant}/pages/{page}/explain?lsn=10", "", 200),
     ("get /v1/tenants/{tenant}/pages/{page}?lsn=10&wait_ms=1", "", 200),
     ("get /v1/tenants/{tenant}/lsn-at?unix_seconds=9000000000", "", 200),

@@ -99,7 +99,7 @@ async fn assert_is_not_denied(rig: &Rig, name: &tidewell_types::TenantName) {
 #[tokio::test]
 async fn a_restored_controller_does_not_deny_a_tenant_that_it_was_creating() {
     let (rig, name) = (Rig::start(1).await, "shop".parse().unwrap());
-    let commits = tidewell_emulator::Hold::before(tidewell_emulator::Method::Put, "indexes/shop");
+    let commits = tidewell_emulator::Hold::before(tidewell_emulator::Method::Put, "index/shop/");
     let hold = rig.store().hold(commits).await.unwrap();
     tokio::join!(rig.create("shop", 0), async {
         rig.store().wait_until_held(hold, 1).await.unwrap();
@@ -167,7 +167,7 @@ async fn a_route_to_an_earlier_tenant_of_its_name_does_not_end_a_handle() {
 /// Forces the tenant towards server 1 after a backup, and holds that attach's commit in the store.
 async fn begin_forgotten_move(rig: &Rig, name: &TenantName) -> HoldId {
     back_up(rig).await;
-    let commit = rig.store().hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
+    let commit = rig.store().hold(Hold::before(Method::Put, "index/shop/")).await.unwrap();
     let (hasty, away) =
         (rig.client.with_deadline(A_MOMENT), Migrate { server: ServerId(1), force: true });
     tokio::select! {

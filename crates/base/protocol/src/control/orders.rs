@@ -25,6 +25,8 @@ pub const COMMIT_PATH: &str = "/v1/internal/commit";
 pub const PURGE_PATH: &str = "/v1/internal/purge";
 /// Takes [`Inspect`], and answers [`Outcome::Read`] or [`Outcome::Blocked`].
 pub const INSPECT_PATH: &str = "/v1/internal/inspect";
+/// Takes [`CheckRestore`], and answers `null` or [`Outcome::Refused`].
+pub const CHECK_RESTORE_PATH: &str = "/v1/internal/check-restore";
 /// Takes nothing, lists the bucket's name keys, and answers an array of [`TenantName`].
 pub const SCAN_PATH: &str = "/v1/internal/scan";
 /// By GET: answers at once, to show that the server takes the leader's calls.
@@ -183,6 +185,15 @@ pub struct Inspect {
     pub tenant: TenantName,
     /// As in [`Attach`].
     pub receipts: Vec<Receipt>,
+}
+
+/// Asks any server whether the source of a restore exists and is complete. It writes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckRestore {
+    /// The name.
+    pub tenant: TenantName,
+    /// What the restore would copy.
+    pub source: RestoreSource,
 }
 
 /// Tells a tenant's owner to publish now which of its data is hot.

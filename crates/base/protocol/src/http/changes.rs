@@ -94,6 +94,15 @@ impl Precondition {
     }
 }
 
+/// An index that is kept for a backup, with all that it names. It is the answer to
+/// `POST /v1/tenants/T/pin`, and the body of `POST /v1/tenants/T/unpin`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PinnedIndex {
+    /// Its number.
+    pub index: u64,
+}
+
 /// The body of `POST /v1/tenants/T/restore`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

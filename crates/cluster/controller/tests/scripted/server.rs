@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use serde_json::{Value, from_value, json};
 use tidewell_auth::serving::with_crcs;
 use tidewell_protocol::control::{
-    ATTACH_PATH, COMMIT_PATH, DETACH_PATH, Detach, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH,
-    PURGE_PATH, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, WRITE_REVOCATION_PATH,
+    ATTACH_PATH, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH, Detach, INSPECT_PATH, Inspect,
+    LIST_REVOCATIONS_PATH, PURGE_PATH, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH,
+    WRITE_REVOCATION_PATH,
 };
 use tidewell_types::{Revocation, RevocationId, ServerId};
 use tokio::net::TcpListener;
@@ -116,6 +117,7 @@ impl Shared {
                 let Inspect { tenant, receipts } = from_value(body)?;
                 json!(model.inspect(&tenant, &receipts))
             }
+            CHECK_RESTORE_PATH => Value::Null,
             SCAN_PATH => json!(Vec::from_iter(model.indexes.keys())),
             LIST_REVOCATIONS_PATH => json!(revoked),
             WRITE_REVOCATION_PATH => {

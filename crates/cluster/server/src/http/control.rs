@@ -87,6 +87,10 @@ pub async fn inspect(State(server): Shared, body: Body) -> Answer<Outcome> {
     Ok(Json(server.host.inspect(receive(&server, body).await?).await?))
 }
 
+pub async fn check_restore(State(server): Shared, body: Body) -> Answer<Option<Outcome>> {
+    Ok(Json(server.host.check_restore(receive(&server, body).await?).await.err()))
+}
+
 pub async fn scan(State(server): Shared) -> Answer<Vec<TenantName>> {
     server.wait_until_registered(START_LIMIT).await?;
     let names = tidewell_index::list_names(&server.store).await.map_err(Error::unavailable)?;

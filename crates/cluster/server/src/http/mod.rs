@@ -21,9 +21,9 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_engine::Tenant;
 use tidewell_protocol::control::{
-    ATTACH_PATH, BOOT_HEADER, COMMIT_PATH, DETACH_PATH, HAND_OVER_PATH, INSPECT_PATH,
-    LIST_REVOCATIONS_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, REMOVE_REVOCATIONS_PATH,
-    SCAN_PATH, STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
+    ATTACH_PATH, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH, HAND_OVER_PATH,
+    INSPECT_PATH, LIST_REVOCATIONS_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
+    REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
@@ -54,6 +54,8 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/v1/tenants/{tenant}/horizon", post(tenants::raise_horizon))
         .route("/v1/tenants/{tenant}/settings", post(tenants::configure))
         .route("/v1/tenants/{tenant}/sweep", post(tenants::sweep))
+        .route("/v1/tenants/{tenant}/pin", post(tenants::pin))
+        .route("/v1/tenants/{tenant}/unpin", post(tenants::unpin))
         .layer(from_fn_with_state(server.clone(), redirect_moved))
         .route(ATTACH_PATH, post(control::attach))
         .route(DETACH_PATH, post(control::detach))
@@ -65,6 +67,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(PURGE_PATH, post(control::purge))
         .route(PROBE_PATH, get("ok\n"))
         .route(INSPECT_PATH, post(control::inspect))
+        .route(CHECK_RESTORE_PATH, post(control::check_restore))
         .route(SCAN_PATH, post(control::scan))
         .route(WRITE_REVOCATION_PATH, post(control::write_revocation))
         .route(LIST_REVOCATIONS_PATH, post(control::list_revocations))

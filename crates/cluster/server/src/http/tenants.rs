@@ -17,7 +17,7 @@ use tidewell_auth::{Scope, highest_lsn_for_writer};
 use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery,
-    PageQuery, RaiseHorizon, TargetQuery, TenantState, VersionQuery,
+    PageQuery, PinnedIndex, RaiseHorizon, TargetQuery, TenantState, VersionQuery,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -196,6 +196,17 @@ pub async fn evict(asked: Asked) -> Answer {
 
 pub async fn sweep(asked: Asked) -> Answer {
     asked.run(async |tenant, _| tenant.sweep().await.map(|_| None)).await
+}
+
+pub async fn pin(asked: Asked) -> Result<Json<PinnedIndex>, Refusal> {
+    let (tenant, wait) = asked.find_with_wait(DEFAULT_WRITE_WAIT_MS).await?;
+    let slow = |_| Error::unavailable("the store has not confirmed the pin yet");
+    Ok(Json(PinnedIndex { index: timeout(wait, tenant.pin()).await.map_err(slow)?? }))
+}
+
+pub async fn unpin(asked: Asked, body: Body) -> Answer {
+    let PinnedIndex { index } = parse_body(body, SMALL_BODY_BYTES).await?;
+    asked.run(async |tenant, wait| commit(wait, tenant.unpin(index)).await).await
 }
 
 /// A request that names no incarnation may have been meant for an earlier tenant of the name. It is

@@ -1,5 +1,6 @@
 //! Garbage collection: the horizon follows retention, and objects that no index names are deleted.
 
 pub mod expiry;
+mod pins;
 pub mod retention;
 pub mod sweep;

@@ -45,7 +45,12 @@ pub async fn sweep_until_done(attachment: &Attachment) {
 }
 
 pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
-    Box::pin(attachment.writer.sweeper.sweep()).await.map_err(|error| match error {
+    let swept = Box::pin(attachment.writer.sweeper.sweep()).await;
+    if let Err(SweepError::Corrupt(_)) = swept {
+        // This ends the attachment if the head has gone back, so that it saves no more log there.
+        Box::pin(attachment.check_owner()).await?;
+    }
+    swept.map_err(|error| match error {
         SweepError::Fenced { stored } => attachment.fenced(stored),
         SweepError::Unavailable(_) => Error::unavailable(error),
         SweepError::Corrupt(_) => Error::corrupt(error),

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_index::{
-    Attached, ChangeError, Committer, Header, Index, IndexError, Store, TenantChange, read_index,
-    read_index_at, read_newest_undamaged,
+    Attached, BackupError, ChangeError, Committer, Header, Store, TenantChange, check_restorable,
+    find_in_backup, find_newest_undamaged, read_index_at,
 };
-use tidewell_protocol::control::{Change, Commit, Outcome, RestoreSource};
-use tidewell_types::Error;
+use tidewell_protocol::control::{Change, CheckRestore, Commit, Outcome, RestoreSource};
+use tidewell_types::{Error, TenantName};
 
 use super::Host;
 use super::attach::refused;
@@ -45,7 +45,9 @@ impl Host {
             Change::Delete { grace_ms } => TenantChange::Delete { grace: grace_ms.map(grace) },
             Change::Undelete { index } => TenantChange::Undelete(Some(*index)),
             Change::Restore { source, grace_ms } => {
-                let (store, index) = self.read_restore_source(header, source).await?;
+                let (store, number) = self.find_restore_source(header.tenant(), source).await?;
+                let index = read_index_at(&store, header.tenant(), number).await;
+                let index = index.map_err(|error| error.refusal())?;
                 let grace = Some(grace(*grace_ms));
                 TenantChange::Restore { store, index: Arc::new(index), grace }
             }
@@ -55,25 +57,35 @@ impl Host {
         })
     }
 
-    async fn read_restore_source(
+    /// Finds out whether a restore could succeed, before the name is disturbed for it (rule 11).
+    pub async fn check_restore(&self, order: CheckRestore) -> Result<(), Outcome> {
+        let CheckRestore { tenant, source } = order;
+        let (store, number) = self.find_restore_source(&tenant, &source).await.map_err(refused)?;
+        let Err(error) = check_restorable(&store, &tenant, number).await else { return Ok(()) };
+        match self.find_restore_source(&tenant, &source).await {
+            // A living owner has committed since, and may have dropped what seemed to be missing.
+            Ok((_, newer)) if newer != number => Ok(()),
+            _ => Err(refused(error)),
+        }
+    }
+
+    /// The store that has the index to restore, and the number of that index.
+    async fn find_restore_source(
         &self,
-        header: &Header,
+        tenant: &TenantName,
         source: &RestoreSource,
-    ) -> Result<(Store, Index), Error> {
+    ) -> Result<(Store, u64), Error> {
         let mut store = self.context.store.clone();
-        let index = match source {
+        let number = match source {
             RestoreSource::Backup(url) => {
-                store = Store::open(url, store.options().clone()).map_err(Error::invalid)?;
-                read_index(&store, header.tenant()).await
+                store = Store::open_backup(url, store.options().clone()).map_err(Error::invalid)?;
+                find_in_backup(&store, url, tenant).await.map_err(BackupError::refusal)?
             }
-            RestoreSource::Index(number) => read_index_at(&store, header.tenant(), *number).await,
-            RestoreSource::Newest => read_newest_undamaged(&store, header.tenant()).await,
+            RestoreSource::Index(number) => *number,
+            RestoreSource::Newest => {
+                find_newest_undamaged(&store, tenant).await.map_err(|error| error.refusal())?
+            }
         };
-        let index = index.map_err(|error| match error {
-            IndexError::Corrupt(corruption) => corruption.refusal(),
-            IndexError::Unavailable(_) => Error::unavailable(error),
-            _ => Error::invalid(error),
-        })?;
-        Ok((store, index))
+        Ok((store, number))
     }
 }

@@ -61,6 +61,7 @@ pub(crate) struct Change<'a> {
     pub(crate) horizon: Option<Lsn>,
     pub(crate) settings: Option<TenantSettings>,
     pub(crate) retire_for: Option<Duration>,
+    pub(crate) unpin: Option<u64>,
     pub(crate) expire_by_seconds: Option<u64>,
     /// When it is proposed.
     pub(crate) now: Moment,
@@ -199,6 +200,9 @@ fn next_header(header: &Header, change: &Change<'_>) -> Result<Header, Rejection
     }
     next.marks = next.marks[next.marks.len().saturating_sub(RECENT_MARKS)..].to_vec();
     next.expire(change.expire_by_seconds, change.now);
+    if let Some(number) = change.unpin {
+        next.unpin(number);
+    }
     if let Some(time) = change.retire_for {
         let expires_seconds = change.now.latest_seconds.saturating_add(time.as_secs());
         next.retire(header, RetiredFor::Backup, expires_seconds)?;

@@ -21,6 +21,14 @@ pub(crate) const MOST_ANCESTORS: usize = 32;
 pub(crate) const MOST_BORROWERS: usize = 1000;
 /// The most retired indexes that a name can have at one time.
 pub const MOST_RETIRED: usize = 64;
+/// Backups that were killed leave their pins. Those must not fill the list of retired indexes.
+const MOST_PINS: usize = 8;
+
+/// A number above all that a name can have used before `generation`, which is a time in
+/// milliseconds. No name commits once in each microsecond.
+pub(crate) fn first_number_after_loss(generation: Generation) -> u64 {
+    generation.0.saturating_mul(1000).min(u64::MAX / 2)
+}
 
 /// See the module's description.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -166,8 +174,13 @@ impl Header {
     }
 
     /// The header of the next index, before whatever that index changes.
+    ///
+    /// Its number depends only on this index, so all who follow this index compete for one key.
+    /// After a forced attach it skips the numbers that a lost history can have used (rule 15).
     pub(crate) fn next(&self) -> Header {
-        Header { number: self.number.saturating_add(1), ..self.clone() }
+        let is_forced = self.state == IndexState::Damaged && !self.is_released;
+        let least = if is_forced { first_number_after_loss(self.generation) } else { 0 };
+        Header { number: self.number.saturating_add(1).max(least), ..self.clone() }
     }
 
     /// The header of the attach index that follows this index.
@@ -198,6 +211,10 @@ impl Header {
         reason: RetiredFor,
         expires_seconds: u64,
     ) -> Result<(), TooManyRetired> {
+        let mut pins = self.retired.iter().filter(|it| it.reason == RetiredFor::Backup);
+        if let Some(oldest) = pins.nth_back(MOST_PINS - 1) {
+            self.unpin(oldest.number);
+        }
         if self.retired.len() >= MOST_RETIRED {
             return Err(TooManyRetired);
         }
@@ -213,6 +230,15 @@ impl Header {
             durable: previous.durable().lsn,
         });
         Ok(())
+    }
+
+    /// Whether the index of this number is retired for a backup.
+    pub fn has_pin(&self, number: u64) -> bool {
+        self.retired.iter().any(|it| it.number == number && it.reason == RetiredFor::Backup)
+    }
+
+    pub(crate) fn unpin(&mut self, number: u64) {
+        self.retired.retain(|it| it.number != number || it.reason != RetiredFor::Backup);
     }
 
     /// Drops the retired indexes whose time is over by the leader's clock and by both of `now`'s.

@@ -16,6 +16,7 @@ pub use edit::Rejection;
 pub(crate) use edit::{Change, ImageUses, Plan, lay_out, plan};
 pub use footprint::{IndexBudget, NoRoom};
 pub(crate) use format::{Root, decode_chunk, decode_root, encode_root, marks, settings};
+pub(crate) use header::first_number_after_loss;
 pub use header::{
     Ancestor, Header, MOST_RETIRED, RestoredFrom, Retired, RetiredFor, TooManyRetired,
 };

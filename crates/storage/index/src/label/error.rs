@@ -40,6 +40,11 @@ pub enum LabelError {
     )]
     Copy { url: String, original: String },
     #[error(
+        "{url} is a backup of {original}; correct --store, or make the backup a cluster of its own \
+         with `tidewell init --adopt --store {url}`"
+    )]
+    Backup { url: String, original: String },
+    #[error(
         "the label of {url} permits only {}, and {endpoint} might lead to a replica; prove that it \
          does not with `tidewell endpoint add`, or if the store's address has changed, run \
          `tidewell endpoint reset`",

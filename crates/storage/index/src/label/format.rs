@@ -10,11 +10,12 @@ use super::Label;
 const FORMAT: u64 = 2;
 
 pub(super) fn encode(label: &Label, number: u64) -> Bytes {
-    let Label { id, url, name, endpoints } = label;
+    let Label { id, url, name, endpoints, is_backup } = label;
     let mut text = format!("format {FORMAT}\nnumber {number}\nid {id}\nstore {url}\n");
     text.extend(name.iter().map(|name| format!("name {name}\n")));
     text.extend(endpoints.iter().map(|endpoint| format!("endpoint {endpoint}\n")));
-    format!("{text}crc32c {:08x}\n", checksum(text.as_bytes())).into()
+    text.extend(is_backup.then_some("kind backup\n"));
+    Fields::seal(&text)
 }
 
 /// Decodes the label that was found under `number`.
@@ -34,14 +35,20 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
         url: required("store")?.to_owned(),
         name: fields.values("name").next().map(str::to_owned),
         endpoints: fields.values("endpoint").map(str::to_owned).collect(),
+        is_backup: fields.values("kind").any(|kind| kind == "backup"),
     })
 }
 
 /// Lines of the form `FIELD VALUE`, whose checksum has been verified. The old label had them too.
-pub(super) struct Fields<'a>(&'a str);
+pub(crate) struct Fields<'a>(&'a str);
 
 impl<'a> Fields<'a> {
-    pub(super) fn verify(body: &'a [u8]) -> Result<Self, Malformed> {
+    /// Ends the lines with their checksum.
+    pub(crate) fn seal(text: &str) -> Bytes {
+        format!("{text}crc32c {:08x}\n", checksum(text.as_bytes())).into()
+    }
+
+    pub(crate) fn verify(body: &'a [u8]) -> Result<Self, Malformed> {
         let sealed = str::from_utf8(body).ok().and_then(|text| text.rsplit_once("crc32c "));
         sealed
             .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))
@@ -49,7 +56,7 @@ impl<'a> Fields<'a> {
             .ok_or(Malformed("its checksum is wrong"))
     }
 
-    pub(super) fn values(&self, field: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
+    pub(crate) fn values(&self, field: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
         self.0.lines().filter_map(move |line| line.strip_prefix(field)?.strip_prefix(' '))
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_types::TenantName;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::bucket::{Bucket, Failure};
@@ -25,6 +26,8 @@ use super::turns::Turns;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
 const OUTAGE_WAIT: Duration = Duration::from_millis(500);
+/// What the connections of one copy can buffer.
+const COPY_BUFFER_BYTES: u64 = 1 << 20;
 
 /// One process's access to the store. Clones share the same limits.
 #[derive(Clone)]
@@ -46,6 +49,8 @@ pub(super) struct Shared {
     pub(super) hedging: Mutex<Hedging>,
     pub(super) metrics: Metrics,
     pins: Pins,
+    /// One permit for each byte of [`StoreOptions::copy_memory_bytes`].
+    copy_memory: Semaphore,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -81,12 +86,27 @@ pub(super) struct Setbacks {
     timeouts: u32,
 }
 
+fn environment() -> impl Iterator<Item = (String, String)> {
+    std::env::vars_os()
+        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+}
+
 impl Store {
     /// Reaches `s3://BUCKET[/PREFIX]` as the `AWS_*` environment variables say. It sends nothing.
     pub fn open(url: &str, options: StoreOptions) -> Result<Store, OpenError> {
-        let variables = std::env::vars_os()
-            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-        Ok(Store::new(Arc::new(S3Bucket::open(url, variables, options.connections)?), options))
+        Ok(Store::new(Arc::new(S3Bucket::open(url, environment(), options.connections)?), options))
+    }
+
+    /// The same for a backup, which may be in another store or need other keys. If any variable is
+    /// named `TIDEWELL_BACKUP_AWS_*`, those take the place of all the `AWS_*` variables.
+    pub fn open_backup(url: &str, options: StoreOptions) -> Result<Store, OpenError> {
+        let own = Vec::from_iter(environment().filter_map(|(name, value)| {
+            Some((format!("AWS_{}", name.strip_prefix("TIDEWELL_BACKUP_AWS_")?), value))
+        }));
+        if own.is_empty() {
+            return Store::open(url, options);
+        }
+        Ok(Store::new(Arc::new(S3Bucket::open(url, own, options.connections)?), options))
     }
 
     /// Reaches any bucket.
@@ -104,6 +124,7 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
+            copy_memory: Semaphore::new(options.copy_memory_bytes as usize),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
         }))
@@ -150,6 +171,12 @@ impl Store {
 
     pub(crate) fn pins(&self) -> &Pins {
         &self.0.pins
+    }
+
+    /// Waits until a copy to this store may hold `bytes`. One that needs all the memory runs alone.
+    pub(crate) async fn reserve_for_copy(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let bytes = (bytes + COPY_BUFFER_BYTES).min(self.0.options.copy_memory_bytes.into());
+        self.0.copy_memory.acquire_many(bytes as u32).await.expect("it is never closed")
     }
 
     pub(crate) fn nonce(&self) -> u128 {

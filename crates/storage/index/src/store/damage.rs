@@ -177,7 +177,8 @@ impl Store {
         Ok(None)
     }
 
-    async fn head(&self, request: Request<'_>) -> Result<ObjectInfo, Failure> {
+    /// Describes an object without reading it.
+    pub(crate) async fn head(&self, request: Request<'_>) -> Result<ObjectInfo, Failure> {
         self.send(Request { bytes: 0, ..request }, || self.bucket().head(request.key)).await
     }
 }

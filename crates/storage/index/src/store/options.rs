@@ -27,6 +27,8 @@ pub struct StoreOptions {
     pub parts_in_flight: usize,
     /// The size of those parts. S3 needs at least 5 MiB. Up to two parts' worth is one PUT.
     pub part_bytes: usize,
+    /// The memory for all the objects that restores or a backup are copying to this store.
+    pub copy_memory_bytes: u32,
     /// Attempts at a read before it is reported unavailable.
     pub read_attempts: u32,
     /// The most extra requests that hedging may add, for each 100 reads.
@@ -61,6 +63,7 @@ impl StoreOptions {
             background: 32,
             parts_in_flight: 4,
             part_bytes: 8 << 20,
+            copy_memory_bytes: 256 << 20,
             read_attempts: 4,
             hedge_percent: 10,
             timeout: Duration::from_secs(2),

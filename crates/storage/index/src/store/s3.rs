@@ -209,7 +209,12 @@ fn split_url(url: &str) -> Option<(&str, String)> {
     let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
     let prefix = Path::parse(prefix).ok()?.to_string();
     let prefix = if prefix.is_empty() { prefix } else { prefix + "/" };
-    (!bucket.is_empty()).then_some((bucket, prefix))
+    // The bucket becomes part of a host name or a path unescaped. A restore takes it from a
+    // request, which must not be able to lead signed requests to another endpoint.
+    let is_plain = bucket.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && bucket.len() <= 255
+        && bucket.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    (is_plain && prefix.len() < 1024).then_some((bucket, prefix))
 }
 
 #[async_trait]

@@ -222,14 +222,29 @@ async fn a_head_that_is_retired_for_a_backup_stays_whole_until_it_expires() {
 #[tokio::test(start_paused = true)]
 async fn a_full_list_of_retired_indexes_refuses_all_but_a_purge() {
     let bucket = TestBucket::new(1);
-    let mut owner = Owner::attach(bucket.store(), 1).await;
-    for count in 0..=MOST_RETIRED {
-        let retired = owner.commit(Edit { retire_for: GRACE, ..Edit::default() }).await;
-        assert_eq!(retired.is_ok(), count < MOST_RETIRED);
+    let store = bucket.store();
+    let last = 2 * MOST_RETIRED as u64 + 1;
+    for generation in (1..last).step_by(2) {
+        Owner::attach(bucket.store(), generation).await;
+        delete(&store, generation + 1, GRACE).await;
     }
-    let graceful = change(&owner.store, 2, TenantChange::Delete { grace: GRACE }).await;
+    let mut owner = Owner::attach(bucket.store(), last).await;
+    assert!(owner.commit(Edit { retire_for: GRACE, ..Edit::default() }).await.is_err());
+    let graceful = change(&store, last + 1, TenantChange::Delete { grace: GRACE }).await;
     assert_eq!(refusal(graceful), ErrorCode::Conflict);
-    assert_eq!(delete(&owner.store, 3, None).await.index().header().retired, []);
+    let purged = delete(&store, last + 2, None).await;
+    assert_eq!(purged.index().header().retired.len(), MOST_RETIRED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pins_of_killed_backups_neither_block_a_deletion_nor_outlast_it() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    for _ in 0..=MOST_RETIRED {
+        owner.commit(Edit { retire_for: GRACE, ..Edit::default() }).await.unwrap();
+    }
+    assert!(owner.committer.index().header().has_pin(owner.receipt().number - 1));
+    assert_eq!(delete(&owner.store, 2, GRACE).await.index().header().retired.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 
 mod answers;
 mod attach;
+mod backup;
 mod changes;
 mod commit;
 mod deletion;

@@ -3,10 +3,10 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use tidewell_index::testing::{Logged, TestBucket};
+use tidewell_index::testing::{Kind, Logged, TestBucket};
 use tidewell_index::{
-    AttachError, AttachOptions, Force, Ownership, TenantChange, attach, keys, lookup,
-    read_newest_undamaged,
+    AttachError, AttachOptions, Force, Index, Ownership, TenantChange, attach,
+    find_newest_undamaged, keys, lookup, read_index_at,
 };
 use tidewell_types::{Generation, IndexState, Receipt};
 
@@ -22,6 +22,11 @@ async fn assert_corrupt(bucket: &Arc<TestBucket>, receipts: &[Receipt]) {
     let refusal = attach_with(&bucket.store(), u64::MAX, receipts).await.err();
     assert!(matches!(refusal, Some(AttachError::Corrupt(_))), "{refusal:?}");
     assert!(!bucket.take_log().iter().any(Logged::is_write));
+}
+
+async fn newest_undamaged(bucket: &Arc<TestBucket>) -> Index {
+    let number = find_newest_undamaged(&bucket.store(), &tenant()).await.unwrap();
+    read_index_at(&bucket.store(), &tenant(), number).await.unwrap()
 }
 
 /// A tenant at position 10, and the receipt of a lost commit of position 20.
@@ -187,7 +192,7 @@ async fn rule_15_a_forced_restore_goes_on_from_what_is_left_as_a_new_incarnation
     let lost = [rolled_back(&bucket).await];
     let now_ms = 1000 * bucket.seconds();
     let attached = force(&bucket.store(), now_ms, &lost).await.unwrap();
-    let newest = read_newest_undamaged(&bucket.store(), &tenant()).await.unwrap();
+    let newest = newest_undamaged(&bucket).await;
     let restored = attached.change(restore_of(&bucket, newest), None).await.unwrap();
     restored.sweeper().purge().await.unwrap();
     let header = head(&bucket, &lost).await.unwrap();
@@ -212,23 +217,56 @@ async fn rule_16_a_forced_change_is_refused_once_the_lost_objects_are_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rule_15_the_queued_deletions_of_a_lost_history_spare_the_numbers_that_a_restore_uses_again()
- {
+async fn rule_15_late_deletions_and_commits_of_a_lost_history_spare_the_restored_tenant() {
     let bucket = TestBucket::new(1);
-    let mut owner = Owner::attach(bucket.store(), 1).await;
-    let (deleter, _running) = start_deleter(&owner.store);
-    owner.flush(1).await;
+    let process = bucket.client();
+    let mut former = Owner::attach(process.store(), 1).await;
+    let (deleter, _running) = start_deleter(&former.store);
+    former.flush(1).await;
     let backup = Backup::of(&bucket);
-    for _ in 0..5 {
-        deleter.enqueue(owner.flush(1).await, |_| {});
+    let deletions = process.hold(|request| request.kind == Kind::Delete);
+    for _ in 0..10 {
+        deleter.enqueue(former.flush(1).await, |_| {});
     }
-    let lost = [owner.receipt()];
+    deletions.caught(1).await;
     backup.set_back(&bucket);
-    drop(owner);
 
-    let attached = force(&bucket.store(), 1000 * bucket.seconds(), &lost).await.unwrap();
-    let newest = read_newest_undamaged(&bucket.store(), &tenant()).await.unwrap();
-    let restored = attached.change(restore_of(&bucket, newest), None).await.unwrap();
+    let store = bucket.store();
+    let attached = force(&store, 1000 * bucket.seconds(), &[former.receipt()]).await.unwrap();
+    let restore = restore_of(&bucket, newest_undamaged(&bucket).await);
+    let mut owner = Owner { store, committer: attached.change(restore, None).await.unwrap() };
+    owner.flush_inline().await;
+    deletions.release();
+    former.flush_inline().await;
     tokio::time::sleep(PAST_THE_DELAY).await;
-    head(&bucket, &[restored.index().header().receipt()]).await.unwrap();
+    assert_eq!(head(&bucket, &[owner.receipt()]).await.unwrap().receipt(), owner.receipt());
+    owner.committer.sweeper().purge().await.unwrap();
+    assert_tidy(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_15_a_forced_restore_that_crashes_at_any_point_can_be_repeated() {
+    for requests in 0.. {
+        let bucket = TestBucket::new(1);
+        let lost = [rolled_back(&bucket).await];
+        let restore = async |process: &Arc<TestBucket>, generation| {
+            let etag = lookup(&bucket.store(), &tenant(), &lost).await.unwrap().etag;
+            let force = Some(Force { etag: etag.as_deref() });
+            let options = AttachOptions { receipts: &lost, force, ..AttachOptions::default() };
+            let attached =
+                attach(&process.store(), &tenant(), Generation(generation), options).await;
+            let newest = newest_undamaged(&bucket).await;
+            attached.unwrap().change(restore_of(process, newest), None).await.unwrap();
+        };
+        let process = bucket.client();
+        process.crash_after(requests);
+        let now_ms = 1000 * bucket.seconds();
+        tokio::select! {
+            () = process.crashed() => {}
+            () = restore(&process, now_ms) => break,
+        }
+        restore(&bucket, now_ms + 1).await;
+        assert_eq!(head(&bucket, &lost).await.unwrap().durable().lsn.0, 10);
+        assert_eq!(bucket.dangling(), [""; 0]);
+    }
 }

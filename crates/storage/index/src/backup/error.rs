@@ -1,0 +1,60 @@
+//! Why a backup cannot be written or read.
+
+use tidewell_types::{ClusterId, Error, TenantName};
+
+use crate::errors::{Corruption, IndexError};
+use crate::label::LabelError;
+use crate::store::{Failure, ProbeError, ReadError};
+
+/// Why a backup cannot be written or read.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum BackupError {
+    #[error("{url} is a cluster's bucket, and not a backup; give --to an empty bucket or prefix")]
+    InUse { url: String },
+    #[error("{url} is a backup of another cluster, {of}; give --to an empty bucket or prefix")]
+    OtherCluster { url: String, of: ClusterId },
+    #[error("the keys of {url} would mix with the cluster's own; give --to another prefix")]
+    Overlap { url: String },
+    #[error("another backup to {url} has finished meanwhile; run this one again")]
+    Overtaken { url: String },
+    #[error("{url} is now a cluster's bucket, and no longer a backup")]
+    Adopted { url: String },
+    #[error("no backup to {url} has finished; check the bucket and the prefix")]
+    NoManifest { url: String },
+    #[error("{url} cannot be listed: {why}")]
+    Denied { url: String, why: Failure },
+    #[error("the backup {url} has no tenant {tenant}")]
+    NoSuchTenant { url: String, tenant: TenantName },
+    #[error("it drops layers faster than they are copied, and could not be pinned: {0}")]
+    Outrun(Error),
+    #[error(transparent)]
+    Probe(#[from] ProbeError),
+    #[error(transparent)]
+    Label(#[from] LabelError),
+    #[error(transparent)]
+    Index(#[from] IndexError),
+}
+
+impl BackupError {
+    /// What the sender of a restore is told.
+    pub fn refusal(self) -> Error {
+        match self {
+            BackupError::Index(error) => error.refusal(),
+            BackupError::Label(LabelError::Unavailable(_)) => Error::unavailable(self),
+            _ => Error::invalid(self),
+        }
+    }
+}
+
+impl From<ReadError> for BackupError {
+    fn from(error: ReadError) -> BackupError {
+        BackupError::Index(error.into())
+    }
+}
+
+impl From<Corruption> for BackupError {
+    fn from(corruption: Corruption) -> BackupError {
+        BackupError::Index(corruption.into())
+    }
+}

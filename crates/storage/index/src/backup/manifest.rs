@@ -1,0 +1,172 @@
+//! The list of the heads that a backup holds in full. `docs/formats.md` describes its text.
+//!
+//! A name's highest index in a backup may be incomplete, since an index object is also copied for
+//! the sake of its inline layer. So only the manifest says which index can be restored.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewell_types::{Lsn, Malformed, Receipt, TenantName};
+
+use super::BackupError;
+use crate::errors::{Corruption, IndexError};
+use crate::index::Root;
+use crate::keys;
+use crate::label::{self, Fields, LabelError, read_label};
+use crate::store::{Failure, Operation, ReadError, Store, Tries};
+use crate::stored::Indexes;
+
+/// What the key of every manifest starts with.
+pub(super) const MANIFESTS: &str = "manifests/";
+const FORMAT: u64 = 1;
+/// Enough for over a million tenants.
+const MOST_BYTES: u64 = 256 << 20;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Manifest {
+    /// Counts the runs that have finished.
+    pub(crate) number: u64,
+    pub(crate) started_unix_ms: u64,
+    pub(crate) entries: BTreeMap<TenantName, Entry>,
+}
+
+/// The newest complete copy of a tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Entry {
+    pub(crate) receipt: Receipt,
+    pub(crate) durable: Lsn,
+    /// Whether a later run has found the tenant deleted.
+    pub(crate) is_deleted: bool,
+}
+
+/// The number of the index that the backup at `url` holds of `tenant`.
+pub async fn find_in_backup(
+    store: &Store,
+    url: &str,
+    tenant: &TenantName,
+) -> Result<u64, BackupError> {
+    let manifest = Manifest::read_required(store, url).await?;
+    check_not_adopted(store, url).await?;
+    let absent = || BackupError::NoSuchTenant { url: url.to_owned(), tenant: tenant.clone() };
+    let entry = manifest.entries.get(tenant).ok_or_else(absent)?;
+    Ok(entry.read_root(Indexes { store, tenant, tries: Tries::Many }).await?.header.number)
+}
+
+/// A cluster that has adopted a backup deletes what the manifests name.
+async fn check_not_adopted(store: &Store, url: &str) -> Result<(), BackupError> {
+    match read_label(store, url).await {
+        Ok(label) if !label.is_backup => Err(BackupError::Adopted { url: url.to_owned() }),
+        Err(error @ (LabelError::Unavailable(_) | LabelError::LaterFormat { .. })) => {
+            Err(error.into())
+        }
+        // The loss of its label must not make a backup useless.
+        _ => Ok(()),
+    }
+}
+
+impl Entry {
+    /// Reads the root that the entry names, from the backup.
+    pub(crate) async fn read_root(&self, indexes: Indexes<'_>) -> Result<Root, IndexError> {
+        let key = || keys::index(indexes.tenant, self.receipt.number);
+        let (_, root) = indexes.read(self.receipt.number).await?.required(key)?;
+        if root.header.receipt() != self.receipt {
+            let why = Malformed("it is not the index that the backup's manifest names");
+            return Err(Corruption { key: key(), why }.into());
+        }
+        Ok(root)
+    }
+}
+
+impl Manifest {
+    /// Reads the newest manifest, if any run has finished. An unreadable one is never passed over.
+    pub(crate) async fn read(store: &Store, url: &str) -> Result<Option<Manifest>, BackupError> {
+        let listed = match store.list(None, MANIFESTS, Tries::Few).await {
+            // A mistyped bucket should be reported at once.
+            Err(why @ Failure::Denied(_)) => {
+                return Err(BackupError::Denied { url: url.to_owned(), why });
+            }
+            Err(_) => store.list(None, MANIFESTS, Tries::Many).await,
+            listed => listed,
+        };
+        let listed = listed.map_err(|why| ReadError::unavailable(MANIFESTS, why))?;
+        match listed.iter().filter_map(|object| number_in(&object.key)).max() {
+            Some(number) => Ok(Some(Manifest::read_number(store, number).await?)),
+            None => Ok(None),
+        }
+    }
+
+    /// The same, for a caller to whom a backup without a manifest is of no use.
+    pub(crate) async fn read_required(store: &Store, url: &str) -> Result<Manifest, BackupError> {
+        let manifest = Manifest::read(store, url).await?;
+        manifest.ok_or_else(|| BackupError::NoManifest { url: url.to_owned() })
+    }
+
+    async fn read_number(store: &Store, number: u64) -> Result<Manifest, IndexError> {
+        let key = key_of(number);
+        let request = label::request(Operation::Get, &key);
+        let found = store.get_decoded(request, MOST_BYTES, |body| decode(body, number)).await?;
+        Ok(found.required(|| key)?.1)
+    }
+
+    /// Stores the manifest, unless another run has taken its number.
+    pub(super) async fn create(&self, store: &Store, url: &str) -> Result<(), BackupError> {
+        check_not_adopted(store, url).await?;
+        let is_stored = label::create(store, &key_of(self.number), self.encode().into()).await?
+            || Manifest::read_number(store, self.number).await? == *self;
+        if is_stored { Ok(()) } else { Err(BackupError::Overtaken { url: url.to_owned() }) }
+    }
+
+    fn encode(&self) -> Bytes {
+        let Manifest { number, started_unix_ms, entries } = self;
+        let mut text = format!("format {FORMAT}\nnumber {number}\nstarted {started_unix_ms}\n");
+        for (name, Entry { receipt, durable, is_deleted }) in entries {
+            let field = if *is_deleted { "deleted" } else { "tenant" };
+            let Receipt { generation, nonce, attach_number, number } = receipt;
+            text += &format!(
+                "{field} {name} {durable} {generation} {nonce} {attach_number} {number}\n"
+            );
+        }
+        Fields::seal(&text)
+    }
+}
+
+fn decode(body: &[u8], number: u64) -> Result<Manifest, Malformed> {
+    let fields = Fields::verify(body)?;
+    let figure = |name| fields.values(name).next().and_then(|value| value.parse::<u64>().ok());
+    let invalid = Malformed("one of its lines is missing or not valid");
+    if figure("format").ok_or(invalid)? > FORMAT {
+        return Err(Malformed::LATER_FORMAT);
+    }
+    if figure("number") != Some(number) {
+        return Err(Malformed("its number is not that of its key"));
+    }
+    let live = fields.values("tenant").map(|line| decode_entry(line, false));
+    let deleted = fields.values("deleted").map(|line| decode_entry(line, true));
+    Ok(Manifest {
+        number,
+        started_unix_ms: figure("started").ok_or(invalid)?,
+        entries: live.chain(deleted).collect::<Option<_>>().ok_or(invalid)?,
+    })
+}
+
+fn decode_entry(line: &str, is_deleted: bool) -> Option<(TenantName, Entry)> {
+    let [name, durable, generation, nonce, attach_number, number] =
+        Vec::from_iter(line.split(' ')).try_into().ok()?;
+    let receipt = Receipt {
+        generation: generation.parse().ok()?,
+        nonce: nonce.parse().ok()?,
+        attach_number: attach_number.parse().ok()?,
+        number: number.parse().ok()?,
+    };
+    Some((name.parse().ok()?, Entry { receipt, durable: durable.parse().ok()?, is_deleted }))
+}
+
+/// The number is inverted, so that a listing shows the newest manifest first.
+fn key_of(number: u64) -> String {
+    format!("{MANIFESTS}{:016x}", u64::MAX - number)
+}
+
+fn number_in(key: &str) -> Option<u64> {
+    let number = u64::MAX - u64::from_str_radix(key.strip_prefix(MANIFESTS)?, 16).ok()?;
+    (key_of(number) == key && number < u64::MAX).then_some(number)
+}

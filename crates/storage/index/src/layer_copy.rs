@@ -1,0 +1,71 @@
+//! Streams one layer from a store to an object of its own, in the same store or in another.
+//!
+//! The copy exists only if the bytes that arrived have the checksum in the layer's reference.
+
+use std::sync::Arc;
+
+use tidewell_layer::{Layer, LayerPlace, ObjectName};
+
+use crate::errors::{Corruption, IndexError, MISSING, WRONG_CHECKSUM};
+use crate::ledger::NewObject;
+use crate::store::{Priority, ReadError, Store};
+use crate::upload::UploadError;
+
+/// How many objects of one tenant are copied at once, if memory allows.
+pub(crate) const COPIES_IN_FLIGHT: usize = 64;
+const PIECE_BYTES: u64 = 1 << 20;
+/// With the pauses between them, these outlast an outage of about 20 s.
+const ATTEMPTS: u32 = 16;
+/// A copy with the wrong checksum may have been garbled on its way, but not this many times.
+const MOST_WRONG_COPIES: u32 = 8;
+
+/// Copies `layer` to the key `name`. The copy keeps the layer's id, which seeds its checksums.
+pub(crate) async fn copy_layer(
+    from: &Store,
+    to: &Store,
+    layer: &Layer,
+    name: ObjectName,
+) -> Result<Arc<Layer>, IndexError> {
+    let copy = Arc::new(Layer { object: name, place: LayerPlace::default(), ..layer.clone() });
+    // An upload holds one part that is being sent, and one that is being filled.
+    let held_bytes = layer.bytes.min(2 * to.options().part_bytes as u64 + PIECE_BYTES);
+    let _memory = to.reserve_for_copy(held_bytes).await;
+    let mut failures = 0;
+    let mut wrong_copies = 0;
+    loop {
+        failures += 1;
+        match transfer(from, to, layer, &copy).await {
+            Ok(true) => return Ok(copy),
+            Ok(false) => wrong_copies += 1,
+            Err(ReadError::Missing { key }) => return Err(Corruption { key, why: MISSING }.into()),
+            Err(error) if failures >= ATTEMPTS => return Err(error.into()),
+            Err(_) => from.pause(failures).await,
+        }
+        if wrong_copies == MOST_WRONG_COPIES {
+            return Err(Corruption { key: layer.key(), why: WRONG_CHECKSUM }.into());
+        }
+    }
+}
+
+/// Makes one attempt, and returns whether the bytes had their checksum.
+async fn transfer(
+    from: &Store,
+    to: &Store,
+    layer: &Layer,
+    copy: &Arc<Layer>,
+) -> Result<bool, ReadError> {
+    let mut download = from.download(layer, 0..layer.bytes, Priority::Background);
+    let mut upload =
+        to.upload(NewObject::unclaimed(copy.object.clone(), copy.id)).sending_at_most(0);
+    for start in (0..layer.bytes).step_by(PIECE_BYTES as usize) {
+        upload.push(download.next(PIECE_BYTES.min(layer.bytes - start) as usize).await?).await;
+    }
+    match upload.finish(copy.clone()).await {
+        Ok(_) => {
+            to.pins().forget(std::slice::from_ref(copy));
+            Ok(true)
+        }
+        Err(UploadError::WrongLayer(_)) => Ok(false),
+        Err(lost @ UploadError::PartsLost(_)) => Err(ReadError::unavailable(&layer.key(), lost)),
+    }
+}
