@@ -79,6 +79,7 @@ impl Client {
             let path = format!("/v1/tenants/{name}?{named}{purge}{force}");
             match router.controllers.ask::<Deleted>(&Call::new(Method::DELETE, path)).await {
                 Err(error) if error.code == ErrorCode::Conflict && meant.get().is_none() => {
+                    is_known_to_exist.store(true, Relaxed);
                     Err(Error::unavailable(error.message))
                 }
                 outcome => outcome,

@@ -185,3 +185,19 @@ async fn a_tenant_whose_move_meets_an_outage_of_the_store_is_read_all_through_it
     drained.unwrap();
     shop.assert_exact().await;
 }
+
+#[tokio::test]
+async fn a_running_writer_is_told_that_its_tenants_index_is_corrupt() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    let writer = shop.tenant.open_writer(Default::default()).await.unwrap();
+    let entries = shop.compose(2);
+    writer.append(&entries[0]).await.unwrap();
+    writer.flush().await.unwrap();
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.damage_head("shop").await;
+    writer.append(&entries[1]).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    let flushed = tokio::time::timeout(crate::rig::PATIENCE / 4, writer.flush()).await;
+    assert_eq!(refusal(flushed.expect("the writer was never told")), ErrorCode::Corrupt);
+}
