@@ -165,6 +165,11 @@ impl SendTask {
                     return Ok(());
                 }
             }
+            // A corrupt tenant has no owner to say so, and only the controller can tell.
+            Err(Setback::Astray(error)) if self.tenant.whereabouts.was_corrupt() => {
+                let verdict = Box::pin(self.tenant.look_up(deadline)).await.err();
+                self.note(verdict.unwrap_or(error)).await?;
+            }
             Err(Setback::Refused(error, _) | Setback::Astray(error)) => self.note(error).await?,
             Err(Setback::TimedOut) => self.note(late(&owner)).await?,
         }
