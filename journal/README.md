@@ -52,6 +52,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 - [The controller records what is wanted, and converges](controller-converges.md)
 - [Every role is told its cluster's id](cluster-id.md)
+- [One state machine for each name](controller-state-machine.md)
 - [Failover, leaders and old records](failover.md)
 - [The serving lease: a replaced owner stops before its successor starts](serving-lease.md)
 - [Short leases and revocations, on the server](leases-and-revocations.md), which replaces the rules of that page

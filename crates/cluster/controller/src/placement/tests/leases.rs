@@ -151,3 +151,11 @@ fn a_deletion_waits_for_the_lease_of_an_owner_that_did_not_stop() {
     world.converge(&a());
     assert_eq!(world.result(deletion), Some(Ok(())));
 }
+
+#[test]
+fn the_reported_end_of_an_attachment_that_never_opened_spares_no_wait() {
+    let (mut world, _) = World::failing_over();
+    world.lose(1, &a());
+    world.obey(&a());
+    assert_eq!(world.lease(), None);
+}
