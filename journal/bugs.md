@@ -7,7 +7,7 @@ and a few have since been replaced, or removed with the code that they tested.
 ## One page for each bug
 
 Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-The bugs that are still open are in [the README](../README.md#known-issues).
+The bugs that are still open are in [the README](../testing/known-issues/README.md).
 
 ### Replaced owners
 
@@ -297,6 +297,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A log that hung stopped a server's heartbeats](bug-a-hung-log-stopped-heartbeats.md)
 - [Cuts that were begun again and again kept a disk busy](bug-repeated-cuts-kept-the-disk-busy.md)
 - [A chain that grew long during a burst of reads was never cut](bug-a-burst-left-chains-uncut.md)
+- [The chains of very hot pages went uncut, and their readers passed the memory budget](bug-hot-pages-went-uncut.md)
 - A drain took 31 s while a detach waited for a hung disk's unlinks. The server already answers before them, and now no eviction waits for a disk that has stalled
   (`an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later`).
 - [Uploads were read back from the local disk, so a bad disk stopped durability](bug-uploads-were-read-from-the-disk.md)
