@@ -237,6 +237,34 @@ def wait_ms():
 
 
 @check
+def wait_ms_during_a_stop():
+    """P40: `wait_ms` also bounds an append while a deletion or a move waits for the last flush."""
+    with cluster() as run:
+        for name, method, path, body in [
+            ("deleted", "DELETE", "", None),
+            ("moved", "POST", "/migrate", {"server": 1}),
+        ]:
+            tenant, longest = Tenant(run, name), 0
+            tenant.write([0])
+            hold = run.emulator(
+                "POST",
+                "holds",
+                {"stage": "before", "method": "put", "key_prefix": f"index/{name}/"},
+            )
+            request = run.thread(http, run, method, f"/v1/tenants/{name}{path}", body)
+            for _ in range(20):
+                time.sleep(0.2)
+                began = now()
+                tenant.write([1], wait_ms=100)
+                longest = max(longest, now() - began)
+            promise(
+                longest < 2.1, f"while it was being {name}, a wait of 0.1 s took {longest:.1f} s"
+            )
+            run.emulator("DELETE", f"holds/{int(hold)}")
+            request.join()
+
+
+@check
 def extremes():
     """P32, P45, P47, P79: the last position and page, and the ends of every setting's range."""
     last = 2**64 - 1

@@ -11,7 +11,9 @@ class TimeRules:
         """The entries of a history as (lsn, earliest, latest): the bounds of their times, in
         milliseconds."""
         if (tip, generation) not in self.timelines:
-            entries, jumps = [], self.world.spells("misleads")
+            # libfaketime keeps an offset for up to 2 s, and a fault's record includes only one.
+            jumps = [(began, ended + 1) for began, ended in self.world.spells("misleads")]
+            entries = []
             for node in tip.history():
                 if node.dated:
                     entries += [
