@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reqwest::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use tidewell_auth::Credentials;
 use tidewell_protocol::http::{Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus};
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ServerId, TenantName};
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 use crate::http::{Call, Http, network_for, parse_url};
 use crate::options::ClientOptions;
 use crate::pool::Pools;
-use crate::routes::Router;
+use crate::router::Router;
 use crate::tenant::{Context, Tenant};
 
 /// A client of one cluster. Clones share routes and connections.
@@ -55,6 +56,18 @@ impl Client {
         Client { context: self.context.clone().with_deadlines(deadline, deadline) }
     }
 
+    /// A *session*: a client with tokens of its own, which uses this client's connections.
+    ///
+    /// A process that acts for many users can give each a session. Thousands of them need only a few
+    /// sockets, and their lookups are batched. No session gains the rights of another's token: those
+    /// that have different tokens for one tenant are kept on different sockets. Each also has its own
+    /// cache of routes and generations. Use all sessions on one Tokio runtime.
+    #[must_use]
+    pub fn session(&self, credentials: Credentials) -> Self {
+        let router = self.context.router.session(credentials).into();
+        Client { context: Context { router, ..self.context.clone() } }
+    }
+
     /// A handle to a tenant, which is looked up when the handle is first used.
     pub fn tenant(&self, name: &TenantName) -> Tenant {
         Tenant::new(self.context.clone(), name)
@@ -62,7 +75,7 @@ impl Client {
 
     /// How many connections of the binary protocol are open, for reads and for log.
     pub fn open_connections(&self) -> usize {
-        self.context.router.pools.open_connections()
+        self.context.router.pools().open_connections()
     }
 
     /// Creates a tenant unless it exists, and returns a handle to it. A tenant that exists with

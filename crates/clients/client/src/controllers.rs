@@ -18,7 +18,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Controllers {
     /// For messages.
     pub name: String,
-    peers: Peers,
+    pub peers: Peers,
     http: Http,
 }
 

@@ -1,5 +1,6 @@
 //! One attempt at an HTTP call, with every way that it can fail turned into an [`Error`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,13 +9,25 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewell_auth::Credentials;
+use tidewell_auth::{Credentials, Token};
 use tidewell_net::{HttpOptions, Network};
 use tidewell_protocol::http::ErrorBody;
 use tidewell_types::{Error, TenantName};
+use tokio::sync::Semaphore;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REDIRECTS: usize = 4;
+/// Each call in flight takes a socket, and there may be more sessions than file descriptors.
+const SESSION_CALLS_AT_ONCE: usize = 64;
+
+/// Which token a call carries.
+#[derive(Debug)]
+enum Bearer {
+    /// The caller's token for this tenant, or else its general one.
+    Own(Option<TenantName>),
+    /// That of whoever asked for a lookup, which may be another session.
+    Asker(Option<Token>),
+}
 
 /// A request, apart from whom it is sent to.
 #[derive(Debug)]
@@ -23,17 +36,20 @@ pub(crate) struct Call {
     /// The path, and the query if there is one.
     pub path: String,
     body: Option<Bytes>,
-    /// Whose token it takes, if there is one for that tenant.
-    tenant: Option<TenantName>,
+    bearer: Bearer,
 }
 
 impl Call {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Call { method, path: path.into(), body: None, tenant: None }
+        Call { method, path: path.into(), body: None, bearer: Bearer::Own(None) }
     }
 
     pub fn about(self, tenant: &TenantName) -> Self {
-        Call { tenant: Some(tenant.clone()), ..self }
+        Call { bearer: Bearer::Own(Some(tenant.clone())), ..self }
+    }
+
+    pub fn looking_up_with(self, token: Option<Token>) -> Self {
+        Call { bearer: Bearer::Asker(token), ..self }
     }
 
     pub fn with_body(self, body: &impl Serialize) -> Self {
@@ -68,13 +84,26 @@ pub(crate) fn network_for(network: Network, controllers: &[Url]) -> Result<Netwo
 pub(crate) struct Http {
     client: tidewell_net::Http,
     pub credentials: Credentials,
+    is_session: bool,
+    /// Bounds the calls of all sessions together, apart from lookups, which the router bounds.
+    session_calls: Arc<Semaphore>,
 }
 
 impl Http {
     pub fn new(network: &Network, credentials: Credentials) -> Result<Self, Error> {
         let options = HttpOptions { connect_limit: CONNECT_TIMEOUT, ..Default::default() };
         let cannot_start = |why| Error::invalid(format!("HTTP cannot start: {why}"));
-        Ok(Http { client: network.http(&options).map_err(cannot_start)?, credentials })
+        Ok(Http {
+            client: network.http(&options).map_err(cannot_start)?,
+            credentials,
+            is_session: false,
+            session_calls: Arc::new(Semaphore::new(SESSION_CALLS_AT_ONCE)),
+        })
+    }
+
+    /// Makes calls on the same connections with other tokens. HTTP carries a token in each request.
+    pub fn session(&self, credentials: Credentials) -> Http {
+        Http { credentials, is_session: true, ..self.clone() }
     }
 
     /// Sends the call to the process at `url` alone: a redirect to any other is returned as `moved`.
@@ -111,8 +140,18 @@ impl Http {
     }
 
     async fn request(&self, call: &Call, url: Url) -> Result<reqwest::Response, Error> {
+        let _permit = match call.bearer {
+            Bearer::Own(_) if self.is_session => self.session_calls.acquire().await.ok(),
+            _ => None,
+        };
+        let token = match &call.bearer {
+            Bearer::Own(tenant) => self.credentials.token(tenant.as_ref()),
+            Bearer::Asker(token) => token.clone(),
+        };
         let mut request = self.client.request(call.method.clone(), url.clone());
-        request = self.credentials.authorize(request, call.tenant.as_ref());
+        if let Some(token) = token {
+            request = request.bearer_auth(token.expose());
+        }
         if let Some(body) = &call.body {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
         }

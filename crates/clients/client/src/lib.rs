@@ -33,7 +33,8 @@
 //!
 //! Every future here may be dropped at any point. Background tasks start when they are first
 //! needed, on the Tokio runtime of the call that needs them. For the highest rates, give each
-//! thread a current-thread runtime and a `Client` of its own: clients share nothing.
+//! thread a current-thread runtime and a `Client` of its own: clients share nothing. To serve
+//! many users on few sockets, give each a [session](Client::session) of one client instead.
 
 mod backoff;
 mod changes;
@@ -47,8 +48,11 @@ mod options;
 mod pool;
 mod read;
 mod retry_budget;
+mod route_check;
+mod router;
 mod routes;
 mod tenant;
+mod token_groups;
 mod writer;
 
 pub use changes::DeleteOptions;
@@ -56,6 +60,7 @@ pub use client::Client;
 pub use connection::{Connection, ConnectionError};
 pub use options::{ClientOptions, ReadConnections};
 pub use read::{Batch, PageRead, Position, ReadError};
+pub use route_check::RouteCheck;
 pub use tenant::Tenant;
 pub use tidewell_auth::{Credentials, Token, trusting};
 pub use writer::{LogBudget, LogWriter, OnProgress, Progress, WriterOptions};

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use crate::connection::{Connection, ConnectionError, Health};
 use crate::options::{ClientOptions, ReadConnections};
 use crate::retry_budget::RetryBudget;
+use crate::token_groups::TokenGroups;
 
 /// A connection that has failed is not replaced sooner than this.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
@@ -54,15 +55,19 @@ impl Lane {
     }
 }
 
-/// Every pool and retry budget of one client. Only a change of route takes their locks.
+/// A token group, unless the pool is the client's own, and what the pool carries to which server.
+type PoolKey = (Option<u64>, String);
+
+/// Every pool and retry budget of a client and its sessions. Only a change of route takes their locks.
 #[derive(Debug)]
 pub(crate) struct Pools {
     network: Network,
     reads: ReadConnections,
     packed_pages: bool,
     log_connections: usize,
-    pools: Mutex<HashMap<String, Weak<Pool>>>,
+    pools: Mutex<HashMap<PoolKey, Weak<Pool>>>,
     retry_budgets: Mutex<HashMap<String, Weak<RetryBudget>>>,
+    pub token_groups: Mutex<TokenGroups>,
 }
 
 impl Pools {
@@ -75,6 +80,7 @@ impl Pools {
             log_connections,
             pools: Mutex::default(),
             retry_budgets: Mutex::default(),
+            token_groups: Mutex::default(),
         }
     }
 
@@ -89,8 +95,8 @@ impl Pools {
         })
     }
 
-    /// The connections for one lane of a route.
-    pub fn get(&self, route: &Route, lane: Lane) -> Arc<Pool> {
+    /// The connections for one lane of a route, in a token group.
+    pub fn get(&self, route: &Route, lane: Lane, group: Option<u64>) -> Arc<Pool> {
         let Route { address, tenant, .. } = route;
         let (key, size) = match (lane, self.reads) {
             (Lane::Log, _) => (format!("log {address}"), self.log_connections),
@@ -101,6 +107,7 @@ impl Pools {
                 (format!("read {address} {tenant}"), 1)
             }
         };
+        let key = (group, key);
         let mut pools = self.pools.lock();
         if let Some(pool) = pools.get(&key).and_then(Weak::upgrade) {
             return pool;

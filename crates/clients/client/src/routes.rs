@@ -1,43 +1,26 @@
 //! Where each tenant is, and the highest generation that this client has seen of it.
 //!
 //! That generation never falls. A cached route is dropped only on the controller's word, so reads
-//! and log go on while the controller is down. One round of lookups is in flight at a time,
-//! and carries every tenant that was asked about meanwhile: in one request for each token.
+//! and log go on while the controller is down.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use reqwest::Method;
-use tidewell_protocol::http::{Located, Route, RouteAnswer};
-use tidewell_protocol::peers::Peers;
-use tidewell_protocol::token::Token;
+use tidewell_auth::{Credentials, Token};
+use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::Operation;
 use tidewell_types::{Error, Generation, TenantName};
-use tokio::sync::{Notify, watch};
-use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::connection::{Connection, ConnectionError};
-use crate::controllers::Controllers;
 use crate::fair_queue::TenantId;
-use crate::http::{Call, Http};
 use crate::pool::{Lane, Pool, Pools};
 use crate::retry_budget::RetryBudget;
-
-/// The pause between two lookups, in which the next gathers its tenants.
-const LOOKUP_INTERVAL: Duration = Duration::from_millis(5);
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
-/// Taking in more routes at once would hold up the thread's reads of other tenants.
-const LOOKUP_TENANTS: usize = 256;
-const LOOKUPS_AT_ONCE: usize = 16;
-/// How often failures may have one tenant looked up.
-const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
+use crate::token_groups::Membership;
 
 /// A route, with the connections that follow it.
 #[derive(Debug)]
@@ -50,6 +33,8 @@ pub(crate) struct Owner {
     flood: Arc<Pool>,
     log: Arc<Pool>,
     bulk: Arc<Pool>,
+    /// The group that these connections belong to, if the route is a session's.
+    membership: Option<Membership>,
 }
 
 /// Counts a read's pages as unanswered until it is dropped.
@@ -62,6 +47,16 @@ impl Drop for OpenPages<'_> {
 }
 
 impl Owner {
+    /// Whether the token may be presented on these connections without lending its rights to others.
+    pub fn may_present(&self, token: &Token) -> bool {
+        self.membership.as_ref().is_none_or(|membership| membership.is_for(token))
+    }
+
+    /// Whether any of the connections has just failed.
+    pub fn is_failing(&self) -> bool {
+        [&self.reads, &self.flood, &self.log, &self.bulk].iter().any(|pool| pool.is_failing())
+    }
+
     /// The connection for a request that is about to be sent.
     pub fn connection_for(
         &self,
@@ -84,7 +79,7 @@ impl Owner {
         if self.flood.is_failing() { &self.flood } else { &self.reads }
     }
 
-    fn pool(&self, lane: Lane) -> &Pool {
+    pub fn pool(&self, lane: Lane) -> &Pool {
         match lane {
             Lane::Read => &self.reads,
             Lane::Flood => &self.flood,
@@ -94,11 +89,23 @@ impl Owner {
     }
 }
 
-/// What a client knows of one tenant name. All of its handles for that name share it.
+/// What a lookup says about one name.
+#[derive(Clone, Debug)]
+pub(crate) enum Answer {
+    At { route: Route, is_confirmed: bool },
+    Undecided { corrupt: Option<String> },
+    Missing,
+}
+
+/// What a client or a session knows of one tenant name. All of its handles for that name share it.
 #[derive(Debug)]
 pub(crate) struct Whereabouts {
     pub name: TenantName,
     pub id: TenantId,
+    /// The tokens of the session that it belongs to, if it belongs to one.
+    session: Option<Credentials>,
+    /// The serial number of the last lookup whose answer was taken.
+    last_lookup: Mutex<u64>,
     owner: ArcSwapOption<Owner>,
     generation: AtomicU64,
     /// Whether the controller, when last asked, could rule out a higher generation than it gave,
@@ -112,7 +119,7 @@ pub(crate) struct Whereabouts {
     moved: Notify,
     /// Rung then too, and when a missed tenant answers.
     news: Notify,
-    doubted_at: Mutex<Option<Instant>>,
+    pub doubted_at: Mutex<Option<Instant>>,
     /// Held during a pause by requests that retry in turns.
     pub turn: tokio::sync::Mutex<()>,
     /// Held by the one waiting request that has the route checked for them all.
@@ -120,10 +127,12 @@ pub(crate) struct Whereabouts {
 }
 
 impl Whereabouts {
-    fn new(name: TenantName, id: TenantId) -> Self {
+    pub fn new(name: TenantName, id: TenantId, session: Option<Credentials>) -> Self {
         Whereabouts {
             name,
             id,
+            session,
+            last_lookup: Mutex::new(0),
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
             is_confirmed: Mutex::new(false),
@@ -135,6 +144,10 @@ impl Whereabouts {
             turn: tokio::sync::Mutex::new(()),
             route_watcher: tokio::sync::Mutex::new(()),
         }
+    }
+
+    pub fn is_of_session(&self) -> bool {
+        self.session.is_some()
     }
 
     pub fn owner(&self) -> Option<Arc<Owner>> {
@@ -223,56 +236,46 @@ impl Whereabouts {
         self.damage.lock().is_some()
     }
 
-    pub fn forget_owner(&self) {
-        self.owner.store(None);
-        self.announce_move();
-    }
-}
-
-/// A client's routes.
-#[derive(Debug)]
-pub(crate) struct Router {
-    pub controllers: Controllers,
-    pub http: Http,
-    pub pools: Pools,
-    tenants: Mutex<HashMap<TenantName, Arc<Whereabouts>>>,
-    next_tenant_id: AtomicU64,
-    lookups: Mutex<Lookups>,
-}
-
-#[derive(Debug, Default)]
-struct Lookups {
-    next: BTreeMap<Option<Token>, Lookup>,
-    task: Option<JoinHandle<()>>,
-}
-
-#[derive(Debug, Default)]
-struct Lookup {
-    tenants: BTreeMap<TenantName, Arc<Whereabouts>>,
-    outcome: watch::Sender<Option<Result<(), Error>>>,
-}
-
-impl Router {
-    pub fn new(controllers: Peers, http: Http, pools: Pools) -> Self {
-        let controllers = Controllers::new(controllers, http.clone());
-        Router {
-            controllers,
-            http,
-            pools,
-            tenants: Mutex::default(),
-            next_tenant_id: AtomicU64::new(0),
-            lookups: Mutex::default(),
+    /// What the last lookup has found: the owner if the tenant exists, and whether it is confirmed.
+    pub fn lookup_outcome(&self) -> Result<(Arc<Owner>, bool), Error> {
+        if let Some(damage) = self.damage.lock().clone() {
+            return Err(Error::corrupt(damage));
+        }
+        let name = &self.name;
+        match self.last_answer() {
+            (Some(owner), is_confirmed) => Ok((owner, is_confirmed)),
+            (None, true) => Err(Error::no_such_tenant(format!("{name} does not exist"))),
+            (None, false) => {
+                Err(Error::unavailable(format!("the controller is still looking for {name}")))
+            }
         }
     }
 
-    pub fn whereabouts(&self, name: &TenantName) -> Arc<Whereabouts> {
-        let mut tenants = self.tenants.lock();
-        if tenants.len() == tenants.capacity() {
-            tenants.retain(|_, tenant| Arc::strong_count(tenant) > 1 || tenant.owner().is_some());
+    /// Stores a route together with its confirmation, so that no thread sees one without the other.
+    /// Lookups may overlap, and the answer to one is dropped if a later one has overtaken it.
+    pub fn store_answer(&self, serial: u64, answer: &Answer, pools: &Pools) {
+        let mut last_lookup = self.last_lookup.lock();
+        if serial < *last_lookup {
+            return;
         }
-        let fresh =
-            || Arc::new(Whereabouts::new(name.clone(), self.next_tenant_id.fetch_add(1, Relaxed)));
-        tenants.entry(name.clone()).or_insert_with(fresh).clone()
+        *last_lookup = serial;
+        let mut flag = self.is_confirmed.lock();
+        let mut damage = None;
+        *flag = match answer {
+            Answer::At { route, is_confirmed } => {
+                self.learn(route, *is_confirmed, pools);
+                *is_confirmed
+            }
+            Answer::Undecided { corrupt } => {
+                damage = corrupt.clone();
+                false
+            }
+            Answer::Missing => {
+                self.forget_owner();
+                true
+            }
+        };
+        *self.damage.lock() = damage;
     }
 
     /// Takes a route from the controller, unless it is older than the one that is cached.
@@ -280,150 +283,57 @@ impl Router {
     /// A route that was just confirmed replaces even a newer one that no server has borne out.
     /// A controller that lost its records may have forgotten a generation that never attached.
     /// It may also go on raising the generation of a deleted tenant, so incarnations count first.
-    fn learn(&self, tenant: &Whereabouts, route: Route, is_confirmed: bool) {
-        let prevails = is_confirmed && route.generation >= tenant.proved_generation();
+    fn learn(&self, route: &Route, is_confirmed: bool, pools: &Pools) {
+        let prevails = is_confirmed && route.generation >= self.proved_generation();
         let is_news = |cached: &Option<Arc<Owner>>| {
             cached.as_ref().is_none_or(|owner| {
                 let is_as_new = prevails || owner.route.generation <= route.generation;
                 let order = route.incarnation.cmp(&owner.route.incarnation);
-                order.is_gt() || order.is_eq() && is_as_new && owner.route != route
+                order.is_gt() || order.is_eq() && is_as_new && owner.route != *route
             })
         };
-        if !is_news(&tenant.owner()) {
+        if !is_news(&self.owner()) {
             return;
         }
-        let [reads, flood, log, bulk] = [Lane::Read, Lane::Flood, Lane::Log, Lane::Bulk]
-            .map(|lane| self.pools.get(&route, lane));
-        let owner = Arc::new(Owner {
-            route: route.clone(),
-            retry_budget: self.pools.retry_budget(&route),
-            open_pages: 0.into(),
-            reads,
-            flood,
-            log,
-            bulk,
+        let owner = self.new_owner(route, pools);
+        self.owner.rcu(|cached| if is_news(cached) { Some(owner.clone()) } else { cached.clone() });
+        self.announce_move();
+    }
+
+    /// Keeps the route of `owner`, but changes to connections on which the session's present token
+    /// may be presented. It does nothing if `owner` has been replaced meanwhile.
+    pub fn regroup(&self, owner: &Owner, pools: &Pools) {
+        self.owner.rcu(|cached| match cached {
+            Some(it) if std::ptr::eq(&**it, owner) => Some(self.new_owner(&owner.route, pools)),
+            _ => cached.clone(),
         });
-        tenant
-            .owner
-            .rcu(|cached| if is_news(cached) { Some(owner.clone()) } else { cached.clone() });
-        tenant.announce_move();
+        self.announce_move();
     }
 
-    /// Has the tenant looked up in the background, unless that was asked a moment ago.
-    pub fn doubt(self: &Arc<Self>, tenant: &Arc<Whereabouts>) {
-        let mut doubted_at = tenant.doubted_at.lock();
-        if doubted_at.is_none_or(|at| at.elapsed() >= DOUBT_INTERVAL) {
-            *doubted_at = Some(Instant::now());
-            self.enqueue(tenant);
-        }
-    }
-
-    /// Waits for a lookup that starts after this call, and returns the owner if the tenant exists.
-    pub async fn look_up(self: &Arc<Self>, tenant: &Arc<Whereabouts>) -> Result<Arc<Owner>, Error> {
-        let mut outcome = self.enqueue(tenant);
-        let outcome = outcome.wait_for(Option::is_some).await.ok().and_then(|done| done.clone());
-        outcome.unwrap_or_else(|| Err(Error::unavailable("a lookup ended with its runtime")))?;
-        if let Some(damage) = tenant.damage.lock().clone() {
-            return Err(Error::corrupt(damage));
-        }
-        let (owner, is_confirmed) = tenant.last_answer();
-        owner.ok_or_else(|| match is_confirmed {
-            true => Error::no_such_tenant(format!("{} does not exist", tenant.name)),
-            false => {
-                Error::unavailable(format!("the controller is still looking for {}", tenant.name))
-            }
+    fn new_owner(&self, route: &Route, pools: &Pools) -> Arc<Owner> {
+        let token = self.session.as_ref().map(|credentials| credentials.token(Some(&self.name)));
+        let membership = token.map(|token| pools.token_groups.lock().join(token));
+        let group = membership.as_ref().map(Membership::group_id);
+        Arc::new(Owner {
+            route: route.clone(),
+            retry_budget: pools.retry_budget(route),
+            open_pages: 0.into(),
+            reads: pools.get(route, Lane::Read, group),
+            flood: pools.get(route, Lane::Flood, group),
+            log: pools.get(route, Lane::Log, group),
+            bulk: pools.get(route, Lane::Bulk, group),
+            membership,
         })
     }
 
-    fn enqueue(
-        self: &Arc<Self>,
-        tenant: &Arc<Whereabouts>,
-    ) -> watch::Receiver<Option<Result<(), Error>>> {
-        let mut lookups = self.lookups.lock();
-        if lookups.task.as_ref().is_none_or(JoinHandle::is_finished) {
-            lookups.task = Some(tokio::spawn(self.clone().run_lookups()));
-        }
-        let next = lookups.next.entry(self.http.credentials.token(Some(&tenant.name))).or_default();
-        next.tenants.insert(tenant.name.clone(), tenant.clone());
-        next.outcome.subscribe()
-    }
-
-    async fn run_lookups(self: Arc<Self>) {
-        while let Some(round) = self.next_round() {
-            let router = &*self;
-            let look_up = |Lookup { tenants, outcome }| async move {
-                outcome.send_replace(Some(router.ask_controller(tenants).await));
-            };
-            stream::iter(round).for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await;
-            sleep(LOOKUP_INTERVAL).await;
-        }
-    }
-
-    fn next_round(&self) -> Option<Vec<Lookup>> {
-        let mut lookups = self.lookups.lock();
-        if lookups.next.is_empty() {
-            lookups.task = None;
-            return None;
-        }
-        Some(std::mem::take(&mut lookups.next).into_values().collect())
-    }
-
-    async fn ask_controller(
-        &self,
-        mut tenants: BTreeMap<TenantName, Arc<Whereabouts>>,
-    ) -> Result<(), Error> {
-        let names: Vec<_> = tenants.keys().cloned().collect();
-        for names in names.chunks(LOOKUP_TENANTS) {
-            let path = lookup_path(names.iter().filter_map(|name| tenants.get(name)?.owner()));
-            let call = Call::new(Method::POST, &path).with_body(&names).about(&names[0]);
-            let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
-            let routes: Vec<Located> = answer.map_err(|_| {
-                Error::unavailable(format!("the controller at {} is silent", self.controllers.name))
-            })??;
-            for located in routes {
-                let (name, route, is_confirmed, damage) = match located {
-                    Located::At(RouteAnswer { route, unconfirmed }) => {
-                        (route.tenant.clone(), Some(route), !unconfirmed, None)
-                    }
-                    Located::Undecided { undecided, corrupt } => (undecided, None, false, corrupt),
-                };
-                if let Some(tenant) = tenants.remove(&name) {
-                    *tenant.damage.lock() = damage;
-                    self.store_answer(&tenant, route, is_confirmed);
-                }
-            }
-        }
-        for missing in tenants.values() {
-            *missing.damage.lock() = None;
-            let mut flag = missing.is_confirmed.lock();
-            missing.forget_owner();
-            *flag = true;
-        }
-        Ok(())
-    }
-
-    /// Stores a route together with its confirmation, so that no thread sees one without the other.
-    fn store_answer(&self, tenant: &Whereabouts, route: Option<Route>, is_confirmed: bool) {
-        let mut flag = tenant.is_confirmed.lock();
-        route.into_iter().for_each(|route| self.learn(tenant, route, is_confirmed));
-        *flag = is_confirmed;
-    }
-}
-
-/// A lookup names the owners that cannot be reached. Only clients can tell the controller that.
-fn lookup_path(owners: impl Iterator<Item = Arc<Owner>>) -> String {
-    let failing = owners
-        .filter(|it| [&it.reads, &it.flood, &it.log, &it.bulk].iter().any(|it| it.is_failing()));
-    let servers: BTreeSet<_> = failing.map(|owner| owner.route.server).collect();
-    let servers: Vec<_> = servers.iter().map(ToString::to_string).collect();
-    match servers.is_empty() {
-        true => "/v1/routes".into(),
-        false => format!("/v1/routes?unreachable={}", servers.join(",")),
+    pub fn forget_owner(&self) {
+        self.owner.store(None);
+        self.announce_move();
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::pin::pin;
     use std::task::{Context, Wake, Waker};
 
@@ -450,7 +360,7 @@ mod tests {
         }
     }
 
-    fn route_to_nowhere(tenant: &Whereabouts) -> Route {
+    pub fn route_to_nowhere(tenant: &Whereabouts) -> Route {
         Route {
             tenant: tenant.name.clone(),
             incarnation: Incarnation(1),
@@ -463,12 +373,10 @@ mod tests {
 
     #[tokio::test]
     async fn an_unconfirmed_route_is_never_seen_with_the_confirmation_of_an_earlier_answer() {
-        let options = ClientOptions::default();
-        let http = Http::new(&options.network, options.credentials.clone()).unwrap();
-        let router = Router::new("http://127.0.0.1:1".parse().unwrap(), http, Pools::new(&options));
-        let tenant = router.whereabouts(&"t".parse().unwrap());
+        let pools = Pools::new(&ClientOptions::default());
+        let tenant = Arc::new(Whereabouts::new("t".parse().unwrap(), 0, None));
         // The controller confirms that the tenant has been deleted.
-        router.store_answer(&tenant, None, true);
+        tenant.store_answer(1, &Answer::Missing, &pools);
 
         let observer = Observer { tenant: tenant.clone(), saw_confirmed_route: Mutex::default() };
         let observer = Arc::new(observer);
@@ -476,29 +384,9 @@ mod tests {
         assert!(waiting.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
 
         // Its records are then restored from a backup that still has the tenant.
-        router.store_answer(&tenant, Some(route_to_nowhere(&tenant)), false);
+        let answer = Answer::At { route: route_to_nowhere(&tenant), is_confirmed: false };
+        tenant.store_answer(2, &answer, &pools);
         assert_eq!(*observer.saw_confirmed_route.lock(), Some(false));
         assert!(matches!(tenant.last_answer(), (Some(_), false)));
-    }
-
-    #[tokio::test]
-    async fn a_server_that_is_known_only_through_a_floods_connections_is_reported_when_it_is_lost()
-    {
-        let options = ClientOptions::default();
-        let http = Http::new(&options.network, options.credentials.clone()).unwrap();
-        let router = Router::new("http://127.0.0.1:1".parse().unwrap(), http, Pools::new(&options));
-        let tenant = router.whereabouts(&"t".parse().unwrap());
-        router.store_answer(&tenant, Some(route_to_nowhere(&tenant)), true);
-        let owner = tenant.owner().unwrap();
-        assert_eq!(lookup_path([owner.clone()].into_iter()), "/v1/routes");
-
-        // A failure counts for a second, so a test that is held up for longer connects again.
-        let reported = async {
-            while lookup_path([owner.clone()].into_iter()) != "/v1/routes?unreachable=0" {
-                _ = owner.flood.connection();
-                tokio::task::yield_now().await;
-            }
-        };
-        tokio::time::timeout(Duration::from_secs(60), reported).await.expect("it is reported");
     }
 }

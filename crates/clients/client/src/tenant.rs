@@ -25,7 +25,9 @@ use crate::connection::{Connection, ConnectionError, ReadOptions};
 use crate::fair_queue::Origin;
 use crate::http::Call;
 use crate::options::ClientOptions;
-use crate::routes::{Owner, Router, Whereabouts};
+use crate::route_check::CircuitBreaker;
+use crate::router::Router;
+use crate::routes::{Owner, Whereabouts};
 
 /// The longest that one attempt waits at a server. The route is checked between attempts, in case
 /// the log that it waits for is going to another server.
@@ -46,6 +48,7 @@ const NEVER: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 pub(crate) struct Context {
     pub router: Arc<Router>,
     pub backoff: Arc<Backoff>,
+    pub breaker: Arc<CircuitBreaker>,
     pub deadline: Duration,
     pub work_deadline: Duration,
 }
@@ -53,7 +56,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(router: Router, options: &ClientOptions) -> Self {
         let (router, backoff) = (Arc::new(router), Arc::new(Backoff::new(options.seed)));
-        Context { router, backoff, deadline: NEVER, work_deadline: NEVER }
+        Context { router, backoff, breaker: Arc::default(), deadline: NEVER, work_deadline: NEVER }
             .with_deadlines(options.deadline, options.work_deadline)
     }
 
@@ -165,6 +168,9 @@ impl Tenant {
         let Context { router, backoff, .. } = &self.context;
         let has_route = || matches!(self.whereabouts.last_answer(), (Some(_), true));
         let attempt = || async {
+            if self.context.breaker.is_open() && has_route() {
+                return Ok(());
+            }
             match self.ask_for_owner().await {
                 Ok((_, false)) => Err(self.unsure()),
                 Err(error) if !(error.code.is_retryable() && has_route()) => Err(error),
@@ -194,14 +200,19 @@ impl Tenant {
 
     /// Also says whether the controller has confirmed that owner.
     async fn ask_for_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
-        let found = self.context.router.look_up(&self.whereabouts).await?;
+        self.context.router.look_up(&self.whereabouts).await?;
+        self.answered_owner()
+    }
+
+    /// The same, by the lookup that has just been answered.
+    pub(crate) fn answered_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
+        let (owner, is_confirmed) = self.whereabouts.lookup_outcome()?;
         // An unconfirmed route may be to a tenant that was deleted long ago.
-        if let (Some(owner), true) = self.whereabouts.last_answer() {
+        if is_confirmed {
             self.bind(&owner)?;
             self.binding.is_confirmed.store(true, SeqCst);
-            return Ok((owner, true));
         }
-        self.check(&found).map(|()| (found, false))
+        self.check(&owner).map(|()| (owner, is_confirmed))
     }
 
     fn bind(&self, owner: &Owner) -> Result<(), Error> {
@@ -270,6 +281,10 @@ impl Tenant {
             && error.code == ErrorCode::Unauthorized
             && let Some(token) = self.context.router.http.credentials.token(Some(self.name()))
         {
+            if !owner.may_present(&token) {
+                self.whereabouts.regroup(owner, self.context.router.pools());
+                return Err(Error::moved("a new token needs other connections").into());
+            }
             response =
                 match Box::pin(connection.call(&Request::Token(token), timing.deadline)).await? {
                     Response::Pong => {

@@ -23,6 +23,7 @@ use crate::database::{Confirm, Database};
 use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode, shift_schema_cookie};
+use crate::process::Process;
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
 
@@ -68,9 +69,7 @@ enum Stage {
 
 pub struct Connection {
     database: Database,
-    /// Its thread resends log and renews the lock while the caller is elsewhere. Each connection
-    /// has its own, so that one opened after a `fork` works.
-    runtime: Runtime,
+    runtime: &'static Runtime,
     lock: Lock,
     draft: Draft,
     is_doomed: bool,
@@ -85,13 +84,13 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(
+        process: &'static Process,
         address: &Address,
         may_create: bool,
-        on_thread_start: fn(),
     ) -> Result<Connection, Failure> {
-        let runtime = Runtime::start(on_thread_start)?;
+        let runtime = &process.runtime;
         Ok(Connection {
-            database: runtime.block_on(Database::open(address, may_create))?,
+            database: runtime.block_on(Database::open(process, address, may_create))?,
             runtime,
             lock: Lock::None,
             draft: Draft::default(),

@@ -21,6 +21,7 @@ use crate::layout::{STAMP_PAGE, Stamp, last_commit};
 use crate::link::Link;
 use crate::past;
 use crate::pen::{Fate, Pen, may_pass, now_unix_ms};
+use crate::process::Process;
 use crate::snapshot::{Snapshot, Witness};
 
 /// Past this many pages that only memory holds for us, a commit waits until they are saved.
@@ -58,9 +59,12 @@ pub struct Database {
 }
 
 impl Database {
-    pub async fn open(address: &Address, may_create: bool) -> Result<Database, Failure> {
-        let link = Link::open(address, may_create).await?;
-        let marks = link.tenant.marks().await?;
+    pub async fn open(
+        process: &Process,
+        address: &Address,
+        may_create: bool,
+    ) -> Result<Database, Failure> {
+        let (link, marks) = Link::open(process, address, may_create).await?;
         let (at, is_exact) = match address.past {
             None => (durable(marks), true),
             Some(past) => past::find(&link, past, address.timeout).await?,

@@ -11,6 +11,7 @@
 //!
 //! From the outside in: `ffi` speaks C, `connection` follows SQLite's locks and pragmas, `database`
 //! decides which history is read and continued, `pen` writes the log, and `snapshot` reads pages.
+//! All databases share the thread and sockets of `process`.
 
 mod address;
 mod connection;
@@ -23,6 +24,8 @@ mod layout;
 mod link;
 mod past;
 mod pen;
+mod process;
 mod read_ahead;
 mod runtime;
 mod snapshot;
+mod tokens;

@@ -41,6 +41,8 @@ impl Rig {
     pub async fn attach_to_file(&self, tenant: &str) -> Shell {
         let path = self.dir.path().join("main.db");
         let mut shell = Shell::local_with_extension(&self.cluster.url(), &path).await;
+        // Newer shells would otherwise ignore `journal_mode=OFF`.
+        shell.ok(".dbconfig defensive off").await;
         shell.ok(&format!("ATTACH 'file:{tenant}?vfs=tidewell' AS {tenant};")).await;
         shell
     }

@@ -7,6 +7,7 @@ mod endings;
 mod exclusive;
 mod expiry;
 mod garbled;
+mod many;
 mod past;
 mod pragmas;
 #[expect(dead_code, reason = "the tests of the promises use the rest")]

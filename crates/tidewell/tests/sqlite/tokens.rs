@@ -76,9 +76,9 @@ async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_
     let expired = Claims { scope: Scope::Write(shop.clone()), expiry_unix_seconds: 1 };
     let expired = rig.cluster.keys().unwrap().keyring.issue(&expired).unwrap();
     fs::write(rig.dir.path().join("token"), expired.expose()).unwrap();
-    let is_refused =
-        async || reader.run("SELECT n FROM t;").await.is_err_and(|why| why.contains(REFUSED));
-    eventually("the old snapshot was withheld", is_refused).await;
+    // Only the first statement with the new token has the old connection.
+    sleep(Duration::from_secs(2)).await;
+    reader.fails("SELECT n FROM t;", REFUSED).await;
 
     issue(&rig, "token", Scope::Write(shop), AN_HOUR);
     let reads =
@@ -284,4 +284,39 @@ async fn a_connection_that_closes_saves_its_normal_commit_once_the_token_is_rene
     };
     let ((), name) = tokio::join!(shell.quit(), renew);
     assert_eq!(rig.open(&name).await.ok("SELECT n FROM t;").await, "1");
+}
+
+#[tokio::test]
+async fn no_database_gains_the_rights_of_a_token_that_another_in_its_process_has() {
+    let (rig, shop) = start().await;
+    let attach = |name: String, alias| format!("ATTACH 'file:{name}' AS {alias};");
+    for scope in [Scope::Admin, Scope::Write(shop.clone())] {
+        let mut shell = rig.open(&issue(&rig, "strong", scope.clone(), AN_HOUR)).await;
+        shell.ok("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS n;").await;
+        let reader = issue(&rig, "read", Scope::Read(shop.clone()), AN_HOUR);
+        shell.ok(&attach(reader.clone(), "reader")).await;
+        shell.fails("UPDATE reader.t SET n = 0;", REFUSED).await;
+
+        // These two have the same token, and so the same sockets, until one gets a stronger token.
+        fs::copy(rig.dir.path().join("read"), rig.dir.path().join("twin")).unwrap();
+        shell.ok(&attach(reader.replace("/read&", "/twin&"), "twin")).await;
+        issue(&rig, "twin", scope, AN_HOUR);
+        let writes = async || shell.run("UPDATE twin.t SET n = 2;").await.is_ok();
+        eventually("the stronger token was taken up", writes).await;
+        shell.fails("UPDATE reader.t SET n = 0;", REFUSED).await;
+
+        // Without a controller, only the server stands between a stranger and the pages.
+        rig.cluster.kill(tidewell_local::Node::Controller).await;
+        let stranger = issue(&rig, "other", Scope::Write("other".parse().unwrap()), AN_HOUR);
+        let expired = issue(&rig, "expired", Scope::Write(shop.clone()), Duration::ZERO);
+        // A token lasts up to a second longer than its lifetime.
+        sleep(Duration::from_secs(2)).await;
+        shell.ok(".log stdout").await;
+        for name in [stranger, expired] {
+            shell.fails(&attach(name, "stranger"), "unauthorized").await;
+        }
+        shell.ok(&attach(reader, "late")).await;
+        assert_eq!(shell.ok("SELECT n FROM late.t;").await, "2");
+        rig.restart(tidewell_local::Node::Controller).await;
+    }
 }

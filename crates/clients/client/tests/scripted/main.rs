@@ -5,6 +5,7 @@ mod connection;
 mod operator;
 mod peers;
 mod reads;
+mod sessions;
 mod slow_path;
 mod stale;
 mod writer;

@@ -1,7 +1,8 @@
 //! The boundary with SQLite, and all the unsafe code: this file registers the VFS and opens files,
 //! `file` has the methods of an open database, `schema` asks SQLite about the connection that uses
 //! it, `super_journal` joins a commit of several plain files, `kept_journal` corrects the error of a
-//! later one, `locking_mode` switches exclusive mode off, and `guard` keeps panics on this side.
+//! later one, `locking_mode` switches exclusive mode off, `process` has what all files share, and
+//! `guard` keeps panics on this side.
 //!
 //! Only a main database is a tenant. SQLite keeps its journal in memory, and whatever else it opens
 //! is a nameless temporary file of the default VFS. So no name of ours exists, or needs deleting.
@@ -13,6 +14,7 @@ mod host;
 mod kept_journal;
 mod locking_mode;
 mod pragma;
+mod process;
 mod schema;
 mod super_journal;
 
@@ -80,6 +82,7 @@ unsafe fn register(api: *const sqlite3_api_routines) -> Option<c_int> {
         if !find(VFS_NAME.as_ptr()).is_null() {
             return Some(SQLITE_OK_LOAD_PERMANENTLY);
         }
+        process::forget_at_fork()?;
         let default = find(null());
         // The clock, randomness, sleep and the loading of libraries stay the default's.
         let mut base = *default.as_ref()?;
@@ -145,24 +148,13 @@ fn connect(
     if address.past.is_some() {
         flags = flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY;
     }
-    let connection = Connection::open(&address, flags & SQLITE_OPEN_CREATE != 0, block_sigpipe)?;
+    let connection =
+        Connection::open(process::current()?, &address, flags & SQLITE_OPEN_CREATE != 0)?;
     if !connection.is_exact() {
         let why = "the commits of that time were stored without times";
         host::log(SQLITE_WARNING, &format!("tidewell: {tenant}: this state may be too old: {why}"));
     }
     Ok((connection, flags))
-}
-
-/// A Rust program ignores this signal, but the one that loaded us may die of it. HTTP and TLS raise
-/// it when they write to a server that has gone.
-fn block_sigpipe() {
-    // SAFETY: the set is initialised before it is used, and only this thread's mask changes.
-    unsafe {
-        let mut signals = std::mem::zeroed();
-        libc::sigemptyset(&mut signals);
-        libc::sigaddset(&mut signals, libc::SIGPIPE);
-        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, null_mut());
-    }
 }
 
 unsafe extern "C" fn delete(_: *mut sqlite3_vfs, _: *const c_char, _: c_int) -> c_int {

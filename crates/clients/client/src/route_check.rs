@@ -1,0 +1,101 @@
+//! Checks a route with the controller, without making the caller depend on the controller.
+//!
+//! A check waits for the controller unless that is known to be down. The first check that fails
+//! starts a probe in the background, and while the probe runs, no handle of the client waits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewell_types::Error;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::router::Router;
+use crate::routes::Whereabouts;
+use crate::tenant::Tenant;
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Checks are skipped for about this long after a controller is back.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What [`Tenant::check_route`] has done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RouteCheck {
+    /// The controller has given the route during the call.
+    Made,
+    /// The controller gave no route, so the handle goes on by the last one that is known.
+    Skipped,
+}
+
+/// Whether the controllers are down. A client and all its sessions share one.
+#[derive(Debug, Default)]
+pub(crate) struct CircuitBreaker {
+    probe: Mutex<Option<AbortOnDropHandle<()>>>,
+}
+
+impl CircuitBreaker {
+    pub fn is_open(&self) -> bool {
+        self.probe.lock().as_ref().is_some_and(|probe| !probe.is_finished())
+    }
+
+    /// Counts the controllers as down until one answers a lookup of `tenant` in time.
+    fn trip(&self, router: Arc<Router>, tenant: Arc<Whereabouts>) {
+        let probe = tokio::spawn(async move {
+            while ask_promptly(&router, &tenant).await.is_err_and(|it| it.code.is_retryable()) {
+                sleep(PROBE_INTERVAL).await;
+            }
+        });
+        *self.probe.lock() = Some(AbortOnDropHandle::new(probe));
+    }
+}
+
+/// Tries each controller at most once.
+async fn ask_promptly(router: &Router, tenant: &Arc<Whereabouts>) -> Result<(), Error> {
+    let controllers = &router.controllers;
+    let mut tries_left = controllers.peers.urls().len();
+    loop {
+        let controller = controllers.peers.current();
+        let Ok(answer) = timeout(CHECK_TIMEOUT, router.look_up_alone(tenant)).await else {
+            controllers.peers.pass_over(controller);
+            return Err(Error::unavailable(format!("the controller at {controller} is silent")));
+        };
+        tries_left -= 1;
+        if tries_left == 0 || !answer.as_ref().is_err_and(|error| error.code.is_retryable()) {
+            return answer;
+        }
+    }
+}
+
+impl Tenant {
+    /// Asks the controller where the tenant is, unless the controller is down and a route is known.
+    ///
+    /// The serving lease stops a replaced owner, unless its clock has stood still. A reader of the
+    /// newest position can call this now and then, to bound how stale it can be even in that case.
+    /// In an outage of the controllers, the client's first check takes up to a second, and the
+    /// others take no time. With no route known at all, this waits as [`Tenant::route`] does.
+    pub async fn check_route(&self) -> Result<RouteCheck, Error> {
+        let router = &self.context.router;
+        let has_route = self.whereabouts.owner().is_some() || router.can_recall(self.name());
+        if !has_route {
+            let answer = ask_promptly(router, &self.whereabouts).await;
+            return match answer.and_then(|()| self.answered_owner()) {
+                Ok((_, true)) => Ok(RouteCheck::Made),
+                Err(error) if !error.code.is_retryable() => Err(error),
+                _ => self.route().await.map(|_| RouteCheck::Made),
+            };
+        }
+        if !self.context.breaker.is_open() {
+            let answer = ask_promptly(router, &self.whereabouts).await;
+            if answer.as_ref().is_err_and(|error| error.code.is_retryable()) {
+                self.context.breaker.trip(router.clone(), self.whereabouts.clone());
+            }
+            match answer.and_then(|()| self.answered_owner()) {
+                Err(error) if error.code.is_retryable() => {}
+                outcome => return outcome.map(|_| RouteCheck::Made),
+            }
+        }
+        router.recall(&self.whereabouts);
+        Ok(RouteCheck::Skipped)
+    }
+}
