@@ -70,6 +70,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 ## A real database
 
 - [SQLite on a tenant](sqlite.md)
+- [SQLite's exclusive mode is switched off](sqlite-exclusive-mode.md)
+- [A thousand databases in one process, with or without a controller](many-sqlite-databases.md)
 
 ## Tools, and what they found
 

@@ -1,5 +1,8 @@
 # A SQLite connection that was overtaken waited past its `busy_timeout`, or for ever
 
+Exclusive mode has since been [switched off](sqlite-exclusive-mode.md), which replaces what this page
+says about that mode.
+
 ## How it showed
 
 A transaction wrote a file in WAL mode and an attached tenant, whose lock it then lost. With any `busy_timeout`, such as Python's default, `COMMIT` never returned.

@@ -1,5 +1,8 @@
 # An exclusive SQLite connection confirmed commits that had no effect
 
+Exclusive mode has since been [switched off](sqlite-exclusive-mode.md), which replaces what this page
+says about that mode.
+
 ## How it showed
 
 An independent tester of the clients found it, with no fault. A connection under `locking_mode=EXCLUSIVE` had seen a row say `no`. Another set it to `yes`. The first then set it to `no` and was told that this had been committed, but the row stayed `yes`.

@@ -1,5 +1,8 @@
 # An exclusive SQLite connection keeps the write lock after a ROLLBACK
 
+Exclusive mode has since been [switched off](sqlite-exclusive-mode.md), which replaces what this page
+says about that mode.
+
 ## How it showed
 
 Under `locking_mode=EXCLUSIVE`, a connection began to write and rolled back. Every other writer was busy until it committed or closed,

@@ -1,5 +1,8 @@
 # One failed commit ended a connection in exclusive mode
 
+Exclusive mode has since been [switched off](sqlite-exclusive-mode.md), which replaces what this page
+says about that mode.
+
 ## How it showed
 
 Under `locking_mode=EXCLUSIVE`, after a transaction that was too large or a commit that timed out, every statement gave

@@ -1,5 +1,8 @@
 # An exclusive SQLite connection failed every read once the horizon had passed its snapshot
 
+Exclusive mode has since been [switched off](sqlite-exclusive-mode.md), which replaces what this page
+says about that mode.
+
 ## How it showed
 
 Random transactions, with a fault at a random request of each, left connections under `locking_mode=EXCLUSIVE` failing with `below_horizon` for good.

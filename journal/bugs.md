@@ -106,15 +106,15 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A program that went on after a busy COMMIT corrupted another of its databases](bug-going-on-after-a-busy-commit-corrupted-another-database.md)
 - [A busy SQLite commit that was repeated succeeded with nothing](bug-repeated-busy-commit-succeeded-with-nothing.md)
 - [SQLite 3.37 and 3.38 could save what was rolled back, and misreport a commit](bug-old-sqlite-gave-wrong-outcomes.md)
-- [An exclusive SQLite connection keeps the write lock after a ROLLBACK](bug-exclusive-rollback-keeps-the-lock.md) (given up)
+- [An exclusive SQLite connection keeps the write lock after a ROLLBACK](bug-exclusive-rollback-keeps-the-lock.md)
 - [A SQLite connection that was overtaken waited past its `busy_timeout`, or for ever](bug-busy-timeout-never-ended.md)
 - [A SQLite connection that outlived an accepted rollback corrupted the database](bug-sqlite-built-on-a-commit-that-was-given-up.md)
 - [Such a connection kept the schema that was given up, and erased another table](bug-sqlite-kept-a-schema-that-was-given-up.md)
 - [A SQLite connection that outlived its cluster corrupted the next tenant of the name](bug-sqlite-mixed-two-tenants-of-a-name.md)
 - [A hundred SQLite locks pass for a commit, and readers then wait for the store](bug-sqlite-locks-pass-for-a-commit.md) (open)
 - [The check of a SQLite connection's history failed sound statements, and missed one rollback](bug-sqlite-witness-failed-sound-statements.md)
-- [An exclusive SQLite connection confirmed commits that had no effect](bug-exclusive-commit-had-no-effect.md) (partly given up)
-- [An exclusive SQLite connection failed every read once the horizon had passed its snapshot](bug-sqlite-snapshot-expired-for-good.md) (partly given up)
+- [An exclusive SQLite connection confirmed commits that had no effect](bug-exclusive-commit-had-no-effect.md)
+- [An exclusive SQLite connection failed every read once the horizon had passed its snapshot](bug-sqlite-snapshot-expired-for-good.md)
 - [SQLite refuses two things in a tenant that it allows in a file](bug-sqlite-refuses-two-things-that-a-file-allows.md) (given up)
 
 ### The store's answers

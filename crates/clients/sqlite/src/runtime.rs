@@ -1,7 +1,7 @@
 //! The extension's thread, and the one way in which SQLite's callers wait for it.
 //!
-//! One thread serves the sockets of all databases. With more, a point query takes a third longer,
-//! because workers wake each other (`journal/many-sqlite-databases.md`).
+//! One thread serves the sockets of all databases. With more, a point query takes a third longer
+//! (`journal/many-sqlite-databases.md`).
 //!
 //! Tokio keeps its state in thread-locals. The C library destroys those before it runs `atexit`
 //! handlers and the destructors of globals and of thread keys, which is where many programs close
