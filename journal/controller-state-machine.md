@@ -17,8 +17,8 @@ Each name has one `TenantState` of nine variants, which carry their data, and on
 I/O. The next call, the lease to renew, the revocation to make, the route and the saved record are all
 functions of that state. The loop that [converges](controller-converges.md) stayed as it was.
 
-The crate went from 6,291 lines to 7,122, without its tests. It shrank less than expected, since it
-gained revocations, shared lookups, grace periods, undelete and restore.
+The crate was expected to shrink, and grew from 6,291 lines to 7,122, without its tests. Revocations,
+shared lookups, grace periods, undelete and restore take more code than the mechanisms that went.
 
 | Question | Chosen | Not built, and why |
 |---|---|---|
