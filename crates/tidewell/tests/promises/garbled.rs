@@ -161,7 +161,7 @@ async fn no_tenant_ingests_an_append_whichever_of_its_bytes_is_garbled() {
     let route = shop.tenant.route().await.unwrap();
     let relay = Relay::to(&route.address).await;
     let empty = ingested(&shop.state().await);
-    let change = Change::Add { offset: 0, value: 1 };
+    let change: Change = Change::Add { offset: 0, value: 1 };
     let entry = Entry { lsn: Lsn(2), changes: vec![(PageNo(0), change)] };
     let entries = [entry];
 
