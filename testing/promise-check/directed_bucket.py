@@ -18,9 +18,10 @@ from directed_rig import (
     wipe_and_restart,
 )
 from index_format import index_key, split_index
+from log_entries import PAGE
 from nodes import shell
 from rig import BIN
-from wire import CODES, WATCH
+from wire import CODES, FLUSH, WATCH
 
 
 @check
@@ -98,6 +99,17 @@ def damaged_bucket():
         promise(
             codes == ["corrupt", "ok"],
             f"deletions of an unreadable index without and with force: {codes}",
+        )
+        restored = tenants["no-head"]
+        codes = [
+            restored.post("restore", {"from": "index:newest", "force": force})[0]
+            for force in (False, True)
+        ]
+        promise(
+            codes[0] in CODES[5:]
+            and codes[1] == "ok"
+            and restored.connect().read(0, 0) == bytes(PAGE),
+            f"restores of the index before a lost head, without and with force: {codes}",
         )
 
 
@@ -265,6 +277,77 @@ def stale_copy():
                 and reborn.connect().call(WATCH, bytes(8), wait_ms=2000)[1][8:] == bytes(40),
                 f"{stage}, no deleted tenant is back",
             )
+        run.clean_bucket()
+
+
+@check
+def late_writes():
+    """P53, P54: a copy of a commit, and then an attach, land on numbers that have been freed."""
+    with cluster("--index-delay-seconds", "8", "--flush-seconds", "60") as run:
+
+        def hold(server, **more):
+            rule = {
+                "stage": "before",
+                "method": "put",
+                "key_prefix": "index/a/",
+                "access_key": f"server-{server}",
+            }
+            return f"holds/{int(run.emulator('POST', 'holds', rule | more))}"
+
+        def next_key():
+            run.bucket.poll()
+            return index_key("a", run.bucket.roots["a"]["number"] + 1)
+
+        def free(key):
+            def is_gone():
+                assert tenant.write([0], tenant.mark[0]) == "ok"
+                for verb, body in (
+                    ("horizon", {"lsn": tenant.mark[0]}),
+                    ("compact", None),
+                    ("sweep", None),
+                ):
+                    tenant.post(verb, body)
+                time.sleep(1)
+                return key not in keys_under(run, "index/a/")
+
+            assert until(60, is_gone), f"{key} was not deleted"
+
+        def is_unharmed():
+            return (
+                tenant.read(0) == content(0, tenant.mark[0] - 10)
+                and tenant.write([0], tenant.mark[0]) == "ok" == tenant.flush()
+            )
+
+        tenant, stalled = Tenant(run, "a"), run.servers[1]
+        key, copy = next_key(), hold(0, limit=1)
+        tenant.fill(1)  # the commit is sent again, and only its first copy is held
+        free(key)
+        run.emulator("DELETE", copy)
+        assert key in keys_under(run, "index/a/"), "the copy did not land"
+        promise(is_unharmed(), "a late copy of a commit changes nothing")
+
+        stale = Tenant(run, "a", create=False).connect(f"127.0.0.1:{stalled.ports[0]}")
+        key, commit, attach = next_key(), hold(0), hold(1)
+        tenant.write([0], tenant.mark[0])
+        tenant.call(FLUSH, struct.pack("<QQ", *tenant.mark), wait_ms=300)
+        move = run.thread(tenant.post, "migrate", {"server": 1, "force": True})
+        assert run.emulator("GET", f"{attach}?at_least=1"), "no attach was sent"
+        stalled.signal(signal.SIGSTOP)
+        run.emulator("DELETE", commit)
+        move.join()
+        assert until(40, lambda: (tenant.owner() or [1])[0] == 0), "the tenant did not come back"
+        tenant.connect()
+        free(key)
+        run.emulator("DELETE", attach)
+        assert key in keys_under(run, "index/a/"), "the attach did not land"
+        stalled.signal(signal.SIGCONT)
+        answers = {time.sleep(0.1) or stale.read(0, 0) for _ in range(30)}
+        promise(answers <= {"moved", "unavailable"}, f"the late attach's server answers {answers}")
+        promise(is_unharmed(), "a late attach changes nothing")
+        wipe_and_restart(run, run.nodes[1:])
+        promise(
+            until(30, lambda: tenant.connect() and is_unharmed()), "nor does either after a wipe"
+        )
         run.clean_bucket()
 
 

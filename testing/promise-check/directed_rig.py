@@ -80,9 +80,9 @@ class Tenant:
             )
         self.connect()
 
-    def connect(self):
+    def connect(self, address=None):
         self.route = json.loads(self.run.ask("GET", f"/v1/tenants/{self.name}/route", 30)[1])
-        host, port = self.route["address"].rsplit(":", 1)
+        host, port = (address or self.route["address"]).rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), 40, ("127.0.0.10", 0))
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.run.cluster.tls:

@@ -103,8 +103,8 @@ def parse_root(data):
         root["attached"] += r.varint()
         root["ancestry"].append((root["attached"], r.take(16).hex()))
     for _ in range(r.varint()):
-        _, number, _, expires, _, _, _ = r.take(1), *(r.varint() for _ in range(6))
-        root["retired"][number] = expires
+        _, number, _, expires, created, _, _ = r.take(1), *(r.varint() for _ in range(6))
+        root["retired"][number] = expires, created
     demand(not r.varint() and not flags & 4, "a field that is reserved for branches is in use")
     root["restored"] = (r.varint(), r.varint(), r.varint(), r.take(16))[1] if flags & 8 else None
     root["horizon"] = r.varint()
