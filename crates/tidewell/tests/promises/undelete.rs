@@ -1,6 +1,7 @@
 //! A deleted tenant can be brought back exactly, until its grace period ends. Then its data goes.
 
 use tidewell_index::keys;
+use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_types::{ErrorCode, ServerId};
 
@@ -104,4 +105,54 @@ async fn a_deletion_or_restore_that_is_refused_loses_no_log() {
     assert!(!refusal(rig.client.restore_tenant(&name, "index:999", true).await).is_retryable());
     assert_eq!(shop.state().await.server, ServerId(0));
     shop.assert_exact().await;
+}
+
+/// Runs `change`, and kills the server once the change is in the bucket but not yet confirmed.
+async fn with_lost_confirmation<T>(rig: &Rig, change: impl Future<Output = T>) -> T {
+    let (name, head) = keys::parse_index(&rig.head_key("shop").await).unwrap();
+    let commit = Hold::after(Method::Put, &keys::index(&name, head + 2)).first(1);
+    let hold = rig.store().hold(commit).await.unwrap();
+    let crash = async {
+        rig.store().wait_until_held(hold, 1).await.unwrap();
+        rig.restart(Node::Server(0)).await;
+    };
+    tokio::join!(change, crash).0
+}
+
+#[tokio::test]
+async fn a_purge_that_the_client_sends_again_spares_the_earlier_tenant_of_the_name() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(10).await;
+    let name = shop.tenant.name().clone();
+    rig.client.delete_tenant(&name).await.unwrap();
+    rig.create("shop", 0).await;
+    with_lost_confirmation(&rig, rig.client.purge_tenant(&name)).await.unwrap();
+
+    rig.client.undelete_tenant(&name).await.unwrap();
+    shop.tenant = rig.client.tenant(&name);
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn an_undelete_that_has_taken_effect_is_not_reported_as_refused() {
+    let rig = Rig::start(1).await;
+    let name = rig.create("shop", 0).await.tenant.name().clone();
+    rig.client.delete_tenant(&name).await.unwrap();
+    if let Err(error) = with_lost_confirmation(&rig, rig.client.undelete_tenant(&name)).await {
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+    }
+    rig.client.tenant(&name).state().await.unwrap();
+    assert_eq!(refusal(rig.client.undelete_tenant(&name).await), ErrorCode::Conflict);
+}
+
+#[tokio::test]
+async fn the_data_goes_when_the_grace_ends_although_the_retired_index_is_damaged() {
+    let rig = start_purging_soon(5).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save_layered().await;
+    rig.client.delete_tenant(shop.tenant.name()).await.unwrap();
+    let (name, tombstone) = keys::parse_index(&rig.head_key("shop").await).unwrap();
+    rig.store().put(&keys::index(&name, tombstone - 1), vec![7; 500]).await.unwrap();
+    await_purge(&rig).await;
 }

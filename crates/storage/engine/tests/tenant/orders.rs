@@ -1,6 +1,6 @@
 //! How a host carries out the leader's orders, which may be repeated, late or cut short.
 
-use tidewell_index::testing::Logged;
+use tidewell_index::testing::{Kind, Logged};
 use tidewell_protocol::control::{Attach, Change, HAND_OVER_PAUSE, Obstacle, Outcome, Purpose};
 use tidewell_types::{ErrorCode, Generation, Incarnation, Receipt, TenantSettings};
 use tokio::time::{Instant, sleep};
@@ -120,6 +120,26 @@ fn a_purge_that_a_creation_cuts_short_is_finished_by_the_new_tenant() {
         assert!(!server.bucket.orphans().is_empty());
         sleep(5 * MINUTE).await;
         assert_eq!(server.bucket.orphans(), [""; 0]);
+    });
+}
+
+#[test]
+fn a_busy_tenant_stops_purging_once_its_predecessor_is_gone() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        server.create_leased("a").await;
+        server.attach("a", 2, Purpose::Remove).await;
+        server.commit("a", 2, PURGE).await;
+        let new = Checked::create_in(&server, "a", Generation(3)).await;
+        let listings_in_five_busy_minutes = async || {
+            for _ in 0..30 {
+                new.tenant.configure(TenantSettings::default(), None).await.unwrap();
+                sleep(10 * SECOND).await;
+            }
+            server.bucket.take_log().iter().filter(|request| request.kind == Kind::List).count()
+        };
+        assert!(listings_in_five_busy_minutes().await > 0);
+        assert_eq!(listings_in_five_busy_minutes().await, 0);
     });
 }
 
