@@ -39,7 +39,9 @@ pub async fn find_newest_undamaged(store: &Store, tenant: &TenantName) -> Result
                 }
                 // The upgrade marks an index as damaged if its root had gone back. That index is
                 // then all that there is.
-                Found::Whole(_, root) if root.header.is_released => upgraded = Some(number),
+                Found::Whole(_, root) if root.header.is_released => {
+                    upgraded = upgraded.or(Some(number))
+                }
                 Found::Unreadable(_, why @ Malformed::LATER_FORMAT) => {
                     return Err(Corruption { key: listed.key, why }.into());
                 }

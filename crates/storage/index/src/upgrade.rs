@@ -135,7 +135,7 @@ enum Outcome {
 }
 
 async fn upgrade_name(indexes: Indexes<'_>, has_index: bool) -> Result<Outcome, LabelError> {
-    let Some(previous) = header_to_follow(indexes, has_index).await? else {
+    let Some(previous) = root_to_follow(indexes, has_index).await? else {
         return Ok(Outcome::UpToDate);
     };
     let old = match freeze(indexes).await? {
@@ -149,29 +149,30 @@ async fn upgrade_name(indexes: Indexes<'_>, has_index: bool) -> Result<Outcome, 
     let (markers, newest_object) =
         tokio::try_join!(biased; list_markers(indexes), indexes.newest_object())?;
     let evidence = Evidence { markers, newest_object };
-    let (root, outcome) = convert(&previous, old, &evidence, Nonce(indexes.store.nonce()));
-    let is_still_damaged = previous.number > 0 && root.header.state == IndexState::Damaged;
-    if !is_still_damaged {
+    let (root, outcome) = convert(&previous.header, old, &evidence, Nonce(indexes.store.nonce()));
+    if previous.header.number == 0 || improves_on(&root, &previous) {
         // If the key is taken, an earlier attempt or another run has created the index.
         put(indexes, &root.header.key(), root.encode(), Condition::Absent).await?;
     }
     Ok(outcome)
 }
 
-/// The header that the converted root is to follow, or `None` if the name needs no upgrade.
+/// Whether `root` repairs a damaged name, or at least gives a forced restore other layers to go by.
+fn improves_on(root: &Root, damaged: &Root) -> bool {
+    let has_other_layers = (&root.chunks, &root.top) != (&damaged.chunks, &damaged.top);
+    root.header.state != IndexState::Damaged || has_other_layers && root.header.durable().lsn.0 > 0
+}
+
+/// The index that the converted root is to follow, or `None` if the name needs no upgrade.
 ///
 /// A name that an upgrade has marked as damaged, and that nobody has attached since, is judged again.
-/// So an operator can still repair it by putting the right root back.
-async fn header_to_follow(
-    indexes: Indexes<'_>,
-    has_index: bool,
-) -> Result<Option<Header>, ReadError> {
+/// So an operator can still put a root back: the right one, or an older one to restore by force.
+async fn root_to_follow(indexes: Indexes<'_>, has_index: bool) -> Result<Option<Root>, ReadError> {
     if !has_index {
-        return Ok(Some(Header::unused(indexes.tenant.clone())));
+        return Ok(Some(Root::empty(Header::unused(indexes.tenant.clone()))));
     }
-    let head = indexes.read_head(None).await?;
-    let header = head.and_then(|head| head.root.ok()).map(|root| root.header);
-    Ok(header.filter(|it| it.number == 1 && it.is_released && it.state == IndexState::Damaged))
+    let head = indexes.read_head(None).await?.and_then(|head| head.root.ok());
+    Ok(head.filter(|it| it.header.is_released && it.header.state == IndexState::Damaged))
 }
 
 /// What shows how far a name had got. Each marker and object was written after a root that explains it.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde_json::json;
 use tidewell_index::testing::{Faults, TestBucket, create_tenant, take_over};
 use tidewell_index::{
-    IndexError, LabelError, UpgradeReport, Upgraded, init_label, keys, list_names, lookup,
-    read_head, read_index, upgrade,
+    IndexError, LabelError, UpgradeReport, Upgraded, check_restorable, find_newest_undamaged,
+    init_label, keys, list_names, lookup, read_head, read_index, upgrade,
 };
 use tidewell_layer::checksum;
 use tidewell_types::{Generation, IndexState, TenantName, TenantSettings};
@@ -29,10 +29,13 @@ fn has_label(bucket: &TestBucket) -> bool {
     bucket.keys().iter().any(|key| key.starts_with("label/"))
 }
 
-/// The bytes of every index and name key, without the random nonces and the checksums over them.
+/// Every object but the labels, without the random nonces of indexes and the checksums over them.
 async fn outcome(bucket: &Arc<TestBucket>) -> BTreeMap<String, Vec<u8>> {
     let store = bucket.client().store();
     let mut objects = BTreeMap::new();
+    for key in bucket.keys().into_iter().filter(|key| !key.starts_with("label/")) {
+        objects.insert(key.clone(), bucket.object(&key).unwrap().into());
+    }
     for tenant in list_names(&store).await.unwrap() {
         let head = read_head(&store, &tenant).await.unwrap();
         let key = head.header().key();
@@ -42,7 +45,6 @@ async fn outcome(bucket: &Arc<TestBucket>) -> BTreeMap<String, Vec<u8>> {
         index.drain(at..at + nonce.len());
         index.truncate(index.len() - 8);
         objects.insert(key, index);
-        objects.insert(keys::name(&tenant), bucket.object(&keys::name(&tenant)).unwrap().into());
     }
     objects
 }
@@ -246,6 +248,27 @@ async fn a_damaged_name_is_repaired_by_its_right_root_and_another_upgrade() {
     bucket.plant("indexes/layered", root);
     assert_eq!(run(&bucket).await.unwrap().report.tenants, 1);
     take_over(&store, &name("layered"), Generation(50)).await.unwrap();
+}
+
+/// The root in a backup is nearly always older than the one that was lost.
+#[tokio::test(start_paused = true)]
+async fn an_older_root_that_replaces_a_lost_one_can_be_restored_by_force() {
+    let bucket = Fixture::load("floor-markers").bucket(0);
+    let store = bucket.store();
+    let tenant = name("layered");
+    let older = bucket.object("indexes/layered").unwrap();
+    bucket.plant("floors/layered/40-999", "\n");
+    bucket.lose("indexes/layered");
+    run(&bucket).await.unwrap();
+
+    bucket.plant("indexes/layered", older);
+    for _ in 0..2 {
+        assert!(run(&bucket).await.unwrap().report.damaged.contains_key(&tenant));
+        assert!(matches!(read_index(&store, &tenant).await, Err(IndexError::Corrupt(_))));
+    }
+    let newest = find_newest_undamaged(&store, &tenant).await.unwrap();
+    check_restorable(&store, &tenant, newest).await.unwrap();
+    assert_eq!(bucket.index_numbers(&tenant), [1, 2]);
 }
 
 #[tokio::test(start_paused = true)]
