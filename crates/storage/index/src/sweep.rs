@@ -111,13 +111,20 @@ impl Sweeper {
     /// Sweeps until nothing is left, however long that takes. By rule 9 that is at least two
     /// minutes from the attach, if there are old indexes, which may hold pages.
     ///
+    /// A live tenant that keeps committing always has indexes that rule 9 keeps. So its purge ends
+    /// with the second sweep, which is late enough for all that earlier attachments have left.
+    ///
     /// Retired indexes keep their objects, so the name must be purged again when one has expired.
     pub async fn purge(&self) -> Result<(), SweepError> {
         let pause = self.store.options().index_deletion_delay + Ledger::TIME_GRAIN;
+        let mut is_last = false;
         loop {
             match self.sweep().await {
-                Ok(Swept { left: 0, .. }) => return Ok(()),
-                Ok(_) => tokio::time::sleep(pause).await,
+                Ok(swept) if swept.left == 0 || is_last => return Ok(()),
+                Ok(_) => {
+                    tokio::time::sleep(pause).await;
+                    is_last = self.ledger.index().header().state == IndexState::Live;
+                }
                 Err(SweepError::Unavailable(_)) => self.store.pause(u32::MAX).await,
                 Err(error) => return Err(error),
             }
