@@ -139,28 +139,41 @@ impl Client {
         verb: &str,
         body: &impl Serialize,
     ) -> Result<TenantState, Error> {
+        let Context { router, backoff, .. } = &self.context;
         let mut named: Precondition = self.version_of(name).await?.precondition;
+        let mut attempts = 0;
         loop {
             let path = format!("/v1/tenants/{name}/{verb}?{}", named.to_query());
-            let error = match self
-                .ask_controller(Call::new(Method::POST, path).with_body(body))
-                .await
-            {
-                Err(error) if error.code.is_retryable() || error.code == ErrorCode::Conflict => {
-                    error
-                }
-                outcome => {
-                    return outcome
-                        .inspect(|_| self.context.router.whereabouts(name).forget_owner());
-                }
+            let call = Call::new(Method::POST, path).with_body(body);
+            let attempt = || {
+                attempts += 1;
+                router.controllers.ask(&call)
             };
-            let Ok(present) = self.version_of(name).await else { return Err(error) };
-            // A forced change that was interrupted leaves the name corrupt, with another ETag.
-            let etags = named.etag.as_ref().zip(present.precondition.etag.as_ref());
-            if etags.is_some_and(|(named, present)| named != present) {
+            let deadline = self.context.deadline_of(&call);
+            let error = match backoff.retry(&router.controllers.name, deadline, attempt).await {
+                Err(why) if why.code.is_retryable() || why.code == ErrorCode::Conflict => why,
+                outcome => return outcome.inspect(|_| router.whereabouts(name).forget_owner()),
+            };
+            let present = match self.version_of(name).await {
+                Ok(present) => present,
+                Err(_) if attempts == 1 || error.code.is_retryable() => return Err(error),
+                Err(unknown) => return Err(unknown),
+            };
+            if present.precondition == named {
+                if !(present.is_changing && error.code.is_retryable()) {
+                    return Err(error);
+                }
+            } else if named.etag.is_some() && present.precondition.etag.is_some() {
+                // A forced change that was interrupted leaves the name corrupt, with another ETag.
                 named = present.precondition;
-            } else if !(present.is_changing && error.code.is_retryable()) {
+            } else if attempts == 1 {
                 return Err(error);
+            } else {
+                // An earlier attempt may have succeeded, so a `conflict` would be misleading.
+                return Err(Error::unavailable(format!(
+                    "the {verb} of {name} was interrupted, and has probably been made, since the \
+                     name has changed; look at the tenant before you repeat it"
+                )));
             }
         }
     }

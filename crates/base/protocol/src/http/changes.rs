@@ -76,7 +76,7 @@ pub struct NameVersion {
 }
 
 /// What a change must name, and the query of `POST /v1/tenants/T/restore`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams, ToSchema)]
 pub struct Precondition {
     /// The version that the name must have, or the answer is `conflict`. A request without it is
     /// redirected to one that names the present version. Repeat that one to wait for a long restore.
