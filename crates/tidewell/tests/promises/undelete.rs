@@ -1,7 +1,7 @@
 //! A deleted tenant can be brought back exactly, until its grace period ends. Then its data goes.
 
-use tidewell_index::keys;
 use tidewell_emulator::{Hold, Method};
+use tidewell_index::keys;
 use tidewell_local::Node;
 use tidewell_types::{ErrorCode, ServerId};
 

@@ -262,7 +262,7 @@ pub enum Outcome {
     },
     /// The sweep has run to its end.
     Purged {
-        /// Whether it left nothing to rule 9.
+        /// Whether it left nothing. Rule 9 keeps recent indexes, and a damaged index keeps everything.
         is_complete: bool,
     },
     /// The name's head, if it has any. Every receipt in the call has passed.
@@ -316,6 +316,8 @@ pub struct Head {
 pub struct RetiredIndex {
     /// Its number.
     pub index: u64,
+    /// The incarnation that it describes.
+    pub incarnation: Incarnation,
     /// When its grace ends, in milliseconds since 1970 began in UTC.
     pub expires_unix_ms: u64,
 }

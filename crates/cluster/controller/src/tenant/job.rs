@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_protocol::control::{Change, Head, Purpose, RestoreSource};
+use tidewell_protocol::control::{Change, Head, Purpose, RestoreSource, RetiredIndex};
 use tidewell_types::{Error, Incarnation, Lsn, TenantName, TenantSettings};
 
 /// The most retired indexes that an index lists. Knowing it here spares a needless stop of the owner.
@@ -110,16 +110,18 @@ impl Request {
         let grace_ms = u64::try_from(grace.as_millis()).unwrap_or(u64::MAX);
         let live = head.and_then(|head| head.incarnation);
         let retired = head.iter().flat_map(|head| &head.retired);
-        let kept: Vec<u64> =
-            retired.filter(|it| it.expires_unix_ms > unix_ms).map(|it| it.index).collect();
+        let kept = Vec::from_iter(retired.filter(|it| it.expires_unix_ms > unix_ms));
         let change = match (self, live) {
             (Request::Create(_) | Request::Undelete { .. }, Some(_)) => {
                 return Err(Error::conflict(format!("tenant {name} exists")));
             }
             (&Request::Create(settings), None) => Change::Create(settings),
             (&Request::Undelete { index }, None) => {
-                let fitting = kept.iter().filter(|&&it| index.is_none_or(|index| index == it));
-                Change::Undelete { index: *fitting.max().ok_or_else(|| not_kept(name, index))? }
+                let fitting = kept
+                    .iter()
+                    .map(|it| it.index)
+                    .filter(|&it| index.is_none_or(|index| index == it));
+                Change::Undelete { index: fitting.max().ok_or_else(|| not_kept(name, index))? }
             }
             (Request::Delete { .. }, _) if matches!(expected, Expected::Corrupt(_)) => {
                 Change::Delete { grace_ms: None }
@@ -132,7 +134,10 @@ impl Request {
                     "{name} is incarnation {live}, not {meant}; delete again to remove that"
                 )));
             }
-            (&Request::Delete { purge, .. }, _) => {
+            (&Request::Delete { incarnation, purge, .. }, _) => {
+                if let Some(meant) = incarnation.filter(|it| it.0 > 0 && live.is_none()) {
+                    check_keeps_only(name, meant, &kept)?;
+                }
                 Change::Delete { grace_ms: (!purge && grace_ms > 0).then_some(grace_ms) }
             }
             (Request::Restore { source, .. }, _) => {
@@ -153,6 +158,25 @@ impl Request {
             )));
         }
         Ok(change)
+    }
+}
+
+/// The purge of a tombstone drops all that the name keeps. One that was meant for a live tenant, and
+/// has been repeated or overtaken, must not destroy the earlier tenants of the name.
+fn check_keeps_only(
+    name: &TenantName,
+    meant: Incarnation,
+    kept: &[&RetiredIndex],
+) -> Result<(), Error> {
+    match kept.iter().filter(|it| it.incarnation == meant).count() {
+        0 => {
+            Err(Error::no_such_tenant(format!("nothing is left of incarnation {meant} of {name}")))
+        }
+        count if count < kept.len() => Err(Error::conflict(format!(
+            "{name} has been deleted meanwhile, and keeps earlier states too; \
+             purge it again to remove them all"
+        ))),
+        _ => Ok(()),
     }
 }
 

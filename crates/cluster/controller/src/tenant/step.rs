@@ -481,10 +481,14 @@ impl Tenant {
     }
 
     fn ring_alarm(&mut self, context: &Context<'_>) {
-        if self.alarm_unix_ms().is_none_or(|at| at > context.unix_ms) {
+        let is_due = |time: Option<u64>| time.is_some_and(|at| at <= context.unix_ms);
+        if !is_due(self.alarm_unix_ms()) {
             return;
         }
-        if let Purging { rests_until_unix_ms, .. } = &mut self.state {
+        // An expiry takes a new attachment. It must not wait for a purge that may never be complete.
+        if let Purging { tombstone, rests_until_unix_ms, .. } = &mut self.state
+            && !is_due(tombstone.next_purge_unix_ms)
+        {
             *rests_until_unix_ms = None;
         } else if (context.first_server)().is_some() {
             self.attach_anywhere(Goal::Settle, true, context);

@@ -125,8 +125,12 @@ impl Model {
             _ => head.retired.retain(|it| it.expires_unix_ms > order.unix_ms),
         }
         let index = head.receipt.number;
-        let retire = |grace_ms| RetiredIndex { index, expires_unix_ms: order.unix_ms + grace_ms };
-        head.retired.extend(head.incarnation.and(grace_ms).map(retire));
+        let retire = |(incarnation, grace_ms)| RetiredIndex {
+            index,
+            incarnation,
+            expires_unix_ms: order.unix_ms + grace_ms,
+        };
+        head.retired.extend(head.incarnation.zip(grace_ms).map(retire));
         head.is_released = matches!(order.change, Change::Delete { .. } | Change::Release);
         head.incarnation = (!head.is_released).then_some(Incarnation(order.generation.0));
         head.version += u64::from(order.change != Change::Release);

@@ -145,6 +145,7 @@ pub(super) fn head_of(header: &Header) -> Head {
     let is_live = header.state == IndexState::Live;
     let retired = header.retired.iter().map(|retired| RetiredIndex {
         index: retired.number,
+        incarnation: retired.incarnation,
         expires_unix_ms: retired.expires_seconds.saturating_mul(1000),
     });
     Head {

@@ -187,6 +187,11 @@ impl Host {
             match slot.ended.run_until_cancelled(Box::pin(sweeper.sweep())).await {
                 Some(Ok(swept)) => return Ok(Outcome::Purged { is_complete: swept.left == 0 }),
                 Some(Err(SweepError::Fenced { .. })) | None => slot.ended.cancel(),
+                // Trying again at once would not help, so the leader is told to come back later.
+                Some(Err(SweepError::Corrupt(error))) => {
+                    tracing::error!(tenant = %slot.name, %error, "could not purge");
+                    return Ok(Outcome::Purged { is_complete: false });
+                }
                 Some(Err(error)) => return Err(Error::unavailable(error)),
             }
             Ok(ended)

@@ -104,6 +104,23 @@ fn an_undelete_makes_a_new_incarnation_and_no_late_deletion_hits_that() {
 }
 
 #[test]
+fn a_purge_that_names_an_incarnation_ends_the_grace_of_no_other() {
+    let purge =
+        |it| Request::Delete { incarnation: Some(Incarnation(it)), purge: true, force: false };
+    let mut world = World::with_a(1);
+    world.request(DELETE);
+    world.converge(&a());
+    assert!(world.plan(purge(1), 2).is_ok());
+    assert_eq!(world.plan(purge(7), 2), Err(ErrorCode::NoSuchTenant));
+    world.create(&a(), None);
+    world.converge(&a());
+    world.request(DELETE);
+    world.converge(&a());
+    assert_eq!(world.plan(purge(3), 4), Err(ErrorCode::Conflict));
+    assert!(world.plan(purge(0), 4).is_ok());
+}
+
+#[test]
 fn a_full_list_of_retired_indexes_refuses_all_but_a_purge() {
     let mut world = World::with_a(1);
     for _ in 0..64 {
