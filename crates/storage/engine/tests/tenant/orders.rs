@@ -209,7 +209,8 @@ fn a_forced_change_that_was_cut_short_stays_corrupt_without_gathering_attach_ind
             let outcome = server.attach("a", generation, Purpose::Remove).await;
             assert!(matches!(outcome, Outcome::Blocked(Obstacle::Corrupt { .. })), "{outcome:?}");
         }
-        assert_eq!(server.bucket.index_numbers(&name("a")).len(), 3);
+        // The creation wrote two indexes, and so did the forced attach.
+        assert_eq!(server.bucket.index_numbers(&name("a")).len(), 4);
     });
 }
 
