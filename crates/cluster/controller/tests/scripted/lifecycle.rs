@@ -173,7 +173,8 @@ async fn a_deleted_tenant_is_listed_and_can_be_undeleted_until_it_is_purged() {
     let late = format!("{TENANT}?version=1");
     let deleted = follow("DELETE", &late).await.body;
     assert_eq!(follow("DELETE", &late).await.body, deleted, "a repeat gets the same answer");
-    let retired = json!([{"index": 3, "expires_unix_ms": deleted["expires_unix_ms"]}]);
+    let retired =
+        json!([{"index": 3, "incarnation": 1, "expires_unix_ms": deleted["expires_unix_ms"]}]);
     assert_eq!(
         rig.get("/v1/deleted-tenants").await.body,
         json!([{"tenant": "a", "retired": retired}])
