@@ -17,9 +17,9 @@ use bytes::Bytes;
 use parking_lot::MutexGuard;
 use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, ThrottleCause};
-use tokio::task::coop::unconstrained;
+use tokio::sync::OwnedMutexGuard;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::memtable::{Memtable, PageCounter, ParsedBatch, WriterTimes, most_bytes_for_record};
 use crate::shared::context::Context;
@@ -90,7 +90,10 @@ pub async fn append(
             only_batch = None;
             let (marks, deadline) = ([previous, reached], Instant::now() + wait);
             match Box::pin(wait_for_admission(attachment, marks, &entries, need, wait)).await? {
-                Route::Memtable(admission) => admission,
+                Route::Memtable(admission) => {
+                    wait = deadline - Instant::now();
+                    admission
+                }
                 Route::Store(waiter) => {
                     drop(entries);
                     return Box::pin(waiter.wait(attachment, marks, deadline)).await;
@@ -100,8 +103,7 @@ pub async fn append(
     };
     let Admission { undurable, mut memory, loan } = admission;
 
-    // The runtime's own budget must not turn an append that can be answered at once into a task.
-    let turn = unconstrained(attachment.writer.appending.clone().lock_owned()).await;
+    let turn = take_turn(attachment, wait).await?;
     if let Some((batch, times)) = only_batch {
         let open = attachment.writer.log.lock().open.as_ref().map(|open| open.layer.clone());
         if let Some(layer) = open {
@@ -135,6 +137,18 @@ pub async fn append(
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         Err(_) => Err(Error::unavailable("the server is stopping")),
     }
+}
+
+/// Waits up to `wait` for the right to extend the log. An owner that is stopping for a deletion or a
+/// restore keeps that right throughout its last flush.
+async fn take_turn(attachment: &Attachment, wait: Duration) -> Result<OwnedMutexGuard<()>, Error> {
+    let appending = &attachment.writer.appending;
+    // The runtime's own budget must not turn an append that can be answered at once into a task.
+    if let Ok(turn) = appending.clone().try_lock_owned() {
+        return Ok(turn);
+    }
+    let busy = |_| Error::unavailable("another append, a deletion or a restore holds up this log");
+    Box::pin(timeout(wait, appending.clone().lock_owned())).await.map_err(busy)
 }
 
 /// Where an append goes that has been admitted.
@@ -389,7 +403,7 @@ async fn wait_for_admission(
         };
         let cause = match admitted {
             Ok(admission) if admission.loan.as_ref().is_some_and(|it| it.is_written_through) => {
-                let _turn = attachment.writer.appending.lock().await;
+                let _turn = take_turn(attachment, wait.saturating_sub(began.elapsed())).await?;
                 let log = &mut lock_for_append(attachment, previous)?;
                 let waiter =
                     write_through::begin(attachment, log, reached, entries.clone(), admission);

@@ -70,6 +70,22 @@ fn an_owner_that_cannot_save_its_log_refuses_to_stop_and_takes_log_again() {
 }
 
 #[test]
+fn an_append_waits_no_longer_than_it_asked_for_an_owner_that_is_stopping() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = server.create_leased("a").await;
+        owner.touch(0..4).await;
+        server.bucket.set_down(true);
+        let _stopping = server.host.stop_tenant(name("a"), Generation(1));
+        sleep(SECOND).await;
+        let began = Instant::now();
+        let entries = owner.images(0..1);
+        assert_eq!(refusal(owner.try_append(entries, SECOND).await), ErrorCode::Unavailable);
+        assert!(began.elapsed() < 2 * SECOND);
+    });
+}
+
+#[test]
 fn an_undelete_brings_back_every_append_that_was_acknowledged_before_the_deletion() {
     simulate(async {
         let server = Server::new(Setup::manual());
