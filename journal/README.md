@@ -87,4 +87,5 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The deterministic simulation](simulation.md)
 - [Checking the promises from outside](promise-check.md)
 - [The independent check](independent-check.md)
+- [A review of numbered indexes, leases and changes to a name](review-of-the-index-protocol.md)
 - [Bugs](bugs.md)
