@@ -4,6 +4,9 @@ Real bugs that had been committed and that tests, checks or a later reading foun
 that fixed each. Bugs that were planted to try a test are not here. The tables name each test as it was when its bug was fixed,
 and a few have since been replaced, or removed with the code that they tested.
 
+[A review of the index protocol](review-of-the-index-protocol.md) has six more, in purges, undeletes
+and the upgrade.
+
 ## One page for each bug
 
 Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.

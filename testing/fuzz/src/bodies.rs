@@ -55,7 +55,8 @@ pub const HEARTBEAT: &str = concat!(
 );
 const OUTCOME: &str = r#"{"committed":{"receipt":{"generation":1,"attach_number":1,"number":2,
     "nonce":"00000000000000000000000000000009"},"incarnation":1,"version":1,"is_released":false,
-    "durable_lsn":5,"retired":[{"index":1,"expires_unix_ms":9}],"has_borrowers":false}}"#;
+    "durable_lsn":5,"retired":[{"index":1,"incarnation":1,"expires_unix_ms":9}],
+    "has_borrowers":false}}"#;
 const REVOCATIONS: &str = r#"{"cluster":"00000000000000000000000000000007",
     "known":["00000000000000000000000000000001"],
     "new":[{"id":"00000000000000000000000000000002","names":{"t":3}}]}"#;

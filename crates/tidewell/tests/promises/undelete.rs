@@ -110,7 +110,7 @@ async fn a_deletion_or_restore_that_is_refused_loses_no_log() {
 /// Runs `change`, and kills the server once the change is in the bucket but not yet confirmed.
 async fn with_lost_confirmation<T>(rig: &Rig, change: impl Future<Output = T>) -> T {
     let (name, head) = keys::parse_index(&rig.head_key("shop").await).unwrap();
-    let commit = Hold::after(Method::Put, &keys::index(&name, head + 2)).first(1);
+    let commit = Hold::after(Method::Put, keys::index(&name, head + 2)).first(1);
     let hold = rig.store().hold(commit).await.unwrap();
     let crash = async {
         rig.store().wait_until_held(hold, 1).await.unwrap();
