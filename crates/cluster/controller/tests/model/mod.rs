@@ -126,8 +126,12 @@ impl Model {
             _ => {}
         }
         let index = head.receipt.number;
-        let retire = |grace_ms| RetiredIndex { index, expires_unix_ms: order.unix_ms + grace_ms };
-        head.retired.extend(head.incarnation.and(grace_ms).map(retire));
+        let retire = |(incarnation, grace_ms)| RetiredIndex {
+            index,
+            incarnation,
+            expires_unix_ms: order.unix_ms + grace_ms,
+        };
+        head.retired.extend(head.incarnation.zip(grace_ms).map(retire));
         head.is_released = matches!(order.change, Change::Delete { .. } | Change::Release);
         head.incarnation = (!head.is_released).then_some(Incarnation(order.generation.0));
         head.version += u64::from(order.change != Change::Release);
