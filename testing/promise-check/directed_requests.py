@@ -265,6 +265,21 @@ def wait_ms_during_a_stop():
 
 
 @check
+def reads_that_wait_for_log():
+    """P86: a client's large reads wait for the log of eight tenants, and a ninth is still read."""
+    with cluster("--memory-mb", "500", "--disk-mb", "100") as run:
+        bystander, waiters = Tenant(run, "bystander"), [Tenant(run, f"t{n}") for n in range(8)]
+        bystander.fill(50)
+        bystander.post("evict")
+        for tenant in waiters:
+            read = tenant.frame(READ, struct.pack("<257Q", 99, *range(256)), wait_ms=60_000)
+            tenant.socket.sendall(read * 50)
+        time.sleep(1)
+        got = bystander.read(3)
+        promise(got == content(3), f"a cold read gets {got if isinstance(got, str) else 'a page'}")
+
+
+@check
 def extremes():
     """P32, P45, P47, P79: the last position and page, and the ends of every setting's range."""
     last = 2**64 - 1
