@@ -28,7 +28,7 @@ pub struct Args {
     #[command(flatten)]
     bucket: BucketArgs,
     /// The memory that it may use, in MB; more copies more layers at once
-    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(100..=10_000))]
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(200..=10_000))]
     memory_mb: u32,
     /// The most that it may copy, in MB a second
     #[arg(long, default_value_t = 1250, value_parser = clap::value_parser!(u32).range(1..))]
@@ -44,8 +44,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let options = || {
         anyhow::Ok(StoreOptions {
-            // A third is for layers, a third for indexes, and the rest for the process itself.
-            copy_memory_bytes: args.memory_mb / 3 * 1_000_000,
+            // A quarter is for layers, and one for indexes. The allocator keeps about as much again.
+            copy_memory_bytes: args.memory_mb / 4 * 1_000_000,
             link_bytes_per_second: u64::from(args.link_mb_s) * 1_000_000,
             // No reader competes for the connections.
             background: 128,

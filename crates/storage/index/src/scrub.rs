@@ -22,9 +22,7 @@ use crate::store::{Priority, ReadError, Store, Tries, UnfinishedUpload};
 use crate::stored::{Indexes, read_head};
 
 const TENANTS_IN_FLIGHT: usize = 32;
-/// A deep scrub holds each layer in memory while it checks it.
-const DEEP_TENANTS_IN_FLIGHT: usize = 4;
-const DEEP_LAYERS_IN_FLIGHT: usize = 4;
+const LAYERS_IN_FLIGHT: usize = 16;
 
 /// What to audit.
 #[derive(Clone, Debug, Default)]
@@ -161,10 +159,8 @@ async fn audit_all(
     let total = names.len();
     let audit =
         |(tenant, entry)| async move { Audit { store, tenant: &tenant, options }.run(entry).await };
-    let mut audits = futures::stream::iter(names)
-        .map(audit)
-        .buffer_unordered(if options.deep { DEEP_TENANTS_IN_FLIGHT } else { TENANTS_IN_FLIGHT })
-        .enumerate();
+    let mut audits =
+        futures::stream::iter(names).map(audit).buffer_unordered(TENANTS_IN_FLIGHT).enumerate();
     while let Some((done, audit)) = audits.next().await {
         report.add(audit);
         progress(done + 1, total);
@@ -280,7 +276,7 @@ impl Audit<'_> {
         remove_named(index, unnamed);
         let check = |(key, layer)| self.check_layer(layer, listed.get(&key).copied());
         let checks = Vec::from_iter(layers_of(index).into_iter().map(check));
-        let mut results = futures::stream::iter(checks).buffer_unordered(DEEP_LAYERS_IN_FLIGHT);
+        let mut results = futures::stream::iter(checks).buffer_unordered(LAYERS_IN_FLIGHT);
         let mut report = ScrubReport::default();
         while let Some(result) = results.next().await {
             match result {
@@ -319,6 +315,7 @@ impl Audit<'_> {
 
     /// Downloads a layer and checks all of it.
     async fn verify(self, layer: &Layer) -> Result<Option<Finding>, ReadError> {
+        let _memory = self.store.reserve_for_copy(layer.bytes).await;
         let download = || async {
             self.store
                 .download(layer, 0..layer.bytes, Priority::Background)

@@ -27,7 +27,7 @@ pub struct StoreOptions {
     pub parts_in_flight: usize,
     /// The size of those parts. S3 needs at least 5 MiB. Up to two parts' worth is one PUT.
     pub part_bytes: usize,
-    /// The memory for all the objects that restores or a backup are copying to this store.
+    /// The memory for all the objects that are being copied to this store, or scrubbed in it.
     pub copy_memory_bytes: u32,
     /// Attempts at a read before it is reported unavailable.
     pub read_attempts: u32,
