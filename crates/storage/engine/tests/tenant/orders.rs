@@ -1,6 +1,6 @@
 //! How a host carries out the leader's orders, which may be repeated, late or cut short.
 
-use tidewell_index::testing::Logged;
+use tidewell_index::testing::{Kind, Logged};
 use tidewell_protocol::control::{Attach, Change, HAND_OVER_PAUSE, Obstacle, Outcome, Purpose};
 use tidewell_types::{ErrorCode, Generation, Incarnation, Receipt, TenantSettings};
 use tokio::time::{Instant, sleep};
@@ -70,6 +70,22 @@ fn an_owner_that_cannot_save_its_log_refuses_to_stop_and_takes_log_again() {
 }
 
 #[test]
+fn an_append_waits_no_longer_than_it_asked_for_an_owner_that_is_stopping() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = server.create_leased("a").await;
+        owner.touch(0..4).await;
+        server.bucket.set_down(true);
+        let _stopping = server.host.stop_tenant(name("a"), Generation(1));
+        sleep(SECOND).await;
+        let began = Instant::now();
+        let entries = owner.images(0..1);
+        assert_eq!(refusal(owner.try_append(entries, SECOND).await), ErrorCode::Unavailable);
+        assert!(began.elapsed() < 2 * SECOND);
+    });
+}
+
+#[test]
 fn an_undelete_brings_back_every_append_that_was_acknowledged_before_the_deletion() {
     simulate(async {
         let server = Server::new(Setup::manual());
@@ -120,6 +136,26 @@ fn a_purge_that_a_creation_cuts_short_is_finished_by_the_new_tenant() {
         assert!(!server.bucket.orphans().is_empty());
         sleep(5 * MINUTE).await;
         assert_eq!(server.bucket.orphans(), [""; 0]);
+    });
+}
+
+#[test]
+fn a_busy_tenant_stops_purging_once_its_predecessor_is_gone() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        server.create_leased("a").await;
+        server.attach("a", 2, Purpose::Remove).await;
+        server.commit("a", 2, PURGE).await;
+        let new = Checked::create_in(&server, "a", Generation(3)).await;
+        let listings_in_five_busy_minutes = async || {
+            for _ in 0..30 {
+                new.tenant.configure(TenantSettings::default(), None).await.unwrap();
+                sleep(10 * SECOND).await;
+            }
+            server.bucket.take_log().iter().filter(|request| request.kind == Kind::List).count()
+        };
+        assert!(listings_in_five_busy_minutes().await > 0);
+        assert_eq!(listings_in_five_busy_minutes().await, 0);
     });
 }
 
@@ -189,7 +225,8 @@ fn a_forced_change_that_was_cut_short_stays_corrupt_without_gathering_attach_ind
             let outcome = server.attach("a", generation, Purpose::Remove).await;
             assert!(matches!(outcome, Outcome::Blocked(Obstacle::Corrupt { .. })), "{outcome:?}");
         }
-        assert_eq!(server.bucket.index_numbers(&name("a")).len(), 3);
+        // The creation wrote two indexes, and so did the forced attach.
+        assert_eq!(server.bucket.index_numbers(&name("a")).len(), 4);
     });
 }
 
