@@ -44,6 +44,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [One conditionally written index](one-conditional-index.md)
 - [Numbered indexes that are only ever created](numbered-indexes.md), which replaces it
 - [Upgrading a bucket to numbered indexes](upgrade.md)
+- [Backup and restore](backup-and-restore.md)
 - [An index whose commits cost what changed](chunked-index.md)
 - [The store verifies every upload](upload-checksums.md)
 - [What the disk keeps](cache-policy.md)
