@@ -433,7 +433,7 @@ impl Tenant {
                 return Err(error);
             }
         } else if error.code.is_retryable() {
-            if in_turns && self.whereabouts.was_corrupt() {
+            if self.whereabouts.was_corrupt() {
                 // The cached route leads to a server that is gone or lacks the tenant, and a corrupt
                 // tenant gets no other route. So only the controller can tell if it still is corrupt.
                 Box::pin(self.look_up(run.cutoff)).await?;
