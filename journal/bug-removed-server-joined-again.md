@@ -1,5 +1,8 @@
 # A removed server joined again without being restarted
 
+**This can happen again.** The fix and its tests went when a removal came to name one run: see
+[the review](review-of-replaced-tests.md#what-is-weaker-than-before).
+
 ## How it showed
 
 A server had restarted since a backup, and was frozen. The backup was restored and the server was removed. When it

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidewell_index::testing::{TestBucket, create_tenant, pretend_uploaded, take_over};
 use tidewell_index::{
     AttachOptions, Committer, DEFAULT_GRACE, Edit, Force, Index, Lookup, ScrubOptions, Store,
-    TenantChange, attach, keys, lookup, read_head, scrub, summarize_chunk,
+    SweepError, TenantChange, attach, keys, lookup, read_head, scrub, summarize_chunk,
 };
 use tidewell_layer::{Layer, LayerPlace, PageMask, Stratum, StratumKind, Tile};
 use tidewell_types::{Digest, Generation, IndexState, Lsn, Mark, PageNo, TenantSettings};
@@ -53,7 +53,7 @@ async fn force(store: &Store, generation: Generation, change: TenantChange) -> O
     let attached = attach(store, &tenant(), generation, options).await.ok()?;
     let owner = attached.change(change, None).await.ok()?;
     assert_eq!(read_head(store, &tenant()).await.unwrap().summary(), owner.index().summary());
-    _ = owner.sweeper().sweep().await;
+    sweep(&owner).await;
     Some(())
 }
 
@@ -87,8 +87,13 @@ async fn edit(owner: &mut Committer, store: &Store) {
             assert_eq!(stored.map().layer_count(), held.map().layer_count());
         }
     }
-    // The layers exist only in the index, so the sweep may find the tenant corrupt.
-    _ = owner.sweeper().sweep().await;
+    sweep(owner).await;
+}
+
+/// The layers exist only in the index, so a sweep may find the tenant corrupt. Nothing else may stop it.
+async fn sweep(owner: &Committer) {
+    let swept = owner.sweeper().sweep().await;
+    assert!(matches!(swept, Ok(_) | Err(SweepError::Corrupt(_))), "{swept:?}");
 }
 
 fn flush(owner: &Committer) -> Edit {

@@ -47,7 +47,12 @@ async fn an_empty_disk_is_warmed_unasked_and_a_plain_restart_fetches_nothing() {
     rig.restart(FIRST).await;
     tokio::time::sleep(A_MOMENT).await;
     let mut log = store.log().await.unwrap();
-    log.retain(|it| it.method == Method::Get && !it.key.starts_with("index/"));
+    log.retain(|it| it.method == Method::Get);
+    // The layers are inline, in indexes below the head.
+    let layers = shop.tenant.layers().await.unwrap();
+    log.retain(|it| {
+        !it.key.starts_with("index/") || layers.iter().any(|layer| layer.object == it.key)
+    });
     log.retain(|it| {
         !it.key.starts_with("probe")
             && !it.key.starts_with("label/")

@@ -37,9 +37,13 @@ async fn flood(wire: &mut Wire, tenant: &Tenant, lsn: u64) -> usize {
 async fn assert_cold_reads_are_served(rig: &Rig, wire: &mut Wire, tenant: &Tenant) {
     let route = tenant.route().await.unwrap();
     tenant.evict().await.unwrap();
-    let hold = rig.store.hold(Hold::before(Method::Get, "objects/")).await.unwrap();
+    // The layers are either all inline or all objects of their own.
+    let key = tenant.layers().await.unwrap().remove(0).object;
+    let prefix = key.trim_end_matches(|it| it != '/');
+    let hold = rig.store.hold(Hold::before(Method::Get, prefix)).await.unwrap();
     wire.send((0..10).map(|page| (page + 1, read_request(&route, 10, [page])))).await;
     wire.barrier().await;
+    rig.store.wait_until_held(hold, 1).await.unwrap();
     rig.store.release(hold).await.unwrap();
     for _ in 0..10 {
         let (id, response) = wire.next().await;

@@ -68,33 +68,35 @@ fn damage_that_is_found_under_a_deep_top_holds_ingest_back_only_until_that_is_me
 
 #[test]
 fn deltas_under_a_damaged_one_hold_no_ingest_back_and_are_compacted_once_it_is_put_back() {
-    simulate(async {
-        let server = Server::new(
-            Setup::manual()
-                .without_inline_layers()
-                .layers_of(64 << 10)
-                .without_cache()
-                .without_disk(),
-        );
-        let mut checked = Checked::create(&server, "a").await;
-        for _ in 0..60 {
-            checked.fill(0..2).await;
+    for is_inline in [false, true] {
+        simulate(async {
+            let setup = Setup::manual().layers_of(64 << 10).without_cache().without_disk();
+            let server = Server::new(if is_inline { setup } else { setup.without_inline_layers() });
+            let mut checked = Checked::create(&server, "a").await;
+            for _ in 0..60 {
+                checked.fill(0..2).await;
+                checked.flush().await;
+            }
+            let index = checked.tenant.index();
+            let key = index.map().iter().next_back().unwrap().tiles()[0].layer.key();
+            // An inline layer's index must not be the head, whose loss ends the attachment.
+            if is_inline {
+                checked.fill(0..1).await;
+                checked.flush().await;
+            }
+            let whole = server.bucket.object(&key).unwrap();
+            server.bucket.lose(&key);
+            server.host.pause_compaction(false);
+            let entries = checked.images(0..2);
+            checked.try_append(entries, MINUTE).await.unwrap();
             checked.flush().await;
-        }
-        let index = checked.tenant.index();
-        let key = index.map().iter().next_back().unwrap().tiles()[0].layer.key();
-        let whole = server.bucket.object(&key).unwrap();
-        server.bucket.lose(&key);
-        server.host.pause_compaction(false);
-        let entries = checked.images(0..2);
-        checked.try_append(entries, MINUTE).await.unwrap();
-        checked.flush().await;
 
-        server.bucket.plant(&key, whole);
-        sleep(HOUR).await;
-        assert_eq!(depth(&checked), 0);
-        checked.check_history().await;
-    });
+            server.bucket.plant(&key, whole);
+            sleep(HOUR).await;
+            assert_eq!(depth(&checked), 0);
+            checked.check_history().await;
+        });
+    }
 }
 
 #[test]

@@ -4,7 +4,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use tidewell_index::Deleter;
-use tidewell_index::testing::{Kind, TestBucket};
+use tidewell_index::testing::{Kind, TestBucket, create_tenant};
+use tidewell_types::{Generation, TenantSettings};
 use tokio_util::sync::CancellationToken;
 
 use crate::owner::{Owner, assert_tidy, hangs, kinds, start_deleter, until_caught};
@@ -30,6 +31,36 @@ async fn a_layer_is_deleted_only_after_its_last_reader_lets_go() {
     bucket.set_down(false);
     deleter.drained().await;
     assert_tidy(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_deletion_waits_for_an_index_that_gets_no_answer_even_after_an_outage() {
+    let bucket = TestBucket::new(1);
+    let owner = Owner::attach(bucket.store(), 1).await;
+    let store = owner.store.clone();
+    let (deleter, _running) = start_deleter(&store);
+    let name = "other".parse().unwrap();
+    let created = create_tenant(&store, &name, Generation(1), TenantSettings::default()).await;
+    let mut owners = [owner, Owner { store, committer: created.unwrap() }];
+    let _unanswered = bucket.hold(|it| !it.is_write() && it.key.starts_with("index/t/"));
+    for has_outage in [false, true] {
+        let mut waiting = Vec::new();
+        for _ in 0..4 {
+            for (owner, layers) in owners.iter_mut().zip([2, 1000]) {
+                owner.flush(layers).await;
+                waiting.push(owner.merge(0, owner.durable()).await);
+            }
+        }
+        tokio::time::advance(Duration::from_secs(3)).await;
+        bucket.set_down(has_outage);
+        waiting.into_iter().for_each(|dropped| _ = deleter.enqueue(dropped, |_| {}));
+        if has_outage {
+            assert!(hangs(deleter.drained()).await);
+            bucket.set_down(false);
+        }
+        tokio::time::timeout(Duration::from_secs(12), deleter.drained()).await.unwrap();
+        assert_tidy(&bucket);
+    }
 }
 
 #[tokio::test(start_paused = true)]
