@@ -27,12 +27,22 @@ call to a dead owner was `unavailable` until its deadline, although the controll
 `corrupt`. The client asked the controller only after `moved`, or a failure of the binary protocol.
 It now does so after any retryable failure.
 
+## A loss that had come back
+
+A small tenant has only inline layers. If somebody removed all of `index/TENANT/` and no receipt was
+left, the name counted as free, and a new tenant reused its keys. `scrub` called such a bucket sound,
+and its test of that had been dropped. The name key remained, but an interrupted creation leaves one
+too. The first port of the two scripts that show this compacted the tenant, which hid the fault.
+
+It could have been left to assumption A below, but the former design noticed it. So the name key is
+now rewritten once the first index exists. That comes before the first tenant's commit, and costs a
+new name one more PUT and round trip. Sent beside the commit it would cost no time, but a crash could
+leave a tenant without it. A reader that finds the new kind lists the indexes again, since a creation
+may have overtaken its first listing. No model covers this; three tests do
+(`rule_10_a_name_that_has_lost…`, `rule_10_a_creation_between…`, `it_finds_the_lost_indexes…`).
+
 ## What is weaker than before
 
-- **A tenant whose layers are all inline can vanish unnoticed,** if somebody removes all of
-  `index/TENANT/` and no receipt is left. The name is then free. `scrub` has no receipts, so it calls
-  such a bucket sound. Both used to report the loss. The name key remains, but an interrupted
-  creation leaves one too.
 - **An owner goes on reporting commits after its last indexes were removed.** An inline layer that
   was in one of them is `corrupt` at its next cold read.
 - **[A removed server can join again](bug-removed-server-joined-again.md)** without a restart, if it
@@ -56,6 +66,8 @@ It now does so after any retryable failure.
 - **Eleven other engine tests run without inline layers.** With them on, eight fail as they set up
   their situation, and three assume that the planner sees each flush. `inline_layers.rs` and
   `crash.rs` cover inline commits.
+- **The corrected tests in `promises/garbled.rs`** had measured an answer whose length varies, and
+  had left the space after `Host:` out of that header.
 - The tests of floors, origins, seals, tickets and the dating of commits went with those mechanisms.
 
 ## The twenty known ways to lose data or get a wrong answer
@@ -95,7 +107,7 @@ These are the rows of the README's former table, in its order.
 
 ## The scripts of earlier losses
 
-Of 32 bugs with a script, 28 stayed fixed with only their setup ported. Two asked that `lsn-at` go
+Of 32 bugs with a script, 28 stayed fixed with only their setup ported. One of those now uses
+`tidewell backup` in place of a copy by hand. Two asked that `lsn-at` go
 by when an entry became durable. Their replacements keep the held commit, and demand the exact entry
-for each time. The other two remove a tenant's indexes. They hold once the tenant has been compacted,
-and otherwise show the first weakness above.
+for each time. The other two remove a tenant's indexes. They showed the loss above, and now hold.

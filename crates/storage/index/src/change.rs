@@ -197,6 +197,13 @@ impl Attached {
         let key = header.key();
         let index = Index::new(header, map).map_err(|why| Corruption { key, why })?;
         let root = encode_checked(&index).map_err(CommitError::Rejected)?;
+        // Only a name that has never been changed, upgraded or adopted has version 0.
+        if self.header().version == 0
+            && self.header().state == IndexState::Tombstone
+            && index.header().state == IndexState::Live
+        {
+            self.indexes().mark_name_as_indexed().await;
+        }
         let version = settle(self.indexes(), index.header(), &root.into()).await?;
         Ok(Committer::new(self.store, index, version, names_used, self.memory))
     }

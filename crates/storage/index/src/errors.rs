@@ -17,6 +17,10 @@ pub(crate) const BEHIND_ITS_OBJECTS: Malformed = Malformed(
     "the newest indexes are missing from the store, since the name has objects of a later \
      generation; put them back, or give them up with a forced restore or deletion",
 );
+pub(crate) const ALL_INDEXES_MISSING: Malformed = Malformed(
+    "the name's indexes are all missing from the store; put them back, or give them up with a \
+     forced restore or deletion",
+);
 pub(crate) const MARKED_DAMAGED: Malformed =
     Malformed("it records that history was lost; only a forced restore or deletion ends that");
 

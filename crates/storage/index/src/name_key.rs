@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use tidewell_types::{Malformed, TenantName};
 
-use crate::errors::{Corruption, NEEDS_UPGRADE};
+use crate::errors::{ALL_INDEXES_MISSING, Corruption, NEEDS_UPGRADE};
 use crate::index::fields::{begin, seal, unseal};
 use crate::keys;
 use crate::store::{
@@ -20,6 +20,8 @@ pub(crate) const NAME_KEY_VERSION: u8 = 3;
 pub(crate) const PLAIN: u8 = 0;
 /// A name key of this kind was written by the upgrade, and holds the root that it replaced.
 pub(crate) const FROZEN_ROOT: u8 = 1;
+/// A name key of this kind has no fields either, and says that the name has had an index.
+pub(crate) const INDEXED: u8 = 2;
 
 /// Every name that has ever been used, in order. Some may have no tenant, or even no index.
 pub async fn list_names(store: &Store) -> Result<Vec<TenantName>, ReadError> {
@@ -58,6 +60,11 @@ impl Indexes<'_> {
             Found::Whole(_, (..NAME_KEY_VERSION, _) | (NAME_KEY_VERSION, FROZEN_ROOT)) => {
                 NEEDS_UPGRADE
             }
+            // The name may have got its first index since the caller found none.
+            Found::Whole(_, (NAME_KEY_VERSION, INDEXED)) => match self.list_head().await? {
+                Some(_) => return Ok(None),
+                None => ALL_INDEXES_MISSING,
+            },
             Found::Whole(..) => Malformed::LATER_FORMAT,
             Found::Unreadable(_, why) => why,
         };
@@ -66,9 +73,19 @@ impl Indexes<'_> {
 
     /// Writes the name key unless there is one, however long that takes.
     pub(crate) async fn create_name_key(self) {
+        self.put_name_key(PLAIN, Condition::Absent).await;
+    }
+
+    /// Records that the name has an index. Nothing else in the bucket shows the loss of all the
+    /// indexes of a tenant whose layers are inline. It must not replace a frozen root.
+    pub(crate) async fn mark_name_as_indexed(self) {
+        self.put_name_key(INDEXED, Condition::None).await;
+    }
+
+    async fn put_name_key(self, kind: u8, condition: Condition) {
         let key = keys::name(self.tenant);
-        let payload = Payload::from(seal(begin(NAME_KEY_VERSION, PLAIN)).0);
-        let put = || self.store.bucket().put(&key, payload.clone(), Condition::Absent);
+        let payload = Payload::from(seal(begin(NAME_KEY_VERSION, kind)).0);
+        let put = || self.store.bucket().put(&key, payload.clone(), condition.clone());
         _ = self.store.send(self.request(Operation::Put, &key, payload.bytes()), put).await;
     }
 }

@@ -66,6 +66,7 @@ async fn adopt_name(indexes: Indexes<'_>, entry: Option<&Entry>) -> Result<(), B
     indexes.create_name_key().await;
     // If the key is taken, an earlier attempt of this request has created the index.
     label::create(store, &header.key(), Root { header, chunks, top }.encode().into()).await?;
+    indexes.mark_name_as_indexed().await;
     Ok(())
 }
 

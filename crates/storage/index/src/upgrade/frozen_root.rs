@@ -13,7 +13,7 @@ use crate::errors::MISSING;
 use crate::index::fields::{Envelope, begin, seal, unseal};
 use crate::keys;
 use crate::label::LabelError;
-use crate::name_key::{FROZEN_ROOT, NAME_KEY_VERSION, PLAIN};
+use crate::name_key::{FROZEN_ROOT, INDEXED, NAME_KEY_VERSION, PLAIN};
 use crate::store::{Condition, Found, MOST_INDEX_BYTES, Operation};
 use crate::stored::Indexes;
 
@@ -75,7 +75,7 @@ fn decode_name_key(body: &[u8], tenant: &TenantName) -> Result<Option<Frozen>, M
     let Envelope { version, kind, mut fields, .. } = unseal(body)?;
     Ok(match (version, kind) {
         (..NAME_KEY_VERSION, _) => None,
-        (NAME_KEY_VERSION, PLAIN) => Some(Frozen::NeverHadRoot),
+        (NAME_KEY_VERSION, PLAIN | INDEXED) => Some(Frozen::NeverHadRoot),
         (NAME_KEY_VERSION, FROZEN_ROOT) => {
             let modified_seconds = fields.u64()?;
             Some(Frozen::Root(decode_root(fields.rest(), tenant, modified_seconds)))

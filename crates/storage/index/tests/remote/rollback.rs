@@ -61,6 +61,32 @@ async fn rule_10_an_object_of_a_later_generation_than_the_head_means_corrupt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rule_10_a_name_that_has_lost_all_but_its_name_key_is_corrupt_until_it_is_forced() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await.flush_inline().await;
+    for number in bucket.index_numbers(&tenant()) {
+        bucket.lose(&keys::index(&tenant(), number));
+    }
+    assert_corrupt(&bucket, &[]).await;
+
+    let attached = force(&bucket.store(), 1000 * bucket.seconds(), &[]).await.unwrap();
+    attached.change(TenantChange::Delete { grace: None }, None).await.unwrap();
+    assert_eq!(head(&bucket, &[]).await.unwrap().state, IndexState::Tombstone);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_creation_between_a_lookups_listing_and_its_name_key_raises_no_alarm() {
+    let bucket = TestBucket::new(1);
+    let reader = bucket.client();
+    let name_key = reader.hold(|it| it.kind == Kind::Get && it.key == "indexes/t");
+    let mut looking = pin!(async { lookup(&reader.store(), &tenant(), &[]).await });
+    until_caught(&name_key, &mut looking).await;
+    Owner::attach(bucket.store(), 1).await;
+    name_key.release();
+    assert_eq!(looking.await.unwrap().head, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_10_the_objects_of_a_new_owner_raise_no_alarm() {
     let bucket = TestBucket::new(1);
     let reader = bucket.client();

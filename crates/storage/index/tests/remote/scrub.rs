@@ -139,13 +139,29 @@ async fn it_finds_a_tombstone_that_hides_a_later_tenant_until_force_has_given_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn it_finds_the_lost_indexes_of_a_tenant_that_has_no_other_object() {
+    let bucket = TestBucket::new(1);
+    let first_index = bucket.hold(|request| request.is_index_put());
+    let mut creating = std::pin::pin!(Owner::attach(bucket.store(), 1));
+    crate::owner::until_caught(&first_index, &mut creating).await;
+    // A creation that stops after its name key has lost nothing.
+    assert_eq!(bucket.keys(), ["indexes/t"]);
+    assert_eq!(audit(&bucket, false).await, ScrubReport::default());
+    first_index.release();
+    creating.await.flush_inline().await;
+
+    for _ in bucket.index_numbers(&tenant()) {
+        bucket.lose(&bucket.head_key(&tenant()));
+    }
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn it_checks_inline_layers_and_retired_indexes_and_calls_neither_orphans() {
     let bucket = TestBucket::new(1);
     real_tenant(&bucket).await.flush_inline().await;
     let inline = bucket.head_key(&tenant());
     delete(&bucket.store(), 2, Some(DEFAULT_GRACE)).await;
-    // A creation that stopped after its name key has lost nothing.
-    bucket.plant("indexes/u", bucket.object("indexes/t").unwrap());
     assert_eq!(
         audit(&bucket, false).await,
         ScrubReport { tombstones: 1, ..ScrubReport::default() }
