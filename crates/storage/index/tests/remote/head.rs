@@ -100,6 +100,7 @@ async fn rule_s4_a_head_check_fails_if_the_head_is_lost_or_is_another_of_the_sam
     assert!(matches!(checker.check_head().await, Ok(Ownership::Corrupt(_))));
     bucket.lose(&keys::index(&tenant(), 1));
     assert!(matches!(checker.check_head().await, Ok(Ownership::Corrupt(_))));
+    bucket.lose(&keys::name(&tenant()));
     Owner::attach(bucket.store(), 1).await;
     assert!(matches!(checker.check_head().await, Ok(Ownership::Corrupt(_))));
 }
