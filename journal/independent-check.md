@@ -4,6 +4,42 @@
 shares no code with the product. The P numbers are those of its `promises.md`, and a name such as
 `stampede` is one of its directed checks.
 
+## The port to numbered indexes
+
+The frames, the keys and the index format all changed at once. Calling `tidewell inspect` would have
+saved a parser, but the check would then have shared the product's mistakes. So it was ported from
+`protocol.md`, `formats.md` and `index-protocol.md`. Their grammars were right: the new frames, HTTP
+CRCs and index parser worked at the first attempt. They were silent on what an undelete keeps, on
+its refusal after the grace period, and on a watch that names a lower generation.
+
+Ten random runs on fresh seeds had 22 storms, and 85,000 indexes were judged in the bucket. The
+machine's load was 40 to 150 on 32 cores. No run found a wrong byte, lost durable log, a breach of
+the index protocol or a panic, and no bound on time was missed because of the load. All 26 planted
+lies and 13 planted faults were found.
+
+| Finding | Cause | Reproduced by | State |
+|---|---|---|---|
+| P40: an append with a wait of 0.1 s was held for 9.8 s. | A deletion's last flush held the lock for appends, which was taken with no deadline. | `wait_ms_during_a_stop` | Fixed |
+| P86: reads of 256 pages that wait for the log of 8 tenants get other tenants' uncached reads refused, on a server of 500 MB. At 2,000 MB, 20 tenants suffice. | Each such read reserves 2 MB for its answer before it waits, and a tenant that holds nothing may pass the budget, up to a bound that then refuses everybody. The earlier design does the same. | `reads_that_wait_for_log` | Open |
+| A purged tenant's objects stay if a stale copy puts them back. | Nothing sweeps a name after its second purge, and a further purge gets `no_such_tenant`. | `stale_copy` checks the remedy, which is to create the name and purge it. | Documented |
+
+No rule caught the second finding. It showed as 10 s without a read among a run's highest figures,
+where the rule allows 30 s.
+
+**Where the port was wrong:**
+
+- It demanded a moment with no superseded index in the bucket. But retention goes on committing after
+  the load ends, and rule 9 keeps each index for a while. It now waits for those that were superseded
+  when the sweeps began.
+- It blamed `lsn-at` for an entry that was dated 1.9 s after a clock had been set right. libfaketime's
+  cache of "1 s" was then measured at up to 2.0 s.
+- It demanded that `scrub` notice a lost head, which takes a receipt.
+
+**What random faults do not reach.** Few attachments last the two minutes of rule 9 in a storm, so two
+parts shorten that to 20 s. Even then, no server's write was delayed until its number had been freed.
+`late_writes` arranges that for a commit and for an attach. Backups, restores from them and the
+upgrade are not checked.
+
 ## What the first runs found
 
 These runs were made at commit `b87f49a`. They found no wrong byte, lost durable data or panic.
@@ -16,7 +52,7 @@ These runs were made at commit `b87f49a`. They found no wrong byte, lost durable
 6. A replaced owner went on answering from its own log and by its own horizon.
 7. A packed page's base could show the middle of an entry.
 
-## What was run
+### What was run
 
 Seeds 2 to 16: **55 minutes of storms**, each storm followed by a lull of 40 s or more. Nine runs had a lone controller, and six had three on three members of etcd.
 Four had TLS and tokens, four tied cores, three jumping clocks and six SQLite. The tools gained rules and faults between runs. The machine was busy throughout.
@@ -46,7 +82,7 @@ at once, a `conflict` for a move to a drained server, or the documented exit of 
 not been started again. Seed 1 is not counted, because a stale mount kept one server's disk dead. In that run a paused server also ended by `SIGHUP`, probably from job control
 when the starting shell ended; that did not recur in runs with a process group of their own.
 
-## Each promise
+### Each promise
 
 - **P1** held (43 million pages against the model, amid 95,115 evictions, 15,644 compactions and 124,160 deletions of objects).
 - **P2** held for every client that names the newest generation or goes through the controller, also after all servers and records were wiped. BROKEN (as the requirement is worded: 74 reads at a replaced owner; finding 6).

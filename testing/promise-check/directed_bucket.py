@@ -278,6 +278,12 @@ def stale_copy():
                 f"{stage}, no deleted tenant is back",
             )
         run.clean_bucket()
+        time.sleep(45)  # the deletion's own second purge must not be what removes the next copy
+        run.lay_over_bucket(random, copies[-1])
+        Tenant(run, "gone")
+        assert http(run, "DELETE", "/v1/tenants/gone?purge=true")[0] == "ok"
+        took = until(120, lambda: run.bucket.poll() or not run.bucket.leftovers().deleted)
+        promise(took, f"creating and purging the name removes what a copy put back, in {took} s")
 
 
 @check
