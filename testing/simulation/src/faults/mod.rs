@@ -51,6 +51,7 @@ const FAULTS: &[(&str, Fault)] = &[
     ("etcd: paused", |it, cluster| it.pause(Host::Etcd, cluster, true)),
     ("etcd: restored from a backup", |it, cluster| restore_etcd(cluster, one_of(&it.backups))),
     ("etcd: wiped", |_, cluster| restore_etcd(cluster, etcd::Data::default())),
+    ("etcd: set back to before a failover", Nemesis::forget_a_failover),
     ("etcd: its records lost in the middle of a move", Nemesis::forget_a_move),
     ("etcd: restored to the middle of a creation or deletion", |_, cluster| {
         restore_etcd(cluster, etcd::any_timely_backup().unwrap_or_default())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewell_protocol::http::Migrate;
 use tidewell_types::ServerId;
 
-use super::{Nemesis, RESTORATION, a_while, controllers, restore_etcd};
+use super::{Nemesis, RESTORATION, a_while, controllers, everyone, restore_etcd};
 use crate::clients::{User, move_tenant};
 use crate::cluster::Cluster;
 use crate::dice::{self, chance, number, one_of, scale};
@@ -36,6 +36,22 @@ impl Nemesis {
             true => restore_etcd(cluster, backup),
             false => etcd::restore_under_the_leader(backup),
         }
+    }
+
+    /// A server is cut off from everything, and so never learns that it is failed over. The records
+    /// are then set back, and for a while it is the only server that the next leader hears.
+    pub(super) fn forget_a_failover(&mut self, cluster: &mut Cluster) {
+        let backup = if chance(0.5) { etcd::backup() } else { etcd::Data::default() };
+        let replaced = cluster.plan.any_server();
+        let isolation = REVOCATION_LIMIT + 2000;
+        self.part_for(isolation + RESTORATION, &[replaced], &everyone(cluster), true);
+        self.run_for(cluster, isolation);
+
+        restore_etcd(cluster, backup);
+        let apart = RESTORATION + number(5000..8000);
+        let others = (0..cluster.plan.servers).map(Host::Server).filter(|&it| it != replaced);
+        self.part_for(apart, &Vec::from_iter(others), &controllers(cluster), true);
+        self.part_for(apart, &[replaced], &[Host::Store], true);
     }
 
     /// Returns whether a revocation has just been written to the bucket.
