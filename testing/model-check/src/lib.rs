@@ -8,3 +8,5 @@ pub mod ancestry;
 pub mod index;
 pub mod race;
 pub mod renumbering;
+pub mod revocation;
+pub mod upgrade;
