@@ -12,7 +12,7 @@ use crate::signals::shutdown_token;
 
 pub fn server(config: tidewell_server::Config) -> Result<()> {
     abort_on_panic();
-    crate::allocator::fit_to(config.memory_mb);
+    crate::allocator::fit_to(config.memory_mb());
     Ok(tidewell_server::run(
         config,
         crate::allocator::trim_heap,

@@ -252,7 +252,7 @@ async fn server(
         open_files: one_of(&[128, 1024]),
         note_path: None,
         resident_bytes: || None,
-        start_reclaimer: random_reclaimer(u64::from(config.memory_mb) * 1_000_000),
+        start_reclaimer: random_reclaimer(u64::from(config.memory_mb()) * 1_000_000),
     };
     match tidewell_server::serve(config, environment, |_| {}, shutdown.clone()).await {
         _ if life.is_over() => {}
@@ -277,8 +277,10 @@ async fn limited_server(
     shutdown: CancellationToken,
 ) {
     let Limits { memory_mb, max_undurable_bytes, waiting_bytes, link_mb_s } = limits;
-    let (config, boot) =
-        (tidewell_server::Config { memory_mb, link_mb_s, ..config }, dice::number(..));
+    let (config, boot) = (
+        tidewell_server::Config { memory_mb: Some(memory_mb), link_mb_s, ..config },
+        dice::number(..),
+    );
     let options = StoreOptions {
         wall_clock: Arc::new(|| world::wall_time(0)),
         link_bytes_per_second: u64::from(link_mb_s) * 1_000_000,

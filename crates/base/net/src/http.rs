@@ -9,9 +9,12 @@ use std::time::Duration;
 
 use reqwest::header::LOCATION;
 use reqwest::redirect::Policy;
-use reqwest::{IntoUrl, Method, Request, RequestBuilder, Response, ResponseBuilderExt, Url};
+use reqwest::{
+    IntoUrl, Method, Request, RequestBuilder, Response, ResponseBuilderExt, StatusCode, Url,
+};
 use rustls::ClientConfig;
 
+use crate::causes::{describe, excerpt, is_tls_mismatch};
 use crate::http_crc::{CrcError, RequestCrcs};
 use crate::simulated::Exchange;
 
@@ -51,12 +54,42 @@ pub enum HttpError {
     /// The answer has no CRC, or a wrong one. The request may have been carried out.
     #[error(transparent)]
     Crc(#[from] CrcError),
+    /// The answer is not a success.
+    #[error("it answered {status}: {reason}")]
+    Status {
+        /// The answer's status.
+        status: StatusCode,
+        /// The beginning of its body.
+        reason: String,
+    },
     /// As a simulation tells it.
     #[error("the request failed: {0}")]
     Simulated(#[source] Box<dyn Error + Send + Sync>),
 }
 
 impl HttpError {
+    /// Passes on a successful answer. Any other becomes an error with the other side's reason.
+    pub async fn unless_successful(response: Response) -> Result<Response, HttpError> {
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        Err(HttpError::Status { status, reason: excerpt(&response.text().await?) })
+    }
+
+    /// Whether the request will go on failing until somebody changes a setting on either side.
+    pub fn is_final(&self) -> bool {
+        match self {
+            HttpError::Status { status, .. } => matches!(status.as_u16(), 400..=405 | 501),
+            other => is_tls_mismatch(other),
+        }
+    }
+
+    /// The message with all its causes.
+    pub fn describe(&self) -> String {
+        describe(self)
+    }
+
     /// Whether the machine is there, and nothing listens on the port.
     pub fn is_refusal(&self) -> bool {
         let causes = std::iter::successors(self.source(), |&cause| cause.source());

@@ -3,6 +3,7 @@
 //! None of them opens a socket or makes an HTTP client except through a [`Network`], so the same
 //! code runs over TCP and over the [`simulated`] network of the deterministic simulation.
 
+mod causes;
 mod http;
 pub mod http_crc;
 mod listener;
@@ -15,6 +16,7 @@ mod tls;
 mod write_timeout;
 
 pub use self::http::{Http, HttpError, HttpOptions};
+pub use causes::{causes, describe, excerpt, is_tls_mismatch};
 pub use listener::Listener;
 pub use network::Network;
 pub use restart::acquire_when_released;

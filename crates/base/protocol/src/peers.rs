@@ -57,7 +57,15 @@ impl FromStr for Peers {
 
 impl fmt::Display for Peers {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.urls.join(","))
+        f.write_str(&Vec::from_iter(self.urls.iter().map(|url| without_password(url))).join(","))
+    }
+}
+
+/// A base URL as it may be shown, which is without any user and password.
+pub fn without_password(url: &str) -> String {
+    match (url.split_once("://"), url.rsplit_once('@')) {
+        (Some((scheme, _)), Some((_, address))) => format!("{scheme}://{address}"),
+        _ => url.to_owned(),
     }
 }
 

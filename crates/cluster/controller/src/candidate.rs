@@ -2,6 +2,7 @@
 //!
 //! Nothing but counters survives from one term to the next. Each begins by loading the records.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ use crate::servers::Servers;
 use crate::storage::{Standing, Storage, StorageError};
 
 const CAMPAIGN_PAUSE: Duration = Duration::from_millis(200);
+/// Each reason why nobody leads is logged once in an outage, up to this many of them.
+const MOST_LOGGED_REASONS: usize = 32;
 
 pub(crate) struct Candidate {
     pub(crate) url: String,
@@ -43,13 +46,19 @@ impl Candidate {
         storage: &mut dyn Storage,
     ) -> Result<(), StorageError> {
         let _stop = self.stopped.clone().drop_guard();
+        let mut logged = BTreeSet::new();
         while !self.stopped.is_cancelled() {
             // No two terms may give out the same ids.
             let unix_ms = (self.policy.clock)();
             self.policy.seed = xxh3_64_with_seed(&unix_ms.to_le_bytes(), self.policy.seed);
-            match self.stand(storage).await {
-                Ok(()) => {}
-                Err(StorageError::Interrupted(why)) => self.wait_because(why),
+            match self.stand(storage, &mut logged).await {
+                Ok(()) => logged.clear(),
+                Err(StorageError::Interrupted(why) | StorageError::Refused(why)) => {
+                    if logged.len() < MOST_LOGGED_REASONS && logged.insert(why.clone()) {
+                        tracing::warn!("no controller is known to lead: {why}");
+                    }
+                    self.role.send_replace(Role::Undecided(why));
+                }
                 Err(failure) => return Err(failure),
             }
             self.stopped.run_until_cancelled(sleep(CAMPAIGN_PAUSE)).await;
@@ -57,9 +66,14 @@ impl Candidate {
         Ok(())
     }
 
-    async fn stand(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+    async fn stand(
+        &self,
+        storage: &mut dyn Storage,
+        logged: &mut BTreeSet<String>,
+    ) -> Result<(), StorageError> {
         match storage.campaign(&self.url).await? {
             Standing::Leader(lease) => {
+                logged.clear();
                 let term = self.lead(storage, lease).await;
                 self.role.send_replace(Role::Undecided("this one has stopped leading".into()));
                 storage.resign().await;
@@ -67,17 +81,12 @@ impl Candidate {
                 return term;
             }
             Standing::FollowerOf(leader) if leader == self.url => {
-                self.wait_because("this one's last lease has yet to run out".into());
+                let why = "this one's last lease has yet to run out";
+                return Err(StorageError::Interrupted(why.into()));
             }
             Standing::FollowerOf(leader) => _ = self.role.send_replace(Role::Following(leader)),
         }
         Ok(())
-    }
-
-    fn wait_because(&self, why: String) {
-        if !matches!(self.role.send_replace(Role::Undecided(why.clone())), Role::Undecided(_)) {
-            tracing::warn!("no controller is known to lead: {why}");
-        }
     }
 
     async fn lead(&self, storage: &mut dyn Storage, lease: Lease) -> Result<(), StorageError> {

@@ -2,16 +2,22 @@
 //!
 //! The records can be rebuilt from the bucket. So a file that is damaged is set aside at the start,
 //! and the controller goes on as if it had been lost.
+//!
+//! Room for the file to grow is allocated in advance, so that saves go on when something else fills
+//! the disk. If a save still finds no room, the term ends. The next campaign that finds room wins.
 
 use std::cell::Cell;
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::panic;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 
 use async_trait::async_trait;
+use parking_lot::RwLock;
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use rustix::fs::{FallocateFlags, fallocate};
 use tidewell_protocol::control::Revocations;
 use tidewell_types::{RevocationId, ServerId};
 
@@ -23,13 +29,19 @@ const TENANTS: TableDefinition<&str, &[u8]> = TableDefinition::new("tenants");
 const SERVERS: TableDefinition<u32, &[u8]> = TableDefinition::new("servers");
 const REVOCATIONS: TableDefinition<u128, &[u8]> = TableDefinition::new("revocations");
 
+/// `redb` grows by doubling. The file gets blocks for twice its length and this much more.
+const SPARE_BYTES: u64 = 4 << 20;
+
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 /// The storage of a controller on one machine.
 #[derive(Clone)]
 pub struct Embedded {
     path: PathBuf,
-    database: Arc<Database>,
+    /// `None` from when a save found no room until there is room again.
+    database: Arc<RwLock<Option<Database>>>,
+    /// Keeps other controllers out while the database is closed.
+    _locked_directory: Arc<File>,
 }
 
 impl Embedded {
@@ -60,34 +72,77 @@ impl Embedded {
         // Saving nothing makes the tables.
         save(&database, &Records::default()).map_err(|why| failed(&path, why))?;
         directory.sync_all().map_err(|why| failed(&path, why))?;
-        Ok(Embedded { path, database: Arc::new(database) })
+        _ = reserve_room(&path);
+        let database = Arc::new(RwLock::new(Some(database)));
+        Ok(Embedded { path, database, _locked_directory: Arc::new(directory) })
+    }
+
+    /// Runs `work` on a thread that may block, if the database is open.
+    async fn with_database<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Database) -> Result<T, Cause> + Send + 'static,
+    ) -> Result<T, StorageError> {
+        let closed = || Err(io::Error::from(ErrorKind::StorageFull).into());
+        self.blocking(move |this| this.database.read().as_ref().map_or_else(closed, work)).await
     }
 
     async fn blocking<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Database) -> Result<T, Cause> + Send + 'static,
+        work: impl FnOnce(&Embedded) -> Result<T, Cause> + Send + 'static,
     ) -> Result<T, StorageError> {
-        let database = self.database.clone();
-        let done = tokio::task::spawn_blocking(move || work(&database)).await;
-        done.unwrap_or_else(|why| Err(why.into())).map_err(|why| failed(&self.path, why))
+        let this = self.clone();
+        let done = tokio::task::spawn_blocking(move || work(&this)).await;
+        done.unwrap_or_else(|why| Err(why.into())).map_err(|why| match is_lack_of_room(&why) {
+            true => {
+                StorageError::Interrupted(format!("no room for {}: {why}", self.path.display()))
+            }
+            false => failed(&self.path, why),
+        })
+    }
+
+    fn close(&self) -> Result<(), Cause> {
+        *self.database.write() = None;
+        Ok(())
+    }
+
+    fn reopen_if_closed(&self) -> Result<(), Cause> {
+        let mut database = self.database.write();
+        if database.is_none() {
+            reserve_room(&self.path)?;
+            *database = Some(Database::open(&self.path).map_err(with_io_cause)?);
+        }
+        Ok(())
     }
 }
 
 #[async_trait]
 impl Storage for Embedded {
-    /// The lock on the file has decided that already.
+    /// The lock on the file has decided that already, provided that records can be saved.
     async fn campaign(&mut self, _: &str) -> Result<Standing, StorageError> {
+        self.blocking(Embedded::reopen_if_closed).await?;
         Ok(Standing::Leader(Lease::ENDLESS))
     }
 
     async fn resign(&mut self) {}
 
     async fn load(&mut self) -> Result<Records, StorageError> {
-        self.blocking(load).await
+        self.with_database(load).await
     }
 
     async fn save(&mut self, records: Records) -> Result<(), StorageError> {
-        self.blocking(move |database| save(database, &records)).await
+        let path = self.path.clone();
+        let saved = self.with_database(move |database| {
+            save(database, &records).map_err(with_io_cause)?;
+            // On a full disk this fails, and the room that was reserved earlier is used up.
+            _ = reserve_room(&path);
+            Ok(())
+        });
+        let saved = saved.await;
+        if saved.is_err() {
+            // After an I/O error, `redb` refuses everything until it has been opened again.
+            self.blocking(Embedded::close).await?;
+        }
+        saved
     }
 
     fn revocation_reader(&self) -> Arc<dyn RevocationReader> {
@@ -99,7 +154,7 @@ impl Storage for Embedded {
 impl RevocationReader for Embedded {
     async fn read(&self, known: &[RevocationId]) -> Result<Revocations, StorageError> {
         let known = known.to_vec();
-        self.blocking(move |database| read_revocations(database, &known)).await
+        self.with_database(move |database| read_revocations(database, &known)).await
     }
 }
 
@@ -163,26 +218,59 @@ fn read_revocations(database: &Database, known: &[RevocationId]) -> Result<Revoc
     Ok(found)
 }
 
-fn save(database: &Database, records: &Records) -> Result<(), Cause> {
+fn save(database: &Database, records: &Records) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     {
         let mut tenants = transaction.open_table(TENANTS)?;
         for (name, record) in &records.tenants {
-            tenants.insert(name.as_str(), serde_json::to_vec(record)?.as_slice())?;
+            tenants.insert(name.as_str(), json(record).as_slice())?;
         }
         let mut servers = transaction.open_table(SERVERS)?;
         for (id, record) in &records.servers {
-            servers.insert(id.0, serde_json::to_vec(record)?.as_slice())?;
+            servers.insert(id.0, json(record).as_slice())?;
         }
         let mut revocations = transaction.open_table(REVOCATIONS)?;
         for revocation in &records.revocations {
-            revocations.insert(revocation.id.0, serde_json::to_vec(revocation)?.as_slice())?;
+            revocations.insert(revocation.id.0, json(revocation).as_slice())?;
         }
         for id in &records.removed_revocations {
             revocations.remove(id.0)?;
         }
     }
     Ok(transaction.commit()?)
+}
+
+fn json(record: &impl serde::Serialize) -> Vec<u8> {
+    serde_json::to_vec(record).expect("records are plain JSON")
+}
+
+/// Allocates blocks for the file's holes and for its growth, on a file system that can do so.
+fn reserve_room(path: &Path) -> io::Result<()> {
+    let metadata = fs::metadata(path)?;
+    let wanted_bytes = 2 * metadata.len() + SPARE_BYTES;
+    if metadata.blocks() * 512 >= wanted_bytes {
+        return Ok(());
+    }
+    let file = File::options().write(true).open(path)?;
+    match fallocate(file, FallocateFlags::KEEP_SIZE, 0, wanted_bytes) {
+        Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+        reserved => Ok(reserved?),
+    }
+}
+
+/// The errors of `redb` do not give an I/O error as their source.
+fn with_io_cause(error: impl Into<redb::Error>) -> Cause {
+    match error.into() {
+        redb::Error::Io(why) => why.into(),
+        other => other.into(),
+    }
+}
+
+fn is_lack_of_room(why: &Cause) -> bool {
+    use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+
+    let kind = why.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(StorageFull | QuotaExceeded | FileTooLarge))
 }
 
 fn failed(path: &Path, why: impl Into<Cause>) -> StorageError {

@@ -2,9 +2,12 @@
 //!
 //! A request to a run names it, since its URL may be mistyped, or another process's by now.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use tidewell_auth::Credentials;
@@ -42,6 +45,8 @@ pub(crate) struct Servers {
     prober: Http,
     network: Network,
     credentials: Credentials,
+    /// The servers whose refusal of a probe has been logged, and that have not answered one since.
+    refusing: Arc<Mutex<BTreeSet<ServerId>>>,
 }
 
 impl Servers {
@@ -51,6 +56,7 @@ impl Servers {
             prober: network.http(&HttpOptions { idle_connections: 1, ..Default::default() })?,
             network: network.clone(),
             credentials,
+            refusing: Arc::default(),
         })
     }
 
@@ -141,13 +147,24 @@ impl Servers {
         let request = self.prober.get(format!("{}{PROBE_PATH}", run.url)).timeout(patience);
         let request = self.credentials.authorize(request.header(BOOT_HEADER, run.boot), None);
         let answer = async {
-            let response = self.prober.send(request).await?;
-            response.error_for_status_ref()?;
+            let response = HttpError::unless_successful(self.prober.send(request).await?).await?;
             // The body is read so that the connection is kept.
             Ok(response.bytes().await?)
         };
         let asked = Instant::now();
-        match answer.await {
+        let answer: Result<_, HttpError> = answer.await;
+        match &answer {
+            Ok(_) => _ = self.refusing.lock().remove(&run.server),
+            Err(why) if why.is_final() && self.refusing.lock().insert(run.server) => {
+                tracing::error!(
+                    "server {} refuses this controller: {}",
+                    run.server,
+                    why.describe()
+                );
+            }
+            Err(_) => {}
+        }
+        match answer {
             Ok(_) if asked.elapsed() > PROMPT_ANSWER => Probed::Late,
             Ok(_) => Probed::Answered,
             Err(why) if HttpError::is_refusal(&why) => Probed::Refused,
@@ -243,7 +260,9 @@ impl Servers {
                 false => Err(response.json::<ErrorBody>().await?.into()),
             })
         };
-        let no_answer = |why| Error::unavailable(format!("no answer from server {server}: {why}"));
+        let no_answer = |why: HttpError| {
+            Error::unavailable(format!("no answer from server {server}: {}", why.describe()))
+        };
         answer.await.map_err(no_answer)?
     }
 }

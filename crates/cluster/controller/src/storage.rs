@@ -64,6 +64,9 @@ pub enum StorageError {
         /// What went wrong.
         why: Box<dyn std::error::Error + Send + Sync>,
     },
+    /// One member of etcd refuses this controller, and will do so until a setting is changed.
+    #[error("{0}")]
+    Refused(String),
     /// They are out of reach, or another controller leads. A new campaign may succeed.
     #[error("{0}")]
     Interrupted(String),

@@ -11,6 +11,8 @@ use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{ClusterId, ServerId};
 
+use crate::runtime::memory_limit::{MEMORY_LIMIT_BYTES, default_memory_mb};
+
 const MB: u64 = 1_000_000;
 /// With a smaller budget, the process cannot keep to it.
 pub(crate) const LEAST_KEPT_MEMORY_BYTES: u64 = 500 * MB;
@@ -50,9 +52,10 @@ pub struct Config {
     /// The base URL at which others reach --http-listen [default: the same]
     #[arg(long)]
     pub advertise_url: Option<String>,
-    /// The memory that it may use, in MB
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(16..))]
-    pub memory_mb: u32,
+    /// The memory that it may use, in MB [default: 2000, or nine tenths of its container's limit if
+    /// that is less]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(16..))]
+    pub memory_mb: Option<u32>,
     // This lets the kernel move a thread off a core that another program keeps busy. That gain was
     // not measured. It is off because tied threads gave a p99 of 9 ms at a peak under which the
     // same build, untied and on a busier host, collapsed. Turn it on where the server does not have
@@ -121,14 +124,19 @@ impl Config {
         self.dir.join("layers")
     }
 
+    /// The memory budget, whether or not one was given.
+    pub fn memory_mb(&self) -> u32 {
+        self.memory_mb.unwrap_or_else(|| default_memory_mb(*MEMORY_LIMIT_BYTES))
+    }
+
     pub(crate) fn memory_bytes(&self) -> u64 {
-        u64::from(self.memory_mb) * MB
+        u64::from(self.memory_mb()) * MB
     }
 
     /// The default keeps a server of 8 GB below 4 GB of undurable log, with room for the appends
     /// that are in progress. A larger server can hold its log through a longer outage of the store.
     pub(crate) fn max_undurable_bytes(&self) -> u64 {
-        let default_mb = self.memory_mb.max(8000) / 2 - 100;
+        let default_mb = self.memory_mb().max(8000) / 2 - 100;
         u64::from(self.max_undurable_mb.unwrap_or(default_mb)) * MB
     }
 

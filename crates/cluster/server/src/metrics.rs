@@ -21,7 +21,7 @@ use crate::config::Config;
 pub fn register_limits(config: &Config, registry: &mut Registry) {
     let bytes = |megabytes: u32| i64::from(megabytes) * 1_000_000;
     for (name, help, value) in [
-        ("memory_budget_bytes", "The memory that it may use", bytes(config.memory_mb)),
+        ("memory_budget_bytes", "The memory that it may use", bytes(config.memory_mb())),
         ("disk_budget_bytes", "The disk that it may use", bytes(config.disk_mb)),
         ("undurable_limit_bytes", "The most undurable log", config.max_undurable_bytes() as i64),
         (

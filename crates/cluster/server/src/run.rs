@@ -15,6 +15,7 @@ use rustix::process::{Resource, getrlimit};
 use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
 use tidewell_cache::{FileSystem, LayerCache};
 use tidewell_engine::Host;
+use tidewell_index::keys::WRITTEN_BY_SERVERS;
 use tidewell_index::{
     LabelError, Membership, OpenError, ProbeError, Store, StoreOptions, check_label,
 };
@@ -33,6 +34,7 @@ use crate::cluster::session::{ClusterLink, NotAdmitted};
 use crate::config::Config;
 use crate::http::router;
 use crate::metrics::{Gauges, register_limits, register_refusals};
+use crate::runtime::memory_limit::MEMORY_LIMIT_BYTES;
 use crate::runtime::reclaimer::{Reclaimer, StartReclaimer, resident_bytes};
 use crate::runtime::threads::Threads;
 use crate::server::Server;
@@ -124,6 +126,12 @@ pub fn run(
     make_room_for_descriptors(open_files);
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
+    if let Some(limit_bytes) = MEMORY_LIMIT_BYTES.filter(|&limit| limit < config.memory_bytes()) {
+        tracing::warn!(
+            limit_bytes,
+            "--memory-mb is above the limit at which the kernel kills this process"
+        );
+    }
     let lock = Lock::default();
     let served = own.block_on(async {
         let files = cache_directory::take(&config, &lock, &threads.disk).await?;
@@ -152,7 +160,7 @@ fn this_machine(
     keys.check_urls(config.controller.urls().iter().chain(&config.advertise_url))?;
     let boot = RandomState::new().hash_one(std::process::id());
     // A connection to the store can keep 400 KB of buffer, so little memory means few of them.
-    let affordable = open_files.min(u64::from(config.memory_mb).max(512));
+    let affordable = open_files.min(u64::from(config.memory_mb()).max(512));
     let mut options = StoreOptions::new(boot).with_open_files(affordable);
     options.link_bytes_per_second = config.link_bytes_per_second();
     if let Some(file) = config.clock_skew_file.clone() {
@@ -263,7 +271,9 @@ pub async fn serve(
 
 /// Tests the store (rule 18), and that the bucket is this cluster's (rule 17).
 async fn check_store(store: Store, config: Config) -> Result<(), StartError> {
-    store.probe().await?;
+    let (probed, permitted) =
+        tokio::join!(store.probe(), store.check_permissions(&WRITTEN_BY_SERVERS));
+    probed.and(permitted)?;
     let name = config.cluster.as_deref();
     let membership = Membership { cluster_id: config.cluster_id, url: &config.store, name };
     check_label(&store, &membership).await?;

@@ -63,8 +63,7 @@ pub async fn read_revocation(
 pub async fn remove_revocation(store: &Store, id: RevocationId) -> Result<(), Failure> {
     let keys = [keys::revocation(id)];
     let request = request(Operation::Delete, &keys[0], 0);
-    let refused = store.send(request, || store.bucket().delete(&keys)).await?;
-    refused.first().map_or(Ok(()), |key| Err(Failure::Denied(format!("{key} was not deleted"))))
+    store.send(request, || store.bucket().delete(&keys)).await
 }
 
 fn encode(revocation: &Revocation) -> Bytes {

@@ -81,6 +81,7 @@ impl LeaderLock {
         loop {
             match storage.campaign(HOLDER).await {
                 Ok(Standing::Leader(lease)) => return Ok(lease),
+                Err(why @ StorageError::Failed { .. }) => return Err(why.into()),
                 _ if Instant::now() < deadline => sleep(CAMPAIGN_PAUSE).await,
                 Ok(Standing::FollowerOf(leader)) => {
                     bail!("{leader} holds the leader's key in etcd; stop every role first")

@@ -7,6 +7,7 @@ mod commands;
 mod console;
 mod cross_site;
 mod demo;
+mod deploying;
 mod launcher;
 mod monitoring;
 mod openapi;

@@ -162,7 +162,7 @@ impl Bucket for Client {
         let weather = weather_of(self.life.host);
         if condition != Condition::None && happens(weather.conflicts, "fault: store: a 409") {
             let reply = "<Error><Code>ConditionalRequestConflict</Code></Error>";
-            let conflict = Failure::of_reply(409, reply, "an injected conflict".into());
+            let conflict = Failure::of_reply(409, reply);
             return self.ask(kind, body.len(), |_, _| Err(conflict)).await;
         }
         let bytes = body.len();
@@ -176,11 +176,11 @@ impl Bucket for Client {
         self.ask(kind, bytes, put).await
     }
 
-    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
         let keys = keys.to_vec();
         let delete = move |contents: &mut Contents, by: &Life| {
             contents.delete(by, &keys);
-            Ok(Vec::new())
+            Ok(())
         };
         self.ask(Kind::Delete, 0, delete).await
     }

@@ -163,7 +163,7 @@ async fn request<T: Send + 'static>(
     }
     if happens(weather.foreign_404s, "fault: store: a gateway's 404") {
         world::wait(from.host, delay).await;
-        return Err(Failure::of_reply(404, "404 page not found", "a gateway's 404".into()));
+        return Err(Failure::of_reply(404, "404 page not found"));
     }
     let is_too_much = weather.is_full && matches!(kind, Kind::Write | Kind::WriteIndex);
     if happens(is_too_much.into(), "fault: store: a write found it full")

@@ -10,8 +10,8 @@ use base64::prelude::BASE64_STANDARD;
 use serde::de::{DeserializeOwned, Error, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
-use tidewell_net::{Http, HttpError};
-use tidewell_protocol::peers::Peers;
+use tidewell_net::{Http, HttpError, excerpt};
+use tidewell_protocol::peers::{Peers, without_password};
 
 use crate::storage::StorageError;
 
@@ -170,16 +170,22 @@ impl Gateway {
     ) -> Result<T, StorageError> {
         let member = self.members.current();
         let request = self.http.post(format!("{member}/v3/{path}")).json(&body).timeout(limit);
-        let answer = async {
-            let text =
-                async { Ok(self.http.send(request).await?.error_for_status()?.text().await?) };
-            let text = text.await.map_err(|why: HttpError| why.to_string())?;
-            serde_json::from_str(&text).map_err(|_| format!("it answered {text:.200}"))
+        let text = async {
+            let response = HttpError::unless_successful(self.http.send(request).await?).await?;
+            Ok::<_, HttpError>(response.text().await?)
         };
-        answer.await.map_err(|why| {
-            self.members.pass_over(member);
-            StorageError::Interrupted(format!("etcd at {member} failed: {why}"))
-        })
+        let (is_final, why) = match text.await {
+            Ok(text) => match serde_json::from_str(&text) {
+                Ok(answer) => return Ok(answer),
+                Err(_) => (false, format!("it answered {}", excerpt(&text))),
+            },
+            Err(error) => (error.is_final(), error.describe()),
+        };
+        self.members.pass_over(member);
+        // etcd answers 404 for a lease that has run out, as it does for a path that it does not serve.
+        let is_final = is_final && !why.contains("lease not found");
+        let why = format!("etcd at {} failed: {why}", without_password(member));
+        Err(if is_final { StorageError::Refused(why) } else { StorageError::Interrupted(why) })
     }
 }
 

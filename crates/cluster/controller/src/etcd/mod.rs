@@ -40,6 +40,9 @@ pub struct Etcd {
     prefix: String,
     lease_time: Duration,
     vacancy: Vacancy,
+    /// How many campaigns in a row were refused. `None` once one has been decided: a later refusal
+    /// is not a mistake in this controller's settings, so it is waited out.
+    refusals_at_start: Option<usize>,
     /// This controller's lease while it leads, and the task that renews it.
     term: Option<(i64, AbortOnDropHandle<()>)>,
 }
@@ -61,6 +64,7 @@ impl Etcd {
             prefix: prefix.trim_end_matches('/').into(),
             lease_time,
             vacancy: Vacancy::new(lease_time),
+            refusals_at_start: Some(0),
             term: None,
         })
     }
@@ -75,6 +79,31 @@ impl Etcd {
 
     fn key(&self, rest: &str) -> String {
         format!("{}/{rest}", self.prefix)
+    }
+
+    async fn try_to_lead(&mut self, url: &str) -> Result<Standing, StorageError> {
+        let key = self.key("leader");
+        loop {
+            let asked = Instant::now();
+            let (leader, revision) = self.gateway.get(&key).await?;
+            let is_clear = self.vacancy.observe(asked..Instant::now(), revision, leader.is_some());
+            if let Some(leader) = leader {
+                return Ok(Standing::FollowerOf(leader.value));
+            }
+            if !is_clear {
+                let why = "the lease of a leader that etcd has forgotten could still be running";
+                return Err(StorageError::Interrupted(why.into()));
+            }
+            let asked = Instant::now();
+            let id = self.gateway.grant(self.lease_time).await?;
+            if self.gateway.claim(&key, url, id).await? {
+                self.vacancy = Vacancy::new(self.lease_time);
+                let (lease, end) = Lease::until(asked + self.lease_time);
+                let renewing = keep_renewing(self.gateway.clone(), key, id, self.lease_time, end);
+                self.term = Some((id, AbortOnDropHandle::new(tokio::spawn(renewing))));
+                return Ok(Standing::Leader(lease));
+            }
+        }
     }
 
     async fn load_all<K: FromStr, R: DeserializeOwned>(
@@ -116,27 +145,19 @@ impl Etcd {
 #[async_trait]
 impl Storage for Etcd {
     async fn campaign(&mut self, url: &str) -> Result<Standing, StorageError> {
-        let key = self.key("leader");
-        loop {
-            let asked = Instant::now();
-            let (leader, revision) = self.gateway.get(&key).await?;
-            let is_clear = self.vacancy.observe(asked..Instant::now(), revision, leader.is_some());
-            if let Some(leader) = leader {
-                return Ok(Standing::FollowerOf(leader.value));
+        let standing = self.try_to_lead(url).await;
+        self.refusals_at_start = match &standing {
+            Ok(_) => None,
+            Err(StorageError::Refused(_)) => self.refusals_at_start.map(|count| count + 1),
+            Err(_) => self.refusals_at_start.map(|_| 0),
+        };
+        // After each failure the next member is asked.
+        let members = &self.gateway.members;
+        match standing {
+            Err(why) if self.refusals_at_start >= Some(members.urls().len()) => {
+                Err(StorageError::Failed { location: members.to_string(), why: why.into() })
             }
-            if !is_clear {
-                let why = "the lease of a leader that etcd has forgotten could still be running";
-                return Err(StorageError::Interrupted(why.into()));
-            }
-            let asked = Instant::now();
-            let id = self.gateway.grant(self.lease_time).await?;
-            if self.gateway.claim(&key, url, id).await? {
-                self.vacancy = Vacancy::new(self.lease_time);
-                let (lease, end) = Lease::until(asked + self.lease_time);
-                let renewing = keep_renewing(self.gateway.clone(), key, id, self.lease_time, end);
-                self.term = Some((id, AbortOnDropHandle::new(tokio::spawn(renewing))));
-                return Ok(Standing::Leader(lease));
-            }
+            standing => standing,
         }
     }
 

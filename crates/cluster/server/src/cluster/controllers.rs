@@ -86,6 +86,6 @@ impl Controllers {
         };
         let response = self.http.follow(&format!("{controller}{path}"), request).await?;
         let url = response.url().to_string();
-        Ok((response.error_for_status()?.json().await?, url))
+        Ok((HttpError::unless_successful(response).await?.json().await?, url))
     }
 }

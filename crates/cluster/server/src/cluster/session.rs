@@ -4,7 +4,6 @@
 //! store. So no load can delay a heartbeat or a renewal.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -39,7 +38,15 @@ pub struct ClusterLink {
     url: String,
     /// When the last heartbeat was sent that has renewed the leases.
     pub(super) renewed_from: Mutex<Instant>,
-    has_complained: AtomicBool,
+    /// The worst that has been logged since the last renewal.
+    logged: Mutex<Trouble>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Trouble {
+    None,
+    Outage,
+    Refusal,
 }
 
 impl ClusterLink {
@@ -50,8 +57,8 @@ impl ClusterLink {
         url: String,
     ) -> Self {
         let renewed_from = Mutex::new(Instant::now());
-        let has_complained = AtomicBool::new(false);
-        ClusterLink { server, controllers, address, url, renewed_from, has_complained }
+        let logged = Mutex::new(Trouble::None);
+        ClusterLink { server, controllers, address, url, renewed_from, logged }
     }
 
     /// Ends only if the server is refused before it has ever been admitted.
@@ -62,9 +69,15 @@ impl ClusterLink {
 
     async fn run_sessions(&self) -> Result<(), NotAdmitted> {
         let health = HealthReporter::start(&self.server);
+        let mut refusals_in_a_row = 0;
         for attempt in 1.. {
             let began = Instant::now();
-            match self.register(attempt).await {
+            let answer = self.register(attempt).await;
+            let is_refused = answer.as_ref().is_err_and(HttpError::is_final);
+            refusals_in_a_row = if is_refused { refusals_in_a_row + 1 } else { 0 };
+            // After each failure the next controller is asked.
+            let all_refuse = refusals_in_a_row >= self.controllers.peers.urls().len();
+            match answer {
                 Ok(Admission::Admitted { session, attach }) => {
                     let heartbeats = Heartbeats::begin(self, session, health.reports());
                     self.enter(session, attach);
@@ -77,6 +90,9 @@ impl ClusterLink {
                 Ok(Admission::Refused { why }) => {
                     tracing::error!("{}", NotAdmitted(why));
                     sleep_until(began + PAUSE_AFTER_REFUSAL).await;
+                }
+                Err(error) if all_refuse && !self.server.registered.initialized() => {
+                    return Err(NotAdmitted(error.describe()));
                 }
                 Err(error) => self.note_failure(&error),
             }
@@ -111,20 +127,22 @@ impl ClusterLink {
         _ = self.server.registered.set(());
     }
 
-    /// Logs the first failure of each outage.
+    /// Logs the first failure of each outage, and its first refusal.
     pub(super) fn note_failure(&self, error: &HttpError) {
-        if self.is_new_trouble() {
-            tracing::warn!(%error, "the controller is out of reach");
+        let trouble = if error.is_final() { Trouble::Refusal } else { Trouble::Outage };
+        let mut logged = self.logged.lock();
+        if trouble > *logged {
+            *logged = trouble;
+            match trouble {
+                Trouble::Refusal => tracing::error!("{}", NotAdmitted(error.describe())),
+                _ => tracing::warn!(error = error.describe(), "the controller is out of reach"),
+            }
         }
     }
 
     pub(super) fn note_renewal(&self, sent: Instant) {
-        self.has_complained.store(false, Relaxed);
+        *self.logged.lock() = Trouble::None;
         let mut renewed_from = self.renewed_from.lock();
         *renewed_from = sent.max(*renewed_from);
-    }
-
-    fn is_new_trouble(&self) -> bool {
-        !self.has_complained.swap(true, Relaxed)
     }
 }

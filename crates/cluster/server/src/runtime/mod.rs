@@ -2,5 +2,6 @@
 
 pub mod affinity;
 pub mod balancer;
+pub mod memory_limit;
 pub mod reclaimer;
 pub mod threads;

@@ -1,31 +1,38 @@
 //! Tells the store's own answers from those of whatever else may reply.
 //!
 //! A gateway, a maintenance page and the credential service all speak HTTP, so a status proves
-//! nothing. A refusal counts only if it has S3's code for it. A success counts only if it was not
-//! redirected, and has the headers that the store's successes have had so far. If they have had
+//! nothing. A refusal counts only if it has S3's code for it. A success counts only if it
+//! has the headers that the store's successes have had so far. If they have had
 //! none, a listing must bear it out.
 
-use std::error::Error as _;
+use std::error::Error;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use http::Uri;
 use object_store::RetryError;
-use object_store::client::HttpResponse;
-use object_store::signer::Url;
-use tower_http::follow_redirect::RequestUri;
+use tidewell_net::{causes, describe, excerpt, is_tls_mismatch};
 
 use super::bucket::Failure;
 
-/// Refusals of a request's form, which no repetition changes.
-const NOT_OFFERED: &[&str] = &["InvalidRequest", "InvalidArgument", "MethodNotAllowed"];
+/// AWS gives the status 400 to most refusals that no repetition changes, and also to the codes that
+/// contain one of these. Those mean a busy service, or a request that was spoilt on its way.
+const TRANSIENT: &[&str] = &[
+    "BadRequest",
+    "IDPCommunicationError",
+    "IncompleteBody",
+    "MalformedXML",
+    "RequestLimitExceeded",
+    "SlowDown",
+    "Throttl",
+    "Timeout",
+];
 /// What the codes for a full store or bucket have in them. S3 itself has no such code.
 const NO_ROOM: &[&str] = &["InsufficientStorage", "StorageFull", "QuotaExceeded"];
 
 impl Failure {
-    /// What an HTTP reply that is not a success says, if anything. `why` describes it for the log.
-    pub fn of_reply(status: u16, body: &str, why: String) -> Failure {
-        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
-        match (status, code.map_or("", |(code, _)| code.trim())) {
+    /// What an HTTP reply that is not a success says, if anything.
+    pub fn of_reply(status: u16, body: &str) -> Failure {
+        let why = reason(status, body);
+        match (status, element(body, "Code").unwrap_or_default()) {
             // A completion may fail after its reply has begun with 200, so these go by code alone.
             (_, "BadDigest" | "InvalidDigest" | "XAmzContentSHA256Mismatch") => {
                 Failure::ChecksumMismatch
@@ -35,7 +42,9 @@ impl Failure {
             (404, "NoSuchKey" | "NoSuchUpload") | (416, "InvalidRange") => Failure::Missing,
             (404, "NoSuchBucket") => Failure::Denied("the bucket does not exist".into()),
             (412, "PreconditionFailed") => Failure::ConditionFailed,
-            (400 | 405, code) if NOT_OFFERED.contains(&code) => Failure::Denied(why),
+            (_, code) if contains_any(code, TRANSIENT) => Failure::Unsettled(why),
+            (400, code) if contains_any(code, NO_ROOM) => Failure::Unsettled(why),
+            (301 | 307 | 400 | 405 | 411, code) if !code.is_empty() => Failure::Denied(why),
             (401 | 403 | 501, _) => Failure::Denied(why),
             _ => Failure::Unsettled(why),
         }
@@ -44,24 +53,84 @@ impl Failure {
     /// Whether the reply, which the description quotes, said that there is no room for a write.
     pub(super) fn is_lack_of_room(&self) -> bool {
         let (Failure::Denied(why) | Failure::Unsettled(why)) = self else { return false };
-        NO_ROOM.iter().any(|code| why.contains(code))
+        contains_any(why, NO_ROOM)
     }
 }
 
-fn reply_in(error: &object_store::Error) -> Option<&RetryError> {
-    std::iter::successors(error.source(), |&cause| cause.source())
-        .find_map(|cause| cause.downcast_ref::<RetryError>())
+fn contains_any(text: &str, parts: &[&str]) -> bool {
+    parts.iter().any(|part| text.contains(part))
+}
+
+/// The text of an XML element. A gateway's page need not be well formed, so nothing is parsed.
+fn element<'a>(body: &'a str, name: &str) -> Option<&'a str> {
+    let (_, rest) = body.split_once(&format!("<{name}>"))?;
+    Some(rest.split_once(&format!("</{name}>"))?.0.trim())
+}
+
+/// The other side's reason, on one line. The other elements of S3's errors quote the request.
+fn reason(status: u16, body: &str) -> String {
+    let Some(code) = element(body, "Code") else {
+        return excerpt(&format!("status {status} {body}"));
+    };
+    let mut reason = format!("{code} ({status}): {}", element(body, "Message").unwrap_or_default());
+    for hint in ["Region", "Endpoint"] {
+        reason.extend(element(body, hint).map(|right| format!(" ({hint}: {right})")));
+    }
+    excerpt(&reason)
+}
+
+fn cause_in<T: Error + 'static>(error: &object_store::Error) -> Option<&T> {
+    causes(error).find_map(|cause| cause.downcast_ref())
+}
+
+fn body_of(error: &object_store::Error) -> &str {
+    cause_in(error).and_then(RetryError::body).unwrap_or_default()
 }
 
 /// The status of the reply that caused an error of the library.
 pub(super) fn status_of(error: &object_store::Error) -> Option<u16> {
-    Some(reply_in(error)?.status()?.as_u16())
+    Some(cause_in::<RetryError>(error)?.status()?.as_u16())
 }
 
 /// Goes by the reply, because `object_store`'s variants go by its status, and mix up 409 with 412.
 pub(super) fn classify(error: object_store::Error) -> Failure {
-    let body = reply_in(&error).and_then(RetryError::body).unwrap_or_default();
-    Failure::of_reply(status_of(&error).unwrap_or(0), body, error.to_string())
+    match status_of(&error) {
+        Some(status) => Failure::of_reply(status, body_of(&error)),
+        None => without_reply(&error),
+    }
+}
+
+/// Classifies a failure to get credentials, which never says anything about an object.
+pub(super) fn classify_credential_error(error: object_store::Error) -> Failure {
+    let (is_final, why) = match status_of(&error) {
+        Some(status) => {
+            let why = reason(status, body_of(&error));
+            // The instance metadata service answers 404 on a machine that has no role.
+            (matches!(status, 400 | 401 | 403 | 404) && !contains_any(&why, TRANSIENT), why)
+        }
+        None => (is_tls_mismatch(&error), describe_without_url(&error)),
+    };
+    let why =
+        format!("AWS_ACCESS_KEY_ID is not set, and the credential service gave no keys: {why}");
+    if is_final { Failure::Denied(why) } else { Failure::Unsettled(why) }
+}
+
+/// Classifies an error that carries no reply. A lower layer may have classified it already.
+pub(super) fn without_reply(error: &(dyn Error + 'static)) -> Failure {
+    match causes(error).find_map(|cause| cause.downcast_ref::<Failure>()) {
+        Some(failure) => failure.clone(),
+        None if is_tls_mismatch(error) => Failure::Denied(format!(
+            "{}; check the endpoint and AWS_CA_BUNDLE",
+            describe_without_url(error)
+        )),
+        None => Failure::Unsettled(describe_without_url(error)),
+    }
+}
+
+/// The library quotes the URL, which may hold a password.
+fn describe_without_url(error: &(dyn Error + 'static)) -> String {
+    let request = causes(error).find(|cause| cause.is::<RetryError>());
+    describe(request.and_then(Error::source).unwrap_or(error))
 }
 
 pub(super) fn unsettled(why: impl ToString) -> Failure {
@@ -87,14 +156,6 @@ impl ExpectedHeader {
     }
 }
 
-/// Whether the reply is to another URL than `asked`. The library's HTTP client cannot be told not
-/// to follow redirects, and after a 303 it sends a GET in place of a PUT.
-pub(super) fn was_redirected(asked: &Uri, reply: &HttpResponse) -> bool {
-    let normalized = |uri: &Uri| Url::parse(&uri.to_string()).ok();
-    let answered = reply.extensions().get::<RequestUri>();
-    answered.is_some_and(|RequestUri(it)| it != asked && normalized(it) != normalized(asked))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -104,10 +165,10 @@ mod tests {
         for (status, code) in
             [(404, "NoSuchKey"), (412, "PreconditionFailed"), (416, "InvalidRange")]
         {
-            let of = |body: &str| Failure::of_reply(status, body, String::new());
+            let of = |body: &str| Failure::of_reply(status, body);
             assert!(of(&format!("<Error><Code>{code}</Code></Error>")).is_answer());
             for foreign in ["", code, "<Error><Code>NoSuchRoute</Code></Error>"] {
-                assert_eq!(of(foreign), Failure::Unsettled(String::new()));
+                assert!(matches!(of(foreign), Failure::Unsettled(_)));
             }
         }
     }

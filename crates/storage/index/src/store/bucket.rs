@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 
 use super::payload::Payload;
 
-/// Why a request did not succeed. Only the first two say anything about the bucket.
+/// Why a request did not succeed. Only the first three say anything about the bucket.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     /// The object, that range of it, the multipart upload or one of its parts does not exist.
@@ -21,6 +21,14 @@ pub enum Failure {
     /// The condition of a write did not hold, and this request changed nothing.
     #[error("its condition did not hold")]
     ConditionFailed,
+    /// The store carried out a deletion, except for some of its keys.
+    #[error("the store did not delete {} of the objects: {why}", keys.len())]
+    NotDeleted {
+        /// The keys that it refused.
+        keys: Vec<String>,
+        /// Its reason for the first of them.
+        why: String,
+    },
     /// The bytes that reached the store did not have their checksum, so nothing was written.
     #[error("the bytes that reached the store did not match their checksum")]
     ChecksumMismatch,
@@ -38,7 +46,7 @@ pub enum Failure {
 impl Failure {
     /// Whether this is the store's answer, as opposed to the lack of one.
     pub(crate) fn is_answer(&self) -> bool {
-        matches!(self, Failure::Missing | Failure::ConditionFailed)
+        matches!(self, Failure::Missing | Failure::ConditionFailed | Failure::NotDeleted { .. })
     }
 }
 
@@ -139,9 +147,8 @@ pub trait Bucket: Send + Sync + 'static {
         condition: Condition,
     ) -> Result<Version, Failure>;
 
-    /// Deletes up to 1,000 objects, and returns the keys that the store refused to delete. An object
-    /// that does not exist is no error.
-    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure>;
+    /// Deletes up to 1,000 objects. An object that does not exist is no error.
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure>;
 
     /// One page of the folders under `prefix`, which are the texts between it and a key's next `/`.
     /// The token is as for [`Bucket::list`].

@@ -20,14 +20,17 @@ use super::options::StoreOptions;
 use super::outage::{FAILURES_IN_A_DOUBT, Outage};
 use super::pace::Pace;
 use super::pins::Pins;
-use super::s3::{OpenError, S3Bucket};
+use super::s3::S3Bucket;
 use super::turns::Turns;
+use super::variables::OpenError;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
 const OUTAGE_WAIT: Duration = Duration::from_millis(500);
 /// What the connections of one copy can buffer.
 const COPY_BUFFER_BYTES: u64 = 1 << 20;
+/// Every request may be failing for one reason, so the log gets only one warning in this time.
+const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
 /// One process's access to the store. Clones share the same limits.
 #[derive(Clone)]
@@ -46,6 +49,7 @@ pub(super) struct Shared {
     read_outage: Outage,
     write_outage: Outage,
     has_struggled: AtomicBool,
+    last_warning: Mutex<Option<Instant>>,
     pub(super) hedging: Mutex<Hedging>,
     pub(super) metrics: Metrics,
     pins: Pins,
@@ -71,7 +75,7 @@ pub(crate) struct Request<'a> {
 pub(crate) enum Tries {
     /// After [`StoreOptions::read_attempts`], or soon during an outage: somebody is waiting.
     Few,
-    /// After a dozen attempts.
+    /// After a dozen attempts, or after a few if the store denies it.
     Many,
     /// Only if the store denies it.
     UntilDenied,
@@ -121,6 +125,7 @@ impl Store {
             read_outage: Outage::default(),
             write_outage: Outage::default(),
             has_struggled: AtomicBool::new(false),
+            last_warning: Mutex::new(None),
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
@@ -290,10 +295,12 @@ impl Store {
     ) -> Result<(), Failure> {
         setbacks.failures = setbacks.failures.saturating_add(1);
         setbacks.timeouts = setbacks.timeouts.saturating_add((failure == Failure::TimedOut).into());
+        let is_denied = matches!(failure, Failure::Denied(_));
         let spent = match request.tries {
             Tries::Few => setbacks.failures >= self.0.options.read_attempts,
+            Tries::Many if is_denied => setbacks.failures >= self.0.options.read_attempts,
             Tries::Many => setbacks.failures >= 12,
-            Tries::UntilDenied => matches!(failure, Failure::Denied(_)),
+            Tries::UntilDenied => is_denied,
             Tries::ForEver => false,
         };
         if setbacks.failures >= FAILURES_IN_A_DOUBT && !failure.is_answer() {
@@ -303,13 +310,26 @@ impl Store {
             return Err(failure);
         }
         let outage = self.outage(request);
-        if setbacks.failures.is_multiple_of(16) && !outage.is_on() {
+        // A refusal needs an operator, and so may a start that makes no progress.
+        let is_stalled =
+            request.tries == Tries::UntilDenied && setbacks.failures >= FAILURES_IN_A_DOUBT;
+        let is_urgent = (is_denied || is_stalled) && self.may_warn();
+        if is_urgent || setbacks.failures.is_multiple_of(16) && !outage.is_on() {
             tracing::warn!(key = request.key, %failure, "a request to the store keeps failing");
         } else {
             tracing::debug!(key = request.key, %failure, "a request to the store failed");
         }
         tokio::select! { biased; () = outage.ended() => {}, () = self.pause(setbacks.failures) => {} }
         Ok(())
+    }
+
+    fn may_warn(&self) -> bool {
+        let mut last_warning = self.0.last_warning.lock();
+        let is_due = last_warning.is_none_or(|last| last.elapsed() >= WARNING_PERIOD);
+        if is_due {
+            *last_warning = Some(Instant::now());
+        }
+        is_due
     }
 
     /// Sleeps for longer the more `failures` there have been, with jitter.

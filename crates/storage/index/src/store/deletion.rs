@@ -2,6 +2,7 @@
 
 use tidewell_types::TenantName;
 
+use super::bucket::Failure;
 use super::client::{Request, Store, Tries};
 use super::metrics::Operation;
 
@@ -16,26 +17,39 @@ impl Store {
     pub(crate) async fn delete(&self, tenant: Option<&TenantName>, keys: &[String]) -> Vec<String> {
         let mut refused = Vec::new();
         for batch in keys.chunks(DELETE_BATCH_KEYS) {
-            let mut left = self.delete_batch(tenant, batch).await;
-            for failures in 1..DELETE_ATTEMPTS {
-                if !left.is_empty() {
-                    self.pause(failures).await;
-                    left = self.delete_batch(tenant, &left).await;
-                }
+            let Err(why) = self.delete_batch(tenant, batch).await else { continue };
+            let left = if let Failure::NotDeleted { keys, .. } = &why { keys } else { batch };
+            if refused.is_empty() {
+                tracing::warn!(key = left.first(), %why, "the store refuses to delete some objects");
             }
-            refused.append(&mut left);
-        }
-        if let Some(key) = refused.first() {
-            tracing::warn!(key, keys = refused.len(), "the store refuses to delete some objects");
+            refused.extend_from_slice(left);
         }
         refused
     }
 
-    /// Returns the refused keys. `batch` is not empty.
-    async fn delete_batch(&self, tenant: Option<&TenantName>, batch: &[String]) -> Vec<String> {
+    /// Deletes a batch that is not empty, and asks again for the keys that the store refuses.
+    pub(super) async fn delete_batch(
+        &self,
+        tenant: Option<&TenantName>,
+        batch: &[String],
+    ) -> Result<(), Failure> {
+        let mut outcome = self.send_deletion(tenant, batch).await;
+        for failures in 1..DELETE_ATTEMPTS {
+            let Err(Failure::NotDeleted { keys, .. }) = &outcome else { break };
+            self.pause(failures).await;
+            outcome = self.send_deletion(tenant, keys).await;
+        }
+        outcome
+    }
+
+    async fn send_deletion(
+        &self,
+        tenant: Option<&TenantName>,
+        batch: &[String],
+    ) -> Result<(), Failure> {
         let request = Request::chore(Operation::Delete, tenant, &batch[0], Tries::UntilDenied);
         // The store does a piece of work for each key, so a batch is given time like a transfer.
         let request = Request { bytes: 4096 * batch.len() as u64, ..request };
-        self.send(request, || self.bucket().delete(batch)).await.unwrap_or_else(|_| batch.to_vec())
+        self.send(request, || self.bucket().delete(batch)).await
     }
 }

@@ -27,12 +27,19 @@ pub(super) fn is_loopback(url: &str) -> bool {
 
 /// Builds a client by those `options` that the `AWS_*` variables can set. One whose requests are all
 /// for this machine `is_local`, and ignores `http_proxy`, since that proxy is commonly on another.
-pub(super) fn build(options: &ClientOptions, is_local: bool) -> Outcome<Client> {
+/// If there are any `authorities`, it trusts those in place of the machine's.
+pub(super) fn build(
+    options: &ClientOptions,
+    is_local: bool,
+    authorities: &[Certificate],
+) -> Outcome<Client> {
     let text = |key| options.get_config_value(&key);
     let flag = |key| text(key).map_or(Ok(false), |it| parse_flag(&it));
     let time = |key| text(key).map(|it| humantime::parse_duration(&it)).transpose();
     let mut builder = Client::builder()
         .user_agent(text(Key::UserAgent).as_deref().unwrap_or(USER_AGENT))
+        // A redirect would carry the session token to another host, and may turn a PUT into a GET.
+        .redirect(reqwest::redirect::Policy::none())
         .https_only(!flag(Key::AllowHttp)?)
         .danger_accept_invalid_certs(flag(Key::AllowInvalidCertificates)?)
         .http2_keep_alive_interval(time(Key::Http2KeepAliveInterval)?)
@@ -62,7 +69,7 @@ pub(super) fn build(options: &ClientOptions, is_local: bool) -> Outcome<Client> 
     if let Some(most) = text(Key::PoolMaxIdlePerHost) {
         builder = builder.pool_max_idle_per_host(most.parse()?);
     }
-    let mut certificates = Vec::new();
+    let mut certificates = authorities.to_vec();
     if let Some(url) = text(Key::ProxyUrl) {
         let excluded = text(Key::ProxyExcludes).and_then(|it| NoProxy::from_string(&it));
         builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
@@ -71,7 +78,7 @@ pub(super) fn build(options: &ClientOptions, is_local: bool) -> Outcome<Client> 
     } else if is_local {
         builder = builder.no_proxy();
     }
-    builder = match flag(Key::NoSystemCertificates)? {
+    builder = match flag(Key::NoSystemCertificates)? || !authorities.is_empty() {
         true => builder.tls_certs_only(certificates),
         false => builder.tls_certs_merge(certificates),
     };

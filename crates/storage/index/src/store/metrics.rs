@@ -68,7 +68,9 @@ impl Metrics {
             Some(Failure::ConditionFailed) => "condition_failed",
             Some(Failure::ChecksumMismatch) => "checksum_mismatch",
             Some(Failure::TimedOut) => "timed_out",
-            Some(Failure::Denied(_) | Failure::Unsettled(_)) => "failed",
+            Some(Failure::Denied(_) | Failure::NotDeleted { .. } | Failure::Unsettled(_)) => {
+                "failed"
+            }
         };
         self.requests.get_or_create(&[operation, ("outcome", outcome)]).inc();
         self.seconds.get_or_create(&[operation]).observe(took.as_secs_f64());

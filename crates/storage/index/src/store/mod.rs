@@ -3,12 +3,14 @@
 mod answer;
 mod bucket;
 mod client;
+mod credentials;
 mod damage;
 mod date;
 mod deletion;
 mod download;
 mod hedge;
 mod http_client;
+mod interceptor;
 mod link;
 mod listing;
 mod metrics;
@@ -16,14 +18,17 @@ mod options;
 mod outage;
 mod pace;
 mod payload;
+mod permissions;
 mod pins;
 mod probe;
 mod read;
 mod requests;
 mod s3;
+mod secrets;
 mod signing;
 mod turns;
 mod upload_queue;
+mod variables;
 
 pub use bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
@@ -39,4 +44,5 @@ pub use options::{StoreOptions, WallClock};
 pub use payload::Payload;
 pub use probe::{Checksums, ProbeError, Trial};
 pub use read::{Priority, ReadError};
-pub use s3::{OpenError, S3Bucket};
+pub use s3::S3Bucket;
+pub use variables::OpenError;

@@ -1,4 +1,4 @@
-//! Proves at start-up that the store can be trusted with data, in four round trips if it can.
+//! Proves at start-up that the store can be trusted with data, in five round trips if it can.
 //!
 //! **A listing** comes first. Its body shows that the store sent it, so its headers show how to tell
 //! the store's later replies from a gateway's.
@@ -12,10 +12,11 @@
 //! a write back would not do: by then a garbled root has replaced the only copy of an index.
 //!
 //! **Listings** decide which index is a tenant's head, so they must be sorted and show a new key at
-//! once. A few new keys are written and then listed. They are deleted a minute later.
+//! once. A few new keys are written, listed in each way that Tidewell lists, and deleted.
 //!
 //! **Everything else that serving needs** is tried beside those: a multipart upload from its
-//! beginning to its completion, and a ranged read.
+//! beginning to its completion, another that is aborted, a ranged read and a HEAD.
+//! [`Store::check_permissions`] tests what a policy may grant for some prefixes only.
 
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewell_types::ServerId;
 
-use super::bucket::{Condition, Failure, UnfinishedUpload, Version};
+use super::bucket::{Condition, Failure, Listed, UnfinishedUpload, Version};
 use super::client::{Request, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
@@ -44,7 +45,7 @@ const UPLOAD_TRIALS: u32 = 64;
 /// An upload that is unfinished for this long is probably not that of a server which is starting.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 const BODY: Bytes = Bytes::from_static(b"Tidewell writes this to test conditional writes.\n");
-const WRONG_VERSION: &str = "\"0123456789abcdef0123456789abcdef\"";
+pub(super) const WRONG_VERSION: &str = "\"0123456789abcdef0123456789abcdef\"";
 
 /// The store cannot be trusted with an index.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,6 +68,19 @@ pub enum ProbeError {
     /// A listing lacked a key whose write had been confirmed.
     #[error("the store's listings lag behind its writes; use one that is strongly consistent")]
     StaleListing,
+    /// Its listings lack what is named here.
+    #[error("the store's listings do not support {0}; use a store whose listings do")]
+    ListsWithout(&'static str),
+    /// Its policy withholds a permission.
+    #[error("the store must allow {action} under {prefix}: {why}")]
+    Forbids {
+        /// The permission, as a policy names it.
+        action: &'static str,
+        /// Where it is needed.
+        prefix: String,
+        /// The store's refusal.
+        why: Failure,
+    },
     /// It does not do what is named here.
     #[error("the store must allow {0}: {1}")]
     Lacks(&'static str, Failure),
@@ -152,19 +166,23 @@ impl Store {
         let conditions_and_range = async {
             self.prove_conditions().await?;
             let read = || self.get_range(KEY, 1..2);
-            let read = self.send(probe(Operation::Get, Tries::UntilDenied), read).await;
-            read.map(drop).map_err(|why| ProbeError::Lacks("ranged reads", why))
+            let request = probe(Operation::Get, Tries::UntilDenied);
+            let (read, head) = tokio::join!(self.send(request, read), self.head(request));
+            read.map_err(|why| ProbeError::Lacks("ranged reads", why))?;
+            head.map(drop).map_err(|why| ProbeError::Lacks("HEAD requests", why))
         };
-        let (conditions, puts, parts, listings) = tokio::join!(
+        let (conditions, puts, parts, listings, aborts) = tokio::join!(
             conditions_and_range,
             self.prove_verification("a PUT", put),
             self.prove_multipart(),
             self.prove_listings(),
+            self.prove_abort(),
         );
         // In this order, wrong credentials are not reported as something that the store lacks.
         conditions?;
         listings?;
         let checksums = [puts?, parts?];
+        aborts.map_err(|why| ProbeError::Lacks("s3:AbortMultipartUpload", why))?;
         if !checksums.contains(&Checksums::Ignored) {
             return Ok(Checksums::Verified);
         }
@@ -206,7 +224,11 @@ impl Store {
                 return Err(ProbeError::UnsortedListing);
             }
             let is_listed = |key: &String| listed.iter().any(|object| object.key == *key);
-            let Some(key) = keys.iter().find(|key| !is_listed(key)) else { return Ok(()) };
+            let Some(key) = keys.iter().find(|key| !is_listed(key)) else {
+                self.prove_listing_options(&prefix, &listed).await?;
+                let deleted = self.delete_batch(None, &keys).await;
+                return deleted.map_err(|why| ProbeError::Lacks("s3:DeleteObject", why));
+            };
             match self.get(Request { key, ..request(Operation::Get) }, 0).await {
                 Ok(_) => return Err(ProbeError::StaleListing),
                 // This probe has stalled, and another server has taken its keys for abandoned.
@@ -215,6 +237,38 @@ impl Store {
             }
         }
         Err(ProbeError::StaleListing)
+    }
+
+    /// `listed` is all that is under `prefix`, and is not empty.
+    async fn prove_listing_options(
+        &self,
+        prefix: &str,
+        listed: &[Listed],
+    ) -> Result<(), ProbeError> {
+        if listed.iter().any(|object| object.version.bare().is_empty()) {
+            return Err(ProbeError::ListsWithout("ETags"));
+        }
+        let first = &listed[0].key;
+        let (rest, folders) = tokio::join!(
+            self.list_page(None, prefix, Some(first), Tries::UntilDenied),
+            self.list_folders(LISTING_PREFIX, Tries::UntilDenied),
+        );
+        let (rest, _) = rest.map_err(|why| ProbeError::Lacks("listings with start-after", why))?;
+        if rest.iter().any(|object| object.key == *first) {
+            return Err(ProbeError::ListsWithout("start-after"));
+        }
+        folders.map(drop).map_err(|why| ProbeError::Lacks("listings with a delimiter", why))
+    }
+
+    async fn prove_abort(&self) -> Result<(), Failure> {
+        let request = |operation| probe(operation, Tries::UntilDenied);
+        let begin = || self.bucket().begin_upload(PARTS_KEY);
+        let upload = self.send(request(Operation::Put), begin).await?;
+        match self.send(request(Operation::Delete), || self.bucket().abort_upload(&upload)).await {
+            // The reply to an earlier attempt was lost.
+            Err(Failure::Missing) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// `write` sends a wrong payload. The store must refuse it, if need be once it is signed.

@@ -4,15 +4,13 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
-};
+use object_store::client::{HttpRequestBody, HttpResponse};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
@@ -20,34 +18,21 @@ use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{
     ClientConfigKey, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion,
 };
-use parking_lot::Mutex;
-use tokio::time::Instant;
 
-use super::answer::{ExpectedHeader, classify, status_of, unsettled, was_redirected};
+use super::answer::{ExpectedHeader, classify, status_of, unsettled, without_reply};
 use super::bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
-use super::date::StoreClock;
+use super::credentials::RenewedCredentials;
 use super::http_client;
+use super::interceptor::{Connector, Listing};
 use super::listing;
 use super::payload::Payload;
-use super::signing::{
-    Amendment, CHECKSUM_HEADER, ReportedChecksum, encode_checksum, invalid, is_for_s3,
-};
+use super::signing::{Amendment, CHECKSUM_HEADER, ReportedChecksum, encode_checksum};
+use super::variables::{OpenError, Variables};
 
 /// Makes a multipart upload's checksum that of the whole object, as it is for a single PUT.
 const FULL_OBJECT: (&str, &str) = ("x-amz-checksum-type", "FULL_OBJECT");
-
-/// The store's address or settings are wrong.
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    /// The URL has another form.
-    #[error("the store must be s3://BUCKET or s3://BUCKET/PREFIX, not {0}")]
-    Url(String),
-    /// The `AWS_*` variables do not make sense.
-    #[error("check the AWS_* variables: {0}")]
-    Settings(#[from] object_store::Error),
-}
 
 /// See the module's description.
 #[derive(Debug)]
@@ -86,7 +71,8 @@ impl S3Bucket {
         let client = ClientOptions::new().with_timeout_disabled();
         let mut builder = AmazonS3Builder::new()
             .with_client_options(client.with_pool_max_idle_per_host(connections));
-        for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
+        let variables = Variables::checked(variables)?;
+        for (name, value) in &variables.0 {
             match name.to_ascii_lowercase().parse() {
                 // Every write has a CRC-32C, and S3 refuses a request with two checksums.
                 Ok(AmazonS3ConfigKey::Checksum) | Err(_) => {}
@@ -95,12 +81,12 @@ impl S3Bucket {
         }
         let endpoint = (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
             .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
-        let mut connector = Connector::default();
+        let fixed_keys = variables.has_keys();
+        let mut is_local = false;
         if let Some(endpoint) = endpoint.as_ref().filter(|endpoint| endpoint.starts_with("http://"))
         {
             // Loading certificates is slow, and with fixed keys no other service is asked for any.
-            let fixed_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
-            connector.is_local = fixed_keys && http_client::is_loopback(endpoint);
+            is_local = fixed_keys && http_client::is_loopback(endpoint);
             let no_certificates = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
             builder =
                 builder.with_allow_http(true).with_config(no_certificates, fixed_keys.to_string());
@@ -108,13 +94,21 @@ impl S3Bucket {
         let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
         let region: Arc<str> = region.as_deref().unwrap_or("us-east-1").into();
         let endpoint = endpoint_name(endpoint.as_deref(), &region);
-        let s3 = builder
+        builder = builder
             .with_region(&*region)
             .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_unsigned_payload(true)
-            .with_http_connector(connector.clone())
-            .build()?;
+            .with_unsigned_payload(true);
+        let authorities = variables.authorities()?;
+        if !fixed_keys {
+            // The library hands out its choice of a credential service only as part of a client.
+            let connector = Connector::new(false, authorities.clone());
+            let client = builder.clone().with_http_connector(connector).build()?;
+            let credentials = RenewedCredentials::new(client.credentials().clone());
+            builder = builder.with_credentials(Arc::new(credentials));
+        }
+        let connector = Connector::new(is_local, authorities);
+        let s3 = builder.with_http_connector(connector.clone()).build()?;
         Ok(S3Bucket {
             s3,
             prefix,
@@ -285,24 +279,27 @@ impl Bucket for S3Bucket {
         }
     }
 
-    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
         let results = self.s3.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         let mut refused = Vec::new();
+        let mut first_reason = None;
         // There is a result for each key, or else one error for the whole request. The library's
         // errors are private, so only the text tells those two apart.
         for (key, result) in keys.iter().zip(results.collect::<Vec<_>>().await) {
             match result {
                 Ok(_) => {}
                 Err(error) if error.to_string().contains("request failed for key") => {
-                    tracing::debug!(key, %error, "the store refused a deletion");
+                    first_reason.get_or_insert_with(|| tidewell_net::excerpt(&error.to_string()));
                     refused.push(key.clone());
                 }
-                Err(error) if status_of(&error) == Some(403) => return Err(classify(error)),
-                Err(error) => return Err(unsettled(error)),
+                Err(error) => {
+                    let failure = classify(error);
+                    return Err(if failure.is_answer() { unsettled(failure) } else { failure });
+                }
             }
         }
-        Ok(refused)
+        first_reason.map_or(Ok(()), |why| Err(Failure::NotDeleted { keys: refused, why }))
     }
 
     async fn list_folders(
@@ -393,23 +390,6 @@ impl Bucket for S3Bucket {
     }
 }
 
-/// On a request, asks that the body of a successful reply be kept from the library's decoder. On the
-/// reply, holds that body.
-#[derive(Clone, Default)]
-struct Listing(Bytes);
-
-impl Listing {
-    fn body(extensions: &http::Extensions) -> Bytes {
-        extensions.get().map(|Listing(body)| body.clone()).unwrap_or_default()
-    }
-
-    async fn set_aside(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
-        let (mut parts, body) = reply.into_parts();
-        parts.extensions.insert(Listing(body.bytes().await?));
-        Ok(HttpResponse::from_parts(parts, Bytes::from("<ListBucketResult/>").into()))
-    }
-}
-
 impl S3Bucket {
     /// A GET of the bucket itself that `object_store` has no call for, but can sign.
     async fn query_bucket(&self, query: Vec<(&str, String)>) -> Result<HttpResponse, Failure> {
@@ -423,11 +403,15 @@ impl S3Bucket {
             .map_err(unsettled)?;
         let client = self.connector.latest.lock().clone();
         let client = client.ok_or_else(|| unsettled("there is no HTTP client"))?;
-        let reply = client.execute(request).await.map_err(unsettled)?;
+        let reply = client.execute(request).await.map_err(|error| without_reply(&error))?;
         if !reply.status().is_success() {
-            let why = format!("listing uploads gave {}", reply.status());
-            let is_refusal = matches!(reply.status().as_u16(), 403 | 405 | 501);
-            return Err(if is_refusal { Failure::Denied(why) } else { unsettled(why) });
+            let status = reply.status().as_u16();
+            let body = reply.into_body().bytes().await.map_err(unsettled)?;
+            return Err(match Failure::of_reply(status, &String::from_utf8_lossy(&body)) {
+                Failure::Unsettled(why) if status == 405 => Failure::Denied(why),
+                failure if failure.is_answer() => unsettled(failure),
+                failure => failure,
+            });
         }
         Ok(reply)
     }
@@ -447,81 +431,4 @@ fn completion(parts: &[StoredPart]) -> String {
 
 fn version(tag: Option<String>) -> Result<Version, Failure> {
     tag.map(Version).ok_or_else(|| Failure::Denied("its replies have no ETag".into()))
-}
-
-/// Makes `object_store`'s HTTP clients, and keeps the last, which is the one for the bucket.
-#[derive(Clone, Debug, Default)]
-struct Connector {
-    /// That of the last client. The others ask for credentials, often on this very machine.
-    date: Arc<Mutex<Arc<StoreClock>>>,
-    latest: Arc<Mutex<Option<HttpClient>>>,
-    request_id: Arc<ExpectedHeader>,
-    is_local: bool,
-}
-
-impl HttpConnector for Connector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let unusable = |source| object_store::Error::Generic { store: "HTTP client", source };
-        let inner = HttpClient::new(http_client::build(options, self.is_local).map_err(unusable)?);
-        let date = Arc::<StoreClock>::default();
-        *self.date.lock() = date.clone();
-        let client =
-            HttpClient::new(Interceptor { inner, date, request_id: self.request_id.clone() });
-        *self.latest.lock() = Some(client.clone());
-        Ok(client)
-    }
-}
-
-/// Amends requests, turns away replies that are not the store's, and takes from the others what
-/// `object_store` does not pass on.
-#[derive(Debug)]
-struct Interceptor {
-    inner: HttpClient,
-    date: Arc<StoreClock>,
-    request_id: Arc<ExpectedHeader>,
-}
-
-impl Interceptor {
-    async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_listing = request.extensions().get::<Listing>().is_some();
-        if !is_listing && !is_for_s3(&request) {
-            return self.inner.execute(request).await;
-        }
-        let asked = request.uri().clone();
-        let reply = self.inner.execute(request).await?;
-        if was_redirected(&asked, &reply) {
-            return Err(invalid("the request was redirected"));
-        }
-        if !reply.status().is_success() && reply.status() != http::StatusCode::NOT_MODIFIED {
-            return Ok(reply);
-        }
-        let is_usual = self.request_id.accepts(reply.headers().contains_key("x-amz-request-id"));
-        match (is_listing, is_usual) {
-            // A listing shows by its body whose it is.
-            (true, _) => Listing::set_aside(reply).await,
-            (false, true) => Ok(reply),
-            (false, false) => Err(invalid("the reply is not the store's: it has no request id")),
-        }
-    }
-}
-
-#[async_trait]
-impl HttpService for Interceptor {
-    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        Amendment::apply_current(&mut request)?;
-        let sent = Instant::now();
-        let mut reply = self.execute(request).await?;
-        if let Some(checksum) = ReportedChecksum::of(reply.headers()) {
-            reply.extensions_mut().insert(checksum);
-            Amendment::note_echo(checksum);
-        }
-        let date = reply.headers().get(http::header::DATE).and_then(|date| {
-            httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
-        });
-        // An error may come from a proxy, and a success shows that the store took our signature's time.
-        if let Some(date) = date.filter(|_| reply.status().is_success()) {
-            self.date.note_reply(date.as_secs(), sent);
-        }
-        Ok(reply)
-    }
 }

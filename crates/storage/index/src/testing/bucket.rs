@@ -438,10 +438,15 @@ impl Bucket for TestBucket {
         .await
     }
 
-    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
         let request = logged(Kind::Delete, keys.first().map_or("", String::as_str), 0);
         let keys = keys.to_vec();
-        self.serve(request, move |contents| Ok(contents.delete(keys))).await
+        let keys = self.serve(request, move |contents| Ok(contents.delete(keys))).await?;
+        if keys.is_empty() {
+            Ok(())
+        } else {
+            Err(Failure::NotDeleted { keys, why: "it is locked".into() })
+        }
     }
 
     async fn list(

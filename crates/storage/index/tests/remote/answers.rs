@@ -160,9 +160,13 @@ async fn a_404_of_the_credential_service_says_nothing_about_an_object() {
     let s3 = S3::start(Faults::default()).await;
     let variables = [("AWS_ENDPOINT_URL", s3.url.clone()), ("AWS_METADATA_ENDPOINT", metadata)];
     let bucket = S3Bucket::open(BUCKET, variables.map(|(name, it)| (name.into(), it)), 1).unwrap();
-    assert_unsettled(bucket.get("key", None).await);
-    assert_unsettled(bucket.head("key").await);
-    assert_unsettled(bucket.put("key", noise(1).into(), Condition::Absent).await);
+    for failure in [
+        bucket.get("key", None).await.err(),
+        bucket.head("key").await.err(),
+        bucket.put("key", noise(1).into(), Condition::Absent).await.err(),
+    ] {
+        assert!(matches!(failure, Some(Failure::Denied(why)) if why.contains("gave no keys")));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -276,7 +280,8 @@ async fn the_keys_that_the_store_refuses_to_delete_are_told_from_the_rest() {
     let (bucket, keys) = (s3.bucket(BUCKET), ["absent", "present"].map(String::from));
     s3.control.put("present", "locked").await.unwrap();
     for batch in [&keys[..], &keys[1..]] {
-        assert_eq!(bucket.delete(batch).await.unwrap(), ["present"]);
+        let deleted = bucket.delete(batch).await;
+        assert!(matches!(deleted, Err(Failure::NotDeleted { keys, .. }) if keys == ["present"]));
     }
 }
 

@@ -21,6 +21,8 @@ async fn a_store_whose_listings_are_unsorted_or_lag_is_refused() {
     assert_eq!(probe_with(|_| {}).await, Ok(()));
     assert_eq!(probe_with(|page| page.reverse()).await, Err(ProbeError::UnsortedListing));
     assert_eq!(probe_with(|page| _ = page.pop()).await, Err(ProbeError::StaleListing));
+    let without_etags = probe_with(|page| page.iter_mut().for_each(|it| it.version.0.clear()));
+    assert_eq!(without_etags.await, Err(ProbeError::ListsWithout("ETags")));
 }
 
 #[tokio::test(start_paused = true)]
@@ -70,7 +72,7 @@ impl Bucket for SpoiltListings {
         self.inner.put(key, payload, condition).await
     }
 
-    async fn delete(&self, keys: &[String]) -> Reply<Vec<String>> {
+    async fn delete(&self, keys: &[String]) -> Reply<()> {
         self.inner.delete(keys).await
     }
 

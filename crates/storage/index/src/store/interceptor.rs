@@ -1,0 +1,134 @@
+//! The layer between `object_store` and the HTTP client, which sees every request and every reply.
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+use parking_lot::Mutex;
+use reqwest::Certificate;
+use tokio::time::Instant;
+
+use super::answer::ExpectedHeader;
+use super::bucket::Failure;
+use super::date::StoreClock;
+use super::http_client;
+use super::secrets::Secrets;
+use super::signing::{Amendment, ReportedChecksum, invalid, is_for_s3};
+
+/// On a request, asks that the body of a successful reply be kept from the library's decoder. On the
+/// reply, holds that body.
+#[derive(Clone, Default)]
+pub(super) struct Listing(Bytes);
+
+impl Listing {
+    pub(super) fn body(extensions: &http::Extensions) -> Bytes {
+        extensions.get().map(|Listing(body)| body.clone()).unwrap_or_default()
+    }
+
+    async fn set_aside(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+        let (mut parts, body) = reply.into_parts();
+        parts.extensions.insert(Listing(body.bytes().await?));
+        Ok(HttpResponse::from_parts(parts, Bytes::from("<ListBucketResult/>").into()))
+    }
+}
+
+/// Makes `object_store`'s HTTP clients, and keeps the last, which is the one for the bucket.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Connector {
+    /// That of the last client. The others ask for credentials, often on this very machine.
+    pub(super) date: Arc<Mutex<Arc<StoreClock>>>,
+    pub(super) latest: Arc<Mutex<Option<HttpClient>>>,
+    pub(super) request_id: Arc<ExpectedHeader>,
+    is_local: bool,
+    authorities: Vec<Certificate>,
+}
+
+impl Connector {
+    /// The arguments are those of [`http_client::build`].
+    pub(super) fn new(is_local: bool, authorities: Vec<Certificate>) -> Connector {
+        Connector { is_local, authorities, ..Connector::default() }
+    }
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let unusable = |source| object_store::Error::Generic { store: "HTTP client", source };
+        let inner = http_client::build(options, self.is_local, &self.authorities);
+        let inner = HttpClient::new(inner.map_err(unusable)?);
+        let date = Arc::<StoreClock>::default();
+        *self.date.lock() = date.clone();
+        let client =
+            HttpClient::new(Interceptor { inner, date, request_id: self.request_id.clone() });
+        *self.latest.lock() = Some(client.clone());
+        Ok(client)
+    }
+}
+
+/// Amends requests, turns away replies that are not the store's, and takes from the others what
+/// `object_store` does not pass on.
+#[derive(Debug)]
+struct Interceptor {
+    inner: HttpClient,
+    date: Arc<StoreClock>,
+    request_id: Arc<ExpectedHeader>,
+}
+
+impl Interceptor {
+    async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = request.extensions().get::<Listing>().is_some();
+        let is_for_store = is_listing || is_for_s3(&request);
+        let secrets = Secrets::of(&request);
+        let reply = self.inner.execute(request).await?;
+        if !reply.status().is_success() && reply.status() != http::StatusCode::NOT_MODIFIED {
+            return redact(reply, &secrets).await;
+        }
+        if !is_for_store {
+            return Ok(reply);
+        }
+        let is_usual = self.request_id.accepts(reply.headers().contains_key("x-amz-request-id"));
+        match (is_listing, is_usual) {
+            // A listing shows by its body whose it is.
+            (true, _) => Listing::set_aside(reply).await,
+            (false, true) => Ok(reply),
+            (false, false) => Err(invalid("the reply is not the store's: it has no request id")),
+        }
+    }
+}
+
+/// Passes on a reply that is not a success, without the secrets that it may quote.
+async fn redact(reply: HttpResponse, secrets: &Secrets) -> Result<HttpResponse, HttpError> {
+    let (parts, body) = reply.into_parts();
+    let body = secrets.redact(&body.bytes().await?);
+    if parts.status.is_redirection() {
+        // The library would drop this body, which names the right endpoint.
+        let failure = Failure::of_reply(parts.status.as_u16(), &body);
+        return Err(HttpError::new(HttpErrorKind::Unknown, failure));
+    }
+    Ok(HttpResponse::from_parts(parts, body.into()))
+}
+
+#[async_trait]
+impl HttpService for Interceptor {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        Amendment::apply_current(&mut request)?;
+        let sent = Instant::now();
+        let mut reply = self.execute(request).await?;
+        if let Some(checksum) = ReportedChecksum::of(reply.headers()) {
+            reply.extensions_mut().insert(checksum);
+            Amendment::note_echo(checksum);
+        }
+        let date = reply.headers().get(http::header::DATE).and_then(|date| {
+            httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
+        });
+        // An error may come from a proxy, and a success shows that the store took our signature's time.
+        if let Some(date) = date.filter(|_| reply.status().is_success()) {
+            self.date.note_reply(date.as_secs(), sent);
+        }
+        Ok(reply)
+    }
+}

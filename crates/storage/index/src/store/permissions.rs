@@ -1,0 +1,58 @@
+//! Tests at start-up that the bucket's policy grants all that a server will need under each prefix.
+//!
+//! Deletion and recovery make requests that a healthy server may not make for weeks. The requests
+//! here change nothing: they name a key that does not exist, and the PUT has a condition that cannot
+//! hold. A store checks the permission before it looks for the key.
+
+use bytes::Bytes;
+use futures::future::join_all;
+
+use super::bucket::{Condition, Failure, Version};
+use super::client::{Request, Store, Tries};
+use super::link::Lane;
+use super::metrics::Operation;
+use super::probe::{ProbeError, WRONG_VERSION};
+
+/// No tenant can have this name.
+const ABSENT_NAME: &str = ".probe";
+
+impl Store {
+    /// Fails if the store denies some kind of request under one of `prefixes`. It waits out any
+    /// other fault.
+    pub async fn check_permissions(&self, prefixes: &[&str]) -> Result<(), ProbeError> {
+        join_all(prefixes.iter().map(|prefix| self.check_prefix(prefix)))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    async fn check_prefix(&self, prefix: &str) -> Result<(), ProbeError> {
+        let key = &format!("{prefix}{ABSENT_NAME}");
+        let request = |operation| Request {
+            lane: Lane::Index,
+            ..Request::chore(operation, None, key, Tries::UntilDenied)
+        };
+        let never = Condition::Matches(Version(WRONG_VERSION.into()));
+        let put = || self.bucket().put(key, Bytes::from_static(b"probe").into(), never.clone());
+        let (listed, read, written, uploads) = tokio::join!(
+            self.list_page_as(request(Operation::List), None, Some(1)),
+            self.get(request(Operation::Get), 0),
+            self.send(request(Operation::Put), put),
+            self.list_uploads(None, key, Tries::UntilDenied),
+        );
+        // This comes last, because some stores ignore `If-Match` when the key does not exist.
+        let deleted = self.delete_batch(None, std::slice::from_ref(key)).await;
+        for (action, failure) in [
+            ("s3:ListBucket", listed.err()),
+            ("s3:GetObject", read.err()),
+            ("s3:PutObject", written.err()),
+            ("s3:ListBucketMultipartUploads", uploads.err()),
+            ("s3:DeleteObject", deleted.err()),
+        ] {
+            if let Some(why @ (Failure::Denied(_) | Failure::NotDeleted { .. })) = failure {
+                return Err(ProbeError::Forbids { action, prefix: prefix.into(), why });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! Checks the `AWS_*` variables that `object_store` would ignore.
+//!
+//! An ignored variable would send requests to another place, or under another identity, than the
+//! operator asked for. So each one that has such a meaning either works or is refused.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use reqwest::Certificate;
+
+/// These select settings in the shared files of the AWS tools.
+const PROFILE_VARIABLES: [&str; 4] =
+    ["AWS_PROFILE", "AWS_DEFAULT_PROFILE", "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"];
+/// A credential service, and the file with the token for it. Given only one of a pair, the library
+/// would go on to the instance's role.
+const SERVICES_AND_TOKENS: [(&str, &str); 2] = [
+    ("AWS_ROLE_ARN", "AWS_WEB_IDENTITY_TOKEN_FILE"),
+    ("AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"),
+];
+
+/// The store's address or settings are wrong.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The URL has another form.
+    #[error("the store must be s3://BUCKET or s3://BUCKET/PREFIX, not {0}")]
+    Url(String),
+    /// The `AWS_*` variables do not make sense.
+    #[error("check the AWS_* variables: {0}")]
+    Settings(#[from] object_store::Error),
+    /// This variable cannot be obeyed, for this reason.
+    #[error("cannot use {0}: {1}")]
+    Variable(&'static str, String),
+}
+
+/// The variables whose names begin with `AWS_`.
+pub(super) struct Variables(pub(super) BTreeMap<String, String>);
+
+impl Variables {
+    pub(super) fn checked(
+        all: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Variables, OpenError> {
+        let variables =
+            Variables(all.into_iter().filter(|(name, _)| name.starts_with("AWS_")).collect());
+        variables.check_profile()?;
+        variables.check_fips()?;
+        if !variables.has_keys() {
+            variables.check_credential_services()?;
+        }
+        Ok(variables)
+    }
+
+    fn get(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(String::as_str).filter(|value| !value.is_empty())
+    }
+
+    fn has_any(&self, names: &[&str]) -> bool {
+        names.iter().any(|name| self.get(name).is_some())
+    }
+
+    /// Whether the keys are fixed, so that no credential service is asked.
+    pub(super) fn has_keys(&self) -> bool {
+        self.0.contains_key("AWS_ACCESS_KEY_ID")
+    }
+
+    fn has_endpoint(&self) -> bool {
+        self.has_any(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"])
+    }
+
+    /// A profile is harmless if other variables override all that it could say, as they do in the
+    /// processes of `tidewell up`.
+    fn check_profile(&self) -> Result<(), OpenError> {
+        let has_region = self.has_any(&["AWS_REGION", "AWS_DEFAULT_REGION"]);
+        let is_overridden = self.has_keys() && self.has_endpoint() && has_region;
+        match PROFILE_VARIABLES.into_iter().find(|name| self.get(name).is_some()) {
+            Some(name) if !is_overridden => {
+                let advice = "Tidewell reads no AWS profiles; unset it, set AWS_REGION, and use a \
+                              role or the keys that `aws configure export-credentials --format \
+                              env` prints";
+                Err(OpenError::Variable(name, advice.into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_fips(&self) -> Result<(), OpenError> {
+        let name = "AWS_USE_FIPS_ENDPOINT";
+        let is_wanted = self.get(name).is_some_and(|value| value.eq_ignore_ascii_case("true"));
+        if is_wanted && !self.has_endpoint() {
+            return Err(OpenError::Variable(name, "name the endpoint in AWS_ENDPOINT_URL".into()));
+        }
+        Ok(())
+    }
+
+    fn check_credential_services(&self) -> Result<(), OpenError> {
+        let needs = |name, other| Err(OpenError::Variable(name, format!("it needs {other} too")));
+        for (service, token_file) in SERVICES_AND_TOKENS {
+            match (self.get(service), self.read(token_file)?) {
+                (Some(_), None) => return needs(service, token_file),
+                (None, Some(_)) => return needs(token_file, service),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The authorities in `AWS_CA_BUNDLE`. As in the AWS tools, they replace the machine's own.
+    pub(super) fn authorities(&self) -> Result<Vec<Certificate>, OpenError> {
+        let name = "AWS_CA_BUNDLE";
+        let Some(pem) = self.read(name)? else { return Ok(Vec::new()) };
+        let authorities = Certificate::from_pem_bundle(&pem).ok().filter(|all| !all.is_empty());
+        authorities.ok_or_else(|| OpenError::Variable(name, "it holds no PEM certificates".into()))
+    }
+
+    /// The contents of the file that a variable names, if it is set.
+    fn read(&self, name: &'static str) -> Result<Option<Vec<u8>>, OpenError> {
+        // The path is not quoted, since a token may have been put in its place by mistake.
+        let contents = self.get(name).map(fs::read).transpose();
+        contents.map_err(|why| OpenError::Variable(name, format!("cannot read its file: {why}")))
+    }
+}
