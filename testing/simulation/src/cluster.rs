@@ -166,7 +166,7 @@ fn default_config(id: u8, cluster_id: ClusterId, plan: &Plan) -> tidewell_server
 /// Each run of a server has other budgets, as if somebody kept changing them.
 fn server_config(id: u8, cluster_id: ClusterId, plan: &Plan) -> tidewell_server::Config {
     tidewell_server::Config {
-        memory_mb: one_of(if plan.is_herd() { &[64, 1000] } else { &[1, 4, 64, 1000] }),
+        memory_mb: Some(one_of(if plan.is_herd() { &[64, 1000] } else { &[1, 4, 64, 1000] })),
         disk_mb: match plan.tenants[0].build {
             Build::Churning => one_of(&[6, 8, 12]),
             _ => one_of(&[0, 1, 1, 2, 1000, 1000]),

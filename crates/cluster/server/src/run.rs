@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{OptionFuture, join_all};
 use prometheus_client::registry::Registry;
 use rustix::io::fcntl_dupfd_cloexec;
@@ -271,9 +272,10 @@ pub async fn serve(
 
 /// Tests the store (rule 18), and that the bucket is this cluster's (rule 17).
 async fn check_store(store: Store, config: Config) -> Result<(), StartError> {
-    let (probed, permitted) =
-        tokio::join!(store.probe(), store.check_permissions(&WRITTEN_BY_SERVERS));
-    probed.and(permitted)?;
+    // The probe's verdict comes first, so that wrong keys are not reported as a missing permission.
+    let permissions = store.check_permissions(&WRITTEN_BY_SERVERS).map(Ok);
+    let (_, permitted) = tokio::try_join!(store.probe(), permissions)?;
+    permitted?;
     let name = config.cluster.as_deref();
     let membership = Membership { cluster_id: config.cluster_id, url: &config.store, name };
     check_label(&store, &membership).await?;

@@ -11,7 +11,7 @@ const MOST_DEFAULT_MB: u32 = 2000;
 pub static MEMORY_LIMIT_BYTES: LazyLock<Option<u64>> = LazyLock::new(read_limit_bytes);
 
 fn read_limit_bytes() -> Option<u64> {
-    let mut system = System::new();
+    let mut system = System::new().ok()?;
     let pid = sysinfo::get_current_pid().ok()?;
     let nothing = ProcessRefreshKind::nothing().without_tasks();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, nothing);

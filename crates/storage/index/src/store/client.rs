@@ -310,11 +310,13 @@ impl Store {
             return Err(failure);
         }
         let outage = self.outage(request);
-        // A refusal needs an operator, and so may a start that makes no progress.
-        let is_stalled =
-            request.tries == Tries::UntilDenied && setbacks.failures >= FAILURES_IN_A_DOUBT;
-        let is_urgent = (is_denied || is_stalled) && self.may_warn();
-        if is_urgent || setbacks.failures.is_multiple_of(16) && !outage.is_on() {
+        // The callers of these would otherwise wait in silence. The others get the failure soon.
+        let is_urgent = match request.tries {
+            Tries::ForEver => is_denied,
+            Tries::UntilDenied => setbacks.failures >= FAILURES_IN_A_DOUBT,
+            Tries::Few | Tries::Many => false,
+        };
+        if is_urgent && self.may_warn() || setbacks.failures.is_multiple_of(16) && !outage.is_on() {
             tracing::warn!(key = request.key, %failure, "a request to the store keeps failing");
         } else {
             tracing::debug!(key = request.key, %failure, "a request to the store failed");

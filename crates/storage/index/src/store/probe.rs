@@ -1,4 +1,4 @@
-//! Proves at start-up that the store can be trusted with data, in five round trips if it can.
+//! Proves at start-up that the store can be trusted with data, in four round trips if it can.
 //!
 //! **A listing** comes first. Its body shows that the store sent it, so its headers show how to tell
 //! the store's later replies from a gateway's.
@@ -12,10 +12,11 @@
 //! a write back would not do: by then a garbled root has replaced the only copy of an index.
 //!
 //! **Listings** decide which index is a tenant's head, so they must be sorted and show a new key at
-//! once. A few new keys are written, listed in each way that Tidewell lists, and deleted.
+//! once. A few new keys are written and listed in each way that Tidewell lists. They are deleted a
+//! minute later.
 //!
 //! **Everything else that serving needs** is tried beside those: a multipart upload from its
-//! beginning to its completion, another that is aborted, a ranged read and a HEAD.
+//! beginning to its completion, another that is aborted, a ranged read, a HEAD and a deletion.
 //! [`Store::check_permissions`] tests what a policy may grant for some prefixes only.
 
 use std::time::Duration;
@@ -171,17 +172,19 @@ impl Store {
             read.map_err(|why| ProbeError::Lacks("ranged reads", why))?;
             head.map(drop).map_err(|why| ProbeError::Lacks("HEAD requests", why))
         };
-        let (conditions, puts, parts, listings, aborts) = tokio::join!(
+        let (conditions, puts, parts, listings, aborts, deletions) = tokio::join!(
             conditions_and_range,
             self.prove_verification("a PUT", put),
             self.prove_multipart(),
             self.prove_listings(),
             self.prove_abort(),
+            self.prove_deletion(),
         );
         // In this order, wrong credentials are not reported as something that the store lacks.
         conditions?;
         listings?;
         let checksums = [puts?, parts?];
+        deletions.map_err(|why| ProbeError::Lacks("s3:DeleteObject", why))?;
         aborts.map_err(|why| ProbeError::Lacks("s3:AbortMultipartUpload", why))?;
         if !checksums.contains(&Checksums::Ignored) {
             return Ok(Checksums::Verified);
@@ -225,9 +228,7 @@ impl Store {
             }
             let is_listed = |key: &String| listed.iter().any(|object| object.key == *key);
             let Some(key) = keys.iter().find(|key| !is_listed(key)) else {
-                self.prove_listing_options(&prefix, &listed).await?;
-                let deleted = self.delete_batch(None, &keys).await;
-                return deleted.map_err(|why| ProbeError::Lacks("s3:DeleteObject", why));
+                return self.prove_listing_options(&prefix, &listed).await;
             };
             match self.get(Request { key, ..request(Operation::Get) }, 0).await {
                 Ok(_) => return Err(ProbeError::StaleListing),
@@ -258,6 +259,13 @@ impl Store {
             return Err(ProbeError::ListsWithout("start-after"));
         }
         folders.map(drop).map_err(|why| ProbeError::Lacks("listings with a delimiter", why))
+    }
+
+    async fn prove_deletion(&self) -> Result<(), Failure> {
+        let keys = [format!("{LISTING_PREFIX}{:032x}", self.nonce())];
+        let put = || self.bucket().put(&keys[0], BODY.into(), Condition::None);
+        self.send(probe(Operation::Put, Tries::UntilDenied), put).await?;
+        self.delete_batch(None, &keys).await
     }
 
     async fn prove_abort(&self) -> Result<(), Failure> {

@@ -396,7 +396,7 @@ impl S3Bucket {
         let options = SignedUrlOptions::default().with_query(query);
         let (root, valid_for) = (Path::default(), Duration::from_secs(900));
         let url = self.s3.signed_url_opts(http::Method::GET, &root, valid_for, &options).await;
-        let request = http::Request::get(url.map_err(unsettled)?.as_str());
+        let request = http::Request::get(url.map_err(classify)?.as_str());
         let request = request
             .extension(Listing::default())
             .body(HttpRequestBody::empty())

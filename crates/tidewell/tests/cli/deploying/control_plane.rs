@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 use tempfile::TempDir;
-use tidewell_auth::Scope;
+use tidewell_auth::{Claims, Keyring, Scope};
 use tidewell_local::{Etcd, Node, Port};
 use tokio::process::Command;
 
@@ -58,20 +59,23 @@ async fn a_controller_exits_only_if_every_member_refuses_and_shows_no_password()
 async fn a_server_whose_token_the_controller_refuses_exits_with_the_reason() {
     let site = Site::secure(0).await;
     let keyring = &site.cluster.keys().unwrap().keyring;
-    keyring.certify("extra", &["127.0.0.1".into()], std::time::Duration::from_hours(24)).unwrap();
-    let token = site.token(Scope::Metrics);
+    keyring.certify("extra", &["127.0.0.1".into()], Duration::from_hours(24)).unwrap();
+    let foreign = Keyring::at(site.dir.path().join("foreign"));
+    foreign.generate().unwrap();
+    let token = foreign.issue(&Claims::lasting(Scope::Admin, Duration::from_hours(24))).unwrap();
+    let token = token.expose();
     let token_file = site.dir.path().join("wrong.token");
-    fs::write(&token_file, &token).unwrap();
+    fs::write(&token_file, token).unwrap();
     let mut command = server(&site.cluster);
     command.envs([
-        ("TIDEWELL_TOKEN_KEYS", keyring.public_key()),
+        ("TIDEWELL_TOKEN_KEYS", foreign.public_key()),
         ("TIDEWELL_TOKEN_FILE", token_file),
         ("TIDEWELL_TLS_CERT", keyring.certificate("extra")),
         ("TIDEWELL_TLS_KEY", keyring.certificate_key("extra")),
         ("TIDEWELL_TLS_CA", keyring.authority()),
     ]);
     let words = ["the controller refuses this server", "unauthorized"];
-    assert!(!Role::start(&mut command).exits_saying(&words).await.contains(&token));
+    assert!(!Role::start(&mut command).exits_saying(&words).await.contains(token));
 }
 
 /// A limit on the size of files stands in for a disk that takes no write at all.

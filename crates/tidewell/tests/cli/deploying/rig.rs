@@ -25,10 +25,12 @@ pub struct Role {
 }
 
 impl Role {
-    /// Gives the command a new directory, and starts it.
+    /// Gives the command a new directory if it needs one, and starts it.
     pub fn start(command: &mut Command) -> Role {
         let dir = TempDir::new().unwrap();
-        command.arg("--dir").arg(dir.path().join("data"));
+        if !command.as_std().get_args().any(|flag| flag == "--etcd") {
+            command.arg("--dir").arg(dir.path().join("data"));
+        }
         command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
         let mut child = command.spawn().unwrap();
         let mut stderr = child.stderr.take().unwrap();
