@@ -118,12 +118,13 @@ async fn serve_with_tls(keyring: &Keyring, plain_url: String) -> String {
         ..AccessConfig::default()
     };
     let address = "127.0.0.1:0".parse().unwrap();
-    let (_, network) = ServerKeys::open(&access, &[address], None).unwrap();
+    let (keys, network) = ServerKeys::open(&access, &[address], None).unwrap();
     let mut listener = network.listen(address).unwrap();
     let url = format!("https://{}", listener.address());
     tokio::spawn(async move {
         loop {
-            let (mut client, _) = listener.accept().await;
+            let (client, _) = listener.accept().await;
+            let Ok(mut client) = keys.secure(client).await else { continue };
             let mut plain =
                 TcpStream::connect(plain_url.trim_start_matches("http://")).await.unwrap();
             tokio::spawn(
