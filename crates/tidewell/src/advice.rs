@@ -4,8 +4,9 @@ use std::fmt;
 use std::io::ErrorKind;
 
 use tidewell_auth::KeyError;
-use tidewell_index::{Failure, IndexError, LabelError, ReadError};
+use tidewell_index::{IndexError, LabelError};
 use tidewell_local::LaunchError;
+use tidewell_store::{Failure, ReadError};
 use tidewell_types::{Error, ErrorCode};
 
 /// Marks the failure of a command's first call, when `tidewell status` would be no help.

@@ -1,7 +1,7 @@
 //! How the commands that work on a bucket, with no cluster running, are told which one.
 
 use anyhow::{Context, Result};
-use tidewell_index::{Store, StoreOptions};
+use tidewell_store::{Store, StoreOptions};
 
 #[derive(clap::Args)]
 pub struct BucketArgs {

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tidewell_index::{
-    Membership, S3Bucket, Store, add_endpoint, read_label, remove_endpoint, reset_endpoints,
-};
+use tidewell_index::{Membership, add_endpoint, read_label, remove_endpoint, reset_endpoints};
+use tidewell_store::{S3Bucket, Store};
 use tidewell_types::ClusterId;
 
 use crate::bucket_args::{BucketArgs, store_options};

@@ -5,9 +5,9 @@ mod leader_lock;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tidewell_index::{
-    Label, LabelError, Store, StoreOptions, UpgradeReport, Upgraded, adopt, init_label, read_label,
-    upgrade,
+    Label, LabelError, UpgradeReport, Upgraded, adopt, init_label, read_label, upgrade,
 };
+use tidewell_store::{Store, StoreOptions};
 
 use self::leader_lock::LeaderLock;
 use crate::bucket_args::{BucketArgs, store_options};

@@ -9,7 +9,8 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
-use tidewell_index::{Bucket, RootSummary, S3Bucket, keys, summarize_chunk, summarize_root};
+use tidewell_index::{RootSummary, keys, summarize_chunk, summarize_root};
+use tidewell_store::{Bucket, S3Bucket};
 use tokio::time::timeout;
 
 use crate::output::{Format, doing};

@@ -1,9 +1,8 @@
 //! `tidewell scrub`: audits a bucket. It only reads, and needs no cluster.
 
 use anyhow::{Context, Result, ensure};
-use tidewell_index::{
-    LabelError, ScrubOptions, ScrubReport, Store, StoreOptions, read_label, scrub, scrub_backup,
-};
+use tidewell_index::{LabelError, ScrubOptions, ScrubReport, read_label, scrub, scrub_backup};
+use tidewell_store::{Store, StoreOptions};
 use tidewell_types::TenantName;
 
 use crate::output::{Format, bar, fields, size, table};

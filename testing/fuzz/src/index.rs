@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use tidewell_index::testing::{TestBucket, create_tenant, pretend_uploaded, take_over};
 use tidewell_index::{
-    AttachOptions, Committer, DEFAULT_GRACE, Edit, Force, Index, Lookup, ScrubOptions, Store,
+    AttachOptions, Committer, DEFAULT_GRACE, Edit, Force, Index, Lookup, ScrubOptions,
     TenantChange, attach, keys, lookup, read_head, scrub, summarize_chunk,
 };
 use tidewell_layer::{Layer, LayerPlace, PageMask, Stratum, StratumKind, Tile};
+use tidewell_store::Store;
 use tidewell_types::{Digest, Generation, IndexState, Lsn, Mark, PageNo, TenantSettings};
 
 use crate::bucket::{self, tenant};
@@ -60,7 +61,7 @@ async fn force(store: &Store, generation: Generation, change: TenantChange) -> O
 /// Every retained position must lead down to an image, or to the start of the log.
 fn search(index: &Index, store: &Store) {
     let (map, retained) = (index.map(), index.horizon()..=index.durable().lsn);
-    assert!(retained.contains(&store.retention_horizon(index)));
+    assert!(retained.contains(&index.retention_horizon_now(store)));
     _ = (index.early_times(), map.iter().map(Stratum::bytes).max());
     let ends = map.iter().map(Stratum::end).filter(|end| retained.contains(end));
     for lsn in ends.take(8).chain([index.horizon()]) {

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use tidewell_cache::{FileSystem, LateFiles, LayerCache, LocalFiles, Mount};
-use tidewell_index::Store;
 use tidewell_net::acquire_when_released;
+use tidewell_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;

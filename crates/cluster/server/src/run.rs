@@ -17,10 +17,9 @@ use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, Ser
 use tidewell_cache::{FileSystem, LayerCache};
 use tidewell_engine::Host;
 use tidewell_index::keys::WRITTEN_BY_SERVERS;
-use tidewell_index::{
-    LabelError, Membership, OpenError, ProbeError, Store, StoreOptions, check_label,
-};
+use tidewell_index::{LabelError, Membership, check_label};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
+use tidewell_store::{OpenError, ProbeError, Store, StoreOptions};
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, SetOnce};

@@ -17,8 +17,8 @@ use futures::{FutureExt, TryFutureExt};
 use indexmap::IndexMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tidewell_index::{Priority, Store};
 use tidewell_layer::{Block, Layer, LayerId, Table};
+use tidewell_store::{Priority, Store};
 use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::runtime::Handle;
 

@@ -1,7 +1,7 @@
 //! Why bytes could not be had, sorted by what the caller should do.
 
-use tidewell_index::ReadError;
 use tidewell_layer::ObjectName;
+use tidewell_store::ReadError;
 use tidewell_types::Malformed;
 
 /// A failed read of a layer.

@@ -19,8 +19,9 @@ use futures::future::try_join_all;
 use prometheus_client::registry::Registry;
 use tidewell_emulator::{Config, Control, Emulator, Faults, aws_variables};
 use tidewell_index::testing::{create_tenant, pretend_uploaded, take_over};
-use tidewell_index::{Committer, Edit, S3Bucket, Store, StoreOptions};
+use tidewell_index::{Committer, Edit};
 use tidewell_layer::{Layer, PageMask, Stratum, Tile};
+use tidewell_store::{S3Bucket, Store, StoreOptions};
 use tidewell_types::{Digest, Generation, Lsn, Mark, PageNo, TenantSettings};
 use tokio_util::sync::CancellationToken;
 

@@ -3,12 +3,12 @@
 //! An index lists its last 32 attachments. The attach index of the oldest lists the ones before, and
 //! attach indexes are never deleted, so the walk can reach the name's first.
 
+use tidewell_store::{Found, ReadError};
 use tidewell_types::Receipt;
 
 use crate::errors::{Corruption, ROLLED_BACK};
 use crate::index::{Ancestor, Header};
 use crate::keys;
-use crate::store::{Found, ReadError};
 use crate::stored::Indexes;
 
 impl Indexes<'_> {

@@ -6,6 +6,7 @@
 //! afterwards, when the former owner can no longer drop any of them.
 
 use tidewell_resources::{Charge, Meter};
+use tidewell_store::{Store, Tries, Version};
 use tidewell_types::{Generation, IndexState, Nonce, Receipt, TenantName};
 
 use crate::clock::Tenure;
@@ -14,7 +15,6 @@ use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
 use crate::index::{Header, Index, IndexBudget, LayerMap, NoRoom, Root};
 use crate::lookup::Examined;
 use crate::ownership::Ownership;
-use crate::store::{Store, Tries, Version};
 use crate::stored::{Creation, Head, Indexes};
 
 /// How far a forced attach's generation may be behind this server's clock, which is read some time

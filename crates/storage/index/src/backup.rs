@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
+use tidewell_store::{Store, Tries};
 use tidewell_types::{Error, TenantName};
 use tokio::sync::Semaphore;
 
@@ -26,7 +27,6 @@ use self::tenant_copy::TenantCopy;
 use crate::keys;
 use crate::label::{LABELS, Label, LabelError, label_as_backup, read_label};
 use crate::name_key::list_names_by_any_key;
-use crate::store::{Store, Tries};
 
 const TENANTS_IN_FLIGHT: usize = 64;
 
@@ -75,7 +75,7 @@ pub struct Backup<'a> {
     /// Its URL.
     pub from_url: &'a str,
     /// An empty place, or an earlier backup of the same cluster. The objects in flight take at most
-    /// its [`copy_memory_bytes`](crate::StoreOptions::copy_memory_bytes), and so do the indexes.
+    /// its [`copy_memory_bytes`](tidewell_store::StoreOptions::copy_memory_bytes), and so do the indexes.
     pub to: &'a Store,
     /// Its URL.
     pub to_url: &'a str,

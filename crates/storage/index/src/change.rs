@@ -7,18 +7,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_layer::Namespace;
+use tidewell_store::ReadError;
 use tidewell_types::{Error, Generation, Incarnation, IndexState, TenantSettings};
 
 use crate::attach::{AttachError, Attached, reserve};
 use crate::clock::Tenure;
 use crate::commit::{CommitError, Committer, encode_checked, settle};
-use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
+use crate::errors::{Corruption, IndexError, MARKED_DAMAGED, Required};
 use crate::index::{
     Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, RetiredFor, Timeline,
     TooManyRetired,
 };
 use crate::keys;
-use crate::store::ReadError;
 
 /// How long a deleted or replaced tenant is kept, unless the request says otherwise.
 pub const DEFAULT_GRACE: Duration = Duration::from_hours(7 * 24);
@@ -41,7 +41,7 @@ pub enum TenantChange {
     /// Copies the layers of an index to new keys, and makes them a new incarnation of the name.
     Restore {
         /// Where the layers are. It may be the live bucket.
-        store: crate::Store,
+        store: tidewell_store::Store,
         /// What to restore. It may be another name's index.
         index: Arc<Index>,
         /// For how long a live tenant that is replaced is kept.

@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
+use tidewell_store::Store;
 use tidewell_types::Lsn;
 use tokio::time::Instant;
 
 use crate::index::{Index, Timeline};
-use crate::store::Store;
 
 /// An idle owner saves its measured time within this, and then whenever it has held the tenant twice
 /// as long, but at least daily. That is 14 requests a second for 4,000 tenants that attach together.
@@ -82,23 +82,13 @@ impl Index {
     }
 }
 
-impl Store {
+impl Index {
     /// Where the tenant's retention lets its horizon go now. It makes no request.
     ///
     /// The answer is between the index's horizon and its durable position.
-    pub fn retention_horizon(&self, index: &Index) -> Lsn {
+    pub fn retention_horizon_now(&self, store: &Store) -> Lsn {
         // It takes both wall clocks to know a time that has been reached.
-        let tenure = index.tenure().filter(|_| self.bucket().clock_seconds().is_some());
-        index.retention_horizon(tenure.map(|tenure| tenure.now(self)))
-    }
-
-    /// The local wall clock, in Unix milliseconds.
-    pub fn unix_ms(&self) -> u64 {
-        (self.options().wall_clock)().as_millis() as u64
-    }
-
-    /// The later of the two wall clocks, right or wrong.
-    pub(crate) fn latest_wall_seconds(&self) -> u64 {
-        (self.unix_ms() / 1000).max(self.bucket().clock_seconds().unwrap_or(0))
+        let tenure = self.tenure().filter(|_| store.bucket().clock_seconds().is_some());
+        self.retention_horizon(tenure.map(|tenure| tenure.now(store)))
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_resources::Charge;
+use tidewell_store::{Found, MOST_INDEX_BYTES, Payload, Store, Tries, Version};
 use tidewell_types::{Generation, Lsn, Malformed, Mark, TenantSettings};
 
 use crate::clock::Tenure;
@@ -21,7 +22,6 @@ use crate::index::{
 };
 use crate::ledger::{Ledger, Names, NewObject};
 use crate::ownership::HeadChecker;
-use crate::store::{Found, MOST_INDEX_BYTES, Payload, Store, Tries, Version};
 use crate::stored::{Creation, Indexes};
 use crate::sweep::Sweeper;
 use crate::upload::{MOST_INLINE_BYTES, Uploaded};

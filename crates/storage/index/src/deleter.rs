@@ -15,13 +15,13 @@ use std::time::Duration;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tidewell_layer::{Layer, ObjectName};
+use tidewell_store::{DELETE_BATCH_KEYS, Store};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::dropped::Dropped;
 use crate::keys;
-use crate::store::{DELETE_BATCH_KEYS, Store};
 
 /// How long dropped layers are gathered before they are looked at, which makes batches.
 const FIRST_LOOK: Duration = Duration::from_millis(20);

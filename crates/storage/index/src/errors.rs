@@ -1,8 +1,7 @@
 //! The ways in which an index can fail to be read.
 
+use tidewell_store::{Found, ReadError, Version};
 use tidewell_types::{Error, Generation, Malformed, TenantName};
-
-use crate::store::{Found, ReadError, Version};
 
 pub(crate) const MISSING: Malformed = Malformed("it is missing from the store");
 pub(crate) const WRONG_CHECKSUM: Malformed =
@@ -42,9 +41,14 @@ impl Corruption {
     }
 }
 
-impl<T> Found<T> {
+/// Turns an object that is missing or unreadable into an error.
+pub(crate) trait Required<T> {
     /// Takes a missing object for an error, as well as an unreadable one.
-    pub(crate) fn required(self, key: impl FnOnce() -> String) -> Result<(Version, T), Corruption> {
+    fn required(self, key: impl FnOnce() -> String) -> Result<(Version, T), Corruption>;
+}
+
+impl<T> Required<T> for Found<T> {
+    fn required(self, key: impl FnOnce() -> String) -> Result<(Version, T), Corruption> {
         match self {
             Found::Missing => Err(Corruption { key: key(), why: MISSING }),
             Found::Unreadable(_, why) => Err(Corruption { key: key(), why }),

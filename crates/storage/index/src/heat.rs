@@ -8,12 +8,12 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidewell_layer::Namespace;
+use tidewell_store::{
+    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+};
 use tidewell_types::{Cursor, Generation, Lsn, Malformed, PageNo, put_varint};
 
 use crate::keys;
-use crate::store::{
-    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
-};
 
 /// The most zones in a map.
 pub const MOST_ZONES: usize = 1 << 14;

@@ -8,15 +8,15 @@ mod endpoint;
 mod error;
 mod format;
 
+use tidewell_store::{
+    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+};
 use tidewell_types::{ClusterId, Malformed};
 
 pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
 pub use self::error::LabelError;
 pub(crate) use self::format::Fields;
 use crate::keys;
-use crate::store::{
-    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
-};
 
 /// What the key of every label starts with.
 pub(crate) const LABELS: &str = "label/";

@@ -5,11 +5,11 @@
 use std::sync::Arc;
 
 use tidewell_layer::{Layer, LayerPlace, ObjectName};
+use tidewell_store::{Priority, ReadError, Store};
 
 use crate::errors::{Corruption, IndexError, MISSING, WRONG_CHECKSUM};
 use crate::ledger::NewObject;
-use crate::store::{Priority, ReadError, Store};
-use crate::upload::UploadError;
+use crate::upload::{Upload, UploadError};
 
 /// How many objects of one tenant are copied at once, if memory allows.
 pub(crate) const COPIES_IN_FLIGHT: usize = 64;
@@ -56,7 +56,7 @@ async fn transfer(
 ) -> Result<bool, ReadError> {
     let mut download = from.download(layer, 0..layer.bytes, Priority::Background);
     let mut upload =
-        to.upload(NewObject::unclaimed(copy.object.clone(), copy.id)).sending_at_most(0);
+        Upload::new(to, NewObject::unclaimed(copy.object.clone(), copy.id)).sending_at_most(0);
     for start in (0..layer.bytes).step_by(PIECE_BYTES as usize) {
         upload.push(download.next(PIECE_BYTES.min(layer.bytes - start) as usize).await?).await;
     }

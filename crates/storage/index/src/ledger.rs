@@ -12,11 +12,11 @@ use std::time::Duration;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tidewell_layer::{LayerId, Namespace, ObjectName};
+use tidewell_store::Version;
 use tidewell_types::{Generation, Nonce, Receipt};
 use tokio::time::Instant;
 
 use crate::index::Index;
-use crate::store::Version;
 
 pub(crate) struct Ledger {
     namespace: Arc<Namespace>,

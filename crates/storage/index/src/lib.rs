@@ -1,4 +1,4 @@
-//! The object store, and each tenant's index in it.
+//! Each tenant's index in the object store.
 //!
 //! A name's state is a sequence of numbered indexes, which are only ever created. The highest is the
 //! *head*. "Rule N" refers to `docs/index-protocol.md`. Types keep the steps in order:
@@ -34,7 +34,6 @@ mod ownership;
 mod restore;
 mod revocations;
 mod scrub;
-mod store;
 mod stored;
 mod sweep;
 #[cfg(feature = "testing")]
@@ -70,11 +69,6 @@ pub use revocations::{
     StoredRevocation, list_revocations, read_revocation, remove_revocation, write_revocation,
 };
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub, scrub_backup};
-pub use store::{
-    Body, Bucket, Checksums, Condition, Download, Failure, Listed, ObjectInfo, OpenError, Payload,
-    Priority, ProbeError, ReadError, S3Bucket, Store, StoreOptions, StoredPart, Trial,
-    UnfinishedUpload, Version, WallClock,
-};
 pub use stored::{read_head, read_index, read_index_at, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept};
 pub use upgrade::{UpgradeReport, Upgraded, upgrade};

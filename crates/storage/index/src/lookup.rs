@@ -1,11 +1,11 @@
 //! Reads a name's head and tests it for a rollback (rules 10 and 14). It writes nothing.
 
+use tidewell_store::{Operation, ReadError, Store, Tries};
 use tidewell_types::{Generation, IndexState, Receipt, TenantName};
 
 use crate::errors::{BEHIND_ITS_OBJECTS, Corruption, MARKED_DAMAGED};
 use crate::index::Header;
 use crate::keys;
-use crate::store::{Operation, ReadError, Store, Tries};
 use crate::stored::{Head, Indexes};
 
 /// What the bucket says of a name.

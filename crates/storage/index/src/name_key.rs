@@ -5,14 +5,14 @@
 
 use std::collections::BTreeSet;
 
+use tidewell_store::{
+    Condition, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request, Store, Tries,
+};
 use tidewell_types::{Malformed, TenantName};
 
 use crate::errors::{Corruption, NEEDS_UPGRADE};
 use crate::index::fields::{begin, seal, unseal};
 use crate::keys;
-use crate::store::{
-    Condition, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request, Store, Tries,
-};
 use crate::stored::Indexes;
 
 pub(crate) const NAME_KEY_VERSION: u8 = 3;

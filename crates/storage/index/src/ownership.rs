@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use tidewell_store::{ReadError, Store, Tries, Version};
 use tidewell_types::{Generation, Receipt};
 
 use crate::errors::{Corruption, ROLLED_BACK};
 use crate::keys;
 use crate::ledger::Ledger;
-use crate::store::{ReadError, Store, Tries, Version};
 use crate::stored::{Head, Indexes};
 
 /// Whether an attachment still owns its name.

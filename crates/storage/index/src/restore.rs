@@ -10,6 +10,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt};
 use tidewell_layer::{Layer, ObjectName, Stratum, Tile};
+use tidewell_store::{Found, Store, Tries};
 use tidewell_types::{Digest, Error, IndexState, Lsn, Malformed, Mark, TenantName};
 
 use crate::attach::Attached;
@@ -19,7 +20,6 @@ use crate::errors::{Corruption, IndexError, MISSING};
 use crate::index::{Header, Index, LayerMap, Rejection, RetiredFor, lay_out};
 use crate::keys;
 use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer};
-use crate::store::{Found, Store, Tries};
 use crate::stored::Indexes;
 
 /// The number of a name's newest index whose root is neither unreadable nor marked as damaged.

@@ -2,13 +2,13 @@
 //! because its caller is racing a lease.
 
 use bytes::Bytes;
+use tidewell_store::{
+    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+};
 use tidewell_types::{Generation, Malformed, Revocation, RevocationId, put_varint};
 
 use crate::index::fields::{Envelope, begin, list, put_tenant, seal, tenant, unseal};
 use crate::keys;
-use crate::store::{
-    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
-};
 
 const VERSION: u8 = 4;
 const KIND: u8 = 3;

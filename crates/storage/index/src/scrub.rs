@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use futures::StreamExt;
 use serde::Serialize;
 use tidewell_layer::{Layer, Stratum};
+use tidewell_store::{Priority, ReadError, Store, Tries, UnfinishedUpload};
 use tidewell_types::{Generation, IndexState, TenantName};
 
 use crate::backup::BackupError;
@@ -18,7 +19,6 @@ use crate::errors::{IndexError, MARKED_DAMAGED};
 use crate::index::{Header, Index, RetiredFor};
 use crate::keys;
 use crate::name_key::list_names_by_any_key;
-use crate::store::{Priority, ReadError, Store, Tries, UnfinishedUpload};
 use crate::stored::{Indexes, read_head};
 
 const TENANTS_IN_FLIGHT: usize = 32;

@@ -3,18 +3,18 @@
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tidewell_resources::Charge;
+use tidewell_store::{
+    Condition, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request,
+    Store, Tries, Version,
+};
 use tidewell_types::{IndexState, Malformed, TenantName};
 use tokio::time::Instant;
 
-use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
+use crate::errors::{Corruption, IndexError, MARKED_DAMAGED, Required};
 use crate::index::{
     Chunk, ChunkRef, Header, Index, IndexBudget, LayerMap, NoRoom, Root, decode_chunk, decode_root,
 };
 use crate::keys;
-use crate::store::{
-    Condition, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request,
-    Store, Tries, Version,
-};
 
 /// Nearly every root fits in this much of the end of its object.
 const TAIL_BYTES: u64 = 64 << 10;

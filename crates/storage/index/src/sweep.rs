@@ -16,16 +16,16 @@ use foldhash::quality::FixedState;
 use futures::TryStreamExt;
 use serde::Serialize;
 use tidewell_layer::Stratum;
+use tidewell_store::{Failure, Found, Listed, ReadError, Store, Tries, UnfinishedUpload};
 use tidewell_types::{Generation, IndexState};
 use tokio::task::coop::consume_budget;
 
 use crate::dropped::is_among_newest_two;
-use crate::errors::{Corruption, IndexError, MISSING};
+use crate::errors::{Corruption, IndexError, MISSING, Required};
 use crate::index::{Header, Index};
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::ownership::Ownership;
-use crate::store::{Failure, Found, Listed, ReadError, Store, Tries, UnfinishedUpload};
 use crate::stored::Indexes;
 
 /// Sweeps one attachment's name. It never holds up a commit.

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_store::{Condition, Failure, Operation, Payload, ReadError, Request, Store, Tries};
 use tidewell_types::{Generation, IndexState, Malformed, Nonce, TenantName};
 use tokio::time::sleep;
 
@@ -33,7 +34,6 @@ use crate::index::{Header, Root};
 use crate::keys;
 use crate::label::{Label, LabelError, ensure_label, read_label, read_old_cluster_name};
 use crate::name_key::list_names;
-use crate::store::{Condition, Failure, Operation, Payload, ReadError, Request, Store, Tries};
 use crate::stored::Indexes;
 
 /// The old versions' serving lease of 2 s, with a margin for clocks that run at different rates.

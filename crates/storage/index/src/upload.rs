@@ -11,13 +11,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_layer::{Layer, ObjectName};
+use tidewell_store::{
+    Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries, UnfinishedUpload,
+};
 use tidewell_types::TenantName;
 use tokio::task::JoinSet;
 
 use crate::ledger::NewObject;
-use crate::store::{
-    Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries, UnfinishedUpload,
-};
 
 /// The size of the largest layer that an index object carries itself.
 pub const MOST_INLINE_BYTES: u64 = 1 << 20;
@@ -91,30 +91,28 @@ pub struct Upload {
     parts: Vec<Option<StoredPart>>,
 }
 
-impl Store {
-    /// Prepares to upload a layer under a fresh name.
-    pub fn upload(&self, object: NewObject) -> Upload {
-        Upload {
-            store: self.clone(),
-            object,
-            pushed_bytes: 0,
-            taken_checksum: 0,
-            unsent: Vec::new(),
-            unsent_bytes: 0,
-            multipart: None,
-            most_in_flight: self.options().parts_in_flight,
-            in_flight: JoinSet::new(),
-            parts: Vec::new(),
-        }
-    }
-}
-
 fn request<'a>(tenant: &'a TenantName, key: &'a str, bytes: u64) -> Request<'a> {
     let (operation, tries) = (Operation::Put, Tries::ForEver);
     Request { operation, lane: Lane::Upload, tenant: Some(tenant), key, bytes, tries }
 }
 
 impl Upload {
+    /// Prepares to upload a layer under a fresh name.
+    pub fn new(store: &Store, object: NewObject) -> Upload {
+        Upload {
+            store: store.clone(),
+            object,
+            pushed_bytes: 0,
+            taken_checksum: 0,
+            unsent: Vec::new(),
+            unsent_bytes: 0,
+            multipart: None,
+            most_in_flight: store.options().parts_in_flight,
+            in_flight: JoinSet::new(),
+            parts: Vec::new(),
+        }
+    }
+
     /// Gives up an upload to which nothing has been pushed, in favour of [`Uploaded::inline`].
     pub fn into_inline(
         self,

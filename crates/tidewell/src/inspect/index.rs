@@ -5,8 +5,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
-use tidewell_index::{NamedObject, RetiredFor, RootSummary, Store, StoreOptions, keys, read_head};
+use tidewell_index::{NamedObject, RetiredFor, RootSummary, keys, read_head};
 use tidewell_layer::{Stratum, StratumKind};
+use tidewell_store::{Store, StoreOptions};
 use tidewell_types::{Lsn, PageNo, TenantName};
 
 use crate::output::{Format, fields, page_range, size, table};

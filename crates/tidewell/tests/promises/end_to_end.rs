@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tidewell_client::WriterOptions;
 use tidewell_emulator::aws_variables;
-use tidewell_index::{Bucket, Payload, ProbeError, S3Bucket, StoreOptions};
 use tidewell_local::{Node, Store};
+use tidewell_store::{Bucket, Payload, ProbeError, S3Bucket, StoreOptions};
 use tidewell_types::{ErrorCode, Lsn, Mark, PageNo};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -111,7 +111,7 @@ async fn moto_is_refused_unless_its_risk_is_accepted() {
     http.put(format!("{url}/pages")).send().await.unwrap().error_for_status().unwrap();
     let variables = aws_variables(&url, "any").into_iter().map(|(name, it)| (name.into(), it));
     let bucket = Arc::new(S3Bucket::open("s3://pages", variables, 1).unwrap());
-    let probed = tidewell_index::Store::new(bucket, StoreOptions::new(1)).probe().await;
+    let probed = tidewell_store::Store::new(bucket, StoreOptions::new(1)).probe().await;
     assert_eq!(probed, Err(ProbeError::KeepsGarbled("a PUT")));
 }
 

@@ -7,9 +7,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_index::{
+use tidewell_index::keys;
+use tidewell_store::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, StoredPart, UnfinishedUpload,
-    Version, keys,
+    Version,
 };
 use tokio::time::Instant;
 

@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewell_index::{
-    Condition, Failure, Listed, NamedObject, RootSummary, StoredPart, UnfinishedUpload, Version,
-    keys, summarize_chunk, summarize_root,
-};
+use tidewell_index::{NamedObject, RootSummary, keys, summarize_chunk, summarize_root};
+use tidewell_store::{Condition, Failure, Listed, StoredPart, UnfinishedUpload, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::sequence::{IndexSequence, parse_index_key};

@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
+use tidewell_index::init_label;
 use tidewell_index::testing::TestBucket;
-use tidewell_index::{Bucket, init_label};
+use tidewell_store::Bucket;
 use tidewell_types::ClusterId;
 use tokio::runtime::Builder;
 

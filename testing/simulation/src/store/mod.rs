@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
-use tidewell_index::Failure;
+use tidewell_store::Failure;
 
 pub use self::client::bucket_of;
 pub use self::contents::Backup;

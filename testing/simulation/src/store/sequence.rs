@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_index::{Ancestor, RootSummary, Version};
+use tidewell_index::{Ancestor, RootSummary};
+use tidewell_store::Version;
 use tidewell_types::{Generation, IndexState};
 
 use crate::tally::{count, demand};

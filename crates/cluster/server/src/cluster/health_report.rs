@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewell_engine::{Host, Tenant, Traffic};
-use tidewell_index::{Store, Trial};
 use tidewell_protocol::control::{HEALTH_PERIOD, HealthReport, Load, StoreReach};
+use tidewell_store::{Store, Trial};
 use tidewell_types::{ServerId, TenantName};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};

@@ -9,8 +9,8 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tidewell_index::Priority;
 use tidewell_layer::{Block, Layer};
+use tidewell_store::Priority;
 
 use super::{LayerCache, Sourced, check_blocks_at};
 use crate::error::Error;

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_index::Priority;
 use tidewell_layer::{Layer, TimeWindow};
+use tidewell_store::Priority;
 
 use super::LayerCache;
 use crate::error::Error;

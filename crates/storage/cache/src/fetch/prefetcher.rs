@@ -16,8 +16,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tidewell_index::{Priority, Store};
 use tidewell_layer::Layer;
+use tidewell_store::{Priority, Store};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 

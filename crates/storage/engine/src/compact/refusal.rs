@@ -9,8 +9,8 @@
 
 use std::time::Duration;
 
-use tidewell_index::Priority;
 use tidewell_layer::Stratum;
+use tidewell_store::Priority;
 use tidewell_types::PageNo;
 use tokio::time::timeout;
 

@@ -40,6 +40,6 @@ fn needs_commit(attachment: &Attachment) -> bool {
     let index = &attachment.reader.view.load().index;
     let may_expire =
         index.horizon() < index.settings().retention.highest_horizon(index.durable().lsn);
-    attachment.context.store.retention_horizon(index) > index.horizon()
+    index.retention_horizon_now(&attachment.context.store) > index.horizon()
         || may_expire && index.measured_time_due().is_some_and(|due| due <= Instant::now())
 }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_index::{
-    Attached, BackupError, ChangeError, Committer, Header, Store, TenantChange, check_restorable,
+    Attached, BackupError, ChangeError, Committer, Header, TenantChange, check_restorable,
     find_in_backup, find_newest_undamaged, read_index_at,
 };
 use tidewell_protocol::control::{Change, CheckRestore, Commit, Outcome, RestoreSource};
+use tidewell_store::Store;
 use tidewell_types::{Error, TenantName};
 
 use super::Host;

@@ -13,9 +13,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use loom::thread::{Builder, JoinHandle};
+use tidewell_index::Index;
 use tidewell_index::testing::{TestBucket, create_tenant};
-use tidewell_index::{Index, Store};
 use tidewell_resources::{ChunkPool, Meter};
+use tidewell_store::Store;
 use tidewell_types::{Change, Generation, Lsn, PAGE_BYTES, Page, PageNo, TenantSettings};
 
 use crate::memtable::{CarryOver, Memtable, ParsedBatch};

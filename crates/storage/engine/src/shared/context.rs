@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
-use tidewell_index::{Deleter, Store};
+use tidewell_index::Deleter;
 use tidewell_resources::{Meter, PROCESS_MEMORY};
+use tidewell_store::Store;
 use tidewell_types::Redo;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};

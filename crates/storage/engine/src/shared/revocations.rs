@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_index::{Store, StoredRevocation, list_revocations, read_revocation};
+use tidewell_index::{StoredRevocation, list_revocations, read_revocation};
+use tidewell_store::Store;
 use tidewell_types::{Error, Generation, Revocation, RevocationId, TenantName};
 use tokio::time::Instant;
 

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use tidewell_cache as cache;
-use tidewell_index::{Priority, ReadError};
 use tidewell_layer::Layer;
+use tidewell_store::{Priority, ReadError};
 use tidewell_types::Error;
 
 use crate::state::attachment::Attachment;

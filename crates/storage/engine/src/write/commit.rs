@@ -117,7 +117,7 @@ impl Attachment {
                 retention.highest_horizon(edit.marks.last().unwrap_or(&index.durable()).lsn)
             }
             _ if edit.settings.is_some() => index.horizon(),
-            _ => self.context.store.retention_horizon(index),
+            _ => index.retention_horizon_now(&self.context.store),
         }
     }
 }

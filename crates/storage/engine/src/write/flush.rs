@@ -317,7 +317,9 @@ async fn upload(
                 attachment.context.limit_write_behind();
                 return Ok(uploaded);
             }
-            Err(UploadError::PartsLost(object)) => upload = attachment.context.store.upload(object),
+            Err(UploadError::PartsLost(object)) => {
+                upload = Upload::new(&attachment.context.store, object)
+            }
             Err(error) => return Err(attachment.abandon(&error)),
         }
     }

@@ -158,7 +158,7 @@ impl<'a> RunWriter<'a> {
                 first_page: page,
                 writer,
                 staging: (self.destination != Destination::Store).then(stage),
-                upload: context.store.upload(object).sending_at_most(sent_bytes),
+                upload: Upload::new(&context.store, object).sending_at_most(sent_bytes),
             })
         });
     }

@@ -11,9 +11,8 @@ use tempfile::TempDir;
 use tidewell_cache::{self as cache, FileSystem, LayerCache};
 use tidewell_engine::{Config, Host, Tenant};
 use tidewell_index::testing::{Faults, Hold, Kind, Logged, TestBucket};
-use tidewell_index::{
-    AttachError, AttachOptions, Store, StoreOptions, TenantChange, attach, keys, summarize_root,
-};
+use tidewell_index::{AttachError, AttachOptions, TenantChange, attach, keys, summarize_root};
+use tidewell_store::{Store, StoreOptions};
 use tidewell_types::{Generation, InvalidRecord, Page, Redo, SyntheticRedo, TenantName};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{sleep, timeout};

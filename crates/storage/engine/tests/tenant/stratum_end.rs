@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use tidewell_index::Edit;
 use tidewell_index::testing::take_over;
+use tidewell_index::{Edit, Upload};
 use tidewell_layer::{LayerWriter, Stratum, Tile, Version};
 use tidewell_types::{Change, Entry, Generation, Lsn, PAGE_BYTES, PageNo, Record};
 
@@ -48,7 +48,7 @@ async fn tenant_that_ends_inside_a_layer(server: &Server) -> Checked {
     }
     let finished = writer.finish();
     let layer = Arc::new(finished.layer);
-    let mut upload = server.store.upload(object);
+    let mut upload = Upload::new(&server.store, object);
     upload.push(finished.rest).await;
     let uploaded = vec![upload.finish(layer.clone()).await.unwrap()];
     let tiles = vec![Tile { first_page: PageNo(0), layer }];

@@ -4,6 +4,7 @@
 //! The label is written last, so no server starts early, and an interrupted run can be repeated.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_store::{Store, Tries};
 use tidewell_types::{Generation, Incarnation, IndexState, Nonce};
 
 use super::BackupError;
@@ -12,7 +13,6 @@ use crate::errors::IndexError;
 use crate::index::{Header, Root, first_number_after_loss};
 use crate::label::{self, Label, LabelError, adopt_label, read_label};
 use crate::name_key::list_names_by_any_key;
-use crate::store::{Store, Tries};
 use crate::stored::Indexes;
 
 const NAMES_IN_FLIGHT: usize = 128;

@@ -1,10 +1,10 @@
 //! Why a backup cannot be written or read.
 
+use tidewell_store::{Failure, ProbeError, ReadError};
 use tidewell_types::{ClusterId, Error, TenantName};
 
 use crate::errors::{Corruption, IndexError};
 use crate::label::LabelError;
-use crate::store::{Failure, ProbeError, ReadError};
 
 /// Why a backup cannot be written or read.
 #[derive(Debug, thiserror::Error)]

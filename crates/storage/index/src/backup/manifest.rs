@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use tidewell_store::{Failure, Operation, ReadError, Store, Tries};
 use tidewell_types::{Lsn, Malformed, Receipt, TenantName};
 
 use super::BackupError;
-use crate::errors::{Corruption, IndexError};
+use crate::errors::{Corruption, IndexError, Required};
 use crate::index::Root;
 use crate::keys;
 use crate::label::{self, Fields, LabelError, read_label};
-use crate::store::{Failure, Operation, ReadError, Store, Tries};
 use crate::stored::Indexes;
 
 /// What the key of every manifest starts with.

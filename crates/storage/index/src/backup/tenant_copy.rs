@@ -11,16 +11,16 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer::{Layer, Stratum, checksum};
+use tidewell_store::{Lane, Listed, MOST_INDEX_BYTES, Operation, ReadError, Tries};
 use tidewell_types::{Error, IndexState, Malformed, TenantName};
 use tokio::sync::Semaphore;
 
 use super::manifest::Entry;
 use super::{Backup, BackupError};
-use crate::errors::{Corruption, IndexError, ROLLED_BACK, WRONG_CHECKSUM};
+use crate::errors::{Corruption, IndexError, ROLLED_BACK, Required, WRONG_CHECKSUM};
 use crate::index::{ChunkRef, Header, Index, Root, decode_chunk, decode_root};
 use crate::keys;
 use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer};
-use crate::store::{Lane, Listed, MOST_INDEX_BYTES, Operation, ReadError, Tries};
 use crate::stored::{Indexes, USUAL_INDEX_BYTES};
 
 const ATTEMPTS_WITHOUT_A_PIN: u32 = 3;

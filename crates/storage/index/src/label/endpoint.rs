@@ -6,9 +6,9 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_store::{Failure, Operation, ReadError, Store};
 
 use super::{Label, LabelError, Membership, create, read_label, request, revise};
-use crate::store::{Failure, Operation, ReadError, Store};
 
 const RACES: usize = 100;
 /// With few in flight, the two writes of a race leave at nearly the same moment.

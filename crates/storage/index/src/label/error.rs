@@ -1,8 +1,7 @@
 //! Why a bucket is refused. Each message says what the operator should run.
 
+use tidewell_store::{Failure, ReadError};
 use tidewell_types::{ClusterId, Malformed};
-
-use crate::store::{Failure, ReadError};
 
 /// Why a label could not be read or written, or does not admit this process.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

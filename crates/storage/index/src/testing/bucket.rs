@@ -9,6 +9,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
+use tidewell_store::{
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Store, StoreOptions, StoredPart,
+    UnfinishedUpload, Version, WallClock,
+};
 use tidewell_types::TenantName;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep};
@@ -17,10 +21,6 @@ use super::contents::{Contents, verify};
 use super::faults::{Catch, Faults, Hold, Kind, Logged, Rest, Trap};
 use crate::index::{RootSummary, summarize_root};
 use crate::keys;
-use crate::store::{
-    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Store, StoreOptions, StoredPart,
-    UnfinishedUpload, Version, WallClock,
-};
 
 /// The store's clock when a bucket is made.
 const START_SECONDS: u64 = 1_800_000_000;

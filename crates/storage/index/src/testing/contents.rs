@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use tidewell_store::{Condition, Failure, Listed, StoredPart, UnfinishedUpload, Version};
 
 use crate::index::{NamedObject, Retired, summarize_chunk, summarize_root};
 use crate::keys;
-use crate::store::{Condition, Failure, Listed, StoredPart, UnfinishedUpload, Version};
 
 /// Small, so that tests reach a second page.
 const PAGE: usize = 100;

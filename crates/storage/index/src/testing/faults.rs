@@ -72,7 +72,7 @@ impl Faults {
     }
 }
 
-/// The calls of [`Bucket`](crate::Bucket).
+/// The calls of [`Bucket`](tidewell_store::Bucket).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// `get`.

@@ -2,7 +2,7 @@
 //!
 //! ```
 //! # use tidewell_index::testing::{Kind, TestBucket};
-//! # use tidewell_index::{Store, StoreOptions};
+//! # use tidewell_store::{Store, StoreOptions};
 //! let bucket = TestBucket::new(1);
 //! let process = bucket.client(); // the same objects, with its own faults, holds and log
 //! let store = Store::new(process.clone(), StoreOptions::new(1));
@@ -19,11 +19,11 @@ mod faults;
 use std::sync::Arc;
 
 use tidewell_layer::Layer;
+use tidewell_store::Store;
 use tidewell_types::{Generation, TenantName, TenantSettings};
 
 use crate::{
-    AttachError, AttachOptions, ChangeError, Committer, NewObject, Store, TenantChange, Uploaded,
-    attach,
+    AttachError, AttachOptions, ChangeError, Committer, NewObject, TenantChange, Uploaded, attach,
 };
 
 pub use bucket::TestBucket;

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewell_store::{Condition, Found, MOST_INDEX_BYTES, Operation};
 use tidewell_types::{Malformed, TenantName};
 
 use super::old_root::OldRoot;
@@ -14,7 +15,6 @@ use crate::index::fields::{Envelope, begin, seal, unseal};
 use crate::keys;
 use crate::label::LabelError;
 use crate::name_key::{FROZEN_ROOT, NAME_KEY_VERSION, PLAIN};
-use crate::store::{Condition, Found, MOST_INDEX_BYTES, Operation};
 use crate::stored::Indexes;
 
 /// Leaves room for the name key's own fields. No old version wrote a root of nearly this size.

@@ -4,12 +4,12 @@
 //! from which the root does not descend therefore proves that an older root has been put back.
 
 use bytes::Bytes;
+use tidewell_store::{Condition, Operation, ReadError};
 use tidewell_types::{Generation, IndexState, TenantName};
 
 use super::old_root::OldRoot;
 use super::put;
 use crate::label::LabelError;
-use crate::store::{Condition, Operation, ReadError};
 use crate::stored::Indexes;
 
 pub(super) const FLOORS: &str = "floors/";

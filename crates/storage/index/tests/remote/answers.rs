@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use tidewell_emulator::{Faults, aws_variables};
 use tidewell_index::testing::{self, TestBucket};
-use tidewell_index::{
-    Bucket, Checksums, Condition, Failure, IndexError, Payload, ProbeError, S3Bucket, ScrubOptions,
-    ScrubReport, Store, StoreOptions, Trial, list_names, read_index, scrub,
+use tidewell_index::{IndexError, ScrubOptions, ScrubReport, list_names, read_index, scrub};
+use tidewell_store::{
+    Bucket, Checksums, Condition, Failure, Payload, ProbeError, S3Bucket, Store, StoreOptions,
+    Trial,
 };
 use tidewell_types::ServerId;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};

@@ -8,9 +8,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tidewell_index::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_index::{
-    Backup, BackupError, BackupProgress, BackupReport, Edit, Index, LabelError, Pinner, Priority,
+    Backup, BackupError, BackupProgress, BackupReport, Edit, Index, LabelError, Pinner,
     ScrubOptions, adopt, find_in_backup, init_label, keys, read_index, read_index_at, scrub_backup,
 };
+use tidewell_store::Priority;
 use tidewell_types::{Error, IndexState, TenantName};
 use tokio::sync::Mutex;
 

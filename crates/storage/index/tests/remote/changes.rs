@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use tidewell_index::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_index::{
-    ChangeError, DEFAULT_GRACE, Edit, IndexBudget, MOST_RETIRED, Priority, TenantChange,
-    read_index, read_index_at,
+    ChangeError, DEFAULT_GRACE, Edit, IndexBudget, MOST_RETIRED, TenantChange, read_index,
+    read_index_at,
 };
 use tidewell_resources::Meter;
+use tidewell_store::Priority;
 use tidewell_types::{ErrorCode, Generation, Incarnation, IndexState, TenantSettings};
 use tokio::time::sleep;
 

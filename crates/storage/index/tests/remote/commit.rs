@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use tidewell_index::testing::{Faults, Kind, Logged, TestBucket, pretend_uploaded};
 use tidewell_index::{
-    CommitError, Edit, MOST_INLINE_BYTES, Ownership, Priority, Rejection, Uploaded, read_index,
+    CommitError, Edit, MOST_INLINE_BYTES, Ownership, Rejection, Uploaded, read_index,
 };
 use tidewell_layer::Layer;
+use tidewell_store::Priority;
 use tidewell_types::{Generation, Lsn, Retention, TenantSettings};
 
 use crate::owner::{

@@ -4,7 +4,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidewell_index::testing::{Faults, Kind, Logged, TestBucket};
-use tidewell_index::{Edit, Ownership, Store, StoreOptions, keys, list_names, lookup};
+use tidewell_index::{Edit, Ownership, keys, list_names, lookup};
+use tidewell_store::{Store, StoreOptions};
 use tidewell_types::Generation;
 use tokio::time::sleep;
 

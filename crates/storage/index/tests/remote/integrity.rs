@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_index::testing::{Faults, Kind, TestBucket, pretend_uploaded};
 use tidewell_index::{
-    Checksums, CommitError, Edit, IndexError, Priority, ReadError, Rejection, Store, StoreOptions,
-    UploadError, Zone, read_heat, read_index, write_heat,
+    CommitError, Edit, IndexError, Rejection, Upload, UploadError, Zone, read_heat, read_index,
+    write_heat,
 };
 use tidewell_layer::{Layer, Namespace, ObjectName};
+use tidewell_store::{Checksums, Priority, ReadError, Store, StoreOptions};
 use tidewell_types::{Generation, Malformed, PageNo};
 
 use crate::owner::{Owner, delete, describe, mark, stratum, tenant};
@@ -63,7 +64,7 @@ async fn bytes_that_changed_after_the_layer_was_written_are_not_uploaded() {
         let object = owner.committer.names().next();
         let (layer, mut changed) = (describe(&object, &body), body.to_vec());
         changed[7] ^= 1;
-        let mut upload = owner.store.upload(object);
+        let mut upload = Upload::new(&owner.store, object);
         upload.push(changed.into()).await;
         assert!(matches!(upload.finish(layer.clone()).await, Err(UploadError::WrongLayer(_))));
         assert_eq!(bucket.object(&layer.object.to_string()), None);

@@ -3,8 +3,9 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use tidewell_index::AttachError;
 use tidewell_index::testing::{Faults, Kind, TestBucket};
-use tidewell_index::{AttachError, Bucket};
+use tidewell_store::Bucket;
 use tidewell_types::Generation;
 use tokio::time::timeout;
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewell_index::testing::TestBucket;
-use tidewell_index::{AttachError, Edit, Ownership, ScrubOptions, scrub};
+use tidewell_index::{AttachError, Edit, Ownership, ScrubOptions, Upload, scrub};
 use tidewell_layer::checksum;
 
 use crate::owner::{Owner, alter_head, attach_with, describe, force, head, mark, stratum};
@@ -38,7 +38,7 @@ async fn a_layer_of_a_later_version_is_not_damage() {
     let footer = [&object.id().0[..], &32u32.to_le_bytes(), &9u32.to_le_bytes(), b"TIDELAYR"];
     let body = Bytes::from(footer.concat());
     let layer = describe(&object, &body);
-    let mut upload = owner.store.upload(object);
+    let mut upload = Upload::new(&owner.store, object);
     upload.push(body).await;
     let uploaded = vec![upload.finish(layer.clone()).await.unwrap()];
     let (add, marks) = (vec![stratum(0, 10, [layer])], vec![mark(10)]);

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tidewell_index::testing::{Faults, TestBucket};
-use tidewell_index::{CommitError, Edit, Priority, Store, StoreOptions, read_index};
+use tidewell_index::{CommitError, Edit, read_index};
+use tidewell_store::{Priority, Store, StoreOptions};
 use tidewell_types::Lsn;
 
 use crate::owner::{Owner, assert_tidy, delete, start_deleter, tenant};

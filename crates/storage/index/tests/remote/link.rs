@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_index::testing::{Faults, Kind, TestBucket, create_tenant};
-use tidewell_index::{Edit, Priority, Store, StoreOptions};
+use tidewell_index::{Edit, Upload};
+use tidewell_store::{Priority, Store, StoreOptions};
 use tidewell_types::{Generation, TenantSettings};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -168,7 +169,7 @@ async fn a_merge_of_open_downloads_into_an_upload_finishes_with_every_limit_at_o
         let (object, mut merged) = (owner.committer.names().next(), Vec::new());
         let expected: Vec<_> = body.chunks(100).flat_map(|piece| piece.repeat(3)).collect();
         let layer = describe(&object, &expected);
-        let mut upload = owner.store.upload(object);
+        let mut upload = Upload::new(&owner.store, object);
         for turn in 0..30 {
             let piece = inputs[turn % 3].next(100).await.unwrap();
             assert_eq!(piece, body[turn / 3 * 100..][..100]);

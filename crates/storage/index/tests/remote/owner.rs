@@ -7,10 +7,11 @@ use bytes::Bytes;
 use tidewell_index::testing::{Hold, Kind, TestBucket};
 use tidewell_index::{
     AttachError, AttachOptions, Attached, ChangeError, CommitError, Committer, Corruption,
-    DEFAULT_GRACE, Deleter, Dropped, Edit, Force, Header, Index, NewObject, Store, TenantChange,
-    Uploaded, Version, attach, lookup,
+    DEFAULT_GRACE, Deleter, Dropped, Edit, Force, Header, Index, NewObject, TenantChange, Upload,
+    Uploaded, attach, lookup,
 };
 use tidewell_layer::{Layer, PageMask, Stratum, Tile};
+use tidewell_store::{Store, Version};
 use tidewell_types::{
     Digest, Generation, IndexState, Lsn, Mark, PageNo, Receipt, TenantName, TenantSettings,
 };
@@ -79,7 +80,7 @@ impl Owner {
         let object = self.committer.names().next();
         let body = Bytes::from(object.name().to_string());
         let layer = describe(&object, &body);
-        let mut upload = self.store.upload(object);
+        let mut upload = Upload::new(&self.store, object);
         upload.push(body).await;
         edit.uploaded.push(upload.finish(layer.clone()).await.unwrap());
         layer

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
+use tidewell_index::Edit;
 use tidewell_index::testing::TestBucket;
-use tidewell_index::{Edit, Store, StoreOptions};
+use tidewell_store::{Store, StoreOptions};
 use tidewell_types::{Retention, TenantSettings};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -101,7 +102,7 @@ impl Clocked {
     }
 
     fn horizon(&self) -> u64 {
-        self.owner.store.retention_horizon(self.owner.committer.index()).0
+        self.owner.committer.index().retention_horizon_now(&self.owner.store).0
     }
 }
 

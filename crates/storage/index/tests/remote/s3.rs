@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tidewell_emulator::{Config, Control, Emulator, Faults, aws_variables};
-use tidewell_index::{
+use tidewell_index::{Upload, read_index};
+use tidewell_store::{
     Bucket, Checksums, Condition, Failure, Payload, Priority, ProbeError, ReadError, S3Bucket,
-    Store, StoreOptions, StoredPart, read_index,
+    Store, StoreOptions, StoredPart,
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -72,7 +73,7 @@ async fn a_large_layer_goes_up_in_parts_and_an_abandoned_one_is_swept() {
         assert!(matches!(read, Err(ReadError::Missing { .. })), "{read:?}");
     }
 
-    owner.store.upload(owner.committer.names().next()).push(body).await;
+    Upload::new(&owner.store, owner.committer.names().next()).push(body).await;
     drop(uploaded);
     assert!(owner.committer.sweeper().sweep().await.unwrap().uploads >= 1);
     assert_eq!(s3.control.stats().await.unwrap().open_uploads, 0);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use tidewell_index::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_index::{
-    DEFAULT_GRACE, Edit, Finding, ScrubOptions, ScrubReport, TenantChange, scrub,
+    DEFAULT_GRACE, Edit, Finding, ScrubOptions, ScrubReport, TenantChange, Upload, scrub,
 };
 use tidewell_layer::{LayerWriter, Version};
 use tidewell_types::{Lsn, PageNo, Record};
@@ -23,7 +23,7 @@ async fn real_tenant(bucket: &Arc<TestBucket>) -> Owner {
             Version { page: PageNo(1), lsn: Lsn(end), record: Record::Plain(b"a record") },
             false,
         );
-        let (finished, mut upload) = (writer.finish(), owner.store.upload(object));
+        let (finished, mut upload) = (writer.finish(), Upload::new(&owner.store, object));
         let layer = Arc::new(finished.layer);
         upload.push(finished.rest).await;
         edit.uploaded.push(upload.finish(layer.clone()).await.unwrap());

@@ -4,7 +4,8 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use tidewell_index::testing::{Kind, Logged, TestBucket};
-use tidewell_index::{Store, StoreOptions, SweepError, Swept};
+use tidewell_index::{SweepError, Swept, Upload};
+use tidewell_store::{Store, StoreOptions};
 use tidewell_types::Generation;
 
 use crate::owner::{
@@ -115,7 +116,7 @@ async fn unfinished_uploads_are_aborted_unless_they_are_still_running() {
     let owners = [Owner::attach(store.clone(), 1).await, Owner::attach(store.clone(), 2).await];
     for owner in [&owners[0], &owners[1], &owners[1]] {
         let object = owner.committer.names().next();
-        let (layer, mut upload) = (describe(&object, &body), store.upload(object));
+        let (layer, mut upload) = (describe(&object, &body), Upload::new(&store, object));
         upload.push(body.clone()).await;
         uploads.push((upload, layer));
     }

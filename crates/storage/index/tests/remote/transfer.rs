@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_index::testing::{Faults, Kind, TestBucket};
-use tidewell_index::{
-    NewObject, Priority, ProbeError, ReadError, Store, StoreOptions, UploadError, Uploaded, keys,
-};
+use tidewell_index::{NewObject, Upload, UploadError, Uploaded, keys};
 use tidewell_layer::{Layer, LayerId};
+use tidewell_store::{Priority, ProbeError, ReadError, Store, StoreOptions};
 
 use crate::owner::{Owner, describe, kinds};
 
@@ -38,7 +37,7 @@ pub async fn upload(
     object: NewObject,
     body: &Bytes,
 ) -> Result<Uploaded, UploadError> {
-    let (layer, mut upload) = (describe(&object, body), store.upload(object));
+    let (layer, mut upload) = (describe(&object, body), Upload::new(store, object));
     for piece in body.chunks(body.len() / 7 + 1) {
         upload.push(body.slice_ref(piece)).await;
     }
@@ -178,6 +177,6 @@ async fn an_upload_holds_few_parts_and_is_not_proven_if_the_store_loses_them() {
     upload(&owner.store, object, &body).await.unwrap();
 
     let object = owner.committer.names().next();
-    let (layer, nothing_pushed) = (describe(&object, &body), owner.store.upload(object));
+    let (layer, nothing_pushed) = (describe(&object, &body), Upload::new(&owner.store, object));
     assert!(matches!(nothing_pushed.finish(layer).await, Err(UploadError::WrongLayer(_))));
 }

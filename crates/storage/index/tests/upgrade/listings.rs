@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tidewell_index::testing::TestBucket;
-use tidewell_index::{
+use tidewell_store::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, ProbeError, Store, StoredPart,
     UnfinishedUpload, Version,
 };

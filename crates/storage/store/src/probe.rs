@@ -25,11 +25,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewell_types::ServerId;
 
-use super::bucket::{Condition, Failure, Listed, UnfinishedUpload, Version};
-use super::client::{Request, Store, Tries};
-use super::link::Lane;
-use super::metrics::Operation;
-use super::payload::Payload;
+use crate::bucket::{Condition, Failure, Listed, UnfinishedUpload, Version};
+use crate::client::{Request, Store, Tries};
+use crate::link::Lane;
+use crate::metrics::Operation;
+use crate::payload::Payload;
 
 const KEY: &str = "probe";
 /// A completion changes an object's version, so multipart uploads are tried on another key.
@@ -46,7 +46,7 @@ const UPLOAD_TRIALS: u32 = 64;
 /// An upload that is unfinished for this long is probably not that of a server which is starting.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 const BODY: Bytes = Bytes::from_static(b"Tidewell writes this to test conditional writes.\n");
-pub(super) const WRONG_VERSION: &str = "\"0123456789abcdef0123456789abcdef\"";
+pub(crate) const WRONG_VERSION: &str = "\"0123456789abcdef0123456789abcdef\"";
 
 /// The store cannot be trusted with an index.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -17,11 +17,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::bucket::Failure;
-use super::client::{Request, Setbacks, Store, Tries};
-use super::link::{Lane, Slot};
-use super::metrics::Operation;
-use super::read::{Priority, ReadError};
+use crate::bucket::Failure;
+use crate::client::{Request, Setbacks, Store, Tries};
+use crate::link::{Lane, Slot};
+use crate::metrics::Operation;
+use crate::read::{Priority, ReadError};
 
 /// How long an unused connection is kept from others that wait for it.
 const IDLE: Duration = Duration::from_millis(100);

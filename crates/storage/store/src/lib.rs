@@ -33,15 +33,15 @@ mod variables;
 pub use bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
-pub use client::Store;
-pub(crate) use client::{Request, Tries};
-pub(crate) use damage::{Found, MOST_INDEX_BYTES};
-pub(crate) use deletion::DELETE_BATCH_KEYS;
+pub use client::{Request, Store, Tries};
+pub use damage::{Found, MOST_INDEX_BYTES};
+pub use deletion::DELETE_BATCH_KEYS;
 pub use download::Download;
-pub(crate) use link::Lane;
-pub(crate) use metrics::Operation;
+pub use link::Lane;
+pub use metrics::Operation;
 pub use options::{StoreOptions, WallClock};
 pub use payload::Payload;
+pub use pins::Pins;
 pub use probe::{Checksums, ProbeError, Trial};
 pub use read::{Priority, ReadError};
 pub use s3::S3Bucket;

@@ -8,11 +8,11 @@ type Dated = (u64, Instant);
 
 /// The reply that tells the time best.
 #[derive(Debug, Default)]
-pub(super) struct StoreClock(Mutex<Option<Dated>>);
+pub(crate) struct StoreClock(Mutex<Option<Dated>>);
 
 impl StoreClock {
     /// The store's time now, or `None` before its first reply.
-    pub(super) fn seconds(&self) -> Option<u64> {
+    pub(crate) fn seconds(&self) -> Option<u64> {
         self.0.lock().map(now_by)
     }
 
@@ -21,7 +21,7 @@ impl StoreClock {
     /// The store may have dated it at any time since `sent`. So a slow reply, or one that waited for a
     /// paused process, does not set the clock back by what its delay explains. That includes a fraction
     /// of a second, or replies that grow later by degrees would take the clock with them.
-    pub(super) fn note_reply(&self, date_seconds: u64, sent: Instant) {
+    pub(crate) fn note_reply(&self, date_seconds: u64, sent: Instant) {
         let mut known = self.0.lock();
         let delay_seconds = sent.elapsed().as_secs();
         let explained = date_seconds..=date_seconds + delay_seconds + 1;

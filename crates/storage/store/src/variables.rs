@@ -33,10 +33,10 @@ pub enum OpenError {
 }
 
 /// The variables whose names begin with `AWS_`.
-pub(super) struct Variables(pub(super) BTreeMap<String, String>);
+pub(crate) struct Variables(pub(super) BTreeMap<String, String>);
 
 impl Variables {
-    pub(super) fn checked(
+    pub(crate) fn checked(
         all: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Variables, OpenError> {
         let variables =
@@ -58,7 +58,7 @@ impl Variables {
     }
 
     /// Whether the keys are fixed, so that no credential service is asked.
-    pub(super) fn has_keys(&self) -> bool {
+    pub(crate) fn has_keys(&self) -> bool {
         self.0.contains_key("AWS_ACCESS_KEY_ID")
     }
 
@@ -104,7 +104,7 @@ impl Variables {
     }
 
     /// The authorities in `AWS_CA_BUNDLE`. As in the AWS tools, they replace the machine's own.
-    pub(super) fn authorities(&self) -> Result<Vec<Certificate>, OpenError> {
+    pub(crate) fn authorities(&self) -> Result<Vec<Certificate>, OpenError> {
         let name = "AWS_CA_BUNDLE";
         let Some(pem) = self.read(name)? else { return Ok(Vec::new()) };
         let authorities = Certificate::from_pem_bundle(&pem).ok().filter(|all| !all.is_empty());

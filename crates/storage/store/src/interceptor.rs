@@ -13,20 +13,20 @@ use parking_lot::Mutex;
 use reqwest::Certificate;
 use tokio::time::Instant;
 
-use super::answer::ExpectedHeader;
-use super::bucket::Failure;
-use super::date::StoreClock;
-use super::http_client;
-use super::secrets::Secrets;
-use super::signing::{Amendment, ReportedChecksum, invalid, is_for_s3};
+use crate::answer::ExpectedHeader;
+use crate::bucket::Failure;
+use crate::date::StoreClock;
+use crate::http_client;
+use crate::secrets::Secrets;
+use crate::signing::{Amendment, ReportedChecksum, invalid, is_for_s3};
 
 /// On a request, asks that the body of a successful reply be kept from the library's decoder. On the
 /// reply, holds that body.
 #[derive(Clone, Default)]
-pub(super) struct Listing(Bytes);
+pub(crate) struct Listing(Bytes);
 
 impl Listing {
-    pub(super) fn body(extensions: &http::Extensions) -> Bytes {
+    pub(crate) fn body(extensions: &http::Extensions) -> Bytes {
         extensions.get().map(|Listing(body)| body.clone()).unwrap_or_default()
     }
 
@@ -39,18 +39,18 @@ impl Listing {
 
 /// Makes `object_store`'s HTTP clients, and keeps the last, which is the one for the bucket.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Connector {
+pub(crate) struct Connector {
     /// That of the last client. The others ask for credentials, often on this very machine.
-    pub(super) date: Arc<Mutex<Arc<StoreClock>>>,
-    pub(super) latest: Arc<Mutex<Option<HttpClient>>>,
-    pub(super) request_id: Arc<ExpectedHeader>,
+    pub(crate) date: Arc<Mutex<Arc<StoreClock>>>,
+    pub(crate) latest: Arc<Mutex<Option<HttpClient>>>,
+    pub(crate) request_id: Arc<ExpectedHeader>,
     is_local: bool,
     authorities: Vec<Certificate>,
 }
 
 impl Connector {
     /// The arguments are those of [`http_client::build`].
-    pub(super) fn new(is_local: bool, authorities: Vec<Certificate>) -> Connector {
+    pub(crate) fn new(is_local: bool, authorities: Vec<Certificate>) -> Connector {
         Connector { is_local, authorities, ..Connector::default() }
     }
 }

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
-use super::payload::Payload;
+use crate::payload::Payload;
 
 /// Why a request did not succeed. Only the first three say anything about the bucket.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,7 +45,7 @@ pub enum Failure {
 
 impl Failure {
     /// Whether this is the store's answer, as opposed to the lack of one.
-    pub(crate) fn is_answer(&self) -> bool {
+    pub fn is_answer(&self) -> bool {
         matches!(self, Failure::Missing | Failure::ConditionFailed | Failure::NotDeleted { .. })
     }
 }

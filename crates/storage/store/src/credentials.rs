@@ -15,14 +15,14 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::answer::{classify_credential_error, unsettled};
+use crate::answer::{classify_credential_error, unsettled};
 
 /// The library answers from its own cache, except in the credentials' last five minutes.
 const RENEWAL_PERIOD: Duration = Duration::from_secs(1);
 const RENEWAL_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
-pub(super) struct RenewedCredentials {
+pub(crate) struct RenewedCredentials {
     source: AwsCredentialProvider,
     held: OnceCell<Held>,
 }
@@ -34,7 +34,7 @@ struct Held {
 }
 
 impl RenewedCredentials {
-    pub(super) fn new(source: AwsCredentialProvider) -> Self {
+    pub(crate) fn new(source: AwsCredentialProvider) -> Self {
         RenewedCredentials { source, held: OnceCell::new() }
     }
 

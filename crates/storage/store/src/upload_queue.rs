@@ -25,7 +25,7 @@ const COUNTED_TIMEOUTS: u32 = 4;
 type Rank = (u64, u64);
 type Owner = Option<TenantName>;
 
-pub(super) struct UploadQueue(Arc<Mutex<State>>);
+pub(crate) struct UploadQueue(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
@@ -61,7 +61,7 @@ struct Account {
 }
 
 /// A request's place in the queue, and then among those in flight.
-pub(super) struct Ticket {
+pub(crate) struct Ticket {
     state: Arc<Mutex<State>>,
     owner: Owner,
     rank: Rank,
@@ -69,7 +69,7 @@ pub(super) struct Ticket {
 }
 
 impl UploadQueue {
-    pub(super) fn new(places: usize, part_bytes: usize) -> UploadQueue {
+    pub(crate) fn new(places: usize, part_bytes: usize) -> UploadQueue {
         let (free_places, most_unpaced) = (places.max(1), part_bytes.max(1) as u64);
         let most_extra = free_places - places / 4;
         let state = State { free_places, most_extra, most_unpaced, ..State::default() };
@@ -77,7 +77,7 @@ impl UploadQueue {
     }
 
     /// Waits for a place. [`Ticket::has_the_link`] should follow.
-    pub(super) async fn turn(
+    pub(crate) async fn turn(
         &self,
         tenant: Option<&TenantName>,
         bytes: u64,
@@ -139,7 +139,7 @@ impl State {
 
 impl Ticket {
     /// Says that the request no longer waits for the link.
-    pub(super) fn has_the_link(&mut self) {
+    pub(crate) fn has_the_link(&mut self) {
         let mut state = self.state.lock();
         state.unpaced -= std::mem::take(&mut self.unpaced);
         state.call_next();

@@ -19,17 +19,17 @@ use object_store::{
     ClientConfigKey, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion,
 };
 
-use super::answer::{ExpectedHeader, classify, status_of, unsettled, without_reply};
-use super::bucket::{
+use crate::answer::{ExpectedHeader, classify, status_of, unsettled, without_reply};
+use crate::bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
-use super::credentials::RenewedCredentials;
-use super::http_client;
-use super::interceptor::{Connector, Listing};
-use super::listing;
-use super::payload::Payload;
-use super::signing::{Amendment, CHECKSUM_HEADER, ReportedChecksum, encode_checksum};
-use super::variables::{OpenError, Variables};
+use crate::credentials::RenewedCredentials;
+use crate::http_client;
+use crate::interceptor::{Connector, Listing};
+use crate::listing;
+use crate::payload::Payload;
+use crate::signing::{Amendment, CHECKSUM_HEADER, ReportedChecksum, encode_checksum};
+use crate::variables::{OpenError, Variables};
 
 /// Makes a multipart upload's checksum that of the whole object, as it is for a single PUT.
 const FULL_OBJECT: (&str, &str) = ("x-amz-checksum-type", "FULL_OBJECT");

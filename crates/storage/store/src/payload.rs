@@ -29,13 +29,13 @@ impl Payload {
     }
 
     /// Whether the bytes have this checksum now.
-    pub(super) fn has_checksum(&self, checksum: u32) -> bool {
+    pub(crate) fn has_checksum(&self, checksum: u32) -> bool {
         Payload::new(self.pieces.clone()).checksum == checksum
     }
 
     /// The SHA-256 that stands in for the checksum. If the bytes do not have their checksum, they do
     /// not have this digest either, so a store that verifies either refuses the same writes.
-    pub(super) fn sha256(&self) -> Vec<u8> {
+    pub(crate) fn sha256(&self) -> Vec<u8> {
         let mut context = Context::new(&SHA256);
         self.pieces.iter().for_each(|piece| context.update(piece));
         if !self.has_checksum(self.checksum) {
@@ -45,7 +45,7 @@ impl Payload {
     }
 
     /// The CRC-32C of some earlier bytes followed by this payload, given that of the earlier bytes.
-    pub(crate) fn checksum_after(&self, earlier: u32) -> u32 {
+    pub fn checksum_after(&self, earlier: u32) -> u32 {
         // Combining costs more than checking a small layer does, and a checksum of 0 adds nothing.
         if earlier == 0 {
             return self.checksum;

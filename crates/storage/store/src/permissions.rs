@@ -7,11 +7,11 @@
 use bytes::Bytes;
 use futures::future::join_all;
 
-use super::bucket::{Condition, Failure, Version};
-use super::client::{Request, Store, Tries};
-use super::link::Lane;
-use super::metrics::Operation;
-use super::probe::{ProbeError, WRONG_VERSION};
+use crate::bucket::{Condition, Failure, Version};
+use crate::client::{Request, Store, Tries};
+use crate::link::Lane;
+use crate::metrics::Operation;
+use crate::probe::{ProbeError, WRONG_VERSION};
 
 /// No tenant can have this name.
 const ABSENT_NAME: &str = ".probe";

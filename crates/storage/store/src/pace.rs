@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::link::Lane;
+use crate::link::Lane;
 
 /// How far ahead the link may be when a transfer that somebody waits for starts.
 const URGENT_LEAD: Duration = Duration::from_millis(50);
@@ -18,7 +18,7 @@ const BACKGROUND_LEAD: Duration = Duration::from_millis(10);
 /// Small requests cannot book further ahead than this, so a burst of them is soon forgotten.
 const SMALL_LEAD: Duration = Duration::from_millis(250);
 
-pub(super) struct Pace {
+pub(crate) struct Pace {
     bytes_per_second: f64,
     booked_until: Mutex<Instant>,
     urgent: tokio::sync::Mutex<()>,
@@ -26,7 +26,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn new(link_bytes_per_second: u64) -> Self {
+    pub(crate) fn new(link_bytes_per_second: u64) -> Self {
         Pace {
             bytes_per_second: link_bytes_per_second.max(1) as f64 * 0.9,
             booked_until: Mutex::new(Instant::now()),
@@ -36,7 +36,7 @@ impl Pace {
     }
 
     /// Returns when `bytes` may be transferred. Transfers of one lane go in the order they came.
-    pub(super) async fn admit(&self, lane: Lane, bytes: u64) {
+    pub(crate) async fn admit(&self, lane: Lane, bytes: u64) {
         if bytes == 0 {
             return;
         }

@@ -8,8 +8,9 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tidewell_layer::Layer;
 
+/// The layers that are being watched.
 #[derive(Default)]
-pub(crate) struct Pins(Mutex<Watched>);
+pub struct Pins(Mutex<Watched>);
 
 #[derive(Default)]
 struct Watched {
@@ -21,7 +22,7 @@ struct Watched {
 
 impl Pins {
     /// Starts to watch layers, which must happen before a sweep can take them for orphans.
-    pub(crate) fn watch(&self, layers: &[Arc<Layer>]) {
+    pub fn watch(&self, layers: &[Arc<Layer>]) {
         let Watched { layers: watched, prune_at } = &mut *self.0.lock();
         if watched.len() >= *prune_at {
             watched.retain(|_, layer| layer.strong_count() > 0);
@@ -32,7 +33,7 @@ impl Pins {
     }
 
     /// Stops watching layers that a confirmed index names. The commit that drops one watches it again.
-    pub(crate) fn forget(&self, layers: &[Arc<Layer>]) {
+    pub fn forget(&self, layers: &[Arc<Layer>]) {
         let watched = &mut self.0.lock().layers;
         for layer in layers {
             let key = layer.key();
@@ -43,7 +44,8 @@ impl Pins {
         }
     }
 
-    pub(crate) fn is_held(&self, key: &str) -> bool {
+    /// Whether a reader holds the watched layer with this key.
+    pub fn is_held(&self, key: &str) -> bool {
         self.0.lock().layers.get(key).is_some_and(|layer| layer.strong_count() > 0)
     }
 }

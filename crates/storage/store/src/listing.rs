@@ -6,8 +6,8 @@
 
 use serde::Deserialize;
 
-use super::answer::unsettled;
-use super::bucket::{Failure, Listed, UnfinishedUpload, Version};
+use crate::answer::unsettled;
+use crate::bucket::{Failure, Listed, UnfinishedUpload, Version};
 
 #[derive(Deserialize)]
 enum Document {
@@ -76,13 +76,13 @@ fn decode_objects(body: &[u8]) -> Result<ObjectsPage, Failure> {
 }
 
 /// Whether a page shows `key` in this version.
-pub(super) fn shows(body: &[u8], key: &str, version: &Version) -> Result<bool, Failure> {
+pub(crate) fn shows(body: &[u8], key: &str, version: &Version) -> Result<bool, Failure> {
     let (page, _) = objects(body, "")?;
     Ok(page.iter().any(|it| it.key == key && it.version.bare() == version.bare()))
 }
 
 /// A page of the folders under `prefix`, and the token for the next page.
-pub(super) fn folders(body: &[u8], prefix: &str) -> Result<(Vec<String>, Option<String>), Failure> {
+pub(crate) fn folders(body: &[u8], prefix: &str) -> Result<(Vec<String>, Option<String>), Failure> {
     let page = decode_objects(body)?;
     let folders = page.common_prefixes.iter().filter_map(|folder| {
         Some(folder.prefix.strip_prefix(prefix)?.strip_suffix('/')?.to_owned())
@@ -91,7 +91,7 @@ pub(super) fn folders(body: &[u8], prefix: &str) -> Result<(Vec<String>, Option<
 }
 
 /// A page of objects, with `prefix` taken off their keys, and the token for the next page.
-pub(super) fn objects(body: &[u8], prefix: &str) -> Result<(Vec<Listed>, Option<String>), Failure> {
+pub(crate) fn objects(body: &[u8], prefix: &str) -> Result<(Vec<Listed>, Option<String>), Failure> {
     let page = decode_objects(body)?;
     let objects = page.contents.into_iter().filter_map(|ObjectEntry { key, size, e_tag }| {
         Some(Listed {
@@ -104,7 +104,7 @@ pub(super) fn objects(body: &[u8], prefix: &str) -> Result<(Vec<Listed>, Option<
 }
 
 /// A page of uploads, with `prefix` taken off their keys, and what the next page follows.
-pub(super) fn uploads(
+pub(crate) fn uploads(
     body: &[u8],
     prefix: &str,
 ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {

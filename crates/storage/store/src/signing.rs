@@ -14,7 +14,7 @@ use http::{HeaderMap, HeaderValue};
 use object_store::aws::{AwsAuthorizer, AwsCredential};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest};
 
-pub(super) const CHECKSUM_HEADER: &str = "x-amz-checksum-crc32c";
+pub(crate) const CHECKSUM_HEADER: &str = "x-amz-checksum-crc32c";
 
 tokio::task_local! {
     /// Several of the library's calls take no options that could carry this to the HTTP client.
@@ -22,36 +22,36 @@ tokio::task_local! {
 }
 
 /// What is changed in one request, and what it is then signed with.
-pub(super) struct Amendment {
-    pub(super) headers: Vec<(&'static str, String)>,
+pub(crate) struct Amendment {
+    pub(crate) headers: Vec<(&'static str, String)>,
     /// Replaces the body that the library wrote.
-    pub(super) body: Option<String>,
+    pub(crate) body: Option<String>,
     /// The digest of the body, if the signature is to cover the body.
-    pub(super) sha256: Option<Vec<u8>>,
+    pub(crate) sha256: Option<Vec<u8>>,
     /// The checksum in the reply, which the library does not pass on for a part.
-    pub(super) echo: Cell<Option<u32>>,
-    pub(super) credential: Arc<AwsCredential>,
-    pub(super) region: Arc<str>,
+    pub(crate) echo: Cell<Option<u32>>,
+    pub(crate) credential: Arc<AwsCredential>,
+    pub(crate) region: Arc<str>,
 }
 
 impl Amendment {
     /// Runs a call of the library, and amends the request that the call sends to S3.
-    pub(super) async fn during<T>(self, call: impl Future<Output = T>) -> T {
+    pub(crate) async fn during<T>(self, call: impl Future<Output = T>) -> T {
         AMENDMENT.scope(self, call).await
     }
 
     /// As [`Amendment::during`], and also gives the checksum that the reply had.
-    pub(super) async fn with_echo<T>(self, call: impl Future<Output = T>) -> (T, Option<u32>) {
+    pub(crate) async fn with_echo<T>(self, call: impl Future<Output = T>) -> (T, Option<u32>) {
         self.during(async { (call.await, AMENDMENT.with(|amendment| amendment.echo.get())) }).await
     }
 
     /// Notes the checksum in the reply to the current call.
-    pub(super) fn note_echo(ReportedChecksum(checksum): ReportedChecksum) {
+    pub(crate) fn note_echo(ReportedChecksum(checksum): ReportedChecksum) {
         _ = AMENDMENT.try_with(|amendment| amendment.echo.set(Some(checksum)));
     }
 
     /// Applies the current call's amendment, if it has one.
-    pub(super) fn apply_current(request: &mut HttpRequest) -> Result<(), HttpError> {
+    pub(crate) fn apply_current(request: &mut HttpRequest) -> Result<(), HttpError> {
         if !is_for_s3(request) {
             return Ok(());
         }
@@ -73,26 +73,26 @@ impl Amendment {
 }
 
 /// A call of the library may also ask another service for fresh credentials.
-pub(super) fn is_for_s3(request: &HttpRequest) -> bool {
+pub(crate) fn is_for_s3(request: &HttpRequest) -> bool {
     let signature = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     signature.is_some_and(|signature| signature.contains("/s3/aws4_request"))
 }
 
-pub(super) fn invalid(why: impl ToString) -> HttpError {
+pub(crate) fn invalid(why: impl ToString) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why.to_string()))
 }
 
 /// A CRC-32C as S3 writes it in headers and XML.
-pub(super) fn encode_checksum(checksum: u32) -> String {
+pub(crate) fn encode_checksum(checksum: u32) -> String {
     BASE64_STANDARD.encode(checksum.to_be_bytes())
 }
 
 /// The CRC-32C of the whole object, if a reply gives one.
 #[derive(Clone, Copy)]
-pub(super) struct ReportedChecksum(pub(super) u32);
+pub(crate) struct ReportedChecksum(pub(super) u32);
 
 impl ReportedChecksum {
-    pub(super) fn of(headers: &HeaderMap) -> Option<Self> {
+    pub(crate) fn of(headers: &HeaderMap) -> Option<Self> {
         let bytes = BASE64_STANDARD.decode(headers.get(CHECKSUM_HEADER)?).ok()?;
         Some(ReportedChecksum(u32::from_be_bytes(bytes.try_into().ok()?)))
     }

@@ -10,16 +10,16 @@
 use tidewell_types::TenantName;
 use tokio::sync::Semaphore;
 
-use super::client::Store;
-use super::link::{SHARES, share_of};
+use crate::client::Store;
+use crate::link::{SHARES, share_of};
 
 /// Receiving this much takes about half a millisecond, most of it in page faults.
 const BYTES_PER_TURN: usize = 512 << 10;
 /// Signing and sending a request costs about as much as receiving this many bytes.
-pub(super) const REQUEST_BYTES: usize = 64 << 10;
+pub(crate) const REQUEST_BYTES: usize = 64 << 10;
 
 /// An allowance of bytes for each share of the tenants.
-pub(super) struct Turns(Vec<Semaphore>);
+pub(crate) struct Turns(Vec<Semaphore>);
 
 impl Default for Turns {
     fn default() -> Turns {
@@ -29,7 +29,7 @@ impl Default for Turns {
 
 impl Store {
     /// Waits for the turn in which an upload may check and send its last `bytes`.
-    pub(crate) async fn wait_to_upload(&self, tenant: &TenantName, bytes: u64) {
+    pub async fn wait_to_upload(&self, tenant: &TenantName, bytes: u64) {
         self.0.upload_turns.wait_to_request(Some(tenant), bytes).await;
     }
 }
@@ -37,12 +37,12 @@ impl Store {
 impl Turns {
     /// Waits for the turn of a request for `reply_bytes`. Those count already, because the connection's
     /// own task receives up to 400 KB at a time before anybody asks for them.
-    pub(super) async fn wait_to_request(&self, tenant: Option<&TenantName>, reply_bytes: u64) {
+    pub(crate) async fn wait_to_request(&self, tenant: Option<&TenantName>, reply_bytes: u64) {
         self.wait(tenant, REQUEST_BYTES.max(reply_bytes as usize)).await;
     }
 
     /// Waits for a turn in which the tenant's allowance has room for `bytes`.
-    pub(super) async fn wait(&self, tenant: Option<&TenantName>, bytes: usize) {
+    pub(crate) async fn wait(&self, tenant: Option<&TenantName>, bytes: usize) {
         let _held = self.0[share_of(tenant)].acquire_many(bytes.min(BYTES_PER_TURN) as u32).await;
         // The bytes are held across a yield, so whoever gets them next runs after the other tasks.
         tokio::task::yield_now().await;

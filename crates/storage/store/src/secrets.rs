@@ -19,18 +19,18 @@ const SECRET_PARAMETERS: [&str; 3] =
 const LEAST_SECRET_BYTES: usize = 8;
 
 /// The parts of one request that may hold secrets. They share the request's bytes.
-pub(super) struct Secrets {
+pub(crate) struct Secrets {
     headers: [Option<HeaderValue>; SECRET_HEADERS.len()],
     uri: Uri,
 }
 
 impl Secrets {
-    pub(super) fn of(request: &HttpRequest) -> Secrets {
+    pub(crate) fn of(request: &HttpRequest) -> Secrets {
         let headers = SECRET_HEADERS.map(|name| request.headers().get(name).cloned());
         Secrets { headers, uri: request.uri().clone() }
     }
 
-    pub(super) fn redact(&self, body: &[u8]) -> String {
+    pub(crate) fn redact(&self, body: &[u8]) -> String {
         let headers = self.headers.iter().flatten().filter_map(|value| value.to_str().ok());
         let mut secrets: Vec<String> = headers.map(str::to_owned).collect();
         let is_secret = |name: &str| SECRET_PARAMETERS.contains(&name);

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use object_store::RetryError;
 use tidewell_net::{causes, describe, excerpt, is_tls_mismatch};
 
-use super::bucket::Failure;
+use crate::bucket::Failure;
 
 /// AWS gives the status 400 to most refusals that no repetition changes, and also to the codes that
 /// contain one of these. Those mean a busy service, or a request that was spoilt on its way.
@@ -51,7 +51,7 @@ impl Failure {
     }
 
     /// Whether the reply, which the description quotes, said that there is no room for a write.
-    pub(super) fn is_lack_of_room(&self) -> bool {
+    pub(crate) fn is_lack_of_room(&self) -> bool {
         let (Failure::Denied(why) | Failure::Unsettled(why)) = self else { return false };
         contains_any(why, NO_ROOM)
     }
@@ -88,12 +88,12 @@ fn body_of(error: &object_store::Error) -> &str {
 }
 
 /// The status of the reply that caused an error of the library.
-pub(super) fn status_of(error: &object_store::Error) -> Option<u16> {
+pub(crate) fn status_of(error: &object_store::Error) -> Option<u16> {
     Some(cause_in::<RetryError>(error)?.status()?.as_u16())
 }
 
 /// Goes by the reply, because `object_store`'s variants go by its status, and mix up 409 with 412.
-pub(super) fn classify(error: object_store::Error) -> Failure {
+pub(crate) fn classify(error: object_store::Error) -> Failure {
     match status_of(&error) {
         Some(status) => Failure::of_reply(status, body_of(&error)),
         None => without_reply(&error),
@@ -101,7 +101,7 @@ pub(super) fn classify(error: object_store::Error) -> Failure {
 }
 
 /// Classifies a failure to get credentials, which never says anything about an object.
-pub(super) fn classify_credential_error(error: object_store::Error) -> Failure {
+pub(crate) fn classify_credential_error(error: object_store::Error) -> Failure {
     let (is_final, why) = match status_of(&error) {
         Some(status) => {
             let why = reason(status, body_of(&error));
@@ -116,7 +116,7 @@ pub(super) fn classify_credential_error(error: object_store::Error) -> Failure {
 }
 
 /// Classifies an error that carries no reply. A lower layer may have classified it already.
-pub(super) fn without_reply(error: &(dyn Error + 'static)) -> Failure {
+pub(crate) fn without_reply(error: &(dyn Error + 'static)) -> Failure {
     match causes(error).find_map(|cause| cause.downcast_ref::<Failure>()) {
         Some(failure) => failure.clone(),
         None if is_tls_mismatch(error) => Failure::Denied(format!(
@@ -133,21 +133,21 @@ fn describe_without_url(error: &(dyn Error + 'static)) -> String {
     describe(request.and_then(Error::source).unwrap_or(error))
 }
 
-pub(super) fn unsettled(why: impl ToString) -> Failure {
+pub(crate) fn unsettled(why: impl ToString) -> Failure {
     Failure::Unsettled(why.to_string())
 }
 
 /// A header that not every store sends, and that is required once this store has sent it.
 #[derive(Debug, Default)]
-pub(super) struct ExpectedHeader(AtomicBool);
+pub(crate) struct ExpectedHeader(AtomicBool);
 
 impl ExpectedHeader {
-    pub(super) fn was_seen(&self) -> bool {
+    pub(crate) fn was_seen(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }
 
     /// Notes whether a successful reply has the header, and says whether to believe that reply.
-    pub(super) fn accepts(&self, is_present: bool) -> bool {
+    pub(crate) fn accepts(&self, is_present: bool) -> bool {
         let was_seen = self.was_seen();
         if is_present && !was_seen {
             self.0.store(true, Ordering::Relaxed);

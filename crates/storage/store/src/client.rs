@@ -12,17 +12,17 @@ use tidewell_types::TenantName;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::bucket::{Bucket, Failure};
-use super::hedge::Hedging;
-use super::link::{Lane, Link, Slot};
-use super::metrics::{Metrics, Operation};
-use super::options::StoreOptions;
-use super::outage::{FAILURES_IN_A_DOUBT, Outage};
-use super::pace::Pace;
-use super::pins::Pins;
-use super::s3::S3Bucket;
-use super::turns::Turns;
-use super::variables::OpenError;
+use crate::bucket::{Bucket, Failure};
+use crate::hedge::Hedging;
+use crate::link::{Lane, Link, Slot};
+use crate::metrics::{Metrics, Operation};
+use crate::options::StoreOptions;
+use crate::outage::{FAILURES_IN_A_DOUBT, Outage};
+use crate::pace::Pace;
+use crate::pins::Pins;
+use crate::s3::S3Bucket;
+use crate::turns::Turns;
+use crate::variables::OpenError;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
@@ -34,24 +34,24 @@ const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
 /// One process's access to the store. Clones share the same limits.
 #[derive(Clone)]
-pub struct Store(pub(super) Arc<Shared>);
+pub struct Store(pub(crate) Arc<Shared>);
 
-pub(super) struct Shared {
-    pub(super) bucket: Arc<dyn Bucket>,
-    pub(super) options: StoreOptions,
-    pub(super) link: Link,
-    pub(super) turns: Turns,
+pub(crate) struct Shared {
+    pub(crate) bucket: Arc<dyn Bucket>,
+    pub(crate) options: StoreOptions,
+    pub(crate) link: Link,
+    pub(crate) turns: Turns,
     /// Apart from `turns`, so that no read queues behind the uploads of a flush.
-    pub(super) upload_turns: Turns,
-    pub(super) inbound: Pace,
+    pub(crate) upload_turns: Turns,
+    pub(crate) inbound: Pace,
     outbound: Pace,
     /// Reads and writes are judged apart: a store that takes no writes may still serve readers.
     read_outage: Outage,
     write_outage: Outage,
     has_struggled: AtomicBool,
     last_warning: Mutex<Option<Instant>>,
-    pub(super) hedging: Mutex<Hedging>,
-    pub(super) metrics: Metrics,
+    pub(crate) hedging: Mutex<Hedging>,
+    pub(crate) metrics: Metrics,
     pins: Pins,
     /// One permit for each byte of [`StoreOptions::copy_memory_bytes`].
     copy_memory: Semaphore,
@@ -60,19 +60,24 @@ pub(super) struct Shared {
 
 /// What the scheduler needs to know about a request.
 #[derive(Clone, Copy)]
-pub(crate) struct Request<'a> {
-    pub(crate) operation: Operation,
-    pub(crate) lane: Lane,
-    pub(crate) tenant: Option<&'a TenantName>,
-    pub(crate) key: &'a str,
+pub struct Request<'a> {
+    /// Its kind, as S3 bills it.
+    pub operation: Operation,
+    /// The limit that it counts against.
+    pub lane: Lane,
+    /// The tenant whose share it uses, if any.
+    pub tenant: Option<&'a TenantName>,
+    /// Its key, or the prefix of a listing.
+    pub key: &'a str,
     /// The size of the transfer, as far as it is known.
-    pub(crate) bytes: u64,
-    pub(crate) tries: Tries,
+    pub bytes: u64,
+    /// When to give up.
+    pub tries: Tries,
 }
 
 /// When to give up on a request that gets no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Tries {
+pub enum Tries {
     /// After [`StoreOptions::read_attempts`], or soon during an outage: somebody is waiting.
     Few,
     /// After a dozen attempts, or after a few if the store denies it.
@@ -85,7 +90,7 @@ pub(crate) enum Tries {
 
 /// How a request has fared so far.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Setbacks {
+pub(crate) struct Setbacks {
     failures: u32,
     timeouts: u32,
 }
@@ -170,30 +175,39 @@ impl Store {
         self.0.bucket.endpoint()
     }
 
-    pub(crate) fn bucket(&self) -> &dyn Bucket {
+    /// The local wall clock, in Unix milliseconds.
+    pub fn unix_ms(&self) -> u64 {
+        (self.options().wall_clock)().as_millis() as u64
+    }
+
+    /// The later of the two wall clocks, right or wrong.
+    pub fn latest_wall_seconds(&self) -> u64 {
+        (self.unix_ms() / 1000).max(self.bucket().clock_seconds().unwrap_or(0))
+    }
+
+    /// The bucket, for making the requests that are given to [`Store::send`].
+    pub fn bucket(&self) -> &dyn Bucket {
         &*self.0.bucket
     }
 
-    pub(crate) fn pins(&self) -> &Pins {
+    /// The dropped layers that readers in this process still hold.
+    pub fn pins(&self) -> &Pins {
         &self.0.pins
     }
 
     /// Waits until a copy to this store may hold `bytes`. One that needs all the memory runs alone.
-    pub(crate) async fn reserve_for_copy(&self, bytes: u64) -> SemaphorePermit<'_> {
+    pub async fn reserve_for_copy(&self, bytes: u64) -> SemaphorePermit<'_> {
         let bytes = (bytes + COPY_BUFFER_BYTES).min(self.0.options.copy_memory_bytes.into());
         self.0.copy_memory.acquire_many(bytes as u32).await.expect("it is never closed")
     }
 
-    pub(crate) fn nonce(&self) -> u128 {
+    /// A random number that follows from [`StoreOptions::seed`].
+    pub fn nonce(&self) -> u128 {
         self.0.random.lock().u128(..)
     }
 
     /// Sends what `send` makes until the store answers or `request.tries` are used up.
-    pub(crate) async fn send<T, F>(
-        &self,
-        request: Request<'_>,
-        send: impl Fn() -> F,
-    ) -> Result<T, Failure>
+    pub async fn send<T, F>(&self, request: Request<'_>, send: impl Fn() -> F) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
     {
@@ -211,7 +225,7 @@ impl Store {
     }
 
     /// Repeats a whole operation, with a pause, until it succeeds.
-    pub(crate) async fn retry_forever<T, E, F>(&self, operation: impl Fn() -> F) -> T
+    pub async fn retry_forever<T, E, F>(&self, operation: impl Fn() -> F) -> T
     where
         F: Future<Output = Result<T, E>>,
     {
@@ -224,7 +238,7 @@ impl Store {
     }
 
     /// Waits for a turn, a connection and room on the link.
-    pub(super) async fn admit(
+    pub(crate) async fn admit(
         &self,
         request: Request<'_>,
         setbacks: Setbacks,
@@ -247,7 +261,7 @@ impl Store {
     }
 
     /// Gives one admitted request its time, and records how it went.
-    pub(super) async fn attempt<T>(
+    pub(crate) async fn attempt<T>(
         &self,
         request: Request<'_>,
         setbacks: Setbacks,
@@ -278,7 +292,7 @@ impl Store {
         result
     }
 
-    pub(super) fn deadline(&self, bytes: u64, setbacks: Setbacks) -> Duration {
+    pub(crate) fn deadline(&self, bytes: u64, setbacks: Setbacks) -> Duration {
         let options = &self.0.options;
         let millis = bytes.saturating_mul(1000) / options.slowest_bytes_per_second.max(1);
         // Many transfers may share a slow link, so the time for the bytes goes on doubling.
@@ -287,7 +301,7 @@ impl Store {
     }
 
     /// Waits before the next attempt, or hands `failure` back if there is to be none.
-    pub(super) async fn back_off(
+    pub(crate) async fn back_off(
         &self,
         request: Request<'_>,
         setbacks: &mut Setbacks,
@@ -335,7 +349,7 @@ impl Store {
     }
 
     /// Sleeps for longer the more `failures` there have been, with jitter.
-    pub(crate) async fn pause(&self, failures: u32) {
+    pub async fn pause(&self, failures: u32) {
         let longest = FIRST_BACKOFF * (1 << failures.saturating_sub(1).min(16));
         let jitter = 0.5 + self.0.random.lock().f64() / 2.0;
         sleep(longest.min(self.0.options.backoff_cap).mul_f64(jitter)).await;

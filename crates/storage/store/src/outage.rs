@@ -13,15 +13,15 @@ use tidewell_types::TenantName;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep_until};
 
-use super::link::{SHARES, share_of};
+use crate::link::{SHARES, share_of};
 
 /// So many failures in a row do not happen by chance, even when every second request fails.
 const FAILURES_IN_AN_OUTAGE: u32 = 32;
 /// So many are a reason to try the store out.
-pub(super) const FAILURES_IN_A_DOUBT: u32 = 3;
+pub(crate) const FAILURES_IN_A_DOUBT: u32 = 3;
 const TURN: Duration = Duration::from_millis(50);
 
-pub(super) struct Outage {
+pub(crate) struct Outage {
     failures_in_a_row: AtomicU32,
     /// When the next request may go. It is a time and not a pause, because readers give up while
     /// they wait, and if each began the pause anew none would ever reach its end.
@@ -41,16 +41,16 @@ impl Default for Outage {
 }
 
 impl Outage {
-    pub(super) fn is_on(&self) -> bool {
+    pub(crate) fn is_on(&self) -> bool {
         self.failures_in_a_row.load(Ordering::SeqCst) >= FAILURES_IN_AN_OUTAGE
     }
 
-    pub(super) fn may_be_on(&self) -> bool {
+    pub(crate) fn may_be_on(&self) -> bool {
         self.failures_in_a_row.load(Ordering::SeqCst) >= FAILURES_IN_A_DOUBT
     }
 
     /// Returns when a request may be sent.
-    pub(super) async fn turn(&self, tenant: Option<&TenantName>, is_retry: bool) {
+    pub(crate) async fn turn(&self, tenant: Option<&TenantName>, is_retry: bool) {
         let ended = self.ended.notified();
         if self.is_on() {
             let turn = async {
@@ -65,18 +65,18 @@ impl Outage {
     }
 
     /// Returns when an outage next ends.
-    pub(super) async fn ended(&self) {
+    pub(crate) async fn ended(&self) {
         self.ended.notified().await;
     }
 
-    pub(super) fn note_answer(&self) {
+    pub(crate) fn note_answer(&self) {
         if self.failures_in_a_row.swap(0, Ordering::SeqCst) >= FAILURES_IN_AN_OUTAGE {
             tracing::info!("the store answers again");
             self.ended.notify_waiters();
         }
     }
 
-    pub(super) fn note_failure(&self, why: &dyn std::fmt::Display) {
+    pub(crate) fn note_failure(&self, why: &dyn std::fmt::Display) {
         if self.failures_in_a_row.fetch_add(1, Ordering::SeqCst) == FAILURES_IN_AN_OUTAGE - 1 {
             tracing::warn!(%why, "the store seems to be down; sending one request at a time");
         }

@@ -7,17 +7,17 @@ use bytes::{Bytes, BytesMut};
 use futures::{Stream, TryStreamExt};
 use tidewell_types::TenantName;
 
-use super::bucket::{Body, Condition, Failure, Listed, UnfinishedUpload, Version};
-use super::client::{Request, Store, Tries};
-use super::link::Lane;
-use super::metrics::Operation;
-use super::payload::Payload;
-use super::read::ReadError;
-use super::turns::REQUEST_BYTES;
+use crate::bucket::{Body, Condition, Failure, Listed, UnfinishedUpload, Version};
+use crate::client::{Request, Store, Tries};
+use crate::link::Lane;
+use crate::metrics::Operation;
+use crate::payload::Payload;
+use crate::read::ReadError;
+use crate::turns::REQUEST_BYTES;
 
 impl<'a> Request<'a> {
     /// A request that nobody waits for.
-    pub(crate) fn chore(
+    pub fn chore(
         operation: Operation,
         tenant: Option<&'a TenantName>,
         key: &'a str,
@@ -30,7 +30,7 @@ impl<'a> Request<'a> {
 impl Store {
     /// Reads a whole object, or the first `most_bytes` of one that is larger, and tells when the
     /// store wrote it.
-    pub(crate) async fn get(
+    pub async fn get(
         &self,
         request: Request<'_>,
         most_bytes: u64,
@@ -45,7 +45,7 @@ impl Store {
     }
 
     /// Reads a range that the object must have in full.
-    pub(crate) async fn get_part(
+    pub async fn get_part(
         &self,
         request: Request<'_>,
         range: Range<u64>,
@@ -59,7 +59,7 @@ impl Store {
     }
 
     /// The first `bytes` of a body.
-    pub(super) async fn collect(
+    pub(crate) async fn collect(
         &self,
         request: Request<'_>,
         mut body: Body,
@@ -87,7 +87,7 @@ impl Store {
     }
 
     /// Writes an immutable object, however long that takes. Landing twice does no harm.
-    pub(crate) async fn put(&self, lane: Lane, tenant: &TenantName, key: &str, payload: Payload) {
+    pub async fn put(&self, lane: Lane, tenant: &TenantName, key: &str, payload: Payload) {
         let bytes = payload.bytes();
         let (operation, tenant, tries) = (Operation::Put, Some(tenant), Tries::ForEver);
         self.insist(Request { operation, lane, tenant, key, bytes, tries }, || {
@@ -97,7 +97,7 @@ impl Store {
     }
 
     /// Sends a request that has no reason to be refused until it succeeds.
-    pub(crate) async fn insist<T, F>(&self, request: Request<'_>, send: impl Fn() -> F) -> T
+    pub async fn insist<T, F>(&self, request: Request<'_>, send: impl Fn() -> F) -> T
     where
         F: Future<Output = Result<T, Failure>>,
     {
@@ -111,11 +111,7 @@ impl Store {
     }
 
     /// Discards an unfinished upload, however long the store takes to answer. False if it refuses.
-    pub(crate) async fn abort_upload(
-        &self,
-        tenant: &TenantName,
-        upload: &UnfinishedUpload,
-    ) -> bool {
+    pub async fn abort_upload(&self, tenant: &TenantName, upload: &UnfinishedUpload) -> bool {
         let key = &upload.key;
         let request = Request::chore(Operation::Delete, Some(tenant), key, Tries::UntilDenied);
         match self.send(request, || self.bucket().abort_upload(upload)).await {
@@ -128,7 +124,7 @@ impl Store {
     }
 
     /// Every folder under `prefix`.
-    pub(crate) async fn list_folders(
+    pub async fn list_folders(
         &self,
         prefix: &str,
         tries: Tries,
@@ -151,7 +147,7 @@ impl Store {
     }
 
     /// Every object under `prefix`, a page at a time.
-    pub(crate) fn list_pages(
+    pub fn list_pages(
         &self,
         tenant: &TenantName,
         prefix: &str,
@@ -169,7 +165,7 @@ impl Store {
     }
 
     /// Every object under `prefix`, in the order of their keys.
-    pub(crate) async fn list(
+    pub async fn list(
         &self,
         tenant: Option<&TenantName>,
         prefix: &str,
@@ -179,7 +175,7 @@ impl Store {
     }
 
     /// As [`Store::list`], in any lane. The request's key is the prefix.
-    pub(crate) async fn list_as(&self, request: Request<'_>) -> Result<Vec<Listed>, Failure> {
+    pub async fn list_as(&self, request: Request<'_>) -> Result<Vec<Listed>, Failure> {
         let mut all: Vec<Listed> = Vec::new();
         loop {
             let after = all.last().map(|object| object.key.as_str());
@@ -195,7 +191,7 @@ impl Store {
     ///
     /// `group_of` gives the group of a key, if it has one, and the text that the keys of that group
     /// have in common. A digit follows that text in each of them.
-    pub(crate) async fn list_groups<G: Ord>(
+    pub async fn list_groups<G: Ord>(
         &self,
         request: Request<'_>,
         group_of: impl Fn(&str) -> Option<(G, String)>,
@@ -212,7 +208,7 @@ impl Store {
 
     /// The first objects under `prefix` that follow `after`, and whether more may follow. It goes
     /// past the store's empty pages, so it is empty only if there are no such objects.
-    pub(crate) async fn list_page(
+    pub async fn list_page(
         &self,
         tenant: Option<&TenantName>,
         prefix: &str,
@@ -223,7 +219,7 @@ impl Store {
     }
 
     /// As [`Store::list_page`], in any lane and with a limit. The request's key is the prefix.
-    pub(crate) async fn list_page_as(
+    pub async fn list_page_as(
         &self,
         request: Request<'_>,
         after: Option<&str>,
@@ -249,7 +245,7 @@ impl Store {
     }
 
     /// Every unfinished upload under `prefix`.
-    pub(crate) async fn list_uploads(
+    pub async fn list_uploads(
         &self,
         tenant: Option<&TenantName>,
         prefix: &str,

@@ -11,29 +11,32 @@ use bytes::Bytes;
 use tidewell_layer::{Layer, checksum};
 use tidewell_types::Malformed;
 
-use super::bucket::{Condition, Failure, ObjectInfo, Version};
-use super::client::{Request, Store, Tries};
-use super::link::Lane;
-use super::metrics::Operation;
-use super::read::{Priority, ReadError};
+use crate::bucket::{Condition, Failure, ObjectInfo, Version};
+use crate::client::{Request, Store, Tries};
+use crate::link::Lane;
+use crate::metrics::Operation;
+use crate::read::{Priority, ReadError};
 
 /// How many equal bad replies make the reader ask the store for its checksum.
 const EQUAL_BAD_REPLIES: u32 = 3;
 /// How many bad replies a read takes before it fails as unavailable.
 const MOST_BAD_REPLIES: u32 = 4 * EQUAL_BAD_REPLIES;
 /// Bounds what a stray object can make a reader hold. No commit writes a larger index object.
-pub(crate) const MOST_INDEX_BYTES: u64 = 64 << 20;
+pub const MOST_INDEX_BYTES: u64 = 64 << 20;
 
 /// What a key was found to hold.
-pub(crate) enum Found<T> {
+pub enum Found<T> {
+    /// There is no such object.
     Missing,
+    /// This version cannot be decoded.
     Unreadable(Version, Malformed),
+    /// This version has these contents.
     Whole(Version, T),
 }
 
 impl<T> Found<T> {
     /// The condition under which a write replaces exactly this.
-    pub(crate) fn condition(&self) -> Condition {
+    pub fn condition(&self) -> Condition {
         match self {
             Found::Missing => Condition::Absent,
             Found::Unreadable(version, _) | Found::Whole(version, _) => {
@@ -127,7 +130,7 @@ impl Store {
     }
 
     /// Reads and decodes a whole object. One of more than `most_bytes` is unreadable.
-    pub(crate) async fn get_decoded<T>(
+    pub async fn get_decoded<T>(
         &self,
         request: Request<'_>,
         most_bytes: u64,
@@ -137,7 +140,7 @@ impl Store {
     }
 
     /// The same for a `decode` that is also told when the store wrote the object.
-    pub(crate) async fn get_dated<T>(
+    pub async fn get_dated<T>(
         &self,
         request: Request<'_>,
         most_bytes: u64,
@@ -178,7 +181,7 @@ impl Store {
     }
 
     /// Describes an object without reading it.
-    pub(crate) async fn head(&self, request: Request<'_>) -> Result<ObjectInfo, Failure> {
+    pub async fn head(&self, request: Request<'_>) -> Result<ObjectInfo, Failure> {
         self.send(Request { bytes: 0, ..request }, || self.bucket().head(request.key)).await
     }
 }

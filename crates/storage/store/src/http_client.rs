@@ -17,7 +17,7 @@ type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
 
 /// Whether the URL leads to this machine.
-pub(super) fn is_loopback(url: &str) -> bool {
+pub(crate) fn is_loopback(url: &str) -> bool {
     let url = Url::parse(url).ok();
     url.as_ref().and_then(Url::host_str).is_some_and(|host| {
         host == "localhost"
@@ -28,7 +28,7 @@ pub(super) fn is_loopback(url: &str) -> bool {
 /// Builds a client by those `options` that the `AWS_*` variables can set. One whose requests are all
 /// for this machine `is_local`, and ignores `http_proxy`, since that proxy is commonly on another.
 /// If there are any `authorities`, it trusts those in place of the machine's.
-pub(super) fn build(
+pub(crate) fn build(
     options: &ClientOptions,
     is_local: bool,
     authorities: &[Certificate],

@@ -2,19 +2,19 @@
 
 use tidewell_types::TenantName;
 
-use super::bucket::Failure;
-use super::client::{Request, Store, Tries};
-use super::metrics::Operation;
+use crate::bucket::Failure;
+use crate::client::{Request, Store, Tries};
+use crate::metrics::Operation;
 
 /// The most keys that one request may delete.
-pub(crate) const DELETE_BATCH_KEYS: usize = 1000;
+pub const DELETE_BATCH_KEYS: usize = 1000;
 /// The store may also fail one key of a batch by chance.
 const DELETE_ATTEMPTS: u32 = 4;
 
 impl Store {
     /// Deletes objects that no index can name, however long the store takes to answer. Returns the keys
     /// that it refused several times, as it does for a locked object, so that those hold up no others.
-    pub(crate) async fn delete(&self, tenant: Option<&TenantName>, keys: &[String]) -> Vec<String> {
+    pub async fn delete(&self, tenant: Option<&TenantName>, keys: &[String]) -> Vec<String> {
         let mut refused = Vec::new();
         for batch in keys.chunks(DELETE_BATCH_KEYS) {
             let Err(why) = self.delete_batch(tenant, batch).await else { continue };
@@ -28,7 +28,7 @@ impl Store {
     }
 
     /// Deletes a batch that is not empty, and asks again for the keys that the store refuses.
-    pub(super) async fn delete_batch(
+    pub(crate) async fn delete_batch(
         &self,
         tenant: Option<&TenantName>,
         batch: &[String],

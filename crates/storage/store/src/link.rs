@@ -13,21 +13,21 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tidewell_types::TenantName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::client::Request;
-use super::options::StoreOptions;
-use super::upload_queue::{Ticket, UploadQueue};
+use crate::client::Request;
+use crate::options::StoreOptions;
+use crate::upload_queue::{Ticket, UploadQueue};
 
 /// Tenants are hashed into this many shares, which needs no record of who is active.
-pub(super) const SHARES: usize = 251;
+pub(crate) const SHARES: usize = 251;
 
-pub(super) fn share_of(tenant: Option<&TenantName>) -> usize {
+pub(crate) fn share_of(tenant: Option<&TenantName>) -> usize {
     let hash = xxhash_rust::xxh3::xxh3_64(tenant.map_or("", TenantName::as_str).as_bytes());
     (hash % SHARES as u64) as usize
 }
 
 /// A kind of work with its own limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub enum Lane {
     /// Attaches and commits.
     Index,
     /// Small reads that somebody waits for.
@@ -45,7 +45,7 @@ struct LaneQueues {
     all: Arc<Semaphore>,
 }
 
-pub(super) struct Link {
+pub(crate) struct Link {
     lanes: [LaneQueues; 5],
     uploads: UploadQueue,
     pool: Arc<Semaphore>,
@@ -53,17 +53,17 @@ pub(super) struct Link {
 }
 
 /// The right to have one request in flight.
-pub(super) struct Slot([OwnedSemaphorePermit; 3], Option<Ticket>);
+pub(crate) struct Slot([OwnedSemaphorePermit; 3], Option<Ticket>);
 
 impl Slot {
     /// Says that the request no longer waits for the link.
-    pub(super) fn has_the_link(&mut self) {
+    pub(crate) fn has_the_link(&mut self) {
         self.1.iter_mut().for_each(Ticket::has_the_link);
     }
 }
 
 impl Link {
-    pub(super) fn new(options: &StoreOptions) -> Self {
+    pub(crate) fn new(options: &StoreOptions) -> Self {
         let queue = |limit: usize| Arc::new(Semaphore::new(limit.clamp(1, 1 << 20)));
         let most = options.connections - options.connections / 8;
         let limits = [most, most, usize::MAX, options.downloads, options.background];
@@ -80,7 +80,7 @@ impl Link {
         [&lane.shares[share_of(tenant)], &lane.all, &self.pool].map(Arc::clone)
     }
 
-    pub(super) async fn slot(&self, request: Request<'_>, timeouts: u32) -> Slot {
+    pub(crate) async fn slot(&self, request: Request<'_>, timeouts: u32) -> Slot {
         struct Waiting<'a>(&'a AtomicUsize);
         impl Drop for Waiting<'_> {
             fn drop(&mut self) {
@@ -101,13 +101,13 @@ impl Link {
     }
 
     /// A slot, if one is free now.
-    pub(super) fn spare_slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Option<Slot> {
+    pub(crate) fn spare_slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Option<Slot> {
         let [share, lane, pool] = self.queues(lane, tenant).map(|q| q.try_acquire_owned().ok());
         Some(Slot([share?, lane?, pool?], None))
     }
 
     /// Whether another request may be waiting for this slot.
-    pub(super) fn is_wanted(&self, slot: &Slot) -> bool {
+    pub(crate) fn is_wanted(&self, slot: &Slot) -> bool {
         self.waiting.load(Ordering::Relaxed) > 0
             && slot.0.iter().any(|permit| permit.semaphore().available_permits() == 0)
     }

@@ -9,14 +9,18 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use super::bucket::Failure;
+use crate::bucket::Failure;
 
 /// A request as S3 bills it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Operation {
+pub enum Operation {
+    /// A GET or a HEAD.
     Get,
+    /// A PUT, or a step of a multipart upload.
     Put,
+    /// A page of a listing.
     List,
+    /// A deletion, or the abort of an upload.
     Delete,
 }
 
@@ -33,19 +37,19 @@ impl Operation {
 
 type Label = (&'static str, &'static str);
 
-pub(super) struct Metrics {
+pub(crate) struct Metrics {
     requests: Family<[Label; 2], Counter>,
     seconds: Family<[Label; 1], Histogram>,
     dollars: Counter<f64, AtomicU64>,
-    pub(super) read_bytes: Counter,
-    pub(super) written_bytes: Counter,
-    pub(super) hedges: Counter,
-    pub(super) clock_skew_seconds: Gauge,
-    pub(super) ignores_checksums: Gauge,
+    pub(crate) read_bytes: Counter,
+    pub(crate) written_bytes: Counter,
+    pub(crate) hedges: Counter,
+    pub(crate) clock_skew_seconds: Gauge,
+    pub(crate) ignores_checksums: Gauge,
 }
 
 impl Metrics {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(0.005, 2.0, 12));
         Metrics {
             requests: Family::default(),
@@ -59,7 +63,7 @@ impl Metrics {
         }
     }
 
-    pub(super) fn note(&self, operation: Operation, failure: Option<&Failure>, took: Duration) {
+    pub(crate) fn note(&self, operation: Operation, failure: Option<&Failure>, took: Duration) {
         self.dollars.inc_by(operation.dollars());
         let operation = ("operation", ["get", "put", "list", "delete"][operation as usize]);
         let outcome = match failure {
@@ -76,7 +80,7 @@ impl Metrics {
         self.seconds.get_or_create(&[operation]).observe(took.as_secs_f64());
     }
 
-    pub(super) fn register(&self, registry: &mut Registry) {
+    pub(crate) fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("store");
         registry.register("requests", "Requests to the store that ended", self.requests.clone());
         registry.register("request_seconds", "How long they took", self.seconds.clone());

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use tidewell_layer::Layer;
 use tidewell_resources::PROCESS_MEMORY;
 
-use super::bucket::{Body, Failure};
-use super::client::{Request, Setbacks, Store, Tries};
-use super::link::Lane;
-use super::metrics::Operation;
+use crate::bucket::{Body, Failure};
+use crate::client::{Request, Setbacks, Store, Tries};
+use crate::link::Lane;
+use crate::metrics::Operation;
 
 /// A larger read is given this much longer for each byte before it counts as slow: 50 MB/s.
 const NANOS_PER_BYTE: u64 = 20;
@@ -45,14 +45,16 @@ pub enum ReadError {
 }
 
 impl ReadError {
-    pub(crate) fn new(key: &str, failure: Failure) -> Self {
+    /// The error for a read of `key` that ended in `failure`.
+    pub fn new(key: &str, failure: Failure) -> Self {
         match failure {
             Failure::Missing => ReadError::Missing { key: key.to_owned() },
             other => ReadError::unavailable(key, other),
         }
     }
 
-    pub(crate) fn unavailable(key: &str, why: impl ToString) -> Self {
+    /// The error for a read of `key` that may succeed later.
+    pub fn unavailable(key: &str, why: impl ToString) -> Self {
         ReadError::Unavailable { key: key.to_owned(), why: why.to_string() }
     }
 }
@@ -95,7 +97,7 @@ impl Store {
     }
 
     /// Starts to read a range that the object must have in full.
-    pub(crate) async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Body, Failure> {
+    pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Body, Failure> {
         let body = self.bucket().get(key, Some(range.clone())).await?;
         if body.object_bytes < range.end { Err(Failure::Missing) } else { Ok(body) }
     }
