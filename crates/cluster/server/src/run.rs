@@ -8,7 +8,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{OptionFuture, join_all};
 use prometheus_client::registry::Registry;
 use rustix::io::fcntl_dupfd_cloexec;
@@ -219,6 +218,7 @@ pub async fn serve(
     };
     // The store is tried out while the directory is listed.
     let proof = background.spawn(check_store(store.clone(), config.clone()));
+    let permissions = background.spawn(check_permissions(store.clone()));
     let cache = config.cache(&environment.tenants, environment.files.clone(), *open_files);
     let cache = cache_directory::open_cache(cache, store, background).await;
     let server = {
@@ -255,7 +255,10 @@ pub async fn serve(
         proof.await.map_err(|why| StartError::Threads(why.into()))??;
         let store = store.clone();
         background.spawn(async move { store.abort_abandoned_probes().await });
-        Ok(link.run().await?)
+        // This check is shorter than the probe, so it has ended by now unless requests under some
+        // prefix hang. Those must not keep the server from serving what it can.
+        let permitted = async { permissions.await.map_err(|why| StartError::Threads(why.into()))? };
+        tokio::try_join!(biased; permitted, async { Ok(link.run().await?) }).map(drop)
     };
     // The last flushes need their leases, so the heartbeats go on meanwhile.
     let stopping = async {
@@ -271,14 +274,15 @@ pub async fn serve(
 
 /// Tests the store (rule 18), and that the bucket is this cluster's (rule 17).
 async fn check_store(store: Store, config: Config) -> Result<(), StartError> {
-    // The probe's verdict comes first, so that wrong keys are not reported as a missing permission.
-    let permissions = store.check_permissions(&WRITTEN_BY_SERVERS).map(Ok);
-    let (_, permitted) = tokio::try_join!(store.probe(), permissions)?;
-    permitted?;
+    store.probe().await?;
     let name = config.cluster.as_deref();
     let membership = Membership { cluster_id: config.cluster_id, url: &config.store, name };
     check_label(&store, &membership).await?;
     Ok(())
+}
+
+async fn check_permissions(store: Store) -> Result<(), StartError> {
+    Ok(store.check_permissions(&WRITTEN_BY_SERVERS).await?)
 }
 
 pub(crate) fn assemble(

@@ -50,6 +50,7 @@ async fn an_empty_disk_is_warmed_unasked_and_a_plain_restart_fetches_nothing() {
     log.retain(|it| it.method == Method::Get && !it.key.starts_with("index/"));
     log.retain(|it| {
         !it.key.starts_with("probe")
+            && !it.key.ends_with("/.probe")
             && !it.key.starts_with("label/")
             && !it.key.starts_with("revoked/")
     });
