@@ -47,6 +47,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Backup and restore](backup-and-restore.md)
 - [An index whose commits cost what changed](chunked-index.md)
 - [The store verifies every upload](upload-checksums.md)
+- [Refusals, permissions, credentials and limits](deploying.md)
 - [What the disk keeps](cache-policy.md)
 - [Why the stampede test failed on busy cores](stampede-test.md)
 - [A restart among 230,000 layers](restart.md)

@@ -28,5 +28,5 @@ A start reads the file once more. With a damaged file go the pins, the drains an
 
 ## What remains
 
-A lone controller exits when its disk is full or fails (`known-issues/disk/full_controller_disk.py`). It may hand out no generation that it has not saved, so it could not fail anything over.
+A lone controller exits when its disk fails, though [no longer when it is full](deploying.md). It may hand out no generation that it has not saved, so it could not fail anything over.
 It could go on answering lookups, which was not built. Controllers on etcd have no disk of their own.
