@@ -31,10 +31,12 @@ sent the session token to the other host.
 
 A policy can differ by prefix, so a test under `probes/` proves little. Real objects under `index/` would
 be left behind by a crash. The server instead lists, reads and deletes an absent key under each of five
-prefixes, lists its uploads, and writes it with an `If-Match` that cannot hold. That is 25 requests in
-two round trips, beside the probe's four.
+prefixes, lists its uploads, and writes it with a wrong checksum. That is 25 requests in one round trip,
+beside the check of the label.
 
-Two first attempts failed existing tests. Deleting the probe's listing keys at once made probes with equal
+Three first attempts were wrong. A PUT with an `If-Match` that cannot hold broke the simulation's rule that
+every write under `index/` is a creation, in a store whose conditions have been proved.
+Deleting the probe's listing keys at once made probes with equal
 seeds delete each other's, so the deletion has its own key. Making registration wait for the permissions
 kept a server from starting while PUTs under one prefix hung, so now only a refusal stops it.
 

@@ -22,6 +22,7 @@ use tidewell_store::{OpenError, ProbeError, Store, StoreOptions};
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, SetOnce};
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::caller::Admission;
@@ -218,7 +219,6 @@ pub async fn serve(
     };
     // The store is tried out while the directory is listed.
     let proof = background.spawn(check_store(store.clone(), config.clone()));
-    let permissions = background.spawn(check_permissions(store.clone()));
     let cache = config.cache(&environment.tenants, environment.files.clone(), *open_files);
     let cache = cache_directory::open_cache(cache, store, background).await;
     let server = {
@@ -252,12 +252,14 @@ pub async fn serve(
         let note = environment.note_path.clone();
         let note = note.map(|(path, lock)| keep_note(server.clone(), path, lock));
         let _keeping_note = OptionFuture::from(note).await;
-        proof.await.map_err(|why| StartError::Threads(why.into()))??;
+        let permissions = proof.await.map_err(|why| StartError::Threads(why.into()))??;
         let store = store.clone();
         background.spawn(async move { store.abort_abandoned_probes().await });
-        // This check is shorter than the probe, so it has ended by now unless requests under some
+        // This check is shorter than the label's, so it has ended by now unless requests under some
         // prefix hang. Those must not keep the server from serving what it can.
-        let permitted = async { permissions.await.map_err(|why| StartError::Threads(why.into()))? };
+        let permitted = async {
+            Ok::<_, StartError>(permissions.await.map_err(|why| StartError::Threads(why.into()))??)
+        };
         tokio::try_join!(biased; permitted, async { Ok(link.run().await?) }).map(drop)
     };
     // The last flushes need their leases, so the heartbeats go on meanwhile.
@@ -272,17 +274,20 @@ pub async fn serve(
     served
 }
 
-/// Tests the store (rule 18), and that the bucket is this cluster's (rule 17).
-async fn check_store(store: Store, config: Config) -> Result<(), StartError> {
+/// Tests the store (rule 18), and that the bucket is this cluster's (rule 17). Returns the check of
+/// the permissions, which may still be running.
+async fn check_store(
+    store: Store,
+    config: Config,
+) -> Result<JoinHandle<Result<(), ProbeError>>, StartError> {
     store.probe().await?;
+    let probed = store.clone();
+    let permissions =
+        tokio::spawn(async move { probed.check_permissions(&WRITTEN_BY_SERVERS).await });
     let name = config.cluster.as_deref();
     let membership = Membership { cluster_id: config.cluster_id, url: &config.store, name };
     check_label(&store, &membership).await?;
-    Ok(())
-}
-
-async fn check_permissions(store: Store) -> Result<(), StartError> {
-    Ok(store.check_permissions(&WRITTEN_BY_SERVERS).await?)
+    Ok(permissions)
 }
 
 pub(crate) fn assemble(

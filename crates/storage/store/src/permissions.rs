@@ -1,24 +1,23 @@
 //! Tests at start-up that the bucket's policy grants all that a server will need under each prefix.
 //!
 //! Deletion and recovery make requests that a healthy server may not make for weeks. The requests
-//! here change nothing: they name a key that does not exist, and the PUT has a condition that cannot
-//! hold. A store checks the permission before it looks for the key.
+//! here change nothing: they name a key that does not exist, and the PUT has a wrong checksum.
+//! A store checks the permission before it looks at either.
 
-use bytes::Bytes;
 use futures::future::join_all;
 
-use crate::bucket::{Condition, Failure, Version};
+use crate::bucket::{Condition, Failure};
 use crate::client::{Request, Store, Tries};
 use crate::link::Lane;
 use crate::metrics::Operation;
-use crate::probe::{ProbeError, WRONG_VERSION};
+use crate::probe::{ProbeError, wrong_payload};
 
 /// No tenant can have this name.
 const ABSENT_NAME: &str = ".probe";
 
 impl Store {
     /// Fails if the store denies some kind of request under one of `prefixes`. It waits out any
-    /// other fault.
+    /// other fault. The store must have passed [`Store::probe`].
     pub async fn check_permissions(&self, prefixes: &[&str]) -> Result<(), ProbeError> {
         join_all(prefixes.iter().map(|prefix| self.check_prefix(prefix)))
             .await
@@ -32,16 +31,24 @@ impl Store {
             lane: Lane::Index,
             ..Request::chore(operation, None, key, Tries::UntilDenied)
         };
-        let never = Condition::Matches(Version(WRONG_VERSION.into()));
-        let put = || self.bucket().put(key, Bytes::from_static(b"probe").into(), never.clone());
-        let (listed, read, written, uploads) = tokio::join!(
+        let put = || async {
+            match self.bucket().put(key, wrong_payload(), Condition::Absent).await {
+                Err(Failure::ChecksumMismatch) => Ok(None),
+                outcome => outcome.map(Some),
+            }
+        };
+        let delete = || self.delete_batch(None, std::slice::from_ref(key));
+        let (listed, read, written, uploads, deleted) = tokio::join!(
             self.list_page_as(request(Operation::List), None, Some(1)),
             self.get(request(Operation::Get), 0),
             self.send(request(Operation::Put), put),
             self.list_uploads(None, key, Tries::UntilDenied),
+            delete(),
         );
-        // This comes last, because some stores ignore `If-Match` when the key does not exist.
-        let deleted = self.delete_batch(None, std::slice::from_ref(key)).await;
+        // Only a store that verifies no upload keeps the object.
+        if let Ok(Some(_)) = written {
+            _ = delete().await;
+        }
         for (action, failure) in [
             ("s3:ListBucket", listed.err()),
             ("s3:GetObject", read.err()),

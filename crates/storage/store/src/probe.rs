@@ -46,7 +46,7 @@ const UPLOAD_TRIALS: u32 = 64;
 /// An upload that is unfinished for this long is probably not that of a server which is starting.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 const BODY: Bytes = Bytes::from_static(b"Tidewell writes this to test conditional writes.\n");
-pub(crate) const WRONG_VERSION: &str = "\"0123456789abcdef0123456789abcdef\"";
+const WRONG_VERSION: &str = "\"0123456789abcdef0123456789abcdef\"";
 
 /// The store cannot be trusted with an index.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -115,7 +115,7 @@ fn probe(operation: Operation, tries: Tries) -> Request<'static> {
     Request { operation, lane: Lane::Index, tenant: None, key: KEY, bytes, tries }
 }
 
-fn wrong_payload() -> Payload {
+pub(crate) fn wrong_payload() -> Payload {
     let right = Payload::from(BODY);
     Payload { checksum: !right.checksum, ..right }
 }
