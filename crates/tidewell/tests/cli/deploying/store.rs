@@ -50,8 +50,14 @@ async fn a_server_does_not_start_without_a_permission_that_it_would_need_later()
         ("GET", "/heat/", "s3:GetObject under heat/"),
         ("GET", "prefix=index/", "s3:ListBucket under index/"),
     ] {
-        let is_denied = move |request: &str| request.starts_with(method) && request.contains(part);
+        let is_in_force = Arc::new(AtomicBool::new(false));
+        let policy = is_in_force.clone();
+        let is_denied = move |request: &str| {
+            policy.load(SeqCst) && request.starts_with(method) && request.contains(part)
+        };
         let url = store_with_policy(cluster, is_denied).await;
+        cluster.add_endpoint(&url).await.unwrap();
+        is_in_force.store(true, SeqCst);
         Role::start(server(cluster).env("AWS_ENDPOINT_URL", url)).exits_saying(&[words]).await;
     }
 }
