@@ -31,7 +31,8 @@ sent the session token to the other host.
 
 A policy can differ by prefix, so a test under `probes/` proves little. Real objects under `index/` would
 be left behind by a crash. The server instead lists, reads and deletes an absent key under each of five
-prefixes, lists its uploads, and writes it with a wrong checksum. That is 25 requests in one round trip,
+prefixes, lists its uploads, and writes it with a wrong checksum. Name keys are never deleted, so that
+one request is left out. That is 24 requests in one round trip,
 beside the check of the label.
 
 Three first attempts were wrong. A PUT with an `If-Match` that cannot hold broke the simulation's rule that

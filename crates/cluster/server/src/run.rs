@@ -15,7 +15,7 @@ use rustix::process::{Resource, getrlimit};
 use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
 use tidewell_cache::{FileSystem, LayerCache};
 use tidewell_engine::Host;
-use tidewell_index::keys::WRITTEN_BY_SERVERS;
+use tidewell_index::keys::{NAMES, WRITTEN_AND_DELETED};
 use tidewell_index::{LabelError, Membership, check_label};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
 use tidewell_store::{OpenError, ProbeError, Store, StoreOptions};
@@ -283,7 +283,7 @@ async fn check_store(
     store.probe().await?;
     let probed = store.clone();
     let permissions =
-        tokio::spawn(async move { probed.check_permissions(&WRITTEN_BY_SERVERS).await });
+        tokio::spawn(async move { probed.check_permissions(&WRITTEN_AND_DELETED, NAMES).await });
     let name = config.cluster.as_deref();
     let membership = Membership { cluster_id: config.cluster_id, url: &config.store, name };
     check_label(&store, &membership).await?;

@@ -17,8 +17,8 @@ pub const OBJECTS: &str = "objects/";
 pub const HEAT: &str = "heat/";
 /// What the key of every revocation starts with.
 pub const REVOKED: &str = "revoked/";
-/// The prefixes under which a server writes.
-pub const WRITTEN_BY_SERVERS: [&str; 5] = [INDEXES, NAMES, OBJECTS, HEAT, REVOKED];
+/// The prefixes under which a server writes and deletes. Under [`NAMES`] it only writes.
+pub const WRITTEN_AND_DELETED: [&str; 4] = [INDEXES, OBJECTS, HEAT, REVOKED];
 /// What the key of every chunk ends with.
 pub const CHUNK_SUFFIX: &str = ".chunk";
 

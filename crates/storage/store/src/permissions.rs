@@ -4,7 +4,7 @@
 //! here change nothing: they name a key that does not exist, and the PUT has a wrong checksum.
 //! A store checks the permission before it looks at either.
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 
 use crate::bucket::{Condition, Failure};
 use crate::client::{Request, Store, Tries};
@@ -16,16 +16,21 @@ use crate::probe::{ProbeError, wrong_payload};
 const ABSENT_NAME: &str = ".probe";
 
 impl Store {
-    /// Fails if the store denies some kind of request under one of `prefixes`. It waits out any
-    /// other fault. The store must have passed [`Store::probe`].
-    pub async fn check_permissions(&self, prefixes: &[&str]) -> Result<(), ProbeError> {
-        join_all(prefixes.iter().map(|prefix| self.check_prefix(prefix)))
+    /// Fails if the store denies some kind of request under one of `prefixes`, or any but a deletion
+    /// under `never_deleted`. It waits out other faults. The store must have passed [`Store::probe`].
+    pub async fn check_permissions(
+        &self,
+        prefixes: &[&str],
+        never_deleted: &str,
+    ) -> Result<(), ProbeError> {
+        let checks = prefixes.iter().map(|prefix| self.check_prefix(prefix, true));
+        join_all(checks.chain([self.check_prefix(never_deleted, false)]))
             .await
             .into_iter()
             .collect()
     }
 
-    async fn check_prefix(&self, prefix: &str) -> Result<(), ProbeError> {
+    async fn check_prefix(&self, prefix: &str, deletes: bool) -> Result<(), ProbeError> {
         let key = &format!("{prefix}{ABSENT_NAME}");
         let request = |operation| Request {
             lane: Lane::Index,
@@ -43,7 +48,7 @@ impl Store {
             self.get(request(Operation::Get), 0),
             self.send(request(Operation::Put), put),
             self.list_uploads(None, key, Tries::UntilDenied),
-            delete(),
+            OptionFuture::from(deletes.then(delete)),
         );
         // Only a store that verifies no upload keeps the object.
         if let Ok(Some(_)) = written {
@@ -54,7 +59,7 @@ impl Store {
             ("s3:GetObject", read.err()),
             ("s3:PutObject", written.err()),
             ("s3:ListBucketMultipartUploads", uploads.err()),
-            ("s3:DeleteObject", deleted.err()),
+            ("s3:DeleteObject", deleted.and_then(Result::err)),
         ] {
             if let Some(why @ (Failure::Denied(_) | Failure::NotDeleted { .. })) = failure {
                 return Err(ProbeError::Forbids { action, prefix: prefix.into(), why });
