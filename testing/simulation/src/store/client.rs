@@ -136,7 +136,9 @@ impl Bucket for Client {
     }
 
     async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
-        count("reached: the store was asked for the checksum of a suspect object");
+        if key != "probe" {
+            count("reached: the store was asked for the checksum of a suspect object");
+        }
         let key = key.to_owned();
         let Object { version, body, .. } =
             self.ask(Kind::Read, 0, move |contents, _| contents.get(&key)).await?;
