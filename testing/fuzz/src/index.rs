@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use tidewell_index::testing::{TestBucket, create_tenant, pretend_uploaded, take_over};
 use tidewell_index::{
-    AttachOptions, Committer, DEFAULT_GRACE, Edit, Force, Index, Lookup, ScrubOptions, Store,
+    AttachOptions, Committer, DEFAULT_GRACE, Edit, Force, Index, Lookup, ScrubOptions, SweepError,
     TenantChange, attach, keys, lookup, read_head, scrub, summarize_chunk,
 };
 use tidewell_layer::{Layer, LayerPlace, PageMask, Stratum, StratumKind, Tile};
+use tidewell_store::Store;
 use tidewell_types::{Digest, Generation, IndexState, Lsn, Mark, PageNo, TenantSettings};
 
 use crate::bucket::{self, tenant};
@@ -53,14 +54,14 @@ async fn force(store: &Store, generation: Generation, change: TenantChange) -> O
     let attached = attach(store, &tenant(), generation, options).await.ok()?;
     let owner = attached.change(change, None).await.ok()?;
     assert_eq!(read_head(store, &tenant()).await.unwrap().summary(), owner.index().summary());
-    _ = owner.sweeper().sweep().await;
+    sweep(&owner).await;
     Some(())
 }
 
 /// Every retained position must lead down to an image, or to the start of the log.
 fn search(index: &Index, store: &Store) {
     let (map, retained) = (index.map(), index.horizon()..=index.durable().lsn);
-    assert!(retained.contains(&store.retention_horizon(index)));
+    assert!(retained.contains(&index.retention_horizon_now(store)));
     _ = (index.early_times(), map.iter().map(Stratum::bytes).max());
     let ends = map.iter().map(Stratum::end).filter(|end| retained.contains(end));
     for lsn in ends.take(8).chain([index.horizon()]) {
@@ -87,8 +88,13 @@ async fn edit(owner: &mut Committer, store: &Store) {
             assert_eq!(stored.map().layer_count(), held.map().layer_count());
         }
     }
-    // The layers exist only in the index, so the sweep may find the tenant corrupt.
-    _ = owner.sweeper().sweep().await;
+    sweep(owner).await;
+}
+
+/// The layers exist only in the index, so a sweep may find the tenant corrupt. Nothing else may stop it.
+async fn sweep(owner: &Committer) {
+    let swept = owner.sweeper().sweep().await;
+    assert!(matches!(swept, Ok(_) | Err(SweepError::Corrupt(_))), "{swept:?}");
 }
 
 fn flush(owner: &Committer) -> Edit {

@@ -15,13 +15,14 @@ use rustix::process::{Resource, getrlimit};
 use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
 use tidewell_cache::{FileSystem, LayerCache};
 use tidewell_engine::Host;
-use tidewell_index::{
-    LabelError, Membership, OpenError, ProbeError, Store, StoreOptions, check_label,
-};
+use tidewell_index::keys::{NAMES, WRITTEN_AND_DELETED};
+use tidewell_index::{LabelError, Membership, check_label};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
+use tidewell_store::{OpenError, ProbeError, Store, StoreOptions};
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, SetOnce};
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::caller::Admission;
@@ -33,6 +34,7 @@ use crate::cluster::session::{ClusterLink, NotAdmitted};
 use crate::config::Config;
 use crate::http::router;
 use crate::metrics::{Gauges, register_limits, register_refusals};
+use crate::runtime::memory_limit::MEMORY_LIMIT_BYTES;
 use crate::runtime::reclaimer::{Reclaimer, StartReclaimer, resident_bytes};
 use crate::runtime::threads::Threads;
 use crate::server::Server;
@@ -124,6 +126,12 @@ pub fn run(
     make_room_for_descriptors(open_files);
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
+    if let Some(limit_bytes) = MEMORY_LIMIT_BYTES.filter(|&limit| limit < config.memory_bytes()) {
+        tracing::warn!(
+            limit_bytes,
+            "--memory-mb is above the limit at which the kernel kills this process"
+        );
+    }
     let lock = Lock::default();
     let served = own.block_on(async {
         let files = cache_directory::take(&config, &lock, &threads.disk).await?;
@@ -152,7 +160,7 @@ fn this_machine(
     keys.check_urls(config.controller.urls().iter().chain(&config.advertise_url))?;
     let boot = RandomState::new().hash_one(std::process::id());
     // A connection to the store can keep 400 KB of buffer, so little memory means few of them.
-    let affordable = open_files.min(u64::from(config.memory_mb).max(512));
+    let affordable = open_files.min(u64::from(config.memory_mb()).max(512));
     let mut options = StoreOptions::new(boot).with_open_files(affordable);
     options.link_bytes_per_second = config.link_bytes_per_second();
     if let Some(file) = config.clock_skew_file.clone() {
@@ -244,10 +252,15 @@ pub async fn serve(
         let note = environment.note_path.clone();
         let note = note.map(|(path, lock)| keep_note(server.clone(), path, lock));
         let _keeping_note = OptionFuture::from(note).await;
-        proof.await.map_err(|why| StartError::Threads(why.into()))??;
+        let permissions = proof.await.map_err(|why| StartError::Threads(why.into()))??;
         let store = store.clone();
         background.spawn(async move { store.abort_abandoned_probes().await });
-        Ok(link.run().await?)
+        // This check is shorter than the label's, so it has ended by now unless requests under some
+        // prefix hang. Those must not keep the server from serving what it can.
+        let permitted = async {
+            Ok::<_, StartError>(permissions.await.map_err(|why| StartError::Threads(why.into()))??)
+        };
+        tokio::try_join!(biased; permitted, async { Ok(link.run().await?) }).map(drop)
     };
     // The last flushes need their leases, so the heartbeats go on meanwhile.
     let stopping = async {
@@ -261,13 +274,20 @@ pub async fn serve(
     served
 }
 
-/// Tests the store (rule 18), and that the bucket is this cluster's (rule 17).
-async fn check_store(store: Store, config: Config) -> Result<(), StartError> {
+/// Tests the store (rule 18), and that the bucket is this cluster's (rule 17). Returns the check of
+/// the permissions, which may still be running.
+async fn check_store(
+    store: Store,
+    config: Config,
+) -> Result<JoinHandle<Result<(), ProbeError>>, StartError> {
     store.probe().await?;
+    let probed = store.clone();
+    let permissions =
+        tokio::spawn(async move { probed.check_permissions(&WRITTEN_AND_DELETED, NAMES).await });
     let name = config.cluster.as_deref();
     let membership = Membership { cluster_id: config.cluster_id, url: &config.store, name };
     check_label(&store, &membership).await?;
-    Ok(())
+    Ok(permissions)
 }
 
 pub(crate) fn assemble(
