@@ -111,3 +111,4 @@ Of 32 bugs with a script, 28 stayed fixed with only their setup ported. One of t
 `tidewell backup` in place of a copy by hand. Two asked that `lsn-at` go
 by when an entry became durable. Their replacements keep the held commit, and demand the exact entry
 for each time. The other two remove a tenant's indexes. They showed the loss above, and now hold.
+If the name key is removed too, no key of such a tenant is left, and only a receipt shows the loss.

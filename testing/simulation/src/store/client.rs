@@ -7,9 +7,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_index::{
+use tidewell_index::keys;
+use tidewell_store::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, StoredPart, UnfinishedUpload,
-    Version, keys,
+    Version,
 };
 use tokio::time::Instant;
 
@@ -135,7 +136,9 @@ impl Bucket for Client {
     }
 
     async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
-        count("reached: the store was asked for the checksum of a suspect object");
+        if key != "probe" {
+            count("reached: the store was asked for the checksum of a suspect object");
+        }
         let key = key.to_owned();
         let Object { version, body, .. } =
             self.ask(Kind::Read, 0, move |contents, _| contents.get(&key)).await?;
@@ -162,7 +165,7 @@ impl Bucket for Client {
         let weather = weather_of(self.life.host);
         if condition != Condition::None && happens(weather.conflicts, "fault: store: a 409") {
             let reply = "<Error><Code>ConditionalRequestConflict</Code></Error>";
-            let conflict = Failure::of_reply(409, reply, "an injected conflict".into());
+            let conflict = Failure::of_reply(409, reply);
             return self.ask(kind, body.len(), |_, _| Err(conflict)).await;
         }
         let bytes = body.len();
@@ -176,11 +179,11 @@ impl Bucket for Client {
         self.ask(kind, bytes, put).await
     }
 
-    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
         let keys = keys.to_vec();
         let delete = move |contents: &mut Contents, by: &Life| {
             contents.delete(by, &keys);
-            Ok(Vec::new())
+            Ok(())
         };
         self.ask(Kind::Delete, 0, delete).await
     }
