@@ -20,7 +20,7 @@ lies and 13 planted faults were found.
 | Finding | Cause | Reproduced by | State |
 |---|---|---|---|
 | P40: an append with a wait of 0.1 s was held for 9.8 s. | A deletion's last flush held the lock for appends, which was taken with no deadline. | `wait_ms_during_a_stop` | Fixed |
-| P86: reads of 256 pages that wait for the log of 8 tenants get other tenants' uncached reads refused, on a server of 500 MB. At 2,000 MB, 20 tenants suffice. | Each such read reserves 2 MB for its answer before it waits, and a tenant that holds nothing may pass the budget, up to a bound that then refuses everybody. The earlier design does the same. | `reads_that_wait_for_log` | Open |
+| P86: reads of 256 pages that wait for the log of 8 tenants get other tenants' uncached reads refused, on a server of 500 MB. At 2,000 MB, 20 tenants suffice. | Each such read reserves 2 MB for its answer before it waits, and a tenant that holds nothing may pass the budget, up to a bound that then refuses everybody. The earlier design does the same. | `reads_that_wait_for_log` | Fixed: a large read must leave a sixteenth of the budget below that bound for small ones. |
 | A purged tenant's objects stay if a stale copy puts them back. | Nothing sweeps a name after its second purge, and a further purge gets `no_such_tenant`. | `stale_copy` checks the remedy, which is to create the name and purge it. | Documented |
 
 No rule caught the second finding. It showed as 10 s without a read among a run's highest figures,

@@ -116,6 +116,14 @@ impl WaitBudgets {
         self.has_room_while(PROCESS_MEMORY.awaits_reclaim(), limit_bytes, kind, held_bytes)
     }
 
+    /// Whether a large read of `bytes` would leave small reads a part of the room below the bound. A
+    /// few holders with one large read each would otherwise use all of it up.
+    pub fn leaves_room_for_small_reads(&self, bytes: usize) -> bool {
+        let limit_bytes = PROCESS_MEMORY.allow(self.limit_bytes);
+        bytes as u64 + limit_bytes / 16 < self.bytes_below_bound(limit_bytes, WaitKind::ActiveRead)
+            || self.used.bytes(WaitKind::ActiveRead) < limit_bytes / 2
+    }
+
     /// Whether a holder with these [bytes in queues](Holdings::bytes_in_queues) may queue a read that
     /// is ready, although reads that wait for log have left it no room by [`WaitBudgets::has_room`].
     pub fn has_spare_room_in_queues(&self, held_bytes: u64) -> bool {
@@ -202,6 +210,20 @@ mod tests {
             assert!(budgets.has_room(WaitKind::Log, || holders[0].bytes(WaitKind::Log)));
             drop(reservations);
             assert!(budgets.used().is_empty() && holders.iter().all(Holdings::is_empty));
+        }
+    }
+
+    #[test]
+    fn many_holders_with_one_large_read_each_leave_room_for_small_reads() {
+        let (budgets, kind) = (WaitBudgets::new(16_000_000), WaitKind::ActiveRead);
+        for bytes in [300_000, 2_600_000] {
+            let mut reservations = Vec::new();
+            while budgets.has_room(kind, || 0) && budgets.leaves_room_for_small_reads(bytes) {
+                reservations.push(budgets.reserve(kind, &Holdings::default(), bytes));
+            }
+            assert!(budgets.used().bytes(kind) > 16_000_000);
+            let newcomers = Vec::from_iter((0..1000).map(|_| Holdings::default()));
+            assert_eq!(flood(&budgets, kind, &newcomers).len(), 1000);
         }
     }
 

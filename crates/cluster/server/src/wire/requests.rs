@@ -235,8 +235,11 @@ impl Requests {
         let mut reserved = None;
         if pages.len() * Pages::SLOT_BYTES > outbox::FULL_BYTES {
             self.check_room(WaitKind::ActiveRead, &target.tenant)?;
-            reserved =
-                Some(self.reserve(WaitKind::ActiveRead, &target.tenant, active_bytes(&pages)));
+            let bytes = active_bytes(&pages);
+            if !self.server.admission.waiting.leaves_room_for_small_reads(bytes) {
+                return Err(self.no_room(WaitKind::ActiveRead));
+            }
+            reserved = Some(self.reserve(WaitKind::ActiveRead, &target.tenant, bytes));
         }
         let read = Read {
             target,
