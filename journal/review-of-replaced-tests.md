@@ -59,7 +59,8 @@ may have overtaken its first listing. No model covers this; three tests do
 
 - **[The independent check](independent-check.md)** keeps its faults, workloads and limits, apart
   from the promises that changed. It adds faults and planted lies. Its split into modules changed no
-  comparison and no limit, by a comparison of syntax trees.
+  comparison and no limit, by a comparison of syntax trees. The three corrections that its page
+  lists follow from rule 9, from the cache of libfaketime, and from the changed promise on lost heads.
 - **The judges** of the simulation and the history check changed only with the promises on times,
   on old indexes, and on routes during a deletion's last flush. The history check's late deletions
   do not include those of indexes, but the independent check's do.

@@ -219,7 +219,7 @@ def wait_ms():
         tenant, server = Tenant(run, "a"), run.servers[0]
         tenant.fill(1), server.kill()
         hold = run.emulator(
-            "POST", "holds", {"stage": "before", "method": "put", "key_prefix": "index/"}
+            "POST", "holds", {"stage": "before", "method": "put", "key_prefix": "index/a/"}
         )
         server.start(), run.emulator("GET", f"holds/{int(hold)}?at_least=1"), tenant.connect()
         threading.Timer(7, run.emulator, ["DELETE", f"holds/{int(hold)}"]).start()
