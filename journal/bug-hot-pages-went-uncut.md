@@ -35,6 +35,13 @@ first, and not on the allocation that later keeps it.
 Deleting the postponement altogether would be simpler. It was not tried, because
 [it prevents another loop](bug-repeated-cuts-kept-the-disk-busy.md) for as long as cuts read files.
 
+## What it gained
+
+Three runs on 32 AMD EPYC cores, at the tag `speed-baseline`. Before the crash, the p99 was 0.24 to
+0.26 ms, and the whole run took 1,141 to 1,235 MB. **The workload still failed after the crash:** 44,000
+to 62,000 reads failed, and the last phase had a p99 of 26 to 108 ms. I infer that the log which is
+sent again outruns the one job that makes deferred cuts. The two changes were not timed apart.
+
 ## The tests
 
 `hot_pages.rs` in the engine's tests found 5,002 records for one read before the fix, and allows 128.
