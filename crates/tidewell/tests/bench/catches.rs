@@ -94,11 +94,14 @@ fn one_durable_report_that_comes_too_early_is_caught() {
     assert_eq!(finished.figure("run.false_durable"), 1.0);
 }
 
-/// Deletes the layers that the tenant's index names, and puts them back if asked.
+/// Deletes the layers that the tenant's index names, and puts them back if asked. A layer inside
+/// the head is spared, since deleting it would take the index away too.
 async fn delete_live_objects(store_url: &Path, put_back: bool) {
     let store = Control::new(std::fs::read_to_string(store_url).unwrap().trim()).unwrap();
-    let index = store.get(&store.list("index/").await.unwrap()[0].key).await.unwrap().unwrap();
-    for layer in tidewell_index::summarize_root(&index).unwrap().layers {
+    let head = store.list("index/").await.unwrap().remove(0).key;
+    let index = store.get(&head).await.unwrap().unwrap();
+    let layers = tidewell_index::summarize_root(&index).unwrap().layers;
+    for layer in layers.iter().filter(|layer| layer.key != head) {
         let Some(body) = store.get(&layer.key).await.unwrap() else { continue };
         store.delete(&layer.key).await.unwrap();
         if put_back {

@@ -145,7 +145,7 @@ async fn an_append_succeeds_if_another_writer_built_on_it_while_its_answer_was_l
     let shell = misled(site, |route| Route { address, ..route }).await;
     let server = cluster.address_of(Node::Server(0)).unwrap();
     let store = Control::new(&cluster.url_of(Node::Emulator)).unwrap();
-    let commits = store.hold(Hold::before(Method::Put, "indexes/")).await.unwrap();
+    let commits = store.hold(Hold::before(Method::Put, "index/a/")).await.unwrap();
 
     let first = shell.spawn("append a --page 7 --add 1 --timeout 2m");
     relaying(&door, &server, store.wait_until_held(commits, 1)).await.unwrap();
@@ -249,7 +249,7 @@ async fn an_append_that_is_refused_after_its_entry_was_taken_does_not_say_that_i
     let address = door.local_addr().unwrap().to_string();
     let shell = misled(&site, |route| Route { address, ..route }).await;
     let store = Control::new(&site.cluster.url_of(Node::Emulator)).unwrap();
-    let commits = store.hold(Hold::after(Method::Put, "indexes/").first(1)).await.unwrap();
+    let commits = store.hold(Hold::after(Method::Put, "index/a/").first(1)).await.unwrap();
     let server = site.cluster.address_of(Node::Server(0)).unwrap();
 
     // The commit lands, and its server dies before it can say so. The next run finds no sound index.
@@ -257,7 +257,8 @@ async fn an_append_that_is_refused_after_its_entry_was_taken_does_not_say_that_i
     relaying(&door, &server, store.wait_until_held(commits, 1)).await.unwrap();
     site.cluster.kill(Node::Server(0)).await;
     store.release(commits).await.unwrap();
-    store.put("indexes/a", vec![7; 500]).await.unwrap();
+    let head = store.list("index/a/").await.unwrap().remove(0).key;
+    store.put(&head, vec![7; 500]).await.unwrap();
     site.cluster.start(Node::Server(0)).await.unwrap();
     site.cluster.wait_ready(Node::Server(0)).await.unwrap();
     let server = site.cluster.address_of(Node::Server(0)).unwrap();

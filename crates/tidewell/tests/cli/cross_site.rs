@@ -67,7 +67,9 @@ async fn a_cluster_without_keys_answers_its_own_pages_and_its_own_names() {
 
     let port = tidewell_local::Port::reserve(0).unwrap();
     let (address, records) = (port.address, dir.path().join("other"));
-    let flags = format!("--listen {address} --advertise-url http://own.example:1");
+    let id = cluster.id();
+    let flags =
+        format!("--cluster-id {id} --listen {address} --advertise-url http://own.example:1");
     let mut other =
         Shell::default().spawn(&format!("controller --dir {} {flags}", records.display()));
     next_line(&mut lines(other.stdout.take()), "ready ").await;

@@ -150,6 +150,8 @@ async fn every_panel_has_data_and_every_rule_its_metrics_and_trouble_raises_aler
     eventually("no alert is left", is_quiet).await;
 
     let store = Control::new(&site.cluster.url_of(Node::Emulator)).unwrap();
+    // So far the only layer is inside an index. A compaction writes one as an object of its own.
+    site.shell.text("tenant compact a").await;
     for object in store.list("objects/a/").await.unwrap() {
         store.delete(&object.key).await.unwrap();
     }

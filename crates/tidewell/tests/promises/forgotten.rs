@@ -2,6 +2,8 @@
 //!
 //! Every server stands behind a relay, which keeps real calls back for the test to deliver.
 
+use std::fs;
+use std::iter::zip;
 use std::sync::Arc;
 
 use axum::Router;
@@ -48,7 +50,16 @@ async fn pass_on(verb: Verb, url: &str, body: Bytes) -> reqwest::Result<(StatusC
 #[derive(Default)]
 struct Delays {
     paths: &'static [&'static str],
+    /// What replaces `paths` as soon as a call has been kept back.
+    next_paths: Option<&'static [&'static str]>,
     kept: Vec<Late>,
+}
+
+impl Delays {
+    fn keep(&mut self, call: Late) {
+        self.kept.push(call);
+        self.paths = self.next_paths.take().unwrap_or(self.paths);
+    }
 }
 
 struct Site {
@@ -73,7 +84,7 @@ impl Site {
             let relay = async move |verb: Verb, uri: Uri, body: Bytes| {
                 let (url, failed) = (format!("{behind}{uri}"), StatusCode::BAD_GATEWAY);
                 if delays.borrow().paths.contains(&uri.path()) {
-                    delays.send_modify(|it| it.kept.push(Late { server, url, body }));
+                    delays.send_modify(|it| it.keep(Late { server, url, body }));
                     return Err(failed);
                 }
                 pass_on(verb, &url, body).await.map_err(|_| failed)
@@ -118,6 +129,20 @@ impl Site {
         let sender = format!("server-{}", late.server);
         let tombstone = Hold::before(Method::Put, "index/shop/").sent_by(sender);
         (late, self.rig.store().hold(tombstone).await.unwrap())
+    }
+
+    /// Restores the controller's records, and waits until both servers have registered again. The
+    /// answer to a registration carries the server's pending attaches, which no relay can keep back.
+    async fn restore(&self) {
+        let registrations = || {
+            let log = fs::read_to_string(self.rig.cluster.log_of(Node::Controller)).unwrap();
+            [0, 1].map(|server| log.matches(&format!("registered server={server}")).count())
+        };
+        self.rig.cluster.kill(Node::Controller).await;
+        let before = registrations();
+        restore(&self.rig).await;
+        let are_back = async || zip(registrations(), before).all(|(now, before)| now > before);
+        eventually("the servers register", are_back).await;
     }
 
     /// With attaches kept back, each move raises the record's generation and not the index's.
@@ -197,12 +222,16 @@ async fn a_detach_from_a_forgotten_term_leaves_no_tenant_unserved() {
     // Old records give a deleted tenant generations that its successor will be given again. They
     // never reach the index, which cannot be read just then.
     site.delay(&[ATTACH_PATH]);
-    restore(rig).await;
+    site.restore().await;
     site.move_on_record(&name, &[1, 0, 1, 0, 1]).await;
     let head = rig.head_key("shop").await;
     let tombstone = rig.store().get(&head).await.unwrap().unwrap();
     rig.damage_head("shop").await;
-    site.delay(&[DETACH_PATH]);
+    // The detach follows an attach that found the damage. No later one may find the index repaired.
+    site.delays.send_modify(|delays| {
+        delays.paths = &[DETACH_PATH];
+        delays.next_paths = Some(&[ATTACH_PATH, DETACH_PATH]);
+    });
     let late = site.kept(DETACH_PATH).await;
     rig.cluster.kill(Node::Controller).await;
     rig.store().put(&head, tombstone).await.unwrap();

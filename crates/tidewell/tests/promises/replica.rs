@@ -61,11 +61,15 @@ async fn a_replica_that_lacks_a_reported_commit_does_not_serve_its_tenant() {
     shop.save(20).await;
     let replica = replicate(&rig).await;
     let saved = shop.save(20).await;
+    let idle = rig.new_client().tenant(shop.tenant.name());
+    idle.state().await.unwrap();
     // A server reports its receipts as it stops. The operator then wrongly vouches for the replica.
     rig.cluster.stop(Node::Server(0)).await;
     endpoint(&rig, &replica, "reset").await.unwrap();
     let mut stray = rig.add_server(1, &replica, &[]).await;
     assert_eq!(refusal(shop.tenant.state().await), ErrorCode::Corrupt);
+    // This client's cached route leads to the stopped server, and the tenant gets no other now.
+    assert_eq!(refusal(idle.state().await), ErrorCode::Corrupt);
 
     stray.kill().await.unwrap();
     rig.restart(Node::Server(0)).await;

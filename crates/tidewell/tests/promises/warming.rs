@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::json;
-use tidewell_emulator::Method;
+use tidewell_emulator::{LoggedRequest, Method};
 use tidewell_local::Node;
 use tidewell_protocol::control::{PUBLISH_HEAT_PATH, WARM_PATH};
 
@@ -29,6 +29,16 @@ fn files(rig: &Rig, node: Node) -> Vec<std::path::PathBuf> {
     files.filter(|file| file.extension().is_none_or(|it| it != "tmp")).collect()
 }
 
+fn fetches_layer_or_heat_map(request: &LoggedRequest) -> bool {
+    let is_under = |prefix| request.key.starts_with(prefix);
+    let is_fetch = match is_under("index/") {
+        // An inline layer is at the start of its index, and the root is at the end.
+        true => request.range.as_ref().is_some_and(|range| range.starts_with("bytes=0-")),
+        false => !["probe", "label/", "revoked/"].into_iter().any(is_under),
+    };
+    request.method == Method::Get && is_fetch
+}
+
 #[tokio::test]
 async fn an_empty_disk_is_warmed_unasked_and_a_plain_restart_fetches_nothing() {
     let rig = Rig::start(1).await;
@@ -47,14 +57,11 @@ async fn an_empty_disk_is_warmed_unasked_and_a_plain_restart_fetches_nothing() {
     rig.restart(FIRST).await;
     tokio::time::sleep(A_MOMENT).await;
     let mut log = store.log().await.unwrap();
-    log.retain(|it| it.method == Method::Get && !it.key.starts_with("index/"));
-    log.retain(|it| {
-        !it.key.starts_with("probe")
-            && !it.key.starts_with("label/")
-            && !it.key.starts_with("revoked/")
-    });
+    log.retain(fetches_layer_or_heat_map);
     assert!(log.is_empty(), "{log:?}");
+    assert_eq!(files(&rig, FIRST).len(), all - 1);
     shop.assert_exact().await;
+    assert!(store.log().await.unwrap().iter().any(fetches_layer_or_heat_map));
 }
 
 #[tokio::test]

@@ -36,10 +36,13 @@ async fn flood(wire: &mut Wire, tenant: &Tenant, lsn: u64) -> usize {
 /// Makes reads wait for the store, ten at once on one connection, and expects none to be refused.
 async fn assert_cold_reads_are_served(rig: &Rig, wire: &mut Wire, tenant: &Tenant) {
     let route = tenant.route().await.unwrap();
+    // A small flush is stored inside an index, and a compaction's layer as an object.
+    tenant.compact().await.unwrap();
     tenant.evict().await.unwrap();
     let hold = rig.store.hold(Hold::before(Method::Get, "objects/")).await.unwrap();
     wire.send((0..10).map(|page| (page + 1, read_request(&route, 10, [page])))).await;
     wire.barrier().await;
+    rig.store.wait_until_held(hold, 1).await.unwrap();
     rig.store.release(hold).await.unwrap();
     for _ in 0..10 {
         let (id, response) = wire.next().await;
