@@ -2,13 +2,13 @@
 //! because its caller is racing a lease.
 
 use bytes::Bytes;
+use tidewell_store::{
+    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+};
 use tidewell_types::{Generation, Malformed, Revocation, RevocationId, put_varint};
 
 use crate::index::fields::{Envelope, begin, list, put_tenant, seal, tenant, unseal};
 use crate::keys;
-use crate::store::{
-    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
-};
 
 const VERSION: u8 = 4;
 const KIND: u8 = 3;
@@ -63,8 +63,7 @@ pub async fn read_revocation(
 pub async fn remove_revocation(store: &Store, id: RevocationId) -> Result<(), Failure> {
     let keys = [keys::revocation(id)];
     let request = request(Operation::Delete, &keys[0], 0);
-    let refused = store.send(request, || store.bucket().delete(&keys)).await?;
-    refused.first().map_or(Ok(()), |key| Err(Failure::Denied(format!("{key} was not deleted"))))
+    store.send(request, || store.bucket().delete(&keys)).await
 }
 
 fn encode(revocation: &Revocation) -> Bytes {

@@ -36,7 +36,7 @@ fn fetches_layer_or_heat_map(request: &LoggedRequest) -> bool {
         true => request.range.as_ref().is_some_and(|range| range.starts_with("bytes=0-")),
         false => !["probe", "label/", "revoked/"].into_iter().any(is_under),
     };
-    request.method == Method::Get && is_fetch
+    request.method == Method::Get && is_fetch && !request.key.ends_with("/.probe")
 }
 
 #[tokio::test]
