@@ -118,6 +118,8 @@ pub struct Hold {
     /// Only those of this kind.
     pub method: Option<Method>,
     /// Only those with a key that starts so. One such key holds a whole batch delete.
+    /// As in a shell's `PREFIX*`, the rest of the key must not start with a dot. So `index/` lets
+    /// `index/.probe` pass, with which a starting server tests its permissions.
     #[serde(default)]
     pub key_prefix: String,
     /// Only the first so many, so that a retry can overtake the request that it repeats.

@@ -162,9 +162,7 @@ async fn a_tenants_waiting_reads_take_half_of_the_budget_on_any_number_of_connec
     assert!((WAITING_BYTES / 2..WAITING_BYTES / 2 + (4 << 20)).contains(&held), "{held}");
 
     // Another tenant's reads may still wait for the store, ten at once.
-    let bank = rig.client.tenant(&name("bank"));
-    bank.compact().await.unwrap();
-    bank.evict().await.unwrap();
+    rig.client.tenant(&name("bank")).evict().await.unwrap();
     let store = Control::new(&rig.cluster.url_of(Node::Emulator)).unwrap();
     let hold = store.hold(Hold::before(tidewell_emulator::Method::Get, "index/")).await.unwrap();
     let mut wire = Wire::with(&rig, &rig.token(Scope::Read(name("bank")))).await;

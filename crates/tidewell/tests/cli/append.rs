@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use bytes::BytesMut;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewell_auth::serving::with_crcs;
 use tidewell_client::{Client, ClientOptions};
@@ -75,13 +75,20 @@ async fn equal_entries_for_a_named_position_are_one_and_each_command_succeeds() 
     assert_eq!(shell.bytes("get a 1").await[0], 4);
 }
 
-/// A shell whose controller gives the route of `a` as `change` makes it of the true one.
+/// A shell whose controller gives the route of `a` as `change` makes it of the true one. Like the
+/// true controller, it gives none while `a` is corrupt.
 async fn misled(site: &Site, change: impl FnOnce(Route) -> Route) -> Shell {
     let client = Client::new(&site.cluster.url(), ClientOptions::default()).unwrap();
     let route = client.with_deadline(FOR_EVER).route(&"a".parse().unwrap()).await.unwrap();
-    let paths = Router::new()
-        .route("/v1/servers", get(Json(json!([]))))
-        .route("/v1/routes", post(Json(vec![change(route)])));
+    let route = change(route);
+    let lookup = site.cluster.url() + "/v1/routes";
+    let locate = async move || {
+        let truth = async { http().post(lookup).json(&["a"]).send().await?.json::<Value>().await };
+        let damage = truth.await.ok().filter(|truth| truth[0]["corrupt"].is_string());
+        Json(damage.unwrap_or(json!([route])))
+    };
+    let paths =
+        Router::new().route("/v1/servers", get(Json(json!([])))).route("/v1/routes", post(locate));
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let shell = Shell::at(&format!("http://{}", door.local_addr().unwrap()));
     tokio::spawn(axum::serve(door, with_crcs(paths)).into_future());

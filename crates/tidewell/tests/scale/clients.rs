@@ -36,8 +36,6 @@ async fn flood(wire: &mut Wire, tenant: &Tenant, lsn: u64) -> usize {
 /// Makes reads wait for the store, ten at once on one connection, and expects none to be refused.
 async fn assert_cold_reads_are_served(rig: &Rig, wire: &mut Wire, tenant: &Tenant) {
     let route = tenant.route().await.unwrap();
-    // A small flush is stored inside an index, and a compaction's layer as an object.
-    tenant.compact().await.unwrap();
     tenant.evict().await.unwrap();
     // The layers are either all inline or all objects of their own.
     let key = tenant.layers().await.unwrap().remove(0).object;

@@ -148,9 +148,17 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     assert_eq!(deleted.len(), 2, "only the two lost layers may go: {deleted:?}");
 
     rig.cluster.wipe(SERVER).await.unwrap();
+    rig.store.start_log().await.unwrap();
     rig.start().await;
     for writer in &writers {
-        assert!(saved.check(writer, 0..10).await && resent.check(writer, 10..20).await);
+        saved.check(writer, 0..10).await;
+        resent.check(writer, 10..20).await;
+        // A page only tells whether its last attempt waited for the store, so the store is asked.
+        let (layers, requests) = (writer.layers().await.unwrap(), rig.layer_requests().await);
+        assert_eq!(layers.len(), 2);
+        for layer in layers {
+            assert!(requests.iter().any(|it| it.key == layer.object), "{layer:?} was not fetched");
+        }
     }
 }
 

@@ -86,7 +86,7 @@ impl Holds {
             hold.stage == stage
                 && hold.access_key.as_ref().is_none_or(|wanted| wanted == access_key)
                 && hold.method.is_none_or(|wanted| wanted == method)
-                && keys.iter().any(|key| key.starts_with(&hold.key_prefix))
+                && keys.iter().any(|key| is_under(key, &hold.key_prefix))
         };
         let mut last = None;
         while let Some((gate, token)) = self.catch(wants) {
@@ -107,4 +107,9 @@ impl Holds {
         })?;
         Some((gate.clone(), gate.unfinished.token()))
     }
+}
+
+/// See [`Hold::key_prefix`].
+fn is_under(key: &str, prefix: &str) -> bool {
+    key.strip_prefix(prefix).is_some_and(|rest| !rest.starts_with('.'))
 }
