@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use bytes::BytesMut;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewell_auth::serving::with_crcs;
 use tidewell_client::{Client, ClientOptions};
@@ -75,13 +75,20 @@ async fn equal_entries_for_a_named_position_are_one_and_each_command_succeeds() 
     assert_eq!(shell.bytes("get a 1").await[0], 4);
 }
 
-/// A shell whose controller gives the route of `a` as `change` makes it of the true one.
+/// A shell whose controller gives the route of `a` as `change` makes it of the true one. Like the
+/// true controller, it gives none while `a` is corrupt.
 async fn misled(site: &Site, change: impl FnOnce(Route) -> Route) -> Shell {
     let client = Client::new(&site.cluster.url(), ClientOptions::default()).unwrap();
     let route = client.with_deadline(FOR_EVER).route(&"a".parse().unwrap()).await.unwrap();
-    let paths = Router::new()
-        .route("/v1/servers", get(Json(json!([]))))
-        .route("/v1/routes", post(Json(vec![change(route)])));
+    let route = change(route);
+    let lookup = site.cluster.url() + "/v1/routes";
+    let locate = async move || {
+        let truth = async { http().post(lookup).json(&["a"]).send().await?.json::<Value>().await };
+        let damage = truth.await.ok().filter(|truth| truth[0]["corrupt"].is_string());
+        Json(damage.unwrap_or(json!([route])))
+    };
+    let paths =
+        Router::new().route("/v1/servers", get(Json(json!([])))).route("/v1/routes", post(locate));
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let shell = Shell::at(&format!("http://{}", door.local_addr().unwrap()));
     tokio::spawn(axum::serve(door, with_crcs(paths)).into_future());
@@ -145,7 +152,7 @@ async fn an_append_succeeds_if_another_writer_built_on_it_while_its_answer_was_l
     let shell = misled(site, |route| Route { address, ..route }).await;
     let server = cluster.address_of(Node::Server(0)).unwrap();
     let store = Control::new(&cluster.url_of(Node::Emulator)).unwrap();
-    let commits = store.hold(Hold::before(Method::Put, "indexes/")).await.unwrap();
+    let commits = store.hold(Hold::before(Method::Put, "index/a/")).await.unwrap();
 
     let first = shell.spawn("append a --page 7 --add 1 --timeout 2m");
     relaying(&door, &server, store.wait_until_held(commits, 1)).await.unwrap();
@@ -249,7 +256,7 @@ async fn an_append_that_is_refused_after_its_entry_was_taken_does_not_say_that_i
     let address = door.local_addr().unwrap().to_string();
     let shell = misled(&site, |route| Route { address, ..route }).await;
     let store = Control::new(&site.cluster.url_of(Node::Emulator)).unwrap();
-    let commits = store.hold(Hold::after(Method::Put, "indexes/").first(1)).await.unwrap();
+    let commits = store.hold(Hold::after(Method::Put, "index/a/").first(1)).await.unwrap();
     let server = site.cluster.address_of(Node::Server(0)).unwrap();
 
     // The commit lands, and its server dies before it can say so. The next run finds no sound index.
@@ -257,7 +264,8 @@ async fn an_append_that_is_refused_after_its_entry_was_taken_does_not_say_that_i
     relaying(&door, &server, store.wait_until_held(commits, 1)).await.unwrap();
     site.cluster.kill(Node::Server(0)).await;
     store.release(commits).await.unwrap();
-    store.put("indexes/a", vec![7; 500]).await.unwrap();
+    let head = store.list("index/a/").await.unwrap().remove(0).key;
+    store.put(&head, vec![7; 500]).await.unwrap();
     site.cluster.start(Node::Server(0)).await.unwrap();
     site.cluster.wait_ready(Node::Server(0)).await.unwrap();
     let server = site.cluster.address_of(Node::Server(0)).unwrap();
