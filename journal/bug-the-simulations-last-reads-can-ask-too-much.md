@@ -14,5 +14,7 @@ A developer's runs on fresh seeds found it. Three seeds of about 9,500 failed af
 
 ## What remains
 
-This is open, and the simulation's limits are unchanged. The first two would need an auditor that reads in pieces, and the third a way to run such work on the simulated thread. Neither was tried.
-`known-issues/load/outrun_simulation.py` replays the first two. The third has taken another course since, so it replays 3076675525014775, which fails with the same message.
+The third is fixed: a server whose runtime has only one thread now encodes large answers on it.
+
+The first two are open, and the simulation's limits are unchanged. They would need an auditor that
+reads in pieces, which was not tried. `known-issues/load/outrun_simulation.py` replays their seeds.

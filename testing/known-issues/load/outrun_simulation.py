@@ -8,8 +8,8 @@ import sys
 from pathlib import Path
 
 SIMULATION = Path("target/debug/tidewell-sim")
-SEEDS = [567, 593683355002487, 3076675525014775]
-FAILURES = ("waited in vain for every page", "a process started a thread")
+SEEDS = [567, 593683355002487]
+FAILURES = ("waited in vain for every page",)
 
 if not SIMULATION.exists():
     print("the simulation has not been built")

@@ -36,6 +36,7 @@ const BRANCHES: &[(&str, &str)] = &[
     ("a compaction waits for the store", "reached: a compaction waited for the store in place"),
     ("a compaction gives way", "reached: a compaction gave way between two layers"),
     ("a compaction has stalled", "reached: a stalled compaction was cut short"),
+    ("a compaction waits for its turn", "reached: a compaction waited in the scheduler's queue"),
     ("queueing a read", "reached: a read waited in its connection's queue"),
     ("keeping a memtable for late reads", "reached: the read watermark held the page cache back"),
 ];

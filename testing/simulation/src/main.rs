@@ -72,6 +72,9 @@ enum Command {
         /// Runs only those of the seeds in which servers have no room for indexes
         #[arg(long)]
         cramped: bool,
+        /// Runs only those of the seeds in which a tenant is rewritten until files are reused
+        #[arg(long)]
+        churning: bool,
     },
 }
 
@@ -83,10 +86,11 @@ fn range(text: &str) -> anyhow::Result<Range<u64>> {
 fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Seed { seed, trace } => run::run(seed, trace),
-        Command::Seeds { seeds, seconds, jobs, failures, overload, cramped } => {
+        Command::Seeds { seeds, seconds, jobs, failures, overload, cramped, churning } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
             let seeds = seeds.filter(|&seed| !overload || overload::is_overload_seed(seed));
             let seeds = seeds.filter(|&seed| !cramped || plan::is_cramped_seed(seed));
+            let seeds = seeds.filter(|&seed| !churning || plan::is_churning_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }
     }

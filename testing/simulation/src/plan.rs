@@ -20,6 +20,11 @@ pub fn is_cramped_seed(seed: u64) -> bool {
     seed % 200 == 197
 }
 
+/// Whether it is sure to have a [churning](Build::Churning) tenant.
+pub fn is_churning_seed(seed: u64) -> bool {
+    seed % 200 == 196
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub servers: u8,
@@ -140,6 +145,11 @@ impl Plan {
             grace_seconds: one_of(&[2, 10, 7 * 24 * 3600]),
             limits: None,
         }
+    }
+
+    pub fn draw_churning() -> Plan {
+        let mut plans = std::iter::repeat_with(Plan::draw);
+        plans.find(|plan| plan.tenants[0].build == Build::Churning).expect("they never end")
     }
 
     pub fn draw_cramped() -> Plan {

@@ -4,7 +4,7 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::cluster::Cluster;
 use crate::faults::Nemesis;
-use crate::plan::{Plan, is_cramped_seed};
+use crate::plan::{Plan, is_churning_seed, is_cramped_seed};
 use crate::tally::{self, fail, trace};
 use crate::{clients, dice, logs, overload, recovery, world};
 
@@ -28,7 +28,13 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
     if overload::is_overload_seed(seed) {
         overload::run(seed);
     } else {
-        let plan = if is_cramped_seed(seed) { Plan::draw_cramped() } else { Plan::draw() };
+        let plan = if is_cramped_seed(seed) {
+            Plan::draw_cramped()
+        } else if is_churning_seed(seed) {
+            Plan::draw_churning()
+        } else {
+            Plan::draw()
+        };
         let mut cluster = Cluster::new(plan);
         trace!("{:?}", cluster.plan);
         clients::start(&mut cluster);

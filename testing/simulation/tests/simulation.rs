@@ -36,7 +36,6 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "a flush was left off a busy disk",
         "undurable log slowed an append",
         "memory for log slowed an append",
-        "an evicted file was written over",
         "a gateway's 404",
         "a short page",
         "a 409",
@@ -81,6 +80,13 @@ fn an_overloaded_server_recovers_while_its_load_continues() {
 fn the_promises_hold_while_tenants_that_fit_nowhere_are_deleted_by_force() {
     let counts = simulate("seeds 0..8000 --cramped");
     assert!(counts.contains("a tenant was deleted by force"), "{counts}");
+}
+
+/// These are 40 seeds. Only about one ordinary seed in 100 reuses a file.
+#[test]
+fn the_promises_hold_while_evicted_files_are_reused() {
+    let counts = simulate("seeds 0..8000 --churning");
+    assert!(counts.contains("an evicted file was written over"), "{counts}");
 }
 
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.

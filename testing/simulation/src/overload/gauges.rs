@@ -46,7 +46,4 @@ fn check(gauges: &BTreeMap<&str, u64>, limits: Limits) {
         demand!(is_within, "Budgets", "{what} takes {used} bytes of a budget of {budget}");
     }
     count("done: overload: gauges checked");
-    if gauges["waiting_compactions"] > 0 {
-        count("reached: overload: a compaction waited in the scheduler's queue");
-    }
 }

@@ -5,6 +5,7 @@
 
 use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
 use tidewell_types::Error;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinError, spawn_blocking};
 
@@ -23,7 +24,9 @@ pub async fn run_json_work<T: Send + 'static>(
     json_bytes: usize,
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
-    if json_bytes <= INLINE_JSON_BYTES {
+    // Only a simulated server handles HTTP on such a runtime, and it must start no thread.
+    let has_one_thread = || Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread;
+    if json_bytes <= INLINE_JSON_BYTES || has_one_thread() {
         return work();
     }
     let turns = json_bytes.div_ceil(JSON_BYTES_PER_TURN).min(MOST_TURNS);
@@ -45,7 +48,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn only_work_on_much_json_leaves_the_thread() {
         let thread_for = |bytes| run_json_work(bytes, || Ok(current().id()));
         assert_eq!(thread_for(INLINE_JSON_BYTES).await, Ok(current().id()));

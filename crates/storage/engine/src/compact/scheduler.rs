@@ -76,6 +76,7 @@ impl CompactionScheduler {
             Queued(self, rank)
         };
         while !self.try_start(queued.1, bytes) {
+            tracing::trace!(target: "overload", "a compaction waits for its turn");
             wake.notified().await;
         }
         JobPermit { scheduler: self, bytes, is_slow: false }
