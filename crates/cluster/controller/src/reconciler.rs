@@ -9,11 +9,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewell_protocol::control::Outcome;
 use tidewell_types::{Error, ServerId, TenantName};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::Ledger;
@@ -27,9 +28,55 @@ use crate::tenant::{Action, Call, Event, obstacle_error};
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const SLOWEST_RETRY: Duration = Duration::from_secs(2);
-const CALLS_PER_SERVER: usize = 256;
-/// Purges are slow and nobody is waiting, so they queue apart from the other calls.
-const PURGES_PER_SERVER: usize = 16;
+/// How long the first read of a head may take. Each slow read doubles this for the next.
+const FIRST_READ_LIMIT: Duration = Duration::from_secs(2);
+const MOST_DOUBLINGS: u32 = 9;
+
+/// The calls to a server that queue together.
+///
+/// A head that the store does not answer for occupies one of the server's connections to the store,
+/// and a small server has only 112 for all its attaches and commits. The two lanes of reads together
+/// are therefore narrower than that.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    Orders,
+    /// Purges are slow, and nobody is waiting for them.
+    Purges,
+    Reads,
+    /// Reads of the heads whose last read was slow, which must not hold up the others.
+    SlowReads,
+}
+
+impl Lane {
+    fn of(action: &Action, was_slow: bool) -> Lane {
+        match action {
+            Action::Purge => Lane::Purges,
+            Action::Inspect if was_slow => Lane::SlowReads,
+            Action::Inspect => Lane::Reads,
+            _ => Lane::Orders,
+        }
+    }
+
+    fn width(self) -> usize {
+        match self {
+            Lane::Orders => 256,
+            Lane::Reads => 64,
+            Lane::Purges | Lane::SlowReads => 16,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Lanes(Arc<Mutex<Queues>>);
+
+type Queues = HashMap<(ServerId, Lane), Arc<Semaphore>>;
+
+impl Lanes {
+    fn queue(&self, server: ServerId, lane: Lane) -> Arc<Semaphore> {
+        let new = || Arc::new(Semaphore::new(lane.width()));
+        self.0.lock().entry((server, lane)).or_insert_with(new).clone()
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Reconciler {
@@ -43,7 +90,7 @@ impl Reconciler {
     /// Runs until the ledger is closed. Dropping it ends every call.
     pub(crate) async fn run(&self) -> Result<(), Error> {
         let mut under_way: HashMap<TenantName, (Call, AbortOnDropHandle<_>)> = HashMap::new();
-        let mut lanes: HashMap<(ServerId, bool), Arc<Semaphore>> = HashMap::new();
+        let lanes = Lanes::default();
         let mut revoking = JoinSet::new();
         let mut review = interval(REVIEW_INTERVAL);
         review.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -77,11 +124,8 @@ impl Reconciler {
                     continue;
                 };
                 if under_way.get(&name).is_none_or(|(current, _)| *current != call) {
-                    let is_purge = call.action == Action::Purge;
-                    let width = if is_purge { PURGES_PER_SERVER } else { CALLS_PER_SERVER };
-                    let lane = lanes.entry((call.run.server, is_purge));
-                    let lane = lane.or_insert_with(|| Arc::new(Semaphore::new(width))).clone();
-                    let task = tokio::spawn(self.clone().repeat(name.clone(), call.clone(), lane));
+                    let calls = self.clone().repeat(name.clone(), call.clone(), lanes.clone());
+                    let task = tokio::spawn(calls);
                     under_way.insert(name, (call, AbortOnDropHandle::new(task)));
                 }
             }
@@ -96,19 +140,31 @@ impl Reconciler {
     }
 
     /// Makes a call again and again, until the name no longer asks for it.
-    async fn repeat(self, name: TenantName, call: Call, lane: Arc<Semaphore>) -> Result<(), Error> {
+    async fn repeat(self, name: TenantName, call: Call, lanes: Lanes) -> Result<(), Error> {
         let mut pause = FIRST_RETRY;
         let mut has_warned = false;
+        let mut slow_calls = 0;
         loop {
-            let permit = lane.acquire().await;
+            let queue = lanes.queue(call.run.server, Lane::of(&call.action, slow_calls > 0));
+            let permit = queue.acquire().await;
             // This also checks that the controller still leads, as a change demands (rule 11).
             let details = self.ledger.without_waiting(|placement| {
                 placement.next_call(&name, Instant::now()).filter(|wanted| *wanted == call)?;
                 Some((placement.tenant(&name)?.receipts(), placement.unix_ms()))
             });
             let Some((receipts, unix_ms)) = details? else { return Ok(()) };
-            let answer = self.servers.call(&name, &call, &receipts, unix_ms).await;
+            let began = Instant::now();
+            let answer = self.servers.call(&name, &call, &receipts, unix_ms);
+            let answer = match call.action {
+                Action::Inspect => {
+                    let limit = FIRST_READ_LIMIT * (1 << MOST_DOUBLINGS.min(slow_calls));
+                    let late = |_| Err(Error::unavailable("its head was not read in time"));
+                    timeout(limit, answer).await.unwrap_or_else(late)
+                }
+                _ => answer.await,
+            };
             drop(permit);
+            slow_calls = if began.elapsed() < FIRST_READ_LIMIT { 0 } else { slow_calls + 1 };
             self.metrics.calls.inc();
             let failure = match &answer {
                 Ok(Outcome::Blocked(obstacle)) => Some(obstacle_error(obstacle)),

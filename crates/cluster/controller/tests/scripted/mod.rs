@@ -11,4 +11,5 @@ mod moves;
 mod requests;
 pub mod rig;
 mod saving;
+mod scan;
 mod server;

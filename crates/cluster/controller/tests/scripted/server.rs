@@ -62,6 +62,11 @@ impl Request {
         _ = self.reply.send((StatusCode::OK, Json(json!(body))));
     }
 
+    /// Whether the controller has stopped waiting for the answer.
+    pub fn is_abandoned(&self) -> bool {
+        self.reply.is_closed()
+    }
+
     pub fn refuse(self, message: &str) {
         let body = json!({"code": "unavailable", "retryable": true, "message": message});
         _ = self.reply.send((StatusCode::SERVICE_UNAVAILABLE, Json(body)));
