@@ -1,7 +1,7 @@
 # A removed server joined again without being restarted
 
-**This can happen again.** The fix and its tests went when a removal came to name one run: see
-[the review](review-of-replaced-tests.md#what-is-weaker-than-before).
+The first fix went when a removal came to name one run, and the bug came back.
+[The second fix](#the-second-fix) is the one in use.
 
 ## How it showed
 
@@ -34,3 +34,17 @@ A server's record has a new optional field, `was_removed_unseen`, which earlier 
 
 The first fix missed a run that was frozen between a refused heartbeat and its registration. An independent review closed that with what a registration
 already says of its bucket (`a_removed_run_that_old_records…` in `placement::tests::bucket`).
+
+## The second fix
+
+A removal must be void for a later run, or restored records would remove a server that has since been
+started again. The first fix cannot tell the two cases apart: in each, a run that some leader has
+admitted meets a removal that names another. They differ only in whether the run or the removal came
+first, and boots have no order.
+
+So a leader that has not heard from a server records when it ordered the removal, and a run that has
+been admitted before registers with its uptime. The removal passes to that run only if the run is
+older. This compares two leaders' clocks. If they disagree, a run that started within that difference
+of the removal is misjudged, and `node fill` or another `node remove` mends it. A run that was never
+admitted always joins. Both tests are back in `placement::tests::rebuild`, beside one for `fill` and
+one for a run that started after the removal.

@@ -125,4 +125,8 @@ pub struct ServerRecord {
     /// Whether this run is to be removed once it is drained. That is void for any other run.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_leaving: bool,
+    /// When its last removal was ordered, if that leader had not heard from it. `boot` may then
+    /// come from old records, so the removal is meant for whichever run there was at this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dismissed_unix_ms: Option<u64>,
 }

@@ -87,6 +87,7 @@ impl Roster {
         message: &Register,
         offered: Session,
         now: Instant,
+        unix_ms: u64,
     ) -> Result<Session, Error> {
         let &Register { server: id, boot, attempt, .. } = message;
         let fresh = Registration { attempt, session: offered };
@@ -110,8 +111,7 @@ impl Roster {
             replaced_boots.push(record.boot);
             replaced_boots.drain(..replaced_boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
         }
-        // A removal is void for any run but the one that it named.
-        let earlier = self.record(id).filter(|it| it.duty != Duty::Removed && !it.is_leaving);
+        let earlier = self.record(id).filter(|it| !is_removal_void(it, message, unix_ms));
         let record = ServerRecord {
             cluster: Some(message.cluster),
             boot,
@@ -119,7 +119,8 @@ impl Roster {
             address: message.address.clone(),
             url: message.url.clone(),
             duty: earlier.map_or(Duty::Serving, |record| record.duty),
-            is_leaving: false,
+            is_leaving: earlier.is_some_and(|record| record.is_leaving),
+            dismissed_unix_ms: earlier.and_then(|record| record.dismissed_unix_ms),
         };
         let signs = match self.servers.get(&id) {
             Some(earlier) => earlier.signs.after_restart(&self.timing, now),
@@ -280,6 +281,15 @@ impl Roster {
         let server = self.servers.get_mut(&id).filter(|it| it.record.is_leaving != is_leaving);
         if let Some(server) = server {
             server.record.is_leaving = is_leaving;
+            self.unsaved.insert(id);
+        }
+    }
+
+    /// Has a drain end in the removal of the server's present run, which the records may not know.
+    pub(crate) fn dismiss(&mut self, id: ServerId, unix_ms: u64) {
+        if let Some(Server { record, registration, .. }) = self.servers.get_mut(&id) {
+            record.is_leaving = true;
+            record.dismissed_unix_ms = registration.is_none().then_some(unix_ms);
             self.unsaved.insert(id);
         }
     }
@@ -467,4 +477,13 @@ impl Roster {
         let changed = mem::take(&mut self.unsaved).into_iter();
         changed.filter_map(|id| Some((id, self.record(id)?.clone()))).collect()
     }
+}
+
+/// Whether the record, which is of another run, has a removal that was not meant for this `run`.
+/// A run that has never been admitted counts as new, whatever the clocks say.
+fn is_removal_void(record: &ServerRecord, run: &Register, unix_ms: u64) -> bool {
+    let started = run.uptime_ms.map(|uptime| unix_ms.saturating_sub(uptime));
+    let times = started.zip(record.dismissed_unix_ms);
+    let was_meant = times.is_some_and(|(started, dismissed)| started < dismissed);
+    (record.duty == Duty::Removed || record.is_leaving) && !was_meant
 }

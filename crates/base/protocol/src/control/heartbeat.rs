@@ -43,6 +43,10 @@ pub struct Register {
     pub boot: u64,
     /// Counts the registrations that this run has sent, so that the leader can ignore a late one.
     pub attempt: u64,
+    /// How long the run has lasted, if some leader has admitted it before. It tells whether the
+    /// run is older than a removal of its server.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uptime_ms: Option<u64>,
     /// Its `host:port` for the binary protocol.
     pub address: String,
     /// Its base URL for HTTP.

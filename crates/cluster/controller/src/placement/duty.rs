@@ -19,7 +19,7 @@ impl Placement {
     /// Begins a removal. Even the last server may go, if it has no tenants.
     pub(crate) fn dismiss(&mut self, id: ServerId) -> Result<(), Error> {
         self.empty(id, self.roster.burden(id).tenants == 0)?;
-        self.roster.set_leaving(id, true);
+        self.roster.dismiss(id, self.unix_ms());
         Ok(())
     }
 

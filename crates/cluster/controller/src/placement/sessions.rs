@@ -23,7 +23,7 @@ impl Placement {
             return Ok(Admission::Refused { why });
         }
         let offered = Session(self.random.u64(..));
-        let session = self.roster.register(run, offered, now)?;
+        let session = self.roster.register(run, offered, now, self.unix_ms())?;
         // A duplicate of the last registration finds its session, and its claims are out of date.
         if session == offered {
             self.take_claims(run, now);

@@ -99,6 +99,7 @@ impl World {
             server: ServerId(server),
             boot,
             attempt: self.registrations,
+            uptime_ms: None,
             address: String::new(),
             url: format!("http://{server}"),
             holding: self.model.register(ServerId(server), has_restarted),

@@ -105,12 +105,14 @@ impl ClusterLink {
         let Server { config, host, .. } = &*self.server;
         // Every order of the last session has begun by now, or will be refused.
         *self.server.session.lock() = None;
+        let uptime_ms = self.server.started.elapsed().as_millis() as u64;
         let request = Register {
             cluster: config.cluster_id,
             store: config.store.clone(),
             server: config.id,
             boot: self.server.boot,
             attempt,
+            uptime_ms: self.server.registered.initialized().then_some(uptime_ms),
             address: self.address.clone(),
             url: self.url.clone(),
             holding: host.leave_session(),

@@ -17,6 +17,34 @@ impl World {
         let run = Register { holding, ..self.registration(server, self.boots[&server]) };
         self.admit(&run).unwrap();
     }
+
+    /// Lets time pass on both clocks, in which no server is heard.
+    fn pass_in_silence(&mut self, time: Duration) {
+        self.now += time;
+        self.unix_ms.fetch_add(time.as_millis() as u64, Relaxed);
+    }
+
+    /// Registers a run of the first server that has been admitted before, and returns its duty.
+    fn come_back(&mut self, boot: u64, started: Instant) -> Option<Duty> {
+        let uptime_ms = Some((self.now - started).as_millis() as u64);
+        let run = Register { uptime_ms, ..self.registration(0, boot) };
+        self.admit(&run).unwrap();
+        self.placement.roster.duty(FIRST)
+    }
+
+    /// The first server starts run 101, freezes, and is removed by a leader whose restored records
+    /// know only run 100. Also returns when run 101 started.
+    fn with_an_unknown_run_removed() -> (World, Instant) {
+        let mut world = World::new(2);
+        let backup = world.records();
+        let started = world.now;
+        world.register(0, 101).unwrap();
+        world.restore(backup);
+        world.pass_in_silence(SILENCE);
+        world.placement.dismiss(FIRST).unwrap();
+        assert_eq!(world.placement.remove_if_drained(FIRST, world.now), Ok(true));
+        (world, started)
+    }
 }
 
 #[test]
@@ -254,4 +282,49 @@ fn a_removal_outlasts_its_leader_and_a_fill_readmits_the_server_while_it_runs() 
     assert!(world.placement.fill(FIRST, world.now + SILENCE).is_err());
     world.placement.fill(FIRST, world.now).unwrap();
     assert_eq!(world.placement.roster.duty(FIRST), Some(Duty::Filling));
+}
+
+#[test]
+fn a_run_that_old_records_never_knew_stays_removed_until_it_is_started_again() {
+    let (mut world, started) = World::with_an_unknown_run_removed();
+    // It thaws under a later leader, and meets yet another.
+    for _ in 0..2 {
+        world.restore(world.records());
+        world.pass_in_silence(SILENCE);
+        assert!(!world.heartbeat(0));
+        assert_eq!(world.come_back(101, started), None);
+    }
+    world.register(0, 102).unwrap();
+    assert_eq!(world.placement.roster.duty(FIRST), Some(Duty::Serving));
+}
+
+#[test]
+fn a_removed_run_that_old_records_never_knew_stays_out_though_it_sends_no_heartbeat_first() {
+    let (mut world, started) = World::with_an_unknown_run_removed();
+    assert_eq!(world.come_back(101, started), None, "it joined without a restart");
+    // A new run joins even if the leader's clock has been set back.
+    world.unix_ms.fetch_sub(HOUR.as_millis() as u64, Relaxed);
+    world.register(0, 102).unwrap();
+    assert_eq!(world.placement.roster.duty(FIRST), Some(Duty::Serving));
+}
+
+#[test]
+fn a_fill_readmits_a_removed_run_that_old_records_never_knew() {
+    let (mut world, started) = World::with_an_unknown_run_removed();
+    assert_eq!(world.come_back(101, started), None);
+    world.placement.fill(FIRST, world.now).unwrap();
+    world.restore(world.records());
+    assert_eq!(world.come_back(101, started), Some(Duty::Filling));
+}
+
+#[test]
+fn a_restored_removal_of_a_silent_server_is_void_for_a_run_that_started_after_it() {
+    let (mut world, _) = World::with_an_unknown_run_removed();
+    let backup = world.records();
+    world.pass_in_silence(SILENCE);
+    let started = world.now;
+    world.register(0, 102).unwrap();
+    world.pass_in_silence(HOUR);
+    world.restore(backup);
+    assert_eq!(world.come_back(102, started), Some(Duty::Serving));
 }
