@@ -41,15 +41,28 @@ leave a tenant without it. A reader that finds the new kind lists the indexes ag
 may have overtaken its first listing. No model covers this; three tests do
 (`rule_10_a_name_that_has_lost…`, `rule_10_a_creation_between…`, `it_finds_the_lost_indexes…`).
 
+## Two faults of the new controller
+
+**A removed server could join again** without a restart, if it was frozen and the records had been
+restored from before its run. [That is fixed](bug-removed-server-joined-again.md#the-second-fix), and
+its two tests are back.
+
+**Unanswered heads held up the scan.** After the records were lost, 200 heads that the store did not
+answer for kept 20 sound tenants from all being listed for over 120 s, and for 56 s in a second run.
+The former controller took 53 s. The leader sent one server up to 256 reads of heads at once, and that
+server had 132 connections for indexes. Each request of a sound tenant's read and attach then waited
+for a round of timeouts, which double.
+
+Now a server gets 64 such reads at once, apart from other calls. One that takes 2 s is dropped, and is
+repeated in a queue of 16 with twice the time. A narrower queue alone would have been filled by the
+hung heads. The price is that a large, sound bucket is read with a quarter of the concurrency, which
+was not measured. With a scripted server, `sound_tenants_are_listed_beside_200_heads…` passes in
+under 10 s, and without the fix it fails at its limit of 50 s.
+
 ## What is weaker than before
 
 - **An owner goes on reporting commits after its last indexes were removed.** An inline layer that
   was in one of them is `corrupt` at its next cold read.
-- **[A removed server can join again](bug-removed-server-joined-again.md)** without a restart, if it
-  was frozen and the records had been restored from before its run. A removal now names one run, and
-  both tests of that bug were dropped. Nothing is lost.
-- After the records were lost, 200 heads that the store did not answer for kept 20 sound tenants
-  from all being listed for over 120 s, against 53 s before. One that was asked for came in 10 s.
 - A tenant that commits every second may have 64 layers, where the test allowed 32. At this review
   the test of a trickling page allowed 256 records with default settings, although 128 are promised.
 - The simulation excuses stale routes and answers, and makes listings atomic, once a monotonic clock
@@ -70,6 +83,26 @@ may have overtaken its first listing. No model covers this; three tests do
 - **The corrected tests in `promises/garbled.rs`** had measured an answer whose length varies, and
   had left the space after `Host:` out of that header.
 - The tests of floors, origins, seals, tickets and the dating of commits went with those mechanisms.
+
+## Later changes to tests
+
+Another model, which had written none of these changes, read them and did not run them. It found
+none that loosens a limit or drops a check without a successor.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `rule_s4_a_head_check_fails…` | It removes the name key too before it creates the name again. | As strict. Its three assertions stand, and the last still meets another head of the same number. |
+| The scrub's `it_checks_inline_layers…` | It no longer copies a name key to stand for an interrupted creation. | Stricter. That copy now means a loss, and `it_finds_the_lost_indexes…` scrubs a real interrupted creation. |
+| `a_deleted_tenant_is_listed…` | It expects `incarnation`. | Stricter. It still compares the whole answer. |
+| `a_forced_change_that_was_cut_short…` | It expects four indexes, not three. | As strict. Rule 15 attaches twice, and the nine later attaches may still add none. |
+| `a_restart_among_many_files…` | The store's log replaces `waited_on_store`. | As strict on the bytes, and each layer must be fetched. It no longer checks that flag after the wipe. |
+| `promises/forgotten.rs` | It waits for registrations, and keeps attaches back once it has the detach. | As strict. Only the setup changed. |
+| `cli/append.rs` | It uses the new keys, and its mock controller passes on `corrupt`. | Its assertions stand. But a writer now needs the controller to hear `corrupt`, where the server's answer used to do. |
+| `bench/catches.rs`, `cli/monitoring.rs` | The first spares a layer inside the head, and the second compacts before it deletes. | As strict. They expect the same failures, and cannot pass if nothing is deleted. |
+| `warming.rs`, `replica.rs`, `floods.rs`, `clients.rs`, `cross_site.rs` | They count inline layers, wait for their holds, or pass the cluster's id. | As strict or stricter. |
+| The emulator's holds | They let `PREFIX/.probe` pass. | Stricter, since a probe cannot stand for the request that a test waits for. |
+| The simulation and the models | One fault and two models were added. | No judge or limit changed. A seed now draws other faults than it did. |
+| The planted `expire-by-one-clock` | It now also starts the expiry by the server's clock. | It matches its description better, but is easier to catch. Nothing plants the loss of the index's own guard alone. |
 
 ## The twenty known ways to lose data or get a wrong answer
 
