@@ -103,6 +103,9 @@ none that loosens a limit or drops a check without a successor.
 | The emulator's holds | They let `PREFIX/.probe` pass. | Stricter, since a probe cannot stand for the request that a test waits for. |
 | The simulation and the models | One fault and two models were added. | No judge or limit changed. A seed now draws other faults than it did. |
 | The planted `expire-by-one-clock` | It now also starts the expiry by the server's clock. | It matches its description better, but is easier to catch. Nothing plants the loss of the index's own guard alone. |
+| The simulation's demand that an evicted file is reused | It has moved to a test of its own, on 40 seeds that churn. | As strict. The ordinary seeds still run under the same judges. |
+| Its demand that a compaction waited | Every wait counts, where a gauge was sampled. | It proves that the path ran, but is easier to meet, since a brief wait now counts. |
+| `outrun_simulation.py`, `only_work_on_much_json…` | The first drops a seed whose fault is fixed, and the second uses a runtime with workers. | As strict. A seed that starts a thread still fails, but no test replays the dropped one. |
 
 ## The twenty known ways to lose data or get a wrong answer
 
