@@ -149,3 +149,8 @@ Of 32 bugs with a script, 28 stayed fixed with only their setup ported. One of t
 by when an entry became durable. Their replacements keep the held commit, and demand the exact entry
 for each time. The other two remove a tenant's indexes. They showed the loss above, and now hold.
 If the name key is removed too, no key of such a tenant is left, and only a receipt shows the loss.
+
+## The ported scripts
+
+[ported-bug-scripts.patch](ported-bug-scripts.patch) has the changes to the scripts and their rigs.
+`patch -p1` applies it to a copy of the original scripts.
