@@ -67,3 +67,9 @@ file's length and 4 MiB in advance, so a disk that something else fills does not
 finds no room, the term ends as it does when etcd is down, and a new one begins when there is room.
 Answering lookups meanwhile would need a second copy of the placement, and was not built. A disk that
 fails in another way still ends the process.
+
+## A certificate's dates are not a final refusal
+
+The independent check set a starting server's clock back by 400 days. The server found the
+controller's certificate not valid yet, and exited. A wrong clock passes, so such a failure is now
+logged with its reason and retried.

@@ -25,12 +25,26 @@ pub fn describe(error: &(dyn Error + 'static)) -> String {
 }
 
 /// Whether the other side has a certificate that is not trusted, or does not speak TLS at all.
+/// A certificate's dates do not count, since this machine's clock may be wrong for a while.
 pub fn is_tls_mismatch(error: &(dyn Error + 'static)) -> bool {
     use rustls::Error::{InvalidCertificate, InvalidMessage};
     use rustls::InvalidMessage::InvalidContentType;
 
-    let mut failures = causes(error).filter_map(|cause| cause.downcast_ref());
-    failures.any(|it| matches!(it, &InvalidCertificate(_) | &InvalidMessage(InvalidContentType)))
+    causes(error)
+        .filter_map(|cause| cause.downcast_ref())
+        .filter(|failure| !is_about_dates(failure))
+        .any(|it| matches!(it, &InvalidCertificate(_) | &InvalidMessage(InvalidContentType)))
+}
+
+/// Whether a certificate has expired or is not valid yet, by this machine's clock.
+pub fn is_about_dates(failure: &rustls::Error) -> bool {
+    use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+    matches!(
+        failure,
+        rustls::Error::InvalidCertificate(
+            Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. }
+        )
+    )
 }
 
 /// The beginning of a text that another service sent, made fit for one line of a log.
@@ -39,4 +53,17 @@ pub fn excerpt(text: &str) -> String {
     let spaced =
         words.filter(|word| !word.is_empty()).flat_map(|word| " ".chars().chain(word.chars()));
     spaced.skip(1).take(MOST_EXCERPT_CHARACTERS).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unknown_authority_is_final_but_a_certificates_dates_are_not() {
+        use rustls::CertificateError::{Expired, NotValidYet, UnknownIssuer};
+        let is_final =
+            |flaw| is_tls_mismatch(&std::io::Error::other(rustls::Error::InvalidCertificate(flaw)));
+        assert_eq!([UnknownIssuer, Expired, NotValidYet].map(is_final), [true, false, false]);
+    }
 }

@@ -16,7 +16,7 @@ mod tls;
 mod write_timeout;
 
 pub use self::http::{Http, HttpError, HttpOptions};
-pub use causes::{causes, describe, excerpt, is_tls_mismatch};
+pub use causes::{causes, describe, excerpt, is_about_dates, is_tls_mismatch};
 pub use listener::Listener;
 pub use network::Network;
 pub use restart::acquire_when_released;

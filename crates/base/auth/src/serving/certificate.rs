@@ -9,7 +9,8 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{CertificateError, Error, RootCertStore};
+use rustls::{Error, RootCertStore};
+use tidewell_net::is_about_dates;
 
 use crate::files::{KeyError, read_pem};
 use crate::scope::system_clock;
@@ -70,16 +71,6 @@ fn check_chain(key: &CertifiedKey, roots: &RootCertStore) -> Result<(), Error> {
 
 fn check_host(key: &CertifiedKey, host: &ServerName) -> Result<(), Error> {
     verify_server_name(&ParsedCertificate::try_from(key.end_entity_cert()?)?, host)
-}
-
-fn is_about_dates(flaw: &Error) -> bool {
-    use CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
-    matches!(
-        flaw,
-        Error::InvalidCertificate(
-            Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. }
-        )
-    )
 }
 
 fn read([chain, key]: &[PathBuf; 2]) -> Result<Arc<CertifiedKey>, KeyError> {
