@@ -87,6 +87,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A model of the index protocol](index-model.md)
 - [Fuzzing](fuzzing.md)
 - [The deterministic simulation](simulation.md)
+- [Simulating numbered indexes and revocations](simulating-numbered-indexes.md)
 - [Checking the promises from outside](promise-check.md)
 - [The independent check](independent-check.md)
 - [A review of numbered indexes, leases and changes to a name](review-of-the-index-protocol.md)
