@@ -52,6 +52,8 @@ impl Tenant {
     }
 
     /// Replaces the tenant's settings. A delayed copy of the request cannot undo a later change.
+    ///
+    /// After a retryable error the settings may or may not have been replaced, so repeat the call.
     pub async fn set_settings(&self, settings: TenantSettings) -> Result<TenantState, Error> {
         let deadline = Instant::now() + self.context.work_deadline;
         loop {
@@ -59,6 +61,15 @@ impl Tenant {
             let call = self.call(Method::POST, "/settings").with_body(&settings);
             match self.ask_for_state(call).await {
                 Err(why) if why.code == ErrorCode::Conflict && Instant::now() < deadline => {}
+                // The caller named no version, so this is no final refusal. The change that took the
+                // version may even be an earlier attempt of this call.
+                Err(why) if why.code == ErrorCode::Conflict => {
+                    return Err(Error::unavailable(format!(
+                        "the change of settings ran out of time, and may or may not have been \
+                         made ({}); repeat the request",
+                        why.message
+                    )));
+                }
                 outcome => return outcome,
             }
         }

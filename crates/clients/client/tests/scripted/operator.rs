@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use axum::extract::Query;
 use axum::http::StatusCode;
@@ -164,6 +165,23 @@ async fn a_call_leaves_an_owner_that_redirects_hangs_or_is_out_of_date() {
         controller.set(route("t", &new, 3));
         assert_eq!(tenant.raise_horizon(Lsn(4)).await, Ok(state(3, Lsn(4)).0));
     }
+}
+
+#[tokio::test]
+async fn a_change_of_settings_that_loses_its_version_after_the_deadline_can_be_repeated() {
+    const DEADLINE: Duration = Duration::from_secs(2);
+    // The first conflict comes before the deadline, and the second after it.
+    let overtaken = async || {
+        tokio::time::sleep(DEADLINE * 3 / 5).await;
+        refusal(Error::conflict("t has version 4, not 3"))
+    };
+    let paths = Router::new().route("/v1/tenants/t/settings", post(overtaken));
+    let (owner, _serving) = serve_http(paths).await;
+    let controller = Controller::start(Router::new()).await;
+    controller.set(route("t", &owner, 1));
+    let client = controller.client(ClientOptions::default()).with_deadline(DEADLINE);
+    let refused = client.tenant(&name("t")).set_settings(Default::default()).await.unwrap_err();
+    assert_eq!(refused.code, ErrorCode::Unavailable, "{refused}");
 }
 
 #[tokio::test]
