@@ -37,6 +37,15 @@ About 12,000 seeds were run during the port. None showed wrong bytes or lost log
 - **With `--unsafe-ignore-lease`, an attachment answered before it had opened.** The leader still
   vouched for its predecessor. That switch for tests now ignores only the end of a lease.
 
+A later run of 20,000 seeds found these.
+
+- **A change of settings that ran out of time gave a final `conflict`** (seed 920001456), although
+  its caller had named no version. It is now `unavailable`.
+- **A grace ended a second early if the server's and the store's clocks were behind** (seed
+  920005826). The leader's lead over the server was added to the grace, and rounded down. If only the
+  server was behind, that lead was added to the store's clock, so data was kept too long by the whole
+  error. The grace now counts from the latest of the three clocks.
+
 Twice the fault was in the simulation. A stalled write of an old index landed during the rollback
 stage, and was taken for an attach. The run now waits for such writes first. And records that were
 restored under a living leader brought an old drain back beside a new one, so that no server took

@@ -75,6 +75,8 @@ pub struct Attached {
     pub(crate) root: Box<Root>,
     pub(crate) version: Version,
     pub(crate) memory: Charge,
+    /// The leader's clock when it ordered a change, in Unix seconds, or else 0.
+    pub(crate) leader_seconds: u64,
     /// The strata, if the chunks have been read already.
     map: Option<LayerMap>,
     replaced_released: bool,
@@ -122,6 +124,7 @@ pub async fn attach(
                 root,
                 version,
                 memory,
+                leader_seconds: 0,
                 map,
                 replaced_released,
             });

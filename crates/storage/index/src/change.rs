@@ -158,6 +158,13 @@ fn nothing_to_undelete(header: &Header) -> Error {
 }
 
 impl Attached {
+    /// Notes the leader's clock, in Unix seconds. A grace counts from the latest of that clock, the
+    /// server's and the store's, so a clock that is behind cannot shorten it.
+    pub fn ordered_at(mut self, leader_seconds: u64) -> Attached {
+        self.leader_seconds = leader_seconds;
+        self
+    }
+
     /// Commits `change`, however long that takes. The caller must have met rule S6 first.
     /// An undeleted or restored index must fit in `budget`.
     ///
@@ -252,7 +259,8 @@ impl Attached {
         let Some(grace) = grace.filter(|_| self.header().state == IndexState::Live) else {
             return Ok(());
         };
-        let expires_seconds = self.store.latest_wall_seconds().saturating_add(grace.as_secs());
+        let now_seconds = self.store.latest_wall_seconds().max(self.leader_seconds);
+        let expires_seconds = now_seconds.saturating_add(grace.as_secs());
         next.retire(self.header(), reason, expires_seconds).map_err(Error::conflict)
     }
 

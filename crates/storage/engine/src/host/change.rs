@@ -24,6 +24,7 @@ impl Host {
         order: &Commit,
     ) -> Result<Box<Committer>, Outcome> {
         let change = self.prepare(attached.header(), order).await.map_err(refused)?;
+        let attached = attached.ordered_at(order.unix_ms / 1000);
         let committed = attached.change(change, self.index_budget(slot)).await;
         let committer = committed.map_err(|error| match error {
             ChangeError::Fenced { .. } => Outcome::Ended { opened: None },
@@ -37,19 +38,17 @@ impl Host {
     }
 
     async fn prepare(&self, header: &Header, order: &Commit) -> Result<TenantChange, Error> {
-        // A grace counts from the later of the two clocks (R4).
-        let own_clock = (self.context.store.options().wall_clock)();
-        let leader_is_ahead = Duration::from_millis(order.unix_ms).saturating_sub(own_clock);
-        let grace = |grace_ms| Duration::from_millis(grace_ms).saturating_add(leader_is_ahead);
         Ok(match &order.change {
             Change::Create(settings) => TenantChange::Create(*settings),
-            Change::Delete { grace_ms } => TenantChange::Delete { grace: grace_ms.map(grace) },
+            Change::Delete { grace_ms } => {
+                TenantChange::Delete { grace: grace_ms.map(Duration::from_millis) }
+            }
             Change::Undelete { index } => TenantChange::Undelete(Some(*index)),
             Change::Restore { source, grace_ms } => {
                 let (store, number) = self.find_restore_source(header.tenant(), source).await?;
                 let index = read_index_at(&store, header.tenant(), number).await;
                 let index = index.map_err(|error| error.refusal())?;
-                let grace = Some(grace(*grace_ms));
+                let grace = Some(Duration::from_millis(*grace_ms));
                 TenantChange::Restore { store, index: Arc::new(index), grace }
             }
             Change::Release => {

@@ -43,12 +43,23 @@ impl Server {
     }
 
     pub async fn commit(&self, tenant: &str, generation: u64, change: Change) -> Outcome {
+        self.commit_at(tenant, generation, change, self.bucket.seconds()).await
+    }
+
+    /// The same for a leader whose clock may differ from the store's.
+    pub async fn commit_at(
+        &self,
+        tenant: &str,
+        generation: u64,
+        change: Change,
+        leader_seconds: u64,
+    ) -> Outcome {
         let order = Commit {
             tenant: name(tenant),
             generation: Generation(generation),
             session: Session(1),
             change,
-            unix_ms: self.bucket.seconds() * 1000,
+            unix_ms: leader_seconds * 1000,
         };
         self.host.commit(order).await
     }

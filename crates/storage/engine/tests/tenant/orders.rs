@@ -1,5 +1,7 @@
 //! How a host carries out the leader's orders, which may be repeated, late or cut short.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use tidewell_index::testing::{Kind, Logged};
 use tidewell_protocol::control::{Attach, Change, HAND_OVER_PAUSE, Obstacle, Outcome, Purpose};
 use tidewell_types::{ErrorCode, Generation, Incarnation, Receipt, TenantSettings};
@@ -120,6 +122,34 @@ fn an_undelete_brings_back_every_append_that_was_acknowledged_before_the_deletio
         owner.tenant = find(3).await.unwrap();
         assert_eq!(owner.tenant.progress().durable, owner.end());
         owner.check_history().await;
+    });
+}
+
+#[test]
+fn a_grace_counts_from_the_latest_of_the_three_clocks() {
+    simulate(async {
+        let mut excess_seconds = Vec::new();
+        // How many seconds the leader and the server are ahead of the store.
+        for (leader, own) in [(0, 0), (5000, 0), (0, -5000), (0, 5000), (-5000, -5000)] {
+            let server = Server::new(Setup::manual());
+            server.create_leased("a").await;
+            server.attach("a", 2, Purpose::Remove).await;
+            server.clock_skew.store(own, SeqCst);
+            // The order then arrives in the middle of the second at whose start it was made.
+            let earlier = server.bucket.seconds();
+            while server.bucket.seconds() == earlier {
+                sleep(SECOND / 10).await;
+            }
+            sleep(SECOND / 4).await;
+            let now = server.bucket.seconds();
+            let outcome = server.commit_at("a", 2, KEEP_FOR_A_DAY, now.strict_add_signed(leader));
+            let Outcome::Committed(tombstone) = outcome.await else {
+                panic!("the deletion failed")
+            };
+            let due = now as i64 + leader.max(own).max(0) + 86_400;
+            excess_seconds.push(tombstone.retired[0].expires_unix_ms as i64 / 1000 - due);
+        }
+        assert_eq!(excess_seconds, [0; 5]);
     });
 }
 
