@@ -7,6 +7,7 @@
 //! A tenant's read that the [`SendWindow`] does not admit waits in the table with its request, and
 //! the driver sends it when its turn comes. Its caller is not woken for that.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -30,9 +31,6 @@ const OUTBOX_BYTES: usize = 4 << 20;
 /// alive, and the window's probe.
 pub(super) const PING_ID: u64 = 1;
 const PROBE_ID: u64 = 2;
-/// Finding overdue calls visits every call. So it is not done more often than this, nor again
-/// before a microsecond for each call has passed.
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// How a tenant's read differs from other calls.
 #[derive(Clone, Copy, Debug)]
@@ -85,8 +83,8 @@ struct State {
     accepts_packed_pages: bool,
     calls: Slab<Call>,
     serial: NonZeroU32,
-    /// No call's deadline or reminder is earlier. The call that set it may be gone.
-    first_deadline: Option<Instant>,
+    /// The [alarm](Call::alarm) and key of each call whose deadline has not been seen to pass.
+    alarms: BTreeSet<(Instant, usize)>,
     driver: Option<Waker>,
     /// Its reads are keys of `calls`.
     window: SendWindow<usize>,
@@ -94,7 +92,9 @@ struct State {
 
 impl State {
     fn remove_call(&mut self, key: usize) {
-        if let Some(unsent) = self.calls.remove(key).unsent {
+        let call = self.calls.remove(key);
+        self.alarms.remove(&(call.alarm(), key));
+        if let Some(unsent) = call.unsent {
             self.window.cancel(unsent.place);
         }
     }
@@ -177,7 +177,7 @@ impl Link {
             accepts_packed_pages: false,
             calls: Slab::new(),
             serial: NonZeroU32::MIN,
-            first_deadline: None,
+            alarms: BTreeSet::new(),
             driver: None,
             window: SendWindow::new(),
         };
@@ -234,8 +234,9 @@ impl Link {
                 request.encode_with(id, state.accepts_packed_pages, &mut state.outbox);
             }
         }
-        state.first_deadline = state.first_deadline.into_iter().chain([call.alarm()]).min();
+        let alarm = call.alarm();
         let key = state.calls.insert(call);
+        state.alarms.insert((alarm, key));
         let driver = state.driver.take();
         drop(state);
         driver.into_iter().for_each(Waker::wake);
@@ -272,7 +273,7 @@ impl Link {
         let more_to_send = !state.outbox.is_empty();
         Some(Agenda {
             more_to_send,
-            first_deadline: state.first_deadline,
+            first_deadline: state.alarms.first().map(|&(alarm, _)| alarm),
             window_alarm: state.window.alarm(),
         })
     }
@@ -320,11 +321,16 @@ impl Link {
     /// Fails the calls whose deadline has passed, and tells the callers whose reminder has.
     pub fn expire(&self, now: Instant) {
         let mut state = self.state.lock();
-        let next_look = now + EXPIRY_INTERVAL.max(Duration::from_micros(state.calls.len() as u64));
-        let wakers: Vec<_> =
-            state.calls.iter_mut().filter_map(|(_, call)| call.keep_time(now)).collect();
-        let waiting = state.calls.iter().filter(|(_, call)| call.outcome.is_none());
-        state.first_deadline = waiting.map(|(_, call)| call.alarm().max(next_look)).min();
+        let State { alarms, calls, .. } = &mut *state;
+        let mut wakers = Vec::new();
+        while let Some(&(_, key)) = alarms.first().filter(|(alarm, _)| *alarm <= now) {
+            alarms.pop_first();
+            let call = &mut calls[key];
+            wakers.extend(call.keep_time(now));
+            if call.deadline > now {
+                alarms.insert((call.alarm(), key));
+            }
+        }
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
     }
@@ -431,5 +437,27 @@ mod tests {
         let submit = |()| link.submit(&request, Instant::now() + of_one, None).unwrap().unwrap();
         let _unanswered = [(); 3].map(submit);
         assert_eq!(link.transfer_time(), of_one);
+    }
+
+    #[test]
+    fn calls_expire_in_the_order_of_their_deadlines_and_leave_no_alarm_behind() {
+        let link = Link::new("a:1");
+        let began = Instant::now();
+        let at = |seconds| began + Duration::from_secs(seconds);
+        let submit = |seconds| link.submit(&Request::Ping, at(seconds), None).unwrap().unwrap();
+        let has_timed_out = |ticket: &mut Ticket| {
+            let polled = ticket.poll(&Context::from_waker(Waker::noop()));
+            matches!(polled, Poll::Ready(Some(Err(ConnectionError::TimedOut))))
+        };
+        // The next call takes this one's place in the table, and must not inherit its deadline.
+        drop(submit(1));
+        let [mut late, mut early, abandoned] = [5, 2, 9].map(submit);
+
+        link.expire(at(2));
+        assert!(has_timed_out(&mut early) && !has_timed_out(&mut late));
+        link.expire(at(5));
+        assert!(has_timed_out(&mut late));
+        drop(abandoned);
+        assert!(link.state.lock().alarms.is_empty());
     }
 }
