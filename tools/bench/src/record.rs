@@ -236,7 +236,16 @@ impl Effort {
     }
 }
 
-/// What was measured at one moment: from outside the servers, apart from `effort`.
+/// The deltas above each tenant's newest image, as the indexes in the store have them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DeltaBacklog {
+    pub mean_depth: f64,
+    pub max_depth: u64,
+    /// Of all tenants together.
+    pub bytes: u64,
+}
+
+/// What was measured at one moment. Only `effort` and `waiting_compactions` are the servers' word.
 #[derive(Clone, Debug, Default)]
 pub struct Sample {
     /// When it was due, from the start of the first phase.
@@ -250,4 +259,7 @@ pub struct Sample {
     pub resident_bytes: u64,
     /// Of the reads since the sample before.
     pub effort: Effort,
+    /// Of all servers together.
+    pub waiting_compactions: u64,
+    pub deltas: DeltaBacklog,
 }

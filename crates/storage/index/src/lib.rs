@@ -54,7 +54,7 @@ pub use errors::{Corruption, IndexError};
 pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};
 pub use index::{
     Ancestor, Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NamedObject, NoRoom, Rejection,
-    RestoredFrom, Retired, RetiredFor, RootSummary, TooManyRetired, summarize_chunk,
+    RestoredFrom, Retired, RetiredFor, RootSummary, TooManyRetired, TopDeltas, summarize_chunk,
     summarize_root,
 };
 pub use label::{

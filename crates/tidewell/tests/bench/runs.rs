@@ -36,6 +36,8 @@ fn the_smoke_workload_passes() {
         "store_objects",
         "read_layers_p99",
         "read_records_mean",
+        "backlog_depth_max",
+        "backlog_mb",
     ] {
         assert!(finished.figure(&format!("run.{measured}")) > 0.0, "{measured}");
     }

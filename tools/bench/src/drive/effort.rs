@@ -1,4 +1,5 @@
-//! How many layers and records reads took, which only the servers can say, through `/metrics`.
+//! What only the servers can say, through `/metrics`: how many layers and records reads took, and how
+//! many compactions wait.
 //!
 //! A server that is down, frozen or slow gives no reading. What it did meanwhile counts towards its
 //! next one, and is lost if that comes from a new process.
@@ -14,33 +15,43 @@ use crate::record::{Buckets, Effort};
 /// Less than the time between two samples, so that a frozen server does not make the next late.
 const SCRAPE_LIMIT: Duration = Duration::from_millis(900);
 
-/// The effort of one server's reads from each of `times` to the next. The first is empty.
+/// The effort of one server's reads from each of `times` to the next. The first is empty. With each
+/// comes the number of waiting compactions that the server last reported.
 pub(super) async fn follow_effort(
     run: &Run,
     servers: &Servers,
     server: usize,
     times: &[f64],
-) -> Vec<Effort> {
+) -> Vec<(Effort, u64)> {
     let (mut efforts, mut last) = (Vec::new(), None);
+    let mut waiting = 0;
     for &at_s in times {
         run.sleep_until(at_s).await;
         let pid = servers.cluster.pid(node(server));
         let scrape = timeout(SCRAPE_LIMIT, servers.cluster.get(node(server), "/metrics"));
         let Ok(Ok(text)) = scrape.await else {
-            efforts.push(Effort::default());
+            efforts.push((Effort::default(), waiting));
             continue;
         };
         let now = parse(&text);
-        efforts.push(match last.replace((pid, now.clone())) {
+        waiting = parse_waiting_compactions(&text).unwrap_or(waiting);
+        let effort = match last.replace((pid, now.clone())) {
             None => Effort::default(),
             Some((last_pid, _)) if last_pid != pid => now,
             Some((_, before)) => Effort {
                 layers: now.layers.since(&before.layers),
                 records: now.records.since(&before.records),
             },
-        });
+        };
+        efforts.push((effort, waiting));
     }
     efforts
+}
+
+fn parse_waiting_compactions(metrics: &str) -> Option<u64> {
+    let mut lines = metrics.lines();
+    let gauge = lines.find_map(|line| line.strip_prefix("tidewell_waiting_compactions "))?;
+    gauge.parse::<f64>().ok().map(|count| count as u64)
 }
 
 fn parse(metrics: &str) -> Effort {
@@ -89,5 +100,12 @@ mod tests {
         assert_eq!(p99([9098, 9098, 9100]), f64::INFINITY);
         assert_eq!(p99([9000, 9000, 9000]), 0.0);
         assert_eq!(records(9500, [9099, 9099, 9100]).since(&before).mean(), 5.0);
+    }
+
+    #[test]
+    fn waiting_compactions_are_read_from_their_gauge() {
+        let metrics =
+            "# TYPE tidewell_waiting_compactions gauge\ntidewell_waiting_compactions 34\n";
+        assert_eq!(parse_waiting_compactions(metrics), Some(34));
     }
 }

@@ -9,7 +9,7 @@ use super::servers::node;
 use super::stage::OwnCluster;
 use crate::Error;
 use crate::observe::{Survey, Usage, device_reads, unlinked_files};
-use crate::record::{Sample, Totals};
+use crate::record::{DeltaBacklog, Sample, Totals};
 
 pub(super) struct Sampler<'a> {
     run: &'a Run,
@@ -40,10 +40,15 @@ impl<'a> Sampler<'a> {
         let servers = 0..run.plan.workload.cluster.servers;
         let efforts = servers.map(|server| follow_effort(run, &own.servers, server, &times));
         let totals = follow_totals(run, own, &times);
-        let (mut samples, held, efforts) =
-            tokio::try_join!(totals, try_join_all(held), join_all(efforts).map(Ok))?;
+        let deltas = follow_deltas(run, own, &times);
+        let (mut samples, deltas, held, efforts) =
+            tokio::try_join!(totals, deltas, try_join_all(held), join_all(efforts).map(Ok))?;
+        samples.iter_mut().zip(deltas).for_each(|(sample, deltas)| sample.deltas = deltas);
         for of_server in efforts {
-            samples.iter_mut().zip(of_server).for_each(|(sample, it)| sample.effort.add(&it));
+            for (sample, (effort, waiting_compactions)) in samples.iter_mut().zip(of_server) {
+                sample.effort.add(&effort);
+                sample.waiting_compactions += waiting_compactions;
+            }
         }
         for of_server in held {
             for (sample, [disk_bytes, memory_bytes, resident_bytes]) in
@@ -85,6 +90,19 @@ async fn follow_totals(run: &Run, own: &OwnCluster, times: &[f64]) -> Result<Vec
         samples.push(Sample { at_s, totals, ..Sample::default() });
     }
     Ok(samples)
+}
+
+async fn follow_deltas(
+    run: &Run,
+    own: &OwnCluster,
+    times: &[f64],
+) -> Result<Vec<DeltaBacklog>, Error> {
+    let mut backlogs = Vec::new();
+    for &at_s in times {
+        run.sleep_until(at_s).await;
+        backlogs.push(own.indexes.delta_backlog().await?);
+    }
+    Ok(backlogs)
 }
 
 /// A server's bytes of disk, of memory, and of that memory without its files' pages, at each of `times`.

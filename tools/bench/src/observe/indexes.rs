@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use tidewell_emulator::{Change, ChangeKind, Control, FeedFilter};
 use tidewell_index::keys::{self, CHUNK_SUFFIX, INDEXES};
-use tidewell_index::{NamedObject, summarize_chunk, summarize_root};
+use tidewell_index::{NamedObject, TopDeltas, summarize_chunk, summarize_root};
 use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
 use crate::plan::Plan;
-use crate::record::Receipts;
+use crate::record::{DeltaBacklog, Receipts};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Enough for the root of a million layers. A larger root fails the run as unreadable.
@@ -62,6 +62,11 @@ impl Indexes {
         let bucket = self.follower.catch_up().await?;
         let named = bucket.tenants.values().flat_map(|tenant| tenant.named.values());
         Ok(named.flatten().copied().collect())
+    }
+
+    /// The deltas that lie above the newest images in the heads now.
+    pub async fn delta_backlog(&self) -> Result<DeltaBacklog, Error> {
+        Ok(self.follower.catch_up().await?.delta_backlog())
     }
 
     /// Judges the store so far, and each durable report in `receipts` against it.
@@ -120,6 +125,8 @@ struct Bucket {
     cursor: u64,
     /// Every object that is there, with the layers that a chunk names or that an index holds.
     objects: HashMap<String, Vec<NamedObject>>,
+    /// The deltas at the top of each chunk that is there.
+    chunk_deltas: HashMap<String, TopDeltas>,
     tenants: HashMap<String, Tenant>,
     dangling: HashSet<String>,
 }
@@ -132,6 +139,8 @@ struct Tenant {
     named: HashMap<String, Option<u128>>,
     /// The durable position of each of its heads, and when that was stored.
     durable: Vec<(f64, Lsn)>,
+    /// The deltas above the newest image of its head.
+    top_deltas: TopDeltas,
 }
 
 impl Bucket {
@@ -143,11 +152,15 @@ impl Bucket {
         } else if let Some((tenant, number)) = keys::parse_index(key) {
             let root = summarize_root(body.unwrap_or_default())?;
             let time = change.at_ns as f64 / 1e9;
-            let named = [root.chunks, root.layers].concat();
+            let named = [&root.chunks[..], &root.layers].concat();
             self.add_index(&tenant, number, time, root.durable.lsn, &named);
+            self.note_top_deltas(&tenant, number, root.top_deltas, &root.chunks);
         } else {
             let layers = body.map(summarize_chunk).transpose()?;
             self.objects.insert(key.clone(), layers.unwrap_or_default());
+            if let Some(chunk) = body {
+                self.chunk_deltas.insert(key.clone(), TopDeltas::of_chunk(chunk)?);
+            }
         }
         Ok(())
     }
@@ -186,7 +199,32 @@ impl Bucket {
         }
     }
 
+    /// Follows the deltas of a head from its root down through its `chunks`, which are oldest first.
+    fn note_top_deltas(
+        &mut self,
+        name: &TenantName,
+        number: u64,
+        in_root: TopDeltas,
+        chunks: &[NamedObject],
+    ) {
+        if let Some(tenant) = self.tenants.get_mut(name.as_str()).filter(|it| it.head == number) {
+            let below = chunks.iter().rev().filter_map(|chunk| self.chunk_deltas.get(&chunk.key));
+            tenant.top_deltas = below.copied().fold(in_root, TopDeltas::above);
+        }
+    }
+
+    fn delta_backlog(&self) -> DeltaBacklog {
+        let each = || self.tenants.values().map(|tenant| tenant.top_deltas);
+        let depths = || each().map(|deltas| deltas.depth);
+        DeltaBacklog {
+            mean_depth: depths().sum::<u64>() as f64 / self.tenants.len().max(1) as f64,
+            max_depth: depths().max().unwrap_or(0),
+            bytes: each().map(|deltas| deltas.bytes).sum(),
+        }
+    }
+
     fn remove_object(&mut self, key: &str) {
+        self.chunk_deltas.remove(key);
         self.objects.remove(key);
         let tenant = key.split('/').nth(1).and_then(|tenant| self.tenants.get(tenant));
         if tenant.is_some_and(|tenant| tenant.named.contains_key(key)) {
@@ -248,5 +286,23 @@ mod tests {
 
         bucket.add_index(&tenant(), 4, 6.0, Lsn(20), &[inline(1, "a")]);
         assert!(bucket.dangling.contains(&key(1)), "that number holds another layer now");
+    }
+
+    #[test]
+    fn the_backlog_reaches_through_the_chunks_of_the_head_down_to_the_newest_image() {
+        let mut bucket = Bucket::default();
+        let deltas = |depth, is_on_image| TopDeltas { depth, bytes: 10 * depth, is_on_image };
+        let chunks = ["old.chunk", "image.chunk", "new.chunk"].map(named);
+        let in_chunks = [deltas(50, false), deltas(4, true), deltas(2, false)];
+        bucket.chunk_deltas.extend(chunks.iter().map(|it| it.key.clone()).zip(in_chunks));
+        let mut commit = |number, in_root| {
+            bucket.add_index(&tenant(), number, 1.0, Lsn(10), &[]);
+            bucket.note_top_deltas(&tenant(), number, in_root, &chunks);
+            let backlog = bucket.delta_backlog();
+            (backlog.max_depth, backlog.bytes)
+        };
+        assert_eq!(commit(2, deltas(1, false)), (7, 70));
+        assert_eq!(commit(1, deltas(0, true)), (7, 70), "a late duplicate is not the head");
+        assert_eq!(commit(3, deltas(1, true)), (1, 10));
     }
 }

@@ -23,7 +23,8 @@ pub fn render(plan: &Plan, series: &Series, table: &str) -> String {
     let groups: Vec<_> = groups.collect();
     let groups: Vec<_> = groups.iter().map(String::as_str).collect();
     let waits = ["p50_ms", "p99_ms", "p999_ms", "max_ms", "gen_lag_p99_ms"];
-    let charts: [(_, _, &[&str]); 11] = [
+    let backlog = ["backlog_jobs", "backlog_depth_mean", "backlog_depth_max"];
+    let charts: [(_, _, &[&str]); 13] = [
         ("Wait of a read, ms", Axis::logarithmic as fn(&[f64]) -> Axis, &waits),
         ("Wait by group, ms", Axis::logarithmic, &groups),
         ("Reads a second", Axis::linear, &["reads_ok", "answers", "reads_failed", "retries"]),
@@ -34,6 +35,8 @@ pub fn render(plan: &Plan, series: &Series, table: &str) -> String {
         ("Objects in the store", Axis::linear, &["store_objects"]),
         ("Layers a read", Axis::linear, &["read_layers_mean", "read_layers_p99"]),
         ("Records a read", Axis::linear, &["read_records_mean", "read_records_p99"]),
+        ("Backlog of compaction", Axis::linear, &backlog),
+        ("Deltas above images, MB", Axis::linear, &["backlog_mb"]),
         ("Cores in use", Axis::linear, &["cpu_cores"]),
     ];
     let charts = charts.map(|(title, axis, keys)| chart(plan, series, title, axis, keys)).concat();

@@ -8,7 +8,7 @@ const USD_A_GET: f64 = 0.0004 / 1000.0;
 const USD_A_PUT_OR_LIST: f64 = 0.005 / 1000.0;
 
 /// What was used from the sample `first` to the last of `samples`, which hold the peaks.
-pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 20] {
+pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 24] {
     let last = samples.last().unwrap_or(first);
     let (from, to, seconds) = (first.totals, last.totals, last.at_s - first.at_s);
     let grown = |from: u64, to: u64| to.saturating_sub(from) as f64;
@@ -40,5 +40,9 @@ pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 20] 
         ("read_layers_p99", effort.layers.p99()),
         ("read_records_mean", effort.records.mean()),
         ("read_records_p99", effort.records.p99()),
+        ("backlog_jobs", last.waiting_compactions as f64),
+        ("backlog_depth_mean", last.deltas.mean_depth),
+        ("backlog_depth_max", last.deltas.max_depth as f64),
+        ("backlog_mb", last.deltas.bytes as f64 / MB),
     ]
 }

@@ -56,7 +56,7 @@ impl Series {
             let used = used.map(|(key, value)| match key {
                 "store_mb" | "store_objects" | "store_usd_month" => (key, value),
                 "disk_peak_mb" | "mem_peak_mb" | "rss_peak_mb" | "cpu_cores" => (key, value),
-                _ if key.starts_with("read_") => (key, value),
+                _ if key.starts_with("read_") || key.starts_with("backlog_") => (key, value),
                 _ => (key, value / seconds),
             });
             let groups = plan.workload.groups.iter().enumerate().map(|(index, group)| {

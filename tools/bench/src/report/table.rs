@@ -25,6 +25,8 @@ const LOG_COLUMNS: [&str; 6] = [
 ];
 const EFFORT_COLUMNS: [&str; 4] =
     ["read_layers_mean", "read_layers_p99", "read_records_mean", "read_records_p99"];
+const BACKLOG_COLUMNS: [&str; 4] =
+    ["backlog_jobs", "backlog_depth_mean", "backlog_depth_max", "backlog_mb"];
 const WIRE_COLUMNS: [&str; 2] = ["read_requests", "answer_mb"];
 const OUTAGE_COLUMNS: [&str; 2] = ["unanswered_max_s", "unanswered_tenants"];
 const MACHINE_COLUMNS: [&str; 8] = [
@@ -63,6 +65,7 @@ pub fn render(plan: &Plan, report: &Report) -> String {
         &OUTAGE_COLUMNS,
         &EFFORT_COLUMNS,
         &LOG_COLUMNS,
+        &BACKLOG_COLUMNS,
         &MACHINE_COLUMNS,
         &STORE_COLUMNS,
     ] {

@@ -24,5 +24,5 @@ pub use map::LayerMap;
 pub(crate) use map::{Chunk, ChunkRef};
 pub use snapshot::Index;
 pub(crate) use strata_format::{StrataLayout, strata};
-pub use summary::{NamedObject, RootSummary, summarize_chunk, summarize_root};
+pub use summary::{NamedObject, RootSummary, TopDeltas, summarize_chunk, summarize_root};
 pub(crate) use timeline::{Stamp, Timeline};

@@ -1,7 +1,7 @@
 //! What a tool that watches a bucket needs to know from the bytes of an index.
 
 use serde::Serialize;
-use tidewell_layer::{LayerId, ObjectName, Stratum};
+use tidewell_layer::{LayerId, ObjectName, Stratum, StratumKind};
 use tidewell_types::{
     Generation, Incarnation, IndexState, Lsn, Malformed, Mark, Receipt, TenantName, TenantSettings,
 };
@@ -30,6 +30,43 @@ impl NamedObject {
     /// Whether an object of this size can be the one that is named.
     pub fn fits(&self, object_bytes: u64) -> bool {
         if self.inline.is_some() { object_bytes > self.bytes } else { object_bytes == self.bytes }
+    }
+}
+
+/// The deltas above the newest image in a run of strata, which compaction has yet to cover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TopDeltas {
+    /// How many strata they are.
+    pub depth: u64,
+    /// The size of their layers.
+    pub bytes: u64,
+    /// Whether the run has an image. If not, the deltas may go on in the run below.
+    pub is_on_image: bool,
+}
+
+impl TopDeltas {
+    /// Reads a chunk.
+    pub fn of_chunk(body: &[u8]) -> Result<TopDeltas, Malformed> {
+        Ok(TopDeltas::of(&decode_chunk(body)?.0))
+    }
+
+    fn of(strata: &[Stratum]) -> TopDeltas {
+        let each = strata.iter().rev().map(|stratum| match stratum.kind() {
+            StratumKind::Delta => {
+                TopDeltas { depth: 1, bytes: stratum.bytes(), is_on_image: false }
+            }
+            StratumKind::Image => TopDeltas { depth: 0, bytes: 0, is_on_image: true },
+        });
+        each.fold(TopDeltas::default(), TopDeltas::above)
+    }
+
+    /// Those of this run and the run `below` it together.
+    pub fn above(self, below: TopDeltas) -> TopDeltas {
+        if self.is_on_image {
+            return self;
+        }
+        let bytes = self.bytes.saturating_add(below.bytes);
+        TopDeltas { depth: self.depth + below.depth, bytes, ..below }
     }
 }
 
@@ -70,6 +107,9 @@ pub struct RootSummary {
     pub chunks: Vec<NamedObject>,
     /// The layers that the root itself names. A shared image layer may be here more than once.
     pub layers: Vec<NamedObject>,
+    /// The deltas above the newest image among those layers.
+    #[serde(skip)]
+    pub top_deltas: TopDeltas,
 }
 
 impl RootSummary {
@@ -102,6 +142,7 @@ impl RootSummary {
             restored_from: header.restored_from,
             chunks: chunks.map(chunk).collect(),
             layers: layers(top),
+            top_deltas: TopDeltas::of(top),
         }
     }
 
