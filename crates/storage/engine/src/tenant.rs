@@ -163,7 +163,7 @@ impl Tenant {
 
     /// Whether its log is durable up to `lsn`.
     pub fn is_durable(&self, lsn: Lsn) -> bool {
-        lsn <= self.0.reader.view.load().index.durable().lsn
+        lsn <= self.0.reader.view.load().durable
     }
 
     /// Its last committed index. Holding it keeps its layers from being deleted.

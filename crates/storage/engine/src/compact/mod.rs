@@ -145,10 +145,8 @@ fn debt(attachment: &Attachment) -> Debt {
 /// The debt that back-pressure goes by. While compaction is paused there is none. The inline run
 /// counts only if it takes the tenant to the limit of its depth.
 pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
-    let least = Debt::SLOWS_INGEST.0 as usize;
     let view = attachment.reader.view.load();
-    let is_shallow = view.deltas_on_top(least) + view.inline_run_length() < least;
-    if is_shallow || *attachment.context.compaction_paused.borrow() {
+    if view.index_load.is_shallow || *attachment.context.compaction_paused.borrow() {
         return Debt::default();
     }
     let with_run = weigh(attachment, view.index.map().iter());

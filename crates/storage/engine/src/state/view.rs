@@ -11,6 +11,7 @@ use tidewell_index::Index;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_types::{Lsn, PageNo};
 
+use crate::compact::policy::Debt;
 use crate::memtable::Memtable;
 
 /// A stretch of the log that the index does not name yet.
@@ -47,6 +48,25 @@ impl<'a> Source<'a> {
     }
 }
 
+/// The figures of an index that back-pressure looks at. They are worked out once for each view, since
+/// walking a small tenant's index misses the processor's cache at every step.
+#[derive(Clone, Copy)]
+pub struct IndexLoad {
+    /// Whether the inline run and the deltas beneath it are too few to slow ingest.
+    pub is_shallow: bool,
+    pub memory_bytes: u64,
+}
+
+impl IndexLoad {
+    fn of(index: &Index, inline_run_start: Lsn) -> IndexLoad {
+        let is_on_top =
+            |it: &&Stratum| it.end() > inline_run_start || it.kind() == StratumKind::Delta;
+        let least = Debt::SLOWS_INGEST.0 as usize;
+        let depth = index.map().iter().rev().take(least).take_while(is_on_top).count();
+        IndexLoad { is_shallow: depth < least, memory_bytes: index.memory_bytes() }
+    }
+}
+
 // Every read writes the counts of its `Arc`, so they get a cache line of their own.
 #[repr(align(128))]
 #[derive(Clone)]
@@ -55,6 +75,10 @@ pub struct View {
     pub index: Arc<Index>,
     /// The horizon of that index, which is copied here because every read needs it.
     pub horizon: Lsn,
+    /// The durable position of that index, which every answer needs.
+    pub durable: Lsn,
+    /// What every append needs of that index.
+    pub index_load: IndexLoad,
     /// The position of that index's newest image stratum, or 0.
     pub newest_image: Lsn,
     /// The saved strata above this position are the [inline run](crate::compact::inline_run), which
@@ -75,6 +99,8 @@ impl View {
     pub fn of_saved(index: Arc<Index>) -> View {
         View {
             horizon: index.horizon(),
+            durable: index.durable().lsn,
+            index_load: IndexLoad::of(&index, index.durable().lsn),
             newest_image: newest_image(&index),
             inline_run_start: index.durable().lsn,
             index,
@@ -164,7 +190,8 @@ impl View {
     /// With the strata up to `end` taken out of the inline run.
     pub fn with_inline_run_above(&self, end: Lsn) -> View {
         let inline_run_start = first_inline_above(&self.index, end.max(self.inline_run_start));
-        View { inline_run_start, ..self.clone() }
+        let index_load = IndexLoad::of(&self.index, inline_run_start);
+        View { inline_run_start, index_load, ..self.clone() }
     }
 
     /// How many compactable deltas lie above the newest image, counted up to `most`.
@@ -209,12 +236,15 @@ impl View {
     }
 
     pub fn with_index(&self, index: &Arc<Index>) -> View {
+        let inline_run_start = first_inline_above(index, self.inline_run_start);
         let unsaved = self.unsaved.iter().filter(|it| it.start() >= index.durable().lsn);
         View {
             index: index.clone(),
             horizon: index.horizon(),
             newest_image: newest_image(index),
-            inline_run_start: first_inline_above(index, self.inline_run_start),
+            durable: index.durable().lsn,
+            index_load: IndexLoad::of(index, inline_run_start),
+            inline_run_start,
             unsaved: unsaved.cloned().collect(),
             ..self.clone()
         }

@@ -67,7 +67,7 @@ impl WritePressure {
         let memory = Share { own_bytes, used_bytes, limit_bytes };
         let debt = compact::debt_against_ingest(attachment);
         let is_index_full =
-            attachment.reader.view.load().index.memory_bytes() > context.index_allowance_bytes();
+            attachment.reader.view.load().index_load.memory_bytes > context.index_allowance_bytes();
         WritePressure {
             undurable,
             memory,
