@@ -15,10 +15,13 @@ static ALLOCATOR: Charging = Charging;
 /// Giving memory back takes the thread that does it milliseconds, and costs page faults later. So
 /// freed memory is kept for 30 s, even that of large blocks. A server calls [`trim_heap`] far sooner,
 /// from a thread that serves no tenant. The heap has no huge pages, which could not be trimmed.
+///
+/// By default there are four arenas for each core, and each keeps its own partly used slabs and
+/// free extents. Four in all leave more memory to the cache: see `journal/cost-of-a-request.md`.
 #[expect(unsafe_code, reason = "jemalloc reads its options from this symbol")]
 // SAFETY: the symbol is a pointer to a string that ends in a zero, as jemalloc declares it.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &[u8; 52] = b"dirty_decay_ms:30000,oversize_threshold:0,thp:never\0";
+static OPTIONS: &[u8; 62] = b"narenas:4,dirty_decay_ms:30000,oversize_threshold:0,thp:never\0";
 
 /// Charges each allocation before it is made, so that no user of the heap can be overlooked.
 struct Charging;
