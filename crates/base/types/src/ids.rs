@@ -4,9 +4,9 @@ use std::borrow::Borrow;
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::Error;
@@ -177,12 +177,10 @@ impl fmt::Display for Mark {
 }
 
 /// A name that matches `[a-z0-9][a-z0-9_-]{0,62}`, and so is safe in paths, keys and URLs.
-// A name of up to 23 bytes is stored inline, so a request allocates nothing for it, and a lookup
-// compares it without following a pointer.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "String")]
 #[schema(value_type = String, pattern = "^[a-z0-9][a-z0-9_-]{0,62}$")]
-pub struct TenantName(SmolStr);
+pub struct TenantName(Arc<str>);
 
 impl TenantName {
     /// The name as text.
