@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
-use tidewell_index::Failure;
+use tidewell_store::Failure;
 
 pub use self::client::bucket_of;
 pub use self::contents::Backup;
@@ -163,7 +163,7 @@ async fn request<T: Send + 'static>(
     }
     if happens(weather.foreign_404s, "fault: store: a gateway's 404") {
         world::wait(from.host, delay).await;
-        return Err(Failure::of_reply(404, "404 page not found", "a gateway's 404".into()));
+        return Err(Failure::of_reply(404, "404 page not found"));
     }
     let is_too_much = weather.is_full && matches!(kind, Kind::Write | Kind::WriteIndex);
     if happens(is_too_much.into(), "fault: store: a write found it full")
