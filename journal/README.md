@@ -11,6 +11,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The cache and the log own their memory](owned-memory.md)
 - [Charging memory before it is allocated](charging-memory.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
+- [Bases and tails: built, and not merged yet](bases-and-tails.md)
+- [Reusing the cache's files: no gain](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
