@@ -17,7 +17,7 @@ use crate::read::read_and_refresh;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
-use crate::write::page_cache_refresh::retire_oldest;
+use crate::write::retire::retire_oldest;
 
 const PAGE: PageNo = PageNo(7);
 const SAVED: u64 = 1;

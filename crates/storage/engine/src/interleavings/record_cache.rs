@@ -15,7 +15,7 @@ use tidewell_types::{Lsn, PageNo, Redo, SyntheticRedo};
 use super::{any_index, empty_layer, explore, increments, page_after, spawn};
 use crate::state::view::View;
 use crate::sync::ArcSwap;
-use crate::write::page_cache_refresh::retire_oldest;
+use crate::write::retire::retire_oldest;
 
 const PAGE: PageNo = PageNo(7);
 /// Where the saved layers end, and then each memtable. The last one stays open.
