@@ -52,6 +52,9 @@ const WINDOW_BLOCKS: usize = 128;
 /// So a chain of this many records in one file has been left uncut.
 const UNCUT_RECORDS: u32 = 240;
 
+/// No chain that has been cut in time is longer than this, with its base.
+const MAX_CHAIN: usize = 128;
+
 const CHECKED: &str = "ingest checked these records";
 
 /// What one layer contributes.
@@ -172,7 +175,8 @@ impl<'a> Read<'a> {
     }
 
     /// Notes what the recent memtables and the page's tail contribute, so that only the layers below
-    /// those are left to consult. It notes nothing if a memtable's chain is long.
+    /// those are left to consult. It notes nothing if the chain is long, since a merge may have cut
+    /// that in the layers.
     fn begin_in_memory(&mut self, view: &'a View) {
         let Some(tails) = view.tails_for(self.lsn) else { return };
         let Ok(tail) = tails.of(self.page) else {
@@ -181,20 +185,26 @@ impl<'a> Read<'a> {
         self.to_cache = Candidate::new(view, tail.anchor, self.lsn);
         // The layers below the newest images may have been collected.
         let start = tail.anchor.max(tails.start()).max(view.newest_image);
-        if start >= self.lsn {
+        if start >= self.lsn.min(tails.end()) {
             return;
         }
+        let in_tail = tail.records(start, self.lsn).count();
+        let mut records = in_tail;
         for layer in view.recent_below(self.lsn) {
             let Ok(chain) = layer.short_chain(self.page, start, self.lsn) else {
                 return self.steps.clear();
             };
+            records += chain.as_ref().map_or(0, |chain| chain.versions.len());
             self.found_base = chain.as_ref().is_some_and(|chain| chain.has_base);
             self.steps.extend(chain.map(|chain| Step::Open(layer, chain)));
             if self.found_base {
                 return;
             }
         }
-        if tail.records(start, self.lsn).next().is_some() {
+        if in_tail > 0 && records >= MAX_CHAIN {
+            return self.steps.clear();
+        }
+        if in_tail > 0 {
             self.steps.push(Step::Tail(tail, start..self.lsn));
         }
         self.lsn = start;

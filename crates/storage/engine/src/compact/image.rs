@@ -12,10 +12,13 @@ use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pac
 use super::from_tails::FromTails;
 use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Turn, Unreadable};
+use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
 use crate::tails::Tails;
 use crate::write::run_writer::RunWriter;
 
+/// Packing a page costs as much as applying this many records.
+const PAGE_WORK: usize = 64;
 /// The packed base of a page of zeros is no longer than this.
 const MOST_PACKED_ZEROS_BYTES: usize = 128;
 
@@ -31,7 +34,7 @@ pub async fn write_images(
 ) -> Result<Option<PageNo>, Unreadable> {
     let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
-    let mut writer = ImageWriter { output, attachment: turn.attachment, lsn };
+    let mut writer = ImageWriter { output, attachment: turn.attachment, lsn, work: 0 };
     let bases = turn.attachment.reader.view.load().page_cache.clone();
     if let Some((tails, bases)) = tails.zip(bases) {
         let from_tails = FromTails { turn, tails, bases, old: base, deltas };
@@ -88,17 +91,23 @@ pub struct PageImage {
     packed: Vec<u8>,
     /// The page, if records have followed that base.
     contents: Option<Box<Page>>,
+    records: usize,
 }
 
 impl From<CachedBase<'_>> for PageImage {
     fn from(base: CachedBase) -> PageImage {
-        PageImage { changed_at: base.changed_at, packed: base.packed.to_vec(), contents: None }
+        PageImage {
+            changed_at: base.changed_at,
+            packed: base.packed.to_vec(),
+            ..PageImage::default()
+        }
     }
 }
 
 impl PageImage {
     pub fn apply(&mut self, redo: &dyn Redo, version: Version) -> Result<(), Malformed> {
         self.changed_at = version.lsn;
+        self.records += 1;
         match (version.record, &mut self.contents) {
             (Record::PackedBase(packed), _) => {
                 packed.clone_into(&mut self.packed);
@@ -139,13 +148,21 @@ pub struct ImageWriter<'a, 'b> {
     pub output: &'a mut RunWriter<'b>,
     attachment: &'a Attachment,
     lsn: Lsn,
+    /// Since it last gave way, in records.
+    work: usize,
 }
 
 impl ImageWriter<'_, '_> {
     pub async fn add(&mut self, page: PageNo, image: PageImage) {
+        // Pages may pack so well that the output alone would never end a turn.
+        self.work += PAGE_WORK + image.records;
+        if self.work >= RECORDS_PER_SLICE {
+            self.work = 0;
+            self.output.stride.give_way(&self.attachment.context).await;
+        }
         let changed_at = image.changed_at;
         let Some(packed) = image.into_packed(&*self.attachment.context.redo) else {
-            return tokio::task::coop::consume_budget().await;
+            return;
         };
         self.cache(page, CachedBase { packed: &packed, changed_at, proven_through: self.lsn });
         self.output.reach(page).await;

@@ -65,7 +65,8 @@ impl Host {
         }
     }
 
-    /// Has the tenants with the largest tails give them up, until the rest are well within the target.
+    /// Has tenants give up their tails until the rest are well within the target: first those that
+    /// nobody reads, and then the largest.
     fn shed_largest_tails(&self) {
         let target_bytes = self.context.tail_target_bytes.load(Ordering::Relaxed);
         let mut total = self.context.tail_memory.bytes();
@@ -77,7 +78,7 @@ impl Host {
             (bytes > 0).then_some((bytes, tenant))
         };
         let mut holders: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
-        holders.sort_unstable_by_key(|&(bytes, _)| bytes);
+        holders.sort_by_cached_key(|(bytes, tenant)| (!tenant.0.reader.is_in_use(), *bytes));
         while total > target_bytes / 16 * 15
             && let Some((bytes, Tenant(attachment))) = holders.pop()
         {

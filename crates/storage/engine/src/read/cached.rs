@@ -9,7 +9,7 @@ use tidewell_cache::CachedBase;
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, PackedPageWriter, Page, PageNo, Record, Redo};
 
-use super::Read;
+use super::{MAX_CHAIN, Read};
 use crate::memtable::{Memtable, MemtableChain, PrefetchStep};
 use crate::shared::read_metrics::ReadStats;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
@@ -51,7 +51,7 @@ pub fn prefetch_reads(view: &View, lsn: Lsn, pages: impl Iterator<Item = PageNo>
 }
 
 /// Builds `page` in `out` as of `lsn`, which `view` must cover, if a base for that is cached. It gives
-/// up on a page whose changes in the memtables do not fit a time slice.
+/// up on a page whose chain is longer than [`MAX_CHAIN`].
 pub fn read_cached(
     reader: &Reader,
     view: &View,
@@ -133,6 +133,10 @@ fn visit_cached(
         let mut visit = |version: Version| {
             built.changed_at = version.lsn;
             built.records += 1;
+            // A miss will cache a base that spares later reads this chain.
+            if is_hit && built.records as usize > MAX_CHAIN {
+                return Err(());
+            }
             visit(version).ok_or(())
         };
         if !chains.last().is_some_and(|(_, chain)| chain.has_base) {

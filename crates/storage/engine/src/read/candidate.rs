@@ -1,16 +1,14 @@
 //! Decides what a read that has missed leaves in the page cache.
 //!
-//! That is the base that it has read, byte for byte, if memory has all the records above it. Otherwise
-//! it is the finished page, which serves only other readers.
+//! That is the base that it has read, byte for byte, if memory has all the records above it and they
+//! are few. Otherwise it is the finished page, which serves only other readers.
 
 use tidewell_cache::{CachedBase, PageCache};
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record, Redo, pack};
 
+use super::MAX_CHAIN;
 use crate::state::view::View;
-
-/// A longer chain has missed its cut, and is not worth applying again at every read.
-const MOST_RECORDS: usize = 128;
 
 /// Watches the versions that a read applies.
 #[derive(Default)]
@@ -58,7 +56,7 @@ impl Candidate {
         let proven_through = self.replaced_at.map_or(lsn, |next| Lsn(next.0.saturating_sub(1)));
         if let Some((changed_at, ref packed)) = self.base
             && proven_through >= changed_at.max(self.known_above)
-            && self.records < MOST_RECORDS
+            && self.records < MAX_CHAIN
         {
             return to.offer(
                 page,

@@ -70,6 +70,12 @@ impl Reader {
         *self.progress.borrow()
     }
 
+    /// Whether the tenant has a cached page, or its reads have needed a file lately.
+    pub fn is_in_use(&self) -> bool {
+        self.traffic.has_read_files()
+            || self.view.load().page_cache.as_ref().is_some_and(|bases| bases.pages() > 0)
+    }
+
     /// Changes with each commit.
     pub fn commits(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()

@@ -72,6 +72,10 @@ impl TrafficCounter {
         self.file_reads.load(Relaxed) <= FEW_FILE_READS
     }
 
+    pub fn has_read_files(&self) -> bool {
+        self.file_reads.load(Relaxed) > 0
+    }
+
     /// Halves the count of those reads, at each flush.
     pub fn forget_file_reads(&self) {
         self.file_reads.store(self.file_reads.load(Relaxed) / 2, Relaxed);

@@ -113,7 +113,9 @@ impl Tails {
         limit_bytes: u64,
         give_way: impl Fn() -> Pause,
     ) -> Option<Extended> {
-        let end = layer.end().filter(|_| layer.start() == self.end())?;
+        let end = layer
+            .end()
+            .filter(|_| layer.start() == self.end() && self.meter.bytes() < limit_bytes)?;
         let mut tails = Tails { stretch: self.start()..end, ..self.clone() };
         let mut to_rebase = Vec::new();
         let mut buffer = Vec::new();

@@ -113,9 +113,10 @@ async fn fold(Attachment { context, reader, .. }: &Attachment, lsn: Lsn) {
 }
 
 async fn retire(Attachment { context, reader, .. }: &Attachment) {
+    // The tails of a tenant that nobody reads would only take memory from the others.
+    let limit_bytes = if reader.is_in_use() { context.most_tail_bytes() } else { 0 };
     let give_way = || context.give_way();
-    let layer =
-        retire_oldest(&reader.view, &*context.redo, context.most_tail_bytes(), give_way).await;
+    let layer = retire_oldest(&reader.view, &*context.redo, limit_bytes, give_way).await;
     // Freeing a large layer takes milliseconds, so a reader should not be the last to let go.
     if layer.memory_bytes() > LARGE_BYTES {
         tokio::spawn(sleep(READ_TIME).map(|()| drop(layer)));
@@ -141,12 +142,7 @@ pub async fn retire_oldest<Pause: Future<Output = ()>>(
         None => {
             current.load().page_cache.as_ref().expect(HAS_CACHES).raise_floor(end);
             let mut rebase = Rebase::to(end, current, redo, &give_way);
-            let mut sorted = layer.pages().await;
-            while let Some(pages) = sorted.next_batch() {
-                for (page, history) in pages {
-                    rebase.page(page, layer.last_change(history)).await;
-                }
-            }
+            rebase.all_pages_of(&layer).await;
             rebase.pages_with_tails().await;
             old.emptied_at(end)
         }
@@ -197,6 +193,15 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
 
     fn tails(&self) -> Arc<Tails> {
         self.view.tails.clone().expect(HAS_CACHES)
+    }
+
+    async fn all_pages_of(&mut self, layer: &Memtable) {
+        let mut sorted = layer.pages().await;
+        while let Some(pages) = sorted.next_batch() {
+            for (page, history) in pages {
+                self.page(page, layer.last_change(history)).await;
+            }
+        }
     }
 
     async fn pages_with_tails(&mut self) {
