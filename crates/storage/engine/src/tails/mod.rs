@@ -7,6 +7,8 @@
 //! page ranges and the groups that have not changed.
 
 mod group;
+#[cfg(all(test, not(feature = "loom")))]
+mod tests;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -385,7 +385,6 @@ fn images_of_spared_flushes_are_exact_after_an_eviction_and_a_crash() {
         let mut server = Server::new(busy().layers_of(256 << 10));
         let mut checked = due_for_images(&server, "a").await;
         server.host.pause_compaction(false);
-        // A busy disk puts compaction off.
         sleep(2 * MINUTE).await;
         assert!(spared(&server) > 0);
         assert_eq!(depth(&checked), 0);

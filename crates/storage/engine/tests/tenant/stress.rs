@@ -1,4 +1,4 @@
-//! The page cache, the record cache and the memtables under real threads that are paused at arbitrary moments.
+//! The page cache, the tails and the memtables under real threads that are paused at arbitrary moments.
 //!
 //! One writer appends and flushes without pause. Readers read at the newest position and a few flushes
 //! behind it, while the tenant is evicted and the cache changes its size. Every answer is compared with

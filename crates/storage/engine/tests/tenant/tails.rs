@@ -15,7 +15,7 @@ use crate::timed_disk::TimedDisk;
 
 /// The log changes these pages. They stay out of the page cache until a test reads them.
 const CHANGED: Range<u64> = 0..64;
-/// Reads of these pages are the misses that make a tenant cache its records.
+/// Reads of these pages are the misses that make a tenant keep tails.
 const UNCHANGED: Range<u64> = 64..256;
 
 /// A tenant with one image stratum, on a server with no disk, so that the bucket's log shows every
@@ -37,7 +37,7 @@ impl Missing {
         Missing { server, checked, unread: UNCHANGED }
     }
 
-    /// Misses so often that the next memtable's records are cached.
+    /// Misses so often that the next memtable's records join the tails.
     async fn miss(&mut self) {
         for page in self.unread.by_ref().rev().take(8) {
             self.checked.try_check(PageNo(page), self.checked.tip()).await.unwrap();
@@ -100,7 +100,7 @@ fn a_tenant_that_is_not_read_keeps_no_tails() {
 }
 
 #[test]
-fn cached_records_lack_no_change_when_the_misses_stop_and_begin_again() {
+fn tails_lack_no_change_when_the_misses_stop_and_begin_again() {
     let mut hits = Vec::new();
     for (quiet_deltas, later_deltas) in (0..8).flat_map(|quiet| [(quiet, 0), (quiet, 2)]) {
         simulate(async {
@@ -118,22 +118,23 @@ fn cached_records_lack_no_change_when_the_misses_stop_and_begin_again() {
 }
 
 #[test]
-fn a_read_behind_the_tip_takes_only_the_cached_records_up_to_its_position() {
+fn a_read_behind_the_tip_takes_only_the_tails_up_to_its_position() {
     simulate(async {
         let mut tenant = Missing::new().await;
         tenant.add_cached_deltas(2).await;
         tenant.checked.fill(CHANGED.step_by(3)).await;
         tenant.add_cached_deltas(3).await;
-        // A page that is built below the tip is not cached, so each of these reads is a miss.
+        // A page that is built below the tip may be cached, and its later reads then use its tail too.
         for lsn in (0..tenant.checked.tip().0).step_by(7) {
             tenant.layers_read_at(Lsn(lsn)).await;
         }
-        assert!(tenant.hits() > 1000, "{}", tenant.hits());
+        let reads = tenant.hits() + tenant.server.metric("page_cache_hits_total");
+        assert!(reads > 1000, "{reads}");
     });
 }
 
 #[test]
-fn cached_records_that_begin_below_the_horizon_or_below_an_image_give_exact_pages() {
+fn tails_that_begin_below_the_horizon_or_below_an_image_give_exact_pages() {
     for (deltas_above_the_horizon, compacts) in [(0, false), (0, true), (2, false), (2, true)] {
         for later_deltas in [0, 2] {
             simulate(async {
@@ -275,7 +276,11 @@ fn cuts_and_images_of_cached_pages_read_no_layer() {
             assert_eq!(tenant.server.metric("inline_images_total"), round);
             add_large_deltas(&mut tenant).await;
             assert!(!tenant.server.bucket.take_log().iter().any(is_layer_read));
-            assert_eq!(make_images(&tenant).await, 0);
+            // Only the merges of the past that follow the images need the layers.
+            let reads = tenant.server.bucket.hold(is_layer_read);
+            make_images(&tenant).await;
+            reads.release();
+            settle().await;
             assert_eq!(tenant.server.metric("images_from_tails_total"), round);
         }
         tenant.checked.tenant.evict().await;
@@ -332,9 +337,9 @@ fn a_stale_base_that_a_slow_read_has_cached_reaches_no_answer_cut_or_image() {
         simulate(async {
             let mut tenant = Missing::new().await;
             let (handle, before) = (tenant.checked.tenant.clone(), tenant.checked.tip());
-            read(&handle, &Vec::from_iter((1..UNCHANGED.end).map(PageNo)), before).await.unwrap();
             let mut slow = Box::pin(read(&handle, &[PageNo(0)], before));
             assert!(poll!(&mut slow).is_pending());
+            read(&handle, &Vec::from_iter((1..UNCHANGED.end).map(PageNo)), before).await.unwrap();
             tenant.checked.fill([0]).await;
             add_large_deltas(&mut tenant).await;
             slow.await.unwrap();
