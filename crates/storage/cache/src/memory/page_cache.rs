@@ -151,6 +151,14 @@ impl PageCache {
         self.place(page).remove();
     }
 
+    /// Drops a page unless its base has a change above `lsn`.
+    pub fn remove_unless_later(&self, page: PageNo, lsn: Lsn) {
+        let place = self.place(page);
+        if place.lsn() <= Some(lsn) {
+            place.remove();
+        }
+    }
+
     fn place(&self, page: PageNo) -> Place<'_> {
         self.memory.place(&self.owner, page.0)
     }

@@ -27,7 +27,8 @@ use crate::tails::{Tail, Tails};
 /// One read of a block costs as much as scanning this many bytes, on the disk and in the store.
 const DISK_READ_BYTES: u64 = 32 << 10;
 const STORE_READ_BYTES: u64 = 256 << 10;
-const CONCURRENT_READS: usize = 4;
+/// The missing bases among this many pages are read at once.
+const PAGES_AHEAD: usize = 32;
 /// How many blocks of one page's chain are loaded at once.
 const WINDOW_BLOCKS: u32 = 16;
 /// Looking at this many pages takes a few hundred microseconds.
@@ -130,7 +131,7 @@ impl FromTails<'_> {
             let base = if is_scanned { None } else { Some(self.base_of(page, anchor).await?) };
             Ok::<_, Unreadable>((page, anchor, tail, base))
         };
-        let mut found = stream::iter(pages).map(find_base).buffered(CONCURRENT_READS).boxed();
+        let mut found = stream::iter(pages).map(find_base).buffered(PAGES_AHEAD).boxed();
         while let Some((page, anchor, tail, base)) = found.next().await.transpose()? {
             if page > *span.start() && turn.ends_before(writer.output, page) {
                 return Ok(Some(page));
@@ -255,7 +256,7 @@ impl FromTails<'_> {
 
     fn reads_worth_a_scan(&self, layer: &Layer) -> u64 {
         let is_local = 2 * self.turn.attachment.context.cache.local_bytes(layer) > layer.bytes;
-        layer.bytes / if is_local { DISK_READ_BYTES } else { STORE_READ_BYTES }
+        layer.bytes.div_ceil(if is_local { DISK_READ_BYTES } else { STORE_READ_BYTES })
     }
 
     async fn give_way_after(&self, pages: usize) {

@@ -40,6 +40,7 @@ pub async fn write_images(
         let from_tails = FromTails { turn, tails, bases, old: base, deltas };
         if from_tails.is_cheaper().await {
             turn.attachment.context.metrics.images_from_tails.inc();
+            turn.stride.note_short_steps();
             return from_tails.write(&mut writer).await;
         }
     }

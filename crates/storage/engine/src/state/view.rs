@@ -219,9 +219,12 @@ impl View {
 
     /// The same, when the log up to `lsn` will pass through no memtable.
     pub fn with_caches_restarted_at(&self, lsn: Lsn) -> View {
+        let start = self.tails.as_ref().map_or(lsn, |tails| tails.end().max(lsn));
+        // The new set must take no base that lacks a change from before the new tails.
+        self.page_cache.iter().for_each(|bases| bases.raise_floor(start));
         View {
             page_cache: self.page_cache.as_ref().map(PageCache::emptied),
-            tails: self.tails.as_ref().map(|it| Arc::new(it.emptied_at(it.end().max(lsn)))),
+            tails: self.tails.as_ref().map(|it| Arc::new(it.emptied_at(start))),
             earlier_tails: Vec::new(),
             ..self.clone()
         }

@@ -262,7 +262,7 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
         let mut contents = [0; PAGE_BYTES];
         let slice = TimeSlice::default();
         match peek_cached(self.redo, &self.view, page, self.lsn, &mut contents, &slice) {
-            None => self.bases().remove(page),
+            None => self.bases().remove_unless_later(page, self.lsn),
             Some(built) => {
                 let mut packed = Vec::with_capacity(PAGE_BYTES);
                 pack(&self.redo.base_of(&contents), &mut packed);

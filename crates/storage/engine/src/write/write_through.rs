@@ -236,14 +236,7 @@ async fn commit(
     reached: Mark,
     log_bytes: usize,
 ) -> Result<(), Error> {
-    // With this floor, the new set takes no page until the append can be read.
-    attachment
-        .reader
-        .view
-        .load()
-        .page_cache
-        .iter()
-        .for_each(|pages| pages.raise_floor(reached.lsn));
+    // The new page cache takes no page until the append can be read.
     attachment.reader.view.rcu(|view| view.with_caches_restarted_at(reached.lsn));
 
     let metrics = &attachment.context.metrics;
