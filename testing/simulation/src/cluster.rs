@@ -9,8 +9,8 @@ use std::time::Duration;
 use clap::{Args, Command, FromArgMatches};
 use tidewell_auth::serving::ServerKeys;
 use tidewell_controller::{Etcd, Policy, Timing};
-use tidewell_index::{Store, StoreOptions};
 use tidewell_server::{Environment, StartError, StartReclaimer, Threads};
+use tidewell_store::{Store, StoreOptions};
 use tidewell_types::ClusterId;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -166,7 +166,7 @@ fn default_config(id: u8, cluster_id: ClusterId, plan: &Plan) -> tidewell_server
 /// Each run of a server has other budgets, as if somebody kept changing them.
 fn server_config(id: u8, cluster_id: ClusterId, plan: &Plan) -> tidewell_server::Config {
     tidewell_server::Config {
-        memory_mb: one_of(if plan.is_herd() { &[64, 1000] } else { &[1, 4, 64, 1000] }),
+        memory_mb: Some(one_of(if plan.is_herd() { &[64, 1000] } else { &[1, 4, 64, 1000] })),
         disk_mb: match plan.tenants[0].build {
             Build::Churning => one_of(&[6, 8, 12]),
             _ => one_of(&[0, 1, 1, 2, 1000, 1000]),
@@ -252,7 +252,7 @@ async fn server(
         open_files: one_of(&[128, 1024]),
         note_path: None,
         resident_bytes: || None,
-        start_reclaimer: random_reclaimer(u64::from(config.memory_mb) * 1_000_000),
+        start_reclaimer: random_reclaimer(u64::from(config.memory_mb()) * 1_000_000),
     };
     match tidewell_server::serve(config, environment, |_| {}, shutdown.clone()).await {
         _ if life.is_over() => {}
@@ -277,8 +277,10 @@ async fn limited_server(
     shutdown: CancellationToken,
 ) {
     let Limits { memory_mb, max_undurable_bytes, waiting_bytes, link_mb_s } = limits;
-    let (config, boot) =
-        (tidewell_server::Config { memory_mb, link_mb_s, ..config }, dice::number(..));
+    let (config, boot) = (
+        tidewell_server::Config { memory_mb: Some(memory_mb), link_mb_s, ..config },
+        dice::number(..),
+    );
     let options = StoreOptions {
         wall_clock: Arc::new(|| world::wall_time(0)),
         link_bytes_per_second: u64::from(link_mb_s) * 1_000_000,

@@ -1,0 +1,48 @@
+//! Access to the object store: what is sent, when, and what happens when it fails.
+
+mod answer;
+mod bucket;
+mod client;
+mod credentials;
+mod damage;
+mod date;
+mod deletion;
+mod download;
+mod hedge;
+mod http_client;
+mod interceptor;
+mod link;
+mod listing;
+mod metrics;
+mod options;
+mod outage;
+mod pace;
+mod payload;
+mod permissions;
+mod pins;
+mod probe;
+mod read;
+mod requests;
+mod s3;
+mod secrets;
+mod signing;
+mod turns;
+mod upload_queue;
+mod variables;
+
+pub use bucket::{
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
+};
+pub use client::{Request, Store, Tries};
+pub use damage::{Found, MOST_INDEX_BYTES};
+pub use deletion::DELETE_BATCH_KEYS;
+pub use download::Download;
+pub use link::Lane;
+pub use metrics::Operation;
+pub use options::{StoreOptions, WallClock};
+pub use payload::Payload;
+pub use pins::Pins;
+pub use probe::{Checksums, ProbeError, Trial};
+pub use read::{Priority, ReadError};
+pub use s3::S3Bucket;
+pub use variables::OpenError;
