@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_cache::{LayerCache, LocalFiles};
-use tidewell_index::Store;
 use tidewell_index::testing::TestBucket;
+use tidewell_store::Store;
 use tidewell_types::{
     Change, Entry, Generation, Lsn, PAGE_BYTES, PageNo, SyntheticRedo, TenantSettings,
 };
