@@ -22,6 +22,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Where reads queue under overload](queues-under-overload.md)
 - [One read of the disk for a miss](one-disk-read.md)
 - [A page is compressed once](compress-once.md)
+- [Bases and tails](bases-and-tails.md)
 - [Packed pages on the wire, and what a hit costs](packed-pages.md)
 
 ## History

@@ -77,7 +77,8 @@ pub async fn plan_first_turn(
             return Some((plan, FirstTurn::default()));
         }
         let snapshot = match &plan {
-            Plan::Image { deltas, .. } => {
+            // A tenant that nobody reads has no cached bases, and its tails are not worth building.
+            Plan::Image { deltas, .. } if attachment.reader.is_in_use() => {
                 let stretch = deltas.first()?.start()..deltas.last()?.end();
                 Snapshot::of(&attachment.reader.view.load(), stretch)
             }
