@@ -64,6 +64,11 @@ impl PageCache {
         PageCache { owner: Arc::new(self.memory.new_owner()), ..self.clone() }
     }
 
+    /// The lowest position at which an [offered](PageCache::offer) base must be current.
+    pub fn floor(&self) -> Lsn {
+        *self.floor.read()
+    }
+
     /// How many pages it has.
     pub fn pages(&self) -> u64 {
         self.owner.items().into()

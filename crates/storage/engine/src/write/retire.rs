@@ -101,7 +101,10 @@ fn fold_due(reader: &Reader) -> Option<Lsn> {
     let tails = view.tails.as_ref()?;
     let must_shed = reader.must_shed_tails.swap(false, Relaxed);
     reader.context.metrics.shed_tails.inc_by(must_shed.into());
-    let lsn = if must_shed { tails.end() } else { view.newest_image.min(tails.end()) };
+    // A retirement that overlaps an eviction brings back tails that start below the floor. Reads would
+    // then go on offering bases that the page cache refuses.
+    let covered = view.newest_image.max(view.page_cache.as_ref()?.floor());
+    let lsn = if must_shed { tails.end() } else { covered.min(tails.end()) };
     (lsn > tails.start()).then_some(lsn)
 }
 

@@ -41,6 +41,7 @@ mod stratum_end;
 mod stress;
 mod stuck_loan;
 mod tails;
+mod tails_races;
 mod threads;
 mod timed_disk;
 mod times;

@@ -435,3 +435,23 @@ fn an_image_job_waits_for_compaction_memory_and_gets_that_of_one_which_is_detach
         }
     });
 }
+
+#[test]
+fn a_flush_does_not_wait_for_cuts_whose_reads_would_queue_on_a_busy_disk() {
+    simulate(async {
+        let server = Server::new(busy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([0]).await;
+        checked.flush().await;
+        settle().await;
+        // No such cut begins until the disk has been busy for longer than a burst.
+        sleep(2 * MINUTE).await;
+        checked.tenant.evict().await;
+        let bases = server.bucket.hold(is_layer_read);
+        checked.touch([0; 200]).await;
+        bases.caught(1).await;
+        checked.tenant.flush(Some(checked.end()), SECOND / 2).await.unwrap();
+        drop(bases);
+        checked.check_history().await;
+    });
+}
