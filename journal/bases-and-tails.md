@@ -77,3 +77,26 @@ These were judged by estimate, and not built.
 | Load the tails of a cold tenant from its deltas | Its next images have the same effect. Until then readers cache finished pages, which are marked as unproven. |
 | Skip a cut whose base is not cached | That gives up the bound of 128 records, to save one read for 6% of the cuts. |
 | Make images when the tails' memory has cost as much as they would | The rule of six deltas gives about the same rate on this workload. |
+
+## Trying to break it
+
+A review looked for wrong bytes, in answers and in the bucket, and for memory without a bound. It
+found neither. The engine's `tests/tenant/tails_races.rs` overlaps late, slow and packed reads,
+entries that change a page several times, cuts whose bases arrive after their flush, written-through
+appends, evictions, shedding, merges and a rising horizon. It then wipes the server and reads the
+retained history from the bucket. All 300 histories were exact. In them over 1,300 image jobs used
+tails, and tails were shed over 300 times, which no engine test had checked before. A planted fault,
+caching a base from the middle of an entry, failed each of the three configurations within four seeds.
+
+Two faults cost time, and are fixed:
+
+- **An eviction during a retirement left pages that could not be cached.** The retirement brought
+  back tails that began below the page cache's floor. Reads offered bases that the floor refused,
+  until the next images. Tails are now folded up to the floor.
+- **On a busy disk a flush waited up to 750 ms for its cuts,** where the earlier design did not wait.
+  It now waits 100 ms there. Not waiting at all would leave a stratum to be rewritten whenever one
+  cut is under way. The results above were measured before this change.
+
+Reading showed two more costs, which were not measured. Each retirement copies the map of page
+ranges in one step, and that map is large for a tenant with widely scattered pages. A fold holds the
+old tails and the trimmed ones at once, so for a moment they can exceed their share. Both are counted.

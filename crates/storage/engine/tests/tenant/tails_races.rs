@@ -173,3 +173,24 @@ fn pages_are_cached_again_after_an_eviction_in_the_middle_of_a_retirement() {
         checked.check_at(checked.tip()).await;
     });
 }
+
+/// A page with no neighbour costs the most, and without compaction no image frees its tail.
+#[test]
+fn the_tails_of_scattered_pages_stay_within_their_share_of_memory() {
+    const MEMORY_BYTES: u64 = 8 << 20;
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        server.host.fit_process(0, MEMORY_BYTES);
+        let mut most_bytes = 0;
+        for round in 0..40 {
+            checked.touch((0..500).map(|number| (500 * round + number) << 20).chain([0])).await;
+            checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+            checked.flush().await;
+            settle().await;
+            most_bytes = most_bytes.max(server.host.usage().tail_bytes);
+        }
+        assert!((MEMORY_BYTES / 4..MEMORY_BYTES * 5 / 12).contains(&most_bytes), "{most_bytes}");
+        assert!(server.metric("shed_tails_total") > 0);
+    });
+}
