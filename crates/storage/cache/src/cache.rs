@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 
 pub use self::excerpt::TableExcerpt;
 use crate::decode_limiter::DecodeLimiter;
-use crate::disk::cache::{DiskCache, concurrent_changes};
+use crate::disk::cache::{DiskCache, Disposal, concurrent_changes};
 use crate::disk::directory::Disk;
 use crate::disk::eviction_guards::Guards;
 use crate::disk::extent_table::{ExtentLocation, ExtentTable};
@@ -287,17 +287,27 @@ impl LayerCache {
     /// Resolves when its files are gone or the disk has stalled; they go even if that is not waited for.
     /// If a read [guards](LayerCache::guard) the layer, this resolves at once and the layer goes later.
     pub fn evict(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
+        self.dispose_of(layer, Disposal::Remove)
+    }
+
+    /// As [`LayerCache::evict`], for a layer that others have replaced. Its files are kept for a
+    /// while under temporary names, for new layers to be written over them.
+    pub fn recycle(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
+        self.dispose_of(layer, Disposal::Recycle)
+    }
+
+    fn dispose_of(&self, layer: &Layer, disposal: Disposal) -> impl Future<Output = ()> + use<> {
         let mut keys = Vec::new();
         if !self.guards.postpone_eviction(layer.id) {
             self.memory.remove(layer.id);
             keys.extend(Extent::all(layer).map(|extent| extent.key));
         }
         let Some((writes, drop_writes)) = self.stage.writes.lock().get(&layer.id).cloned() else {
-            return self.disk_cache.evict(keys.into_iter()).left_future();
+            return self.disk_cache.dispose_of(keys.into_iter(), disposal).left_future();
         };
         drop_writes.cancel();
         let disk_cache = self.disk_cache.clone();
-        let evict = writes.then(move |()| disk_cache.evict(keys.into_iter()));
+        let evict = writes.then(move |()| disk_cache.dispose_of(keys.into_iter(), disposal));
         self.background.spawn(evict).map(drop).right_future()
     }
 

@@ -134,9 +134,15 @@ impl fmt::Display for ExtentFile {
     }
 }
 
-/// The room that a file takes: whole blocks, and its share of a directory.
+/// The room that the file of an extent of `bytes` takes, with its share of a directory.
 pub fn footprint(bytes: u64) -> u64 {
-    padded(bytes) + NAME_BYTES
+    size_class(bytes) + NAME_BYTES
+}
+
+/// The length of the file that holds an extent of `bytes`. There are eight lengths in each doubling,
+/// so that one extent's file can be reused for another without growing or shrinking.
+pub fn size_class(bytes: u64) -> u64 {
+    padded(bytes.next_multiple_of((bytes.next_power_of_two() / 16).max(1)))
 }
 
 pub fn padded(bytes: u64) -> u64 {

@@ -26,7 +26,7 @@ use crate::disk::directory::{Disk, Payload, is_transient};
 use crate::disk::extent_table::{ExtentTable, Removal, Room, Site};
 use crate::disk::watchdog::{Call, Lane, TICK, Watchdog};
 use crate::error::Error;
-use crate::extent::{ExtentFile, ExtentKey, SMALL_BYTES};
+use crate::extent::{ExtentFile, ExtentKey};
 use crate::io::uring::{Outcome, drive_disk_reads};
 use crate::metrics::Metrics;
 
@@ -35,13 +35,24 @@ const CONCURRENT_CHANGES: RangeInclusive<usize> = 4..=16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
-const SPARES_POLL: Duration = Duration::from_millis(10);
-const SPARE_LIFE: Duration = Duration::from_secs(5);
+const SPARES_POLL: Duration = Duration::from_millis(500);
+/// All spares go once no file has been set aside for this long.
+const SPARES_IDLE: Duration = Duration::from_secs(10);
+/// No spare stays for longer, since it may hold pages of a tenant that has been deleted.
+const SPARE_LIFE: Duration = Duration::from_secs(60);
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
 
 /// The right to make one change.
 type Turn = OwnedSemaphorePermit;
+
+/// What becomes of the file of an extent that is evicted.
+#[derive(Clone, Copy)]
+pub enum Disposal {
+    Remove,
+    /// It may stay for a while as a spare.
+    Recycle,
+}
 
 /// Lets readers wait for an extent that is being downloaded.
 #[derive(Clone)]
@@ -206,9 +217,29 @@ impl DiskCache {
         self: &Arc<Self>,
         keys: Keys,
     ) -> impl Future<Output = ()> + use<Keys> {
+        self.dispose_of(keys, Disposal::Remove)
+    }
+
+    /// As [`DiskCache::evict`], with a choice of what becomes of the files.
+    pub fn dispose_of<Keys: Iterator<Item = ExtentKey>>(
+        self: &Arc<Self>,
+        keys: Keys,
+        disposal: Disposal,
+    ) -> impl Future<Output = ()> + use<Keys> {
         let removals = keys.filter_map(|key| self.extent_table().evict(key));
-        let tasks: Vec<_> =
-            removals.map(|removal| self.background.spawn(self.clone().remove(removal))).collect();
+        let dispose = |removal| {
+            let disk_cache = self.clone();
+            self.background.spawn(async move {
+                let left = match disposal {
+                    Disposal::Remove => Some(removal),
+                    Disposal::Recycle => disk_cache.set_aside(removal).await.ok().flatten(),
+                };
+                if let Some(removal) = left {
+                    disk_cache.remove(removal).await;
+                }
+            })
+        };
+        let tasks: Vec<_> = removals.map(dispose).collect();
         let disk_cache = self.clone();
         async move {
             disk_cache.unless_stalled(futures::future::join_all(tasks)).await;
@@ -285,9 +316,10 @@ impl DiskCache {
         data: Arc<Payload>,
     ) -> io::Result<()> {
         let (file, Site { file: copy, neighbour }) = (site.file.clone(), site);
+        let disk_cache = self.clone();
         let write = move |disk: &Disk, call: &mut Call| match neighbour {
             Some(neighbour) => disk.write_beside(&neighbour, &copy, &data, call),
-            None => disk.write(&copy, &data, call),
+            None => disk.write(&copy, &data, || disk_cache.is_over_budget(), call),
         };
         let written = self.change_in_turn(turn, write).await.flatten();
         match written {
@@ -313,38 +345,53 @@ impl DiskCache {
         }
     }
 
+    /// Whether spares take room that extents have reserved. The lock makes the two counts agree.
+    fn is_over_budget(&self) -> bool {
+        let extent_table = self.extent_table();
+        self.disk.spares().borrowed_bytes() > extent_table.free_bytes()
+    }
+
     /// As [`DiskCache::remove_for_room`], but the file may stay for a while as a spare.
     async fn recycle(self: Arc<Self>, removal: Removal) -> bool {
-        if removal.unread().is_none_or(|file| file.bytes < SMALL_BYTES) {
-            return self.remove_for_room(removal).await;
+        match self.set_aside(removal).await {
+            Ok(Some(removal)) => self.remove_for_room(removal).await,
+            Ok(None) => true,
+            Err(_) => false,
+        }
+    }
+
+    /// Makes a file a spare, or else gives the removal back. Fails only if the runtime is shutting down.
+    async fn set_aside(self: &Arc<Self>, removal: Removal) -> io::Result<Option<Removal>> {
+        // A bundle has other members, whose bytes must not be written over.
+        let is_shared = removal.unread().is_none_or(|file| file.slot.is_some());
+        if is_shared || self.disk.spares().room_bytes() == 0 {
+            return Ok(Some(removal));
         }
         let set_aside =
             |disk: &Disk| (removal.unread().is_some_and(|it| disk.set_aside(it)), removal);
-        let Ok((is_spare, removal)) = self.change(set_aside).await else { return false };
+        let (is_spare, removal) = self.change(set_aside).await?;
         if !is_spare {
-            return self.remove_for_room(removal).await;
+            return Ok(Some(removal));
         }
         self.extent_table().removed(removal);
         if self.spared_at.lock().replace(Instant::now()).is_none() {
             self.background.spawn(self.clone().tend_spares());
         }
-        true
+        Ok(None)
     }
 
-    /// Keeps room among the spares, and removes them all once no more are coming.
+    /// Removes the spares that nobody has taken, and all of them once no more are coming.
     async fn tend_spares(self: Arc<Self>) {
+        let is_idle = |at: &mut Instant| at.elapsed() > SPARES_IDLE;
+        let spares = self.disk.spares();
         loop {
-            let is_over = |at: &mut Instant| at.elapsed() > SPARE_LIFE;
-            let are_unwanted = self.spared_at.lock().as_mut().is_some_and(is_over);
-            if (are_unwanted || self.disk.spares().are_crowded())
-                && self.change(Disk::shorten_a_spare).await.unwrap_or(false)
-            {
+            let are_unwanted = self.spared_at.lock().as_mut().is_some_and(is_idle);
+            let age = if are_unwanted { Duration::ZERO } else { SPARE_LIFE };
+            let remove = move |disk: &Disk| disk.remove_spare_older_than(age);
+            if spares.has_older_than(age) && self.change(remove).await.unwrap_or(false) {
                 continue;
             }
-            if are_unwanted && !self.disk.spares().is_empty() {
-                // The disk has refused, so they get another life.
-                self.spared_at.lock().replace(Instant::now());
-            } else if are_unwanted && self.spared_at.lock().take_if(is_over).is_some() {
+            if self.spared_at.lock().take_if(|at| is_idle(at) && spares.count() == 0).is_some() {
                 return;
             }
             sleep(SPARES_POLL).await;

@@ -1,6 +1,7 @@
 //! The files under `layers/`. Every call blocks, apart from [`Disk::read_on_ring`].
 //!
-//! No file is trusted: whatever is read is checked by the caller.
+//! No file is trusted: whatever is read is checked by the caller, against checksums that are tied to
+//! the layer and the offset. So nothing is synced, and a file that a power cut tears costs a download.
 
 use std::fs::File;
 use std::io;
@@ -8,6 +9,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -17,16 +19,14 @@ use quick_cache::{OptionsBuilder, UnitWeighter};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 
-use crate::disk::recycled_files::RecycledFiles;
+use crate::disk::recycled_files::{RecycledFile, RecycledFiles};
 use crate::disk::watchdog::{Call, Lane, Watchdog};
-use crate::extent::{ExtentFile, ExtentKey, padded};
+use crate::extent::{ExtentFile, ExtentKey, size_class};
 use crate::io::aligned::{ALIGNMENT, AlignedBuffer, aligned_buffer};
 use crate::io::file_system::{FileSystem, OpenFile};
 use crate::io::throttle::{IoThrottle, LARGEST_PIECE_BYTES};
 use crate::io::uring::{self, Opener, Outcome, Transfer};
 
-/// Discarding this much holds up reads no longer than a few writes do.
-const SHORTENING_BYTES: u64 = 256 << 10;
 /// Files are spread over directories because each directory has one lock.
 const DIRECTORIES: u8 = 16;
 /// Fewer names than this are parsed too soon to be worth another thread.
@@ -68,6 +68,8 @@ pub struct Disk {
     descriptors: Cache<Inode, Arc<dyn OpenFile>, UnitWeighter, FixedState>,
     bulk: IoThrottle,
     spares: RecycledFiles,
+    /// Held while a spare is removed, so that a write which needs its room can wait for that.
+    removing_a_spare: Mutex<()>,
     /// Temporary files that a failed write could not remove, as on a disk that is unmounted.
     leftovers: Mutex<Vec<PathBuf>>,
     watchdog: Arc<Watchdog>,
@@ -102,8 +104,17 @@ impl Disk {
         let options = options.build().expect("every required option is set");
         let descriptors =
             Cache::with_options(options, UnitWeighter, FixedState::default(), Default::default());
-        let (root, bulk, leftovers) = (root.to_owned(), IoThrottle::default(), Mutex::default());
-        Ok((Disk { root, files, descriptors, bulk, spares, leftovers, watchdog }, found))
+        let disk = Disk {
+            root: root.to_owned(),
+            files,
+            descriptors,
+            bulk: IoThrottle::default(),
+            spares,
+            removing_a_spare: Mutex::default(),
+            leftovers: Mutex::default(),
+            watchdog,
+        };
+        Ok((disk, found))
     }
 
     /// Runs `work`, which may make the calls that block, off the runtime's own threads.
@@ -153,21 +164,31 @@ impl Disk {
 
     /// Writes a whole file, or leaves nothing.
     ///
-    /// Its new name is not synced. A rename that a power cut undoes costs a download, and a
-    /// restart drops everything that was not uploaded anyway.
-    pub fn write(&self, file: &ExtentFile, data: &Payload, call: &mut Call) -> io::Result<()> {
+    /// It takes a spare of its size if there is one. Otherwise it first removes spares for as long as
+    /// they and the extents together are `over_budget`.
+    pub fn write(
+        &self,
+        file: &ExtentFile,
+        data: &Payload,
+        over_budget: impl Fn() -> bool,
+        call: &mut Call,
+    ) -> io::Result<()> {
         self.remove_leftovers();
         let path = self.path(file);
-        let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
+        // A bundle is written in full now, so that its blocks lie together on the device.
+        let bytes = file.slot.map_or(size_class(file.bytes), |slot| slot.bundle_bytes);
+        let spare = self.spares.take(bytes).map(|spare| spare.path);
+        let excess = || over_budget().then(|| self.spares.take_most_plentiful())?;
+        while spare.is_none() && over_budget() && self.remove_spare(excess)? {
+            call.renew();
+        }
         let reused = spare.as_ref().map(|spare| self.reopen(spare));
         let is_spare = spare.is_some();
         let temporary = spare.unwrap_or_else(|| path.with_added_extension("tmp"));
-        // A bundle is written in full now, so that its blocks lie together on the device.
-        let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
         let opened = reused.unwrap_or_else(|| self.files.create(&temporary));
         let may_exist = is_spare || opened.is_ok();
         let written = opened
-            .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes, call))
+            .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes as usize, call))
             .and_then(|()| self.files.rename(&temporary, &path));
         if written.is_err() && self.unlink(&temporary).is_err() && may_exist {
             self.leftovers.lock().push(temporary);
@@ -221,25 +242,21 @@ impl Disk {
         renamed.map(|spare| self.spares.put(spare)).is_some()
     }
 
-    /// Shortens the oldest spare, or removes what is left of it. False if nothing more can be done.
-    pub fn shorten_a_spare(&self) -> bool {
-        let Some(spare) = self.spares.take_oldest() else { return false };
-        let left = spare.bytes.saturating_sub(SHORTENING_BYTES);
-        // Without the sync, the file system would save up the pieces and discard them as one.
-        let shorten = |file: Arc<dyn OpenFile>| file.shorten(left).and_then(|()| file.sync());
-        if left > 0 && self.files.open_to_write(&spare.path).and_then(shorten).is_ok() {
-            self.spares.put_back(spare, left);
-        } else if self.unlink(&spare.path).is_err() {
-            self.spares.put(spare);
-            return false;
-        }
-        true
+    /// Removes a spare that has waited for `age`. False if there is none, or the disk refuses.
+    pub fn remove_spare_older_than(&self, age: Duration) -> bool {
+        self.remove_spare(|| self.spares.take_older_than(age)).unwrap_or(false)
     }
 
-    /// A file's name says what room it takes, so a power cut must not give the old one back once it has grown.
+    /// False if `take` finds none.
+    fn remove_spare(&self, take: impl FnOnce() -> Option<RecycledFile>) -> io::Result<bool> {
+        let _removing = self.removing_a_spare.lock();
+        let Some(spare) = take() else { return Ok(false) };
+        self.unlink(&spare.path).map(|()| true).inspect_err(|_| self.spares.put(spare))
+    }
+
+    /// A power cut may give the file its old name back. That name still says what room it takes.
     fn reopen(&self, spare: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        let synced = self.files.sync_directory(spare.parent().unwrap_or(&self.root));
-        synced.and_then(|()| self.files.open_to_write(spare)).or_else(|_| {
+        self.files.open_to_write(spare).or_else(|_| {
             // Creating it where it is would only empty it, and it would still be that file.
             self.unlink(spare)?;
             self.files.create(spare)
@@ -265,12 +282,11 @@ impl Disk {
         let (mut buffer, aligned) = aligned_buffer(bytes.min(LARGEST_PIECE_BYTES), ALIGNMENT);
         let buffer = &mut buffer[aligned];
         self.bulk.in_pieces(bytes, |piece| {
-            // The last block is padded. The file's name has its true length.
+            // The file's name has the extent's true length.
             let padded = &mut buffer[..piece.len()];
             data.copy(piece.start, padded)?;
             descriptor.write(padded, offset + piece.start as u64).map(|()| call.renew())
-        })?;
-        descriptor.sync()
+        })
     }
 
     fn path(&self, file: &ExtentFile) -> PathBuf {
@@ -380,7 +396,7 @@ mod tests {
         let write = |number| {
             let key = ExtentKey { layer: LayerId([0; 16]), number };
             let file = ExtentFile::alone("t".parse().unwrap(), key, 4);
-            disk.write(&file, &data, &mut watchdog.begin(Lane::Changes))
+            disk.write(&file, &data, || false, &mut watchdog.begin(Lane::Changes))
         };
         let count_files = || fs::read_dir(directory(device.path(), 0)).unwrap().count();
 

@@ -156,6 +156,10 @@ impl<A: Clone> ExtentTable<A> {
         self.used_bytes
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.budget_bytes.saturating_sub(self.used_bytes)
+    }
+
     pub fn location(&self, key: ExtentKey) -> ExtentLocation<A> {
         let entry = self.entries.get(&key);
         if let Some(data) = entry.and_then(|entry| entry.pinned.as_deref()) {

@@ -78,10 +78,6 @@ impl FileSystem for HungReads {
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.0.remove(path)
     }
-
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.0.sync_directory(directory)
-    }
 }
 
 struct Scene {
