@@ -15,6 +15,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Readers of the log take no lock](lock-free-log.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md)
+- [Reusing the cache's files in place](reusing-files.md)
 - [The background keeps off the readers' cores](readers-and-the-background.md)
 - [More reads than a server can answer](overload.md)
 - [A serving path that does not collapse](serving-without-collapse.md), which replaces much of the five pages above
