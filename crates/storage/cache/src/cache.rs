@@ -468,8 +468,13 @@ impl LayerCache {
         let (id, framed) = (layer.id, tail_of(&bytes));
         let decode = move || Table::decode(id, tail.start, &framed);
         let table = self.decodes.run(&layer.object.namespace.tenant, plain_bytes, decode).await?;
-        // The checksum is right, so these are the bytes that were written.
-        let table = table.map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
+        let Ok(table) = table else {
+            // No checksum covers the footer's version, so this copy alone may be damaged.
+            let decode = |bytes: &Bytes| Table::decode(id, tail.start, bytes);
+            let Sourced { value, waited_on_store } =
+                self.read_checked(&layer, layer.tail(), priority, decode).await?;
+            return Ok(Sourced { value: self.memory.insert_table(id, value), waited_on_store });
+        };
         let table = self.memory.insert_table(layer.id, table);
         if start == 0 {
             see_whole(&bytes);

@@ -176,3 +176,19 @@ async fn a_directory_with_the_name_of_a_file_that_must_go_does_not_stop_a_start(
     rig.restart().await;
     assert_eq!(rig.cache.local_bytes(&layer), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_in_the_version_of_a_local_copy_is_not_blamed_on_the_store() {
+    for bit in [1, 2] {
+        let mut rig = Rig::new();
+        let layer = rig.local(1, SMALL).await;
+        let path = rig.files().remove(0);
+        let mut bytes = fs::read(&path).unwrap();
+        // A layer ends with four bytes of version and eight of magic.
+        bytes[layer.bytes as usize - 12] ^= bit;
+        fs::write(&path, bytes).unwrap();
+        rig.restart().await;
+        rig.read(&layer, 0).await.unwrap();
+        assert_eq!(rig.counter("damaged_files"), 1);
+    }
+}
