@@ -124,6 +124,6 @@ machine has no cores for that. It failed more reads, so the savings in cores hav
 - One run of `hot-restart.toml` was no better: 39,000 reads failed after the crash.
 - The `heavy` part of the independent check failed in its one run: 4,191 objects that no index named
   outlived 90 s of sweeps, and one tenant committed nothing for 113 s. The cause has not been traced.
-- Of 20,000 seeds of the simulation, five failed, none with a wrong page. Three were faults of the
-  client and of the grace period, which are fixed. The other two look like the same fault of the
-  grace period, and like a damaged footer in a local copy, which is fixed too.
+- Of 20,000 seeds of the simulation, five failed, none with a wrong page. Four were faults of the
+  client and of the grace period, which are fixed. The fifth, which was not replayed, looks like a
+  damaged footer in a local copy, which is fixed too.

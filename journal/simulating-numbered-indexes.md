@@ -79,3 +79,10 @@ patch for the expiry did nothing, because the engine also looks at the leader's 
 
 **`trust-own-appends` was missed in 821 seeds.** It once failed 9 of 1,839. We did not find out
 whether it has become rarer or cannot be reached any more.
+
+## An undelete brought back an earlier tenant
+
+In seed 920018118 a clock was ahead when a name was first deleted, and right at its second deletion.
+The second grace period ended first, so an undelete found only the first tenant. A deletion now never
+expires before an earlier one of its name. That keeps data longer after a wrong clock, or after
+`--grace-seconds` has been lowered.

@@ -218,6 +218,9 @@ impl Header {
         if self.retired.len() >= MOST_RETIRED {
             return Err(TooManyRetired);
         }
+        // If an earlier deletion outlasted this one, an undelete would bring back the wrong tenant.
+        let earlier = self.undeletable(None).filter(|_| reason == RetiredFor::Deletion);
+        let expires_seconds = expires_seconds.max(earlier.map_or(0, |it| it.expires_seconds));
         // An attach index names nothing of its own generation.
         let highest = previous.generation.0.saturating_sub(previous.is_attach_index().into());
         self.retired.push(Retired {
@@ -314,5 +317,22 @@ impl Header {
     pub(crate) fn attachments_without_commit(&self) -> usize {
         let pairs = self.ancestry.windows(2).rev();
         pairs.take_while(|pair| pair[0].attach_number + 1 == pair[1].attach_number).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deleted_tenant_is_kept_for_as_long_as_an_earlier_one_of_its_name() {
+        let previous = Header::unused("shop".parse().unwrap());
+        let mut header = previous.clone();
+        for expires_seconds in [5000, 100, 9000] {
+            header.retire(&previous, RetiredFor::Deletion, expires_seconds).unwrap();
+        }
+        header.retire(&previous, RetiredFor::Backup, 200).unwrap();
+        let expiries = Vec::from_iter(header.retired.iter().map(|it| it.expires_seconds));
+        assert_eq!(expiries, [5000, 5000, 9000, 200]);
     }
 }
