@@ -79,6 +79,7 @@ impl Collector for Gauges {
             ("retained_log_bytes", "The part of that for late reads.", usage.retained_log_bytes),
             ("cache_memory_bytes", "Memory that caches layers.", usage.cache_memory_bytes),
             ("block_index_bytes", "The part of that for block indexes.", usage.block_index_bytes),
+            ("tail_bytes", "The part of it for the records above bases.", usage.tail_bytes),
             ("unwritten_bytes", "Flushed layers that wait for the disk.", usage.unwritten_bytes),
             ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
             ("waiting_bytes", "Memory for requests that wait, and their answers.", waiting_bytes),

@@ -40,7 +40,6 @@ use crate::io::file_system::FileSystem;
 use crate::location::Location;
 use crate::memory::cache::{CachedIndex, MemoryCache};
 use crate::memory::page_cache::PageCache;
-use crate::memory::record_cache::RecordCache;
 use crate::metrics::Metrics;
 use crate::staging::{Stage, Staging, WriteBehind};
 use tidewell_resources::ChunkPool;
@@ -236,11 +235,6 @@ impl LayerCache {
     /// An empty set of materialized pages.
     pub fn page_cache(&self, floor: Lsn) -> PageCache {
         PageCache::new(self.memory.clone(), floor)
-    }
-
-    /// An empty set of records for pages that are not cached.
-    pub fn record_cache(&self) -> RecordCache {
-        RecordCache::new(self.memory.clone())
     }
 
     /// Consecutive blocks, for background work. What the cache holds does not change, so this

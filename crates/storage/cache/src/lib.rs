@@ -33,6 +33,5 @@ pub use io::mount::Mount;
 pub use io::uring::{drive_disk_reads, has_disk_backlog, serve_disk_reads, wait_for_disk_backlog};
 pub use location::Location;
 pub use memory::cache::CachedIndex;
-pub use memory::page_cache::{CachedPage, PageCache, PageChain};
-pub use memory::record_cache::{CachedRecords, ItemChanges, RecordCache};
+pub use memory::page_cache::{CachedBase, PageCache};
 pub use staging::{Provisional, Staged, Staging};

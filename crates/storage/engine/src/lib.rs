@@ -18,6 +18,7 @@ mod read;
 mod shared;
 mod state;
 mod sync;
+mod tails;
 mod tenant;
 mod times;
 mod write;

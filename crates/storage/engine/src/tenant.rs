@@ -35,7 +35,7 @@ use crate::times::{self, FoundByTime};
 use crate::write::backpressure::{WritePressure, decide};
 use crate::write::flush;
 use crate::write::inline_image;
-use crate::write::page_cache_refresh;
+use crate::write::retire;
 
 /// The processor cannot have the memory of more pages on its way.
 const PAGES_AT_ONCE: usize = 4;
@@ -92,7 +92,7 @@ impl Tenant {
         attachment.context.cache.reconcile(name, attachment.reader.view.load().layers());
         drop(attachment.spawn(flush::flush_by_age));
         drop(attachment.spawn(inline_image::write_images_when_woken));
-        drop(attachment.spawn(page_cache_refresh::refresh_when_woken));
+        drop(attachment.spawn(retire::retire_when_woken));
         drop(attachment.spawn(compact::compact_when_woken));
         drop(attachment.spawn(compact::inline_run::merge_when_woken));
         drop(attachment.spawn(retention::expire_while_idle));
@@ -408,10 +408,7 @@ impl Tenant {
             with_wait(pin!(read_from_layers(&self.0.context, view, *page, lsn, out, slice))).await;
         let stats = stats?;
         if wait.is_some() {
-            self.0
-                .reader
-                .traffic
-                .record_miss(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn)));
+            self.0.reader.traffic.record_miss();
             if lsn > view.newest_image {
                 self.0.reader.traffic.record_depth(stats.files);
             }

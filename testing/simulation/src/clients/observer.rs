@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::{User, rest};
 use crate::tally::add;
 
-const COUNTERS: [(&str, &str); 20] = [
+const COUNTERS: [(&str, &str); 21] = [
     ("tidewell_compactions_total", "done: compactions"),
     ("tidewell_inline_images_total", "reached: a long chain was cut"),
     ("tidewell_disk_reads_total", "done: reads of a disk"),
@@ -27,7 +27,8 @@ const COUNTERS: [(&str, &str); 20] = [
     ("tidewell_appends_throttled_by_log_memory_total", "reached: memory for log slowed an append"),
     ("tidewell_ranged_fetches_total", "done: ranges fetched from the store"),
     ("tidewell_verified_cached_pages_total", "reached: a cut was compared with its kept page"),
-    ("tidewell_record_cache_hits_total", "reached: a read used cached records"),
+    ("tidewell_tail_reads_total", "reached: a miss used a tail"),
+    ("tidewell_images_from_tails_total", "reached: images were made from tails"),
     ("tidewell_diskless_flushes_total", "reached: a flush was left off a busy disk"),
     ("tidewell_store_hedges_total", "reached: a slow fetch was hedged"),
     ("tidewell_appends_throttled_by_compaction_total", "reached: compaction debt slowed an append"),

@@ -137,22 +137,17 @@ impl MemoryCache {
 
     pub fn block(&self, table: &CachedIndex, number: u32) -> Option<Block> {
         let mut place = self.place(&table.owner, number.into());
-        place.item()?;
+        place.lsn()?;
         place.record_hit();
         with_item_buffer(|buffer| place.copy_to(buffer).map(Block::from_checked))
     }
 
     pub fn has_block(&self, table: &CachedIndex, number: u32) -> bool {
-        self.place(&table.owner, number.into()).item().is_some()
+        self.place(&table.owner, number.into()).lsn().is_some()
     }
 
     pub fn insert_block(&self, table: &CachedIndex, number: u32, block: &Block) {
         self.place(&table.owner, number.into()).put(Lsn(0), block.frame());
-    }
-
-    /// For an item that will be read soon, and would look worthless until then.
-    pub fn record_promise(&self, owner: &Owner) {
-        self.items.record_promise(&owner.0);
     }
 
     pub fn remove(&self, layer: LayerId) {

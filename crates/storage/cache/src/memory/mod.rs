@@ -3,5 +3,4 @@
 pub mod cache;
 pub mod eviction;
 pub mod page_cache;
-pub mod record_cache;
 pub mod slab;

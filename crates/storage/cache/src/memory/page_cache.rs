@@ -1,36 +1,26 @@
-//! The materialized pages of one attachment, as they are kept in memory.
+//! The cached bases of one attachment's pages.
 //!
 //! ```text
-//! item = packed_base [first_lsn:u64 (length:u16 record{length})+]
+//! item = proven_through:u64 packed_base
 //! ```
 //!
-//! Packing is the dearest step in a page's life, so it is seldom repeated. The base is copied as it
-//! is from a memtable or a layer, and later records are noted after it until they are too many.
-//! `first_lsn` is the position of the first of those records.
-//!
-//! An item is sent to clients as it is. So no two of its records, the base included, share a position:
-//! the page between them would be a state from the middle of an entry, which no read can return.
+//! An item is a page as of one position, and never a state from the middle of an entry. It is
+//! immutable: a later base may replace it, but nothing is appended to it. The records above it are
+//! the engine's business.
 
 use std::sync::Arc;
 
 use tidewell_resources::sync::RwLock;
-use tidewell_types::{
-    Cursor, Lsn, PackedPageWriter, Page, PageNo, Record, Redo, pack, was_slow_to_pack,
-};
+use tidewell_types::{Lsn, PageNo};
 
 use crate::memory::cache::{MemoryCache, Owner};
-use crate::memory::slab::{CELL_BYTES, Label, MAX_ITEM_BYTES, Place, with_item_buffer};
+use crate::memory::slab::{Place, with_item_buffer};
 
-/// The records that may follow a base, if it was quick to pack and if it was slow. Beyond that, their
-/// memory and applying them at every read cost more than packing the page anew.
-const MOST_RECORD_BYTES: [usize; 2] = [CELL_BYTES, 2 * CELL_BYTES];
 const LSN_BYTES: usize = size_of::<Lsn>();
-const INTACT: &str = "it has passed its checksum";
 
-/// The materialized pages of one attachment. Any of them may be forgotten at any time.
+/// At most one base for each page of an attachment. Any of them may be forgotten at any time.
 ///
-/// It takes no page that was built at a position below its *floor*. Keeping the others current is
-/// its tenant's business. Clones are the same set.
+/// It takes no new page that is only known to be current below its *floor*. Clones are the same set.
 #[derive(Clone)]
 pub struct PageCache {
     memory: Arc<MemoryCache>,
@@ -38,26 +28,16 @@ pub struct PageCache {
     floor: Arc<RwLock<Lsn>>,
 }
 
-/// A page's records on their way into the cache: a packed base if there is one, and what follows it.
-#[derive(Default)]
-pub struct PageChain {
-    bytes: Vec<u8>,
-    /// Zero if it has no base.
-    base_bytes: usize,
-    /// The position of its last record.
-    last_lsn: Option<Lsn>,
-    /// Whether records were left out, because they were too many or shared a position.
-    lacks_records: bool,
-}
-
-/// What a reader has found.
-pub struct CachedPage {
-    /// The position of the page's last change.
+/// One version of a page.
+#[derive(Clone, Copy)]
+pub struct CachedBase<'a> {
+    /// The page, as a packed base.
+    pub packed: &'a [u8],
+    /// It has all the page's changes up to this position, and no later one.
     pub changed_at: Lsn,
-    /// Whether it would be slow to pack again.
-    pub is_slow_to_pack: bool,
-    /// The position of the first record after its base, if there is one.
-    pub first_record_lsn: Option<Lsn>,
+    /// The page is known to have no further change up to this position. It is 0 if the bytes come
+    /// from a reader's redo, and nothing durable may then be made from them.
+    pub proven_through: Lsn,
 }
 
 impl PageCache {
@@ -84,6 +64,11 @@ impl PageCache {
         PageCache { owner: Arc::new(self.memory.new_owner()), ..self.clone() }
     }
 
+    /// The lowest position at which an [offered](PageCache::offer) base must be current.
+    pub fn floor(&self) -> Lsn {
+        *self.floor.read()
+    }
+
     /// How many pages it has.
     pub fn pages(&self) -> u64 {
         self.owner.items().into()
@@ -104,72 +89,65 @@ impl PageCache {
         self.memory.prefetch_item(&self.owner, page.0);
     }
 
-    /// The position of the last change that a page reflects, if it is kept.
+    /// The [`CachedBase::changed_at`] of a page, if it is cached.
     pub fn changed_at(&self, page: PageNo) -> Option<Lsn> {
-        self.place(page).item().map(|(label, _)| label.lsn)
+        self.place(page).lsn()
     }
 
-    /// Writes a page to `out` for a reader, unless it has changes above `lsn`.
-    pub fn read(
+    /// Its [`CachedBase::proven_through`]. The checksum is not verified, so this is only a hint.
+    pub fn proven_through(&self, page: PageNo) -> Option<Lsn> {
+        let place = self.place(page);
+        place.lsn().map(|_| Lsn(u64::from_le_bytes(std::array::from_fn(|at| place.byte(at)))))
+    }
+
+    /// Shows `look` a checked copy of a page's base, unless that has changes above `lsn`. `look` must
+    /// not use the cache. Only a call that `is_hit` protects the page from eviction.
+    pub fn with_base<T>(
         &self,
-        redo: &dyn Redo,
         page: PageNo,
         lsn: Lsn,
-        out: &mut Page,
-    ) -> Option<CachedPage> {
+        is_hit: bool,
+        look: impl FnOnce(CachedBase) -> T,
+    ) -> Option<T> {
         let mut place = self.place(page);
-        place.item().filter(|(label, _)| label.lsn <= lsn)?;
-        place.record_hit();
-        restore(place, redo, out)
-    }
-
-    /// As [`PageCache::read`], but it copies the base and the records as they are, if they fit.
-    pub fn copy(&self, page: PageNo, lsn: Lsn, out: &mut PackedPageWriter) -> Option<CachedPage> {
-        let mut place = self.place(page);
-        let (label, _) = place.item().filter(|(label, _)| label.lsn <= lsn)?;
-        with_item_buffer(|buffer| {
-            let (found, base, records) = split_item(label, place.copy_to(buffer)?);
+        let changed_at = place.lsn().filter(|&changed_at| changed_at <= lsn)?;
+        if is_hit {
             place.record_hit();
+        }
+        with_item_buffer(|buffer| {
+            let (proof, packed) = place.copy_to(buffer)?.split_first_chunk()?;
             drop(place);
-            out.push(Record::PackedBase(base)).and_then(|()| out.extend(records)).ok()?;
-            Some(found)
+            let proven_through = Lsn(u64::from_le_bytes(*proof));
+            Some(look(CachedBase { packed, changed_at, proven_through }))
         })
     }
 
-    /// As [`PageCache::read`] at any position, without counting that as a use. Returns the position
-    /// of the page's last change.
-    pub fn peek(&self, redo: &dyn Redo, page: PageNo, out: &mut Page) -> Option<Lsn> {
-        restore(self.place(page), redo, out).map(|found| found.changed_at)
+    /// Whether a missing page of this size is worth [offering](PageCache::offer). If so, this has
+    /// made room.
+    pub fn admit(&self, page: PageNo, bytes: usize) -> bool {
+        self.place(page).admit(LSN_BYTES + bytes)
     }
 
-    /// Whether it would take a page that was built at `lsn` now.
-    pub fn takes(&self, lsn: Lsn) -> bool {
-        *self.floor.read() <= lsn
-    }
-
-    /// Whether a page that was missing is worth [offering](PageCache::offer). If so, this has made room.
-    pub fn admit(&self, page: PageNo, chain: &PageChain) -> bool {
-        self.place(page).admit(chain.bytes.len().max(CELL_BYTES))
-    }
-
-    /// Keeps a page that was built at `lsn`, unless that is below the floor. Its `chain` must be whole.
-    pub fn offer(&self, page: PageNo, lsn: Lsn, changed_at: Lsn, chain: &PageChain) {
+    /// Keeps a base that is still the whole page at `current_at`, unless that is below the floor or
+    /// the set has a later base.
+    pub fn offer(&self, page: PageNo, current_at: Lsn, base: CachedBase) {
         let floor = self.floor.read();
-        if *floor <= lsn {
-            chain.put(self.place(page), changed_at);
+        if *floor <= current_at {
+            put_unless_older(self.place(page), base);
         }
     }
 
-    /// Once this returns, every page that was built below `lsn` is in the set or never will be.
+    /// Once this returns, every base that was offered below `lsn` is in the set or never will be.
     pub fn raise_floor(&self, lsn: Lsn) {
-        *self.floor.write() = lsn;
+        let mut floor = self.floor.write();
+        *floor = lsn.max(*floor);
     }
 
-    /// Puts a whole `chain` in the place of the page, if the set still has it. The old one never stays.
-    pub fn replace(&self, page: PageNo, changed_at: Lsn, chain: &PageChain) {
+    /// Replaces the page's base, if the set has one that is no later.
+    pub fn replace(&self, page: PageNo, base: CachedBase) {
         let place = self.place(page);
-        if place.item().is_some() {
-            chain.put(place, changed_at);
+        if place.lsn().is_some() {
+            put_unless_older(place, base);
         }
     }
 
@@ -178,23 +156,12 @@ impl PageCache {
         self.place(page).remove();
     }
 
-    /// Notes records that have no base, and that follow the page's last change, which was `after`.
-    /// If this is false, nothing has changed: some were left out, they are too many, or the page is no
-    /// longer that one.
-    #[must_use]
-    pub fn extend(&self, page: PageNo, after: Lsn, changed_at: Lsn, records: &PageChain) -> bool {
+    /// Drops a page unless its base has a change above `lsn`.
+    pub fn remove_unless_later(&self, page: PageNo, lsn: Lsn) {
         let place = self.place(page);
-        let more = place.item().and_then(|(label, bytes)| {
-            let base_bytes = usize::from(label.first_bytes);
-            // An item has the position of its first record only.
-            let more = records.bytes.get(if bytes > base_bytes { LSN_BYTES } else { 0 }..)?;
-            let is_slow = || was_slow_to_pack(&[place.byte(base_bytes - 1)]);
-            let fits = label.lsn == after
-                && !records.lacks_records
-                && may_follow(base_bytes, bytes + more.len(), is_slow);
-            fits.then_some(more)
-        });
-        more.map(|more| place.append(changed_at, more)).is_some()
+        if place.lsn() <= Some(lsn) {
+            place.remove();
+        }
     }
 
     fn place(&self, page: PageNo) -> Place<'_> {
@@ -202,84 +169,16 @@ impl PageCache {
     }
 }
 
-/// Whether an item of `bytes` has few enough records after its base.
-fn may_follow(base_bytes: usize, bytes: usize, is_slow_to_pack: impl FnOnce() -> bool) -> bool {
-    let [most, most_if_slow] = MOST_RECORD_BYTES.map(|it| MAX_ITEM_BYTES.min(base_bytes + it));
-    bytes <= most || bytes <= most_if_slow && is_slow_to_pack()
-}
-
-fn restore(mut place: Place, redo: &dyn Redo, out: &mut Page) -> Option<CachedPage> {
-    let (label, _) = place.item()?;
+fn put_unless_older(place: Place, base: CachedBase) {
+    if place.lsn() > Some(base.changed_at.max(base.proven_through)) {
+        return;
+    }
     with_item_buffer(|buffer| {
-        let (found, base, records) = split_item(label, place.copy_to(buffer)?);
-        drop(place);
-        Record::PackedBase(base).apply(redo, out).expect(INTACT);
-        let mut records = Cursor::new(records);
-        while let Ok(length) = records.u16() {
-            redo.apply(records.take(length.into()).expect(INTACT), out).expect(INTACT);
-        }
-        Some(found)
-    })
-}
-
-/// What an item says of its page, its base, and its records with their lengths.
-fn split_item(label: Label, item: &[u8]) -> (CachedPage, &[u8], &[u8]) {
-    let (base, rest) = item.split_at(label.first_bytes.into());
-    let mut rest = Cursor::new(rest);
-    let (first_record_lsn, is_slow_to_pack) = (rest.u64().ok().map(Lsn), was_slow_to_pack(base));
-    (CachedPage { changed_at: label.lsn, is_slow_to_pack, first_record_lsn }, base, rest.rest())
-}
-
-impl PageChain {
-    /// The page packed anew, with no records after it.
-    pub fn of(redo: &dyn Redo, contents: &Page) -> PageChain {
-        let mut bytes = Vec::with_capacity(MAX_ITEM_BYTES);
-        pack(&redo.base_of(contents), &mut bytes);
-        PageChain { base_bytes: bytes.len(), bytes, ..PageChain::default() }
-    }
-
-    /// Makes it ready for another page.
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        (self.base_bytes, self.last_lsn, self.lacks_records) = (0, None, false);
-    }
-
-    /// Adds the page's next record, which has been checked.
-    pub fn push(&mut self, lsn: Lsn, record: Record) {
-        let most_bytes = self.base_bytes + MOST_RECORD_BYTES[1];
-        match record {
-            Record::PackedBase(base) => {
-                self.clear();
-                self.bytes.reserve(base.len() + MOST_RECORD_BYTES[1]);
-                self.bytes.extend_from_slice(base);
-                self.base_bytes = base.len();
-            }
-            Record::Plain(_) if self.last_lsn == Some(lsn) => self.lacks_records = true,
-            Record::Plain(record) if self.bytes.len() + 2 + record.len() <= most_bytes => {
-                if self.bytes.len() == self.base_bytes {
-                    self.bytes.extend_from_slice(&lsn.0.to_le_bytes());
-                }
-                self.bytes.extend_from_slice(&(record.len() as u16).to_le_bytes());
-                self.bytes.extend_from_slice(record);
-            }
-            Record::Plain(_) => self.lacks_records = true,
-        }
-        self.last_lsn = Some(lsn);
-    }
-
-    /// Whether it gives the whole page, and is short enough to be cached as it is.
-    pub fn is_whole(&self) -> bool {
-        let is_slow = || was_slow_to_pack(&self.bytes[..self.base_bytes]);
-        self.base_bytes > 0
-            && !self.lacks_records
-            && may_follow(self.base_bytes, self.bytes.len(), is_slow)
-    }
-
-    fn put(&self, place: Place, changed_at: Lsn) {
-        assert!(
-            self.base_bytes > 0 && !self.lacks_records,
-            "the chain does not give the whole page"
-        );
-        place.put_in_two_parts(changed_at, &self.bytes, self.base_bytes);
-    }
+        let Some(item) = buffer.get_mut(..LSN_BYTES + base.packed.len()) else {
+            return place.remove();
+        };
+        item[..LSN_BYTES].copy_from_slice(&base.proven_through.0.to_le_bytes());
+        item[LSN_BYTES..].copy_from_slice(base.packed);
+        place.put(base.changed_at, item);
+    });
 }

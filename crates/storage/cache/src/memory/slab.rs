@@ -1,7 +1,7 @@
 //! A cache of byte strings that owns its memory.
 //!
 //! An item lies in *cells* of one size, anywhere in its shard's chunks. So any item's room suits any
-//! other, an item can grow where it is, and the cache can hand whole chunks back by moving a few cells.
+//! other, and the cache can hand whole chunks back by moving a few cells.
 //! Items are copied in and out under their shard's lock, and nothing else ever points to them.
 //!
 //! An item can stay for days, and a cached page can become a durable image. So each item has a
@@ -16,7 +16,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
+use crc_fast::crc32_iscsi;
 use foldhash::quality::FixedState;
 use prometheus_client::metrics::counter::Counter;
 use smallvec::SmallVec;
@@ -55,14 +55,6 @@ pub fn with_item_buffer<T>(work: impl FnOnce(&mut [u8; MAX_ITEM_BYTES]) -> T) ->
     BUFFER.with(|buffer| work(&mut buffer.borrow_mut()))
 }
 
-/// What an item's owner says about it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Label {
-    pub lsn: Lsn,
-    /// How long it was before anything was appended.
-    pub first_bytes: u16,
-}
-
 struct Entry {
     group: Arc<CacheGroup>,
     /// Its own number in the group.
@@ -70,7 +62,6 @@ struct Entry {
     hash: u32,
     hits: Hits,
     lsn: Lsn,
-    first_bytes: u16,
     bytes: u16,
     /// The CRC-32C of its bytes, XORed with [`Entry::salt`].
     checksum: u32,
@@ -82,23 +73,10 @@ impl Entry {
         usize::from(self.bytes).div_ceil(CELL_BYTES)
     }
 
-    fn label(&self) -> Label {
-        Label { lsn: self.lsn, first_bytes: self.first_bytes }
-    }
-
-    /// Makes the checksum cover the label and the item's identity too.
+    /// Makes the checksum cover the position and the item's identity too.
     fn salt(&self) -> u32 {
         let Lsn(lsn) = self.lsn;
-        self.hash ^ (lsn >> 32) as u32 ^ lsn as u32 ^ u32::from(self.first_bytes)
-    }
-
-    /// Continues the checksum without reading the earlier bytes, so damage to those still shows.
-    fn record_appended(&mut self, lsn: Lsn, more: &[u8]) {
-        let state = !(self.checksum ^ self.salt());
-        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, state.into());
-        digest.update(more);
-        self.lsn = lsn;
-        self.checksum = digest.finalize() as u32 ^ self.salt();
+        self.hash ^ (lsn >> 32) as u32 ^ lsn as u32
     }
 }
 
@@ -238,11 +216,6 @@ impl SlabCache {
         group.usual_worth(self.now()) >= SAFE_WORTH * evicted / some.len() as f32
     }
 
-    /// Counts a hit for a group that has not had it yet.
-    pub fn record_promise(&self, group: &CacheGroup) {
-        group.record_hit(self.now());
-    }
-
     /// Whether a shard that has `held` chunks is below its share, and the cache below its limit.
     fn may_grow(&self, held: usize) -> bool {
         let limit = self.limit_chunks.load(Relaxed);
@@ -284,10 +257,9 @@ pub struct Place<'a> {
 }
 
 impl Place<'_> {
-    /// The item's label and length, if it is there.
-    pub fn item(&self) -> Option<(Label, usize)> {
-        let entry = &self.shard.entries[self.index?];
-        Some((entry.label(), entry.bytes.into()))
+    /// The item's position, if it is there.
+    pub fn lsn(&self) -> Option<Lsn> {
+        Some(self.shard.entries[self.index?].lsn)
     }
 
     /// One byte of the item, which must be there. It is not checked, so it can only be a hint.
@@ -322,40 +294,19 @@ impl Place<'_> {
     }
 
     /// Makes the item `bytes`, or leaves none if there is no room. The old one never stays.
-    pub fn put(self, lsn: Lsn, bytes: &[u8]) {
-        self.put_in_two_parts(lsn, bytes, bytes.len());
-    }
-
-    /// The same for an item of which all but the `first_bytes` count as appended.
-    pub fn put_in_two_parts(mut self, lsn: Lsn, bytes: &[u8], first_bytes: usize) {
+    pub fn put(mut self, lsn: Lsn, bytes: &[u8]) {
         self.tick();
         let hits = self.index.map(|index| self.shard.remove(index)).unwrap_or_default();
         if bytes.len() <= MAX_ITEM_BYTES && self.make_room(bytes.len().div_ceil(CELL_BYTES)) {
             self.group.record_arrival();
-            let (group, first_bytes) = (self.group.clone(), first_bytes as u16);
+            let group = self.group.clone();
             let (number, hash, cells) = (self.number, self.hash, [0; MAX_CELLS]);
             let checksum = crc32_iscsi(bytes);
-            let mut entry =
-                Entry { group, number, hash, hits, lsn, first_bytes, bytes: 0, checksum, cells };
+            let mut entry = Entry { group, number, hash, hits, lsn, bytes: 0, checksum, cells };
             entry.checksum ^= entry.salt();
             let index = self.shard.entries.insert(entry);
             self.shard.entries.show(&self.cache.outlines[self.shard_number]);
             self.shard.extend(index, bytes);
-        }
-    }
-
-    /// Appends `more` to the item, or leaves none if there is no room.
-    pub fn append(mut self, lsn: Lsn, more: &[u8]) {
-        let Some((_, bytes)) = self.item() else { return };
-        let cells = (bytes + more.len()).div_ceil(CELL_BYTES);
-        let fits = cells <= MAX_CELLS && self.make_room(cells - bytes.div_ceil(CELL_BYTES));
-        // Making room may have moved it, or evicted it.
-        let Some(index) = self.shard.find(self.group, self.number, self.hash) else { return };
-        if fits {
-            self.shard.extend(index, more);
-            self.shard.entries[index].record_appended(lsn, more);
-        } else {
-            self.shard.remove(index);
         }
     }
 

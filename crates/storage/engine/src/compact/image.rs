@@ -5,26 +5,47 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tidewell_cache::CachedBase;
 use tidewell_layer::{Layer, Stratum, Version};
-use tidewell_types::{PAGE_BYTES, PageNo, Record};
+use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pack};
 
+use super::from_tails::FromTails;
 use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Turn, Unreadable};
+use crate::shared::time_slice::RECORDS_PER_SLICE;
+use crate::state::attachment::Attachment;
+use crate::tails::Tails;
 use crate::write::run_writer::RunWriter;
 
+/// Packing a page costs as much as applying this many records.
+const PAGE_WORK: usize = 64;
+/// The packed base of a page of zeros is no longer than this.
+const MOST_PACKED_ZEROS_BYTES: usize = 128;
+
 /// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
+/// Only the first turn may have `tails`, which must cover the deltas and end with them.
 pub async fn write_images(
     turn: &Turn<'_>,
     output: &mut RunWriter<'_>,
     base: Option<&Stratum>,
     deltas: &[Stratum],
+    tails: Option<&Tails>,
     from: PageNo,
 ) -> Result<Option<PageNo>, Unreadable> {
     let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
+    let mut writer = ImageWriter { output, attachment: turn.attachment, lsn, work: 0 };
+    let bases = turn.attachment.reader.view.load().page_cache.clone();
+    if let Some((tails, bases)) = tails.zip(bases) {
+        let from_tails = FromTails { turn, tails, bases, old: base, deltas };
+        if from_tails.is_cheaper().await {
+            turn.attachment.context.metrics.images_from_tails.inc();
+            turn.stride.note_short_steps();
+            return from_tails.write(&mut writer).await;
+        }
+    }
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
     let mut changes = Scan::open(turn, layers, from, turn.buffers.windows_bytes).await?;
-    let mut contents = Box::new([0; PAGE_BYTES]);
     // No layer has been begun at `page` yet, so the next turn can begin one there.
     let stops_at = |output: &RunWriter, page, after| page > after && turn.ends_before(output, page);
 
@@ -33,50 +54,136 @@ pub async fn write_images(
         let changed = changes.next_page().is_some_and(|page| pages.contains(&page));
         // An earlier turn may have rewritten the start of this stretch.
         if let Some(layer) = old_layer.filter(|_| !changed && first == *pages.start()) {
-            output.share(first, layer).await;
+            writer.output.share(first, layer).await;
             continue;
         }
-        if stops_at(output, first, from) {
+        if stops_at(writer.output, first, from) {
             return Ok(Some(first));
         }
-        output.reach(first).await;
+        writer.output.reach(first).await;
         let end = base.map_or(lsn, Stratum::end);
         let layers = vec![ScanInput { layers: old_layer.into_iter().cloned().collect(), end }];
         let mut old = Scan::open(turn, layers, from, turn.buffers.beneath_bytes).await?;
         while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
             && pages.contains(&page)
         {
-            if stops_at(output, page, first) {
+            if stops_at(writer.output, page, first) {
                 return Ok(Some(page));
             }
             turn.note_page();
-            if changes.next_page() != Some(page) {
-                output.reach(page).await;
-                while let Some((unchanged, _)) = old.next_of(page).await? {
-                    output.add(Version { lsn, ..unchanged });
-                }
-                output.drain().await;
-                continue;
-            }
-            contents.fill(0);
+            let mut image = PageImage::default();
             for scan in [&mut old, &mut changes] {
                 while let Some((version, layer)) = scan.next_of(page).await? {
-                    (version.record.apply(redo, &mut contents))
-                        .map_err(|why| Unreadable::corrupt(layer, why))?;
+                    image.apply(redo, version).map_err(|why| Unreadable::corrupt(layer, why))?;
                 }
             }
-            if *contents != [0; PAGE_BYTES] {
-                output.reach(page).await;
-                output.add(Version { page, lsn, record: Record::Plain(&redo.base_of(&contents)) });
-                output.drain().await;
-            }
+            writer.add(page, image).await;
         }
     }
     Ok(None)
 }
 
+/// A page that is being built. A packed base is unpacked only if a record follows it.
+#[derive(Default)]
+pub struct PageImage {
+    /// The position of the last version that was applied.
+    pub changed_at: Lsn,
+    /// The last packed base, or nothing for a page of zeros.
+    packed: Vec<u8>,
+    /// The page, if records have followed that base.
+    contents: Option<Box<Page>>,
+    records: usize,
+}
+
+impl From<CachedBase<'_>> for PageImage {
+    fn from(base: CachedBase) -> PageImage {
+        PageImage {
+            changed_at: base.changed_at,
+            packed: base.packed.to_vec(),
+            ..PageImage::default()
+        }
+    }
+}
+
+impl PageImage {
+    pub fn apply(&mut self, redo: &dyn Redo, version: Version) -> Result<(), Malformed> {
+        self.changed_at = version.lsn;
+        self.records += 1;
+        match (version.record, &mut self.contents) {
+            (Record::PackedBase(packed), _) => {
+                packed.clone_into(&mut self.packed);
+                self.contents = None;
+                Ok(())
+            }
+            (record, Some(contents)) => record.apply(redo, contents),
+            (record, None) => {
+                let contents = self.contents.insert(Box::new([0; PAGE_BYTES]));
+                if !self.packed.is_empty() {
+                    Record::PackedBase(&self.packed).apply(redo, contents)?;
+                }
+                record.apply(redo, contents)
+            }
+        }
+    }
+
+    /// The page as a packed base, unless it is all zeros.
+    fn into_packed(mut self, redo: &dyn Redo) -> Option<Vec<u8>> {
+        if let Some(contents) = self.contents {
+            self.packed.clear();
+            if *contents != [0; PAGE_BYTES] {
+                pack(&redo.base_of(&contents), &mut self.packed);
+            }
+        } else if self.packed.len() <= MOST_PACKED_ZEROS_BYTES {
+            let mut contents = [0; PAGE_BYTES];
+            let applied = Record::PackedBase(&self.packed).apply(redo, &mut contents);
+            if applied.is_ok() && contents == [0; PAGE_BYTES] {
+                return None;
+            }
+        }
+        (!self.packed.is_empty()).then_some(self.packed)
+    }
+}
+
+/// Adds pages to the new stratum, and puts them in the place of their cached bases.
+pub struct ImageWriter<'a, 'b> {
+    pub output: &'a mut RunWriter<'b>,
+    attachment: &'a Attachment,
+    lsn: Lsn,
+    /// Since it last gave way, in records.
+    work: usize,
+}
+
+impl ImageWriter<'_, '_> {
+    pub async fn add(&mut self, page: PageNo, image: PageImage) {
+        // Pages may pack so well that the output alone would never end a turn.
+        self.work += PAGE_WORK + image.records;
+        if self.work >= RECORDS_PER_SLICE {
+            self.work = 0;
+            self.output.stride.give_way(&self.attachment.context).await;
+        }
+        let changed_at = image.changed_at;
+        let Some(packed) = image.into_packed(&*self.attachment.context.redo) else {
+            return;
+        };
+        self.cache(page, CachedBase { packed: &packed, changed_at, proven_through: self.lsn });
+        self.output.reach(page).await;
+        self.output.add(Version { page, lsn: self.lsn, record: Record::PackedBase(&packed) });
+        self.output.drain().await;
+    }
+
+    /// Late reads may still need the page as it was before a change that has not been retired.
+    fn cache(&self, page: PageNo, base: CachedBase) {
+        let view = self.attachment.reader.view.load();
+        if let Some((bases, tails)) = view.page_cache.as_ref().zip(view.tails.as_ref())
+            && base.changed_at <= tails.end()
+        {
+            bases.replace(page, base);
+        }
+    }
+}
+
 /// Each stretch of pages with the layer of `base` that covers it. With no base there is one, of all pages.
-fn spans_of(base: Option<&Stratum>) -> Vec<(RangeInclusive<PageNo>, Option<&Arc<Layer>>)> {
+pub fn spans_of(base: Option<&Stratum>) -> Vec<(RangeInclusive<PageNo>, Option<&Arc<Layer>>)> {
     match base {
         Some(base) => base.spans().map(|(pages, layer)| (pages, Some(layer))).collect(),
         None => vec![(PageNo(0)..=PageNo(u64::MAX), None)],

@@ -16,12 +16,14 @@ use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::buffers::Buffers;
+use super::from_tails::Snapshot;
 use super::plan::Plan;
 use super::scheduler::JobPermit;
 use super::turn::{Turn, Unreadable};
 use super::{RETRY_AFTER, REVIEW_PERIOD, Requester, image, merge, refusal};
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
+use crate::tails::Tails;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// A turn that makes no progress for this long has stalled. It is twice the store's deadline for a part.
@@ -50,6 +52,15 @@ struct Job<'a> {
     stalls: u32,
     /// For the first turn, if it was admitted as it was planned.
     permit: Option<JobPermit<'a>>,
+    /// For the first turn of an image job, if memory has all the changes of its deltas.
+    tails: Option<Arc<Tails>>,
+}
+
+/// What a job that was admitted as it was planned has for its first turn.
+#[derive(Default)]
+pub struct FirstTurn<'a> {
+    permit: Option<JobPermit<'a>>,
+    snapshot: Option<Snapshot>,
 }
 
 /// Waits for the first turn of the job that `next_plan` gives, unless it gives none. It plans again
@@ -58,15 +69,23 @@ struct Job<'a> {
 pub async fn plan_first_turn(
     attachment: &Attachment,
     mut next_plan: impl FnMut() -> Option<Plan>,
-) -> Option<(Plan, Option<JobPermit<'_>>)> {
+) -> Option<(Plan, FirstTurn<'_>)> {
     let due_at = Instant::now();
     loop {
         let plan = next_plan()?;
         if plan.inputs().next().is_none() {
-            return Some((plan, None));
+            return Some((plan, FirstTurn::default()));
         }
+        let snapshot = match &plan {
+            // A tenant that nobody reads has no cached bases, and its tails are not worth building.
+            Plan::Image { deltas, .. } if attachment.reader.is_in_use() => {
+                let stretch = deltas.first()?.start()..deltas.last()?.end();
+                Snapshot::of(&attachment.reader.view.load(), stretch)
+            }
+            _ => None,
+        };
         if let Some(permit) = try_admit(attachment, &plan, Requester::Server, due_at).await {
-            return Some((plan, Some(permit)));
+            return Some((plan, FirstTurn { permit: Some(permit), snapshot }));
         }
     }
 }
@@ -84,13 +103,13 @@ async fn try_admit<'a>(
     timeout(REVIEW_PERIOD, turn).await.ok()
 }
 
-/// `permit` is for its first turn. Once it is `superseded`, a job that has not begun to commit ends
+/// Once it is `superseded`, a job that has not begun to commit ends
 /// without effect.
 pub async fn run<'a>(
     attachment: &'a Attachment,
     plan: &Plan,
     requester: Requester,
-    permit: Option<JobPermit<'a>>,
+    FirstTurn { permit, snapshot }: FirstTurn<'a>,
     superseded: BoxFuture<'_, ()>,
 ) -> Result<(), Error> {
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
@@ -104,6 +123,10 @@ pub async fn run<'a>(
     };
     let is_past = is_under_an_image(view, plan);
     let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
+    let tails = match snapshot {
+        Some(snapshot) => Box::pin(snapshot.into_tails(&attachment.context)).await,
+        None => None,
+    };
     let mut job = Job {
         attachment,
         requester,
@@ -117,6 +140,7 @@ pub async fn run<'a>(
         patience: STALL,
         stalls: 0,
         permit,
+        tails,
     };
     let failure = tokio::select! {
         biased;
@@ -198,10 +222,12 @@ impl<'a> Job<'a> {
         self.output.stride = turn.stride.clone();
         self.output.hold_at_most(turn.buffers.output_bytes);
         let (output, from) = (&mut self.output, self.next_page);
+        let tails = self.tails.take();
         let work = Box::pin(async {
             let next = match self.plan {
                 Plan::Image { base, deltas } => {
-                    image::write_images(turn, output, base.as_ref(), deltas, from).await?
+                    image::write_images(turn, output, base.as_ref(), deltas, tails.as_deref(), from)
+                        .await?
                 }
                 plan => {
                     let deltas = Vec::from_iter(plan.inputs());
@@ -296,7 +322,7 @@ mod tests {
     use super::*;
 
     fn future_bytes<'a, F>(
-        _: fn(&'a Attachment, &'a Plan, Requester, Option<JobPermit<'a>>, BoxFuture<'a, ()>) -> F,
+        _: fn(&'a Attachment, &'a Plan, Requester, FirstTurn<'a>, BoxFuture<'a, ()>) -> F,
     ) -> usize {
         size_of::<F>()
     }

@@ -1,6 +1,6 @@
 //! Compaction: keeps reads shallow and files few, and drops history below the horizon.
 //!
-//! A job reads only committed strata, and never a cached page, and uploads its output as it goes.
+//! A job reads committed strata, or [proven copies](from_tails) of them, and uploads its output as it goes.
 //! Readers see nothing of it before its one commit, so a job that fails or is cut short leaves only
 //! unnamed objects behind.
 //!
@@ -10,7 +10,7 @@
 
 mod beneath;
 pub mod buffers;
-mod duty_cycle;
+mod from_tails;
 mod image;
 pub mod inline_run;
 mod job;
@@ -32,21 +32,21 @@ use futures::future::BoxFuture;
 use tidewell_layer::Stratum;
 use tidewell_types::{Error, Lsn};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use self::job::FirstTurn;
 use self::plan::{
     MAX_DEPTH, Plan, Postponement, Strata, above_damage, are_images_due, leave_room, plan_above,
     plan_around, plan_thorough,
 };
-use self::policy::{Debt, may_defer};
-use self::scheduler::JobPermit;
+use self::policy::Debt;
 use self::turn::{FINISHING_TURN, SHORTEST_TURN};
 use crate::state::attachment::Attachment;
 use crate::state::damage::Place;
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// A job that is put off, or waits for its turn, looks at its tenant again this often.
+/// A job that waits for its turn looks at its tenant again this often.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
 /// Who wants a job done.
@@ -94,10 +94,6 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
             continue;
         }
         sleep_until(context.started + context.config.compaction_delay).await;
-        let due_at = Instant::now();
-        while context.disk_pressure.is_burst() && may_defer(debt(&attachment), due_at.elapsed()) {
-            sleep(REVIEW_PERIOD.mul_f64(1.0 + context.jitter())).await;
-        }
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
         if let Err(error) = Box::pin(compact_once(&attachment, &mut postponement)).await {
             attachment.check_live()?;
@@ -130,7 +126,8 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
         plan_thorough(view.compactable(), horizon, tip, attachment.layer_bytes())
     };
     while let Some(plan) = next_step() {
-        job::run(attachment, &plan, Requester::Operator, None, pending().boxed()).await?;
+        job::run(attachment, &plan, Requester::Operator, FirstTurn::default(), pending().boxed())
+            .await?;
     }
     Ok(())
 }
@@ -196,15 +193,17 @@ async fn compact_once(
         *postponement = so_far;
         next_plan(attachment, attachment.damage.to_avoid().map(|(place, _)| place), postponement)
     };
-    let Some((plan, permit)) = job::plan_first_turn(attachment, plan).await else { return Ok(()) };
-    run_with_merges(attachment, plan, permit, u64::MAX, None).await
+    let Some((plan, first_turn)) = job::plan_first_turn(attachment, plan).await else {
+        return Ok(());
+    };
+    run_with_merges(attachment, plan, first_turn, u64::MAX, None).await
 }
 
 /// Runs a job, and beside it merges of up to `most_bytes`.
 fn run_with_merges<'a>(
     attachment: &'a Attachment,
     plan: Plan,
-    permit: Option<JobPermit<'a>>,
+    first_turn: FirstTurn<'a>,
     most_bytes: u64,
     first_ended: Option<&'a CancellationToken>,
 ) -> BoxFuture<'a, Result<(), Error>> {
@@ -214,7 +213,7 @@ fn run_with_merges<'a>(
             Some((first_ended, end)) => images_wait_for(attachment, first_ended, end).boxed(),
             None => pending().boxed(),
         };
-        let job = Box::pin(job::run(attachment, &plan, Requester::Server, permit, superseded));
+        let job = Box::pin(job::run(attachment, &plan, Requester::Server, first_turn, superseded));
         let Some(floor) = end else { return job.await };
         let is_job_long = plan.is_long(attachment.layer_bytes());
         merge_beside(attachment, Beside { floor, most_bytes, is_job_long, first_ended }, job).await
@@ -258,13 +257,13 @@ async fn merge_beside<T>(
             };
             done.run_until_cancelled(Box::pin(timeout(FINISHING_TURN, is_nearly_slowed))).await;
         }
-        while let Some((plan, permit)) =
+        while let Some((plan, first_turn)) =
             done.run_until_cancelled(next_merge(attachment, beside)).await
         {
             let (most_bytes, first_ended) =
                 (plan.input_bytes() / 2, beside.first_ended.or(Some(&done)));
             if let Err(error) =
-                run_with_merges(attachment, plan, permit, most_bytes, first_ended).await
+                run_with_merges(attachment, plan, first_turn, most_bytes, first_ended).await
             {
                 done.run_until_cancelled(sleep(pause_after(attachment, &error))).await;
             }
@@ -274,10 +273,7 @@ async fn merge_beside<T>(
 }
 
 /// Waits until a merge is due beside a job, and for its first turn.
-async fn next_merge<'a>(
-    attachment: &'a Attachment,
-    beside: Beside<'_>,
-) -> (Plan, Option<JobPermit<'a>>) {
+async fn next_merge<'a>(attachment: &'a Attachment, beside: Beside<'_>) -> (Plan, FirstTurn<'a>) {
     let (context, mut commits) = (&attachment.context, attachment.commits());
     sleep_until(context.started + context.config.compaction_delay).await;
     let plan = || {

@@ -1,14 +1,14 @@
-//! When a compaction that is due starts, which goes first, and how fast it runs.
+//! Which compaction goes first, and when its tenant is slowed.
 //!
 //! [`plan`](super::plan) decides what to compact. Everything here follows from one measure, the
-//! tenant's compaction [`Debt`], and from whether the server's disk or flushes are under pressure.
+//! tenant's compaction [`Debt`].
 //! All depths are multiples of [`DEPTH`]:
 //!
 //! | Deltas above the newest image | What happens |
 //! |---|---|
-//! | 6 | A job is due. It waits out a burst of reads of the disk, and then runs at a low duty cycle. |
-//! | 24 | The job is urgent, and no longer waits. Its duty cycle has been rising with the debt. |
-//! | 36 | The job runs without rest, and the tenant's appends begin to be delayed. |
+//! | 6 | A job is due, and queues for memory. |
+//! | 24 | The job is urgent, and takes longer turns on its thread. |
+//! | 36 | The tenant's appends begin to be delayed. |
 //! | 60 | The tenant's appends are held. |
 //!
 //! For the tenant's appends, small deltas count as less than one: see [`Debt::by_size`]. A job whose
@@ -21,15 +21,8 @@ use tidewell_types::Lsn;
 
 use super::plan::{DEPTH, MAX_DEPTH};
 
-/// A job is put off for at most this long.
-const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 /// In the queue for memory, each unit of debt counts as much as having waited this long.
 const HEAD_START_PER_DEBT: Duration = Duration::from_secs(20);
-/// Under pressure, a job with no debt rests this many times as long as it works. Otherwise it rests
-/// as long as it works.
-const REST_UNDER_PRESSURE: f64 = 7.0;
-/// A step that waited for the store says nothing about the load that it caused.
-const LONGEST_REST: Duration = Duration::from_millis(200);
 /// The least that a delta counts for against ingest, which bounds the depth of tiny deltas at 240.
 const LEAST_WEIGHT: f64 = 0.25;
 /// One read of a file costs about as much as compacting this many bytes. LevelDB assumes the same.
@@ -99,32 +92,4 @@ pub fn is_tiny(delta: &Stratum, layer_bytes: u64) -> bool {
 
 fn weight_by_size(delta: &Stratum, layer_bytes: u64) -> f64 {
     8.0 * delta.bytes() as f64 / layer_bytes as f64
-}
-
-/// Whether a job that would rather wait may do so.
-pub fn may_defer(debt: Debt, waited: Duration) -> bool {
-    debt < Debt::URGENT && waited < LONGEST_DEFERRAL
-}
-
-/// How long a job rests after a step that took `worked`. This paces compaction by the measured cost
-/// of its own steps, so it needs no assumed rate of the disk or the processor.
-pub fn rest_after(worked: Duration, debt: Debt, is_under_pressure: bool) -> Duration {
-    let slack = (1.0 - debt.0 / Debt::SLOWS_INGEST.0).max(0.0);
-    let ratio = if is_under_pressure { REST_UNDER_PRESSURE } else { 1.0 };
-    worked.mul_f64(slack * ratio).min(LONGEST_REST)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_job_speeds_up_with_its_debt_and_no_longer_rests_once_ingest_is_being_slowed() {
-        let rest_ms = |debt, is_under_pressure| {
-            rest_after(Duration::from_millis(12), Debt(debt), is_under_pressure).as_millis()
-        };
-        assert_eq!([0.0, 18.0, 36.0, 60.0].map(|debt| rest_ms(debt, true)), [84, 42, 0, 0]);
-        assert_eq!([0.0, 18.0, 36.0, 60.0].map(|debt| rest_ms(debt, false)), [12, 6, 0, 0]);
-        assert_eq!(rest_after(Duration::from_secs(60), Debt(0.0), false), LONGEST_REST);
-    }
 }

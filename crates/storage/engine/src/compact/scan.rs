@@ -196,7 +196,6 @@ impl<'a> Input<'a> {
                     }
                 };
                 self.window = turn.load(layer, load).await?.into();
-                turn.pace().await;
                 self.ask_for_next_window();
             } else if let Some((layer, next)) = self.next_stretch() {
                 let load = || context.cache.table_and_times_for_scan(&layer);

@@ -2,9 +2,7 @@
 //!
 //! A job's place is the time at which it became due, less a [head start](Debt::head_start) for its
 //! debt. The first job in the queue starts as soon as the memory that it needs is free, and no job
-//! passes it. A running job is paced as if it had the debt of that first job when this is greater
-//! (priority inheritance), so that a slow job cannot keep an urgent one waiting. A job holds its
-//! memory for one [turn](super::turn), and then queues again.
+//! passes it. A job holds its memory for one [turn](super::turn), and then queues again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +22,6 @@ const MOST_JOBS: u64 = 32;
 type Rank = (Instant, u64);
 
 struct Waiter {
-    debt: Debt,
     wake: Arc<Notify>,
 }
 
@@ -72,7 +69,7 @@ impl CompactionScheduler {
             let mut state = self.state.lock();
             state.serial += 1;
             let rank = (due_at + handicap(debt), state.serial);
-            state.waiting.insert(rank, Waiter { debt, wake: wake.clone() });
+            state.waiting.insert(rank, Waiter { wake: wake.clone() });
             Queued(self, rank)
         };
         while !self.try_start(queued.1, bytes) {
@@ -91,11 +88,6 @@ impl CompactionScheduler {
     pub fn has_waiter_before(&self, debt: Debt) -> bool {
         let place = Instant::now() + handicap(debt);
         self.state.lock().waiting.keys().next().is_some_and(|&(first, _)| first <= place)
-    }
-
-    /// The debt of the job that is next to start.
-    pub fn waiting_debt(&self) -> Debt {
-        self.state.lock().waiting.first_key_value().map_or(Debt(0.0), |(_, first)| first.debt)
     }
 
     /// How many jobs are waiting.
@@ -172,7 +164,7 @@ mod tests {
         let jobs = join_all(small.chain([job("deep", 1060, 6.0), job("overdue", 0, 0.0)]));
         tokio::join!(jobs, async {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            assert_eq!((scheduler.waiting_jobs(), scheduler.waiting_debt()), (2002, Debt(0.0)));
+            assert_eq!(scheduler.waiting_jobs(), 2002);
             drop(running);
         });
         assert_eq!(order.lock()[..3], ["overdue", "deep", "small"]);

@@ -17,7 +17,6 @@ use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
 use super::buffers::Buffers;
-use super::duty_cycle::DutyCycle;
 use super::policy::Debt;
 use super::scheduler::JobPermit;
 use super::{REVIEW_PERIOD, Requester, debt};
@@ -58,7 +57,6 @@ pub struct Turn<'a> {
     pub stride: Arc<Stride>,
     requester: Requester,
     memory_bytes: u64,
-    duty_cycle: DutyCycle<'a>,
     began: Instant,
     /// When its first page was done. Until then it opens its inputs, which every turn must do anew.
     working_since: OnceLock<Instant>,
@@ -79,15 +77,13 @@ impl<'a> Turn<'a> {
         memory_bytes: u64,
         input_bytes: u64,
     ) -> Self {
-        let (duty_cycle, began) = (DutyCycle::begin(attachment), Instant::now());
         Turn {
             attachment,
             buffers: Buffers::within(attachment.context.compactions.share_bytes(), input_bytes),
             stride: Arc::default(),
             requester,
             memory_bytes,
-            duty_cycle,
-            began,
+            began: Instant::now(),
             working_since: OnceLock::new(),
             has_advanced: false.into(),
             has_begun_page: false.into(),
@@ -146,13 +142,6 @@ impl<'a> Turn<'a> {
     /// Whether the work that is optional would now delay somebody.
     fn is_in_a_hurry(&self) -> bool {
         debt(self.attachment) >= Debt::URGENT || self.is_over()
-    }
-
-    /// Rests before the next read, unless somebody is waiting for the job or for its memory.
-    pub async fn pace(&self) {
-        if self.requester == Requester::Server && !self.is_over() {
-            self.duty_cycle.rest().await;
-        }
     }
 
     pub fn note_progress(&self) {

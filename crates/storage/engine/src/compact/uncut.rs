@@ -1,8 +1,8 @@
-//! Cuts the chains of flushes that a burst of reads made leave their memtables uncut, and of appends
+//! Cuts the chains of flushes that could not wait for the bases of their cuts, and of appends
 //! that were [written through](crate::write::write_through).
 //!
 //! A merge cuts the long chains of its inputs, so each such stratum is merged with nothing else. This
-//! is the least urgent work there is: it waits until the burst is over and no other job waits, and is
+//! is the least urgent work there is: it waits until no other job waits, and is
 //! not done if another merge has taken the stratum by then.
 //!
 //! The list of those strata is only in memory. A later owner finds them by the reads that they slow down.
@@ -14,6 +14,7 @@ use tidewell_layer::{LayerId, Stratum};
 use tidewell_types::{Error, Lsn};
 use tokio::time::sleep;
 
+use super::job::FirstTurn;
 use super::plan::Plan;
 use super::{is_job_due, pause_after, run_with_merges};
 use crate::state::attachment::Attachment;
@@ -77,7 +78,8 @@ async fn cut_oldest(attachment: &Attachment) -> Option<(Lsn, LayerId)> {
         stratum.filter(is_wanted).and_then(|stratum| Plan::merge(&[stratum]))
     };
     let Some(plan) = plan else { return Some(oldest) };
-    let Err(error) = run_with_merges(attachment, plan, None, u64::MAX, None).await else {
+    let Err(error) = run_with_merges(attachment, plan, FirstTurn::default(), u64::MAX, None).await
+    else {
         return Some(oldest);
     };
     drop(alone);
@@ -87,8 +89,7 @@ async fn cut_oldest(attachment: &Attachment) -> Option<(Lsn, LayerId)> {
 
 fn is_calm(attachment: &Attachment) -> bool {
     let (context, damaged) = (&attachment.context, attachment.damage.to_avoid());
-    !context.disk_pressure.is_burst()
-        && !context.flushes_are_behind()
+    !context.flushes_are_behind()
         && !*context.compaction_paused.borrow()
         && context.started.elapsed() >= context.config.compaction_delay
         && context.compactions.waiting_jobs() == 0

@@ -29,6 +29,8 @@ pub struct Usage {
     pub cache_memory_bytes: u64,
     /// The part of that which holds block indexes.
     pub block_index_bytes: u64,
+    /// The part of it which holds tails.
+    pub tail_bytes: u64,
     /// What the indexes of tenants count for. It is part of the other memory.
     pub index_memory_bytes: u64,
     /// The most that they may.
@@ -85,7 +87,8 @@ impl Host {
             undurable_bytes: self.context.undurable.bytes(),
             log_memory_bytes: self.context.log_memory_bytes(),
             retained_log_bytes: self.context.retained_memory.bytes(),
-            cache_memory_bytes: self.context.cache.cache_bytes(),
+            cache_memory_bytes: self.context.cache.cache_bytes() + self.context.tail_memory.bytes(),
+            tail_bytes: self.context.tail_memory.bytes(),
             block_index_bytes: self.context.cache.index_bytes(),
             index_memory_bytes: self.context.index_memory.bytes(),
             index_limit_bytes: self.context.config.index_memory_bytes,

@@ -1,4 +1,4 @@
-//! Runs the real code of the page cache, of the record cache and of the memtables under the model
+//! Runs the real code of the page cache, of the tails and of the memtables under the model
 //! checker `loom`.
 //!
 //! Loom tries every order in which the threads can take their locks and use their atomics, and lets
@@ -7,7 +7,6 @@
 
 mod memtable;
 mod page_cache;
-mod record_cache;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

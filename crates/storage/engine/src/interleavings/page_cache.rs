@@ -1,4 +1,4 @@
-//! A layer retires while other threads read, cache, refresh and evict the page that it changes.
+//! A layer retires and is folded while other threads read, cache and evict the page that it changes.
 //!
 //! The page changes at every position. The saved layers end at [`SAVED`], the layer that retires ends at
 //! [`RETIRING`], and the memtable above it ends at [`INGESTED`]. Whatever the order, a read from the
@@ -8,16 +8,18 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use itertools::Itertools;
-use tidewell_cache::{PageCache, PageChain};
+use tidewell_cache::{CachedBase, PageCache};
 use tidewell_index::Index;
-use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo};
+use tidewell_resources::Meter;
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo, pack};
 
 use super::{any_index, empty_layer, explore, increments, page_after, spawn};
-use crate::read::read_and_refresh;
+use crate::read::peek_cached;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
-use crate::write::page_cache_refresh::retire_oldest;
+use crate::tails::Tails;
+use crate::write::retire::{fold_tails, retire_oldest};
 
 const PAGE: PageNo = PageNo(7);
 const SAVED: u64 = 1;
@@ -30,19 +32,16 @@ enum Actor {
     Miss(u64),
     /// Reads the page from the cache at this position.
     Hit(u64),
-    /// Reads the page at [`INGESTED`], and may refresh it only as far as this read watermark.
-    HitAbove(u64),
     /// Drops the tenant's cached pages.
     Evict,
 }
 
-const ACTORS: [Actor; 7] = [
+const ACTORS: [Actor; 6] = [
     Actor::Miss(SAVED),
     Actor::Miss(RETIRING - 1),
     Actor::Miss(INGESTED),
     Actor::Hit(RETIRING - 1),
     Actor::Hit(INGESTED),
-    Actor::HitAbove(INGESTED - 1),
     Actor::Evict,
 ];
 
@@ -50,28 +49,22 @@ impl Actor {
     fn act(self, current: &ArcSwap<View>) {
         match self {
             Actor::Miss(lsn) => {
-                let chain = PageChain::of(&SyntheticRedo, &page_after(1..=lsn));
-                current.load().page_cache.as_ref().unwrap().offer(PAGE, Lsn(lsn), Lsn(lsn), &chain);
+                let mut packed = Vec::new();
+                pack(&SyntheticRedo.base_of(&page_after(1..=lsn)), &mut packed);
+                let base =
+                    CachedBase { packed: &packed, changed_at: Lsn(lsn), proven_through: Lsn(0) };
+                current.load().page_cache.as_ref().unwrap().offer(PAGE, Lsn(lsn), base);
             }
-            Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn, lsn),
-            Actor::HitAbove(mark) => _ = is_cached_and_exact(&current.load(), INGESTED, mark),
+            Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn),
             Actor::Evict => current.rcu(|view| view.without_cached_pages()),
         }
     }
 }
 
 /// Returns false for a miss, and panics at a wrong page.
-fn is_cached_and_exact(view: &View, lsn: u64, watermark: u64) -> bool {
+fn is_cached_and_exact(view: &View, lsn: u64) -> bool {
     let (mut found, slice) = ([0; PAGE_BYTES], TimeSlice::default());
-    let read = read_and_refresh(
-        &SyntheticRedo,
-        view,
-        PAGE,
-        Lsn(lsn),
-        (Lsn(watermark), 0),
-        &mut found,
-        &slice,
-    );
+    let read = peek_cached(&SyntheticRedo, view, PAGE, Lsn(lsn), &mut found, &slice);
     let is_right = read.is_none() || found == page_after(1..=lsn);
     assert!(is_right, "the cached page at {lsn} begins with {:?}", &found[..16]);
     read.is_some()
@@ -86,13 +79,15 @@ fn view_before_the_race(index: Arc<Index>, ends_in_an_image: bool) -> View {
     retiring.freeze(Lsn(RETIRING));
     open.insert(&increments((RETIRING + 1..=INGESTED).map(|lsn| (PAGE, lsn))));
     let kept = Some(PageCache::with_own_cache(Lsn(SAVED)));
-    View { page_cache: kept, recent: vec![retiring, open], ..View::of_saved(index) }
+    let tails = Some(Arc::new(Tails::empty(Lsn(SAVED), Meter::default())));
+    View { page_cache: kept, tails, recent: vec![retiring, open], ..View::of_saved(index) }
 }
 
-/// Retiring adds a layer's records to a cached page, or replaces the page if they end in an image.
+/// Retiring adds a layer's records to the page's tail, or replaces its base if they end in an image.
 fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
     let index = any_index();
-    for actors in ACTORS.into_iter().combinations_with_replacement(2) {
+    let pairs = ACTORS.into_iter().combinations_with_replacement(2);
+    for (actors, limit_bytes) in pairs.cartesian_product([0, u64::MAX]) {
         print!("{actors:?}: ");
         let index = index.clone();
         let orders = explore(move || {
@@ -106,10 +101,12 @@ fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
                 spawn(move || actor.act(&view))
             };
             let threads = Vec::from_iter(actors.iter().map(start));
-            retire_oldest(&view, &SyntheticRedo, false, async || {}).now_or_never().unwrap();
+            retire_oldest(&view, &SyntheticRedo, limit_bytes, async || {}).now_or_never().unwrap();
+            let fold = fold_tails(&view, &SyntheticRedo, Lsn(RETIRING), async || {});
+            fold.now_or_never().unwrap().unwrap();
             threads.into_iter().for_each(|thread| thread.join().unwrap());
 
-            let is_cached = is_cached_and_exact(&view.load(), INGESTED, INGESTED);
+            let is_cached = is_cached_and_exact(&view.load(), INGESTED);
             // A cache that kept nothing would pass every other check.
             let evicts = actors.iter().any(|actor| matches!(actor, Actor::Evict));
             assert!(is_cached || evicts || !starts_cached, "the page was lost");

@@ -17,7 +17,7 @@ mod tests;
 mod times;
 mod versions;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
@@ -40,7 +40,6 @@ use crate::sync::{ArcSwap, Mutex};
 
 /// A chain of this many records is due to be cut by a base.
 pub const LONG_CHAIN: u8 = 112;
-const HOT_VERSIONS: usize = (LONG_CHAIN as usize).next_power_of_two();
 /// A longer chain is not collected or applied in one step. There is such a chain only while its
 /// cuts are waiting, for the store or for the end of a very large entry.
 const MAX_SHORT_CHAIN: usize = RECORDS_PER_SLICE / 4;
@@ -97,10 +96,6 @@ struct Writer {
     inherited: HashMap<PageNo, u8>,
     /// The versions at which long chains have yet to be cut, oldest first.
     cuts: VecDeque<(PageNo, Lsn)>,
-    /// Those that wait for the end of a burst of reads.
-    postponed: BTreeSet<(PageNo, Lsn)>,
-    /// Those that have ever waited for that, and have not been made.
-    owed: BTreeSet<(PageNo, Lsn)>,
     /// The part of `memory` that the bases of cuts take.
     cut_bytes: u64,
     /// The times of its entries, in chunks.
@@ -158,8 +153,6 @@ impl Memtable {
                 pages: 0,
                 inherited,
                 cuts,
-                postponed: BTreeSet::new(),
-                owed: BTreeSet::new(),
                 cut_bytes: 0,
                 times: Vec::new(),
                 memory,
@@ -343,6 +336,11 @@ impl Memtable {
         runs.take_while(|run| !run.is_empty()).collect()
     }
 
+    /// The position of the newest version of one of its [pages](Memtable::pages).
+    pub fn last_change(&self, history: VersionList) -> Lsn {
+        history.down_from(&self.arena, Lsn(u64::MAX)).next().expect("the page has a version").lsn
+    }
+
     /// The versions of one run.
     pub fn versions(&self, run: VersionList) -> Versions {
         run.newest_run(&self.arena).collect()
@@ -382,37 +380,9 @@ impl Memtable {
         }
     }
 
-    /// Whether `page` has more versions in this memtable alone than a read should have to apply.
-    pub fn is_hot(&self, page: PageNo) -> bool {
-        self.history(page).has_at_least(HOT_VERSIONS)
-    }
-
-    /// Leaves a version to be replaced by a base later, after the page's postponed ones.
+    /// Leaves a version to be replaced by a base later.
     pub fn defer_cut(&self, page: PageNo, lsn: Lsn) {
-        let Writer { cuts, postponed, .. } = &mut *self.writer.lock();
-        cuts.extend(postponed.extract_if((page, Lsn(0))..(page, lsn), |_| true));
-        cuts.push_back((page, lsn));
-    }
-
-    /// As [`Memtable::defer_cut`], but not before [`Memtable::resume_cuts`].
-    pub fn postpone_cut(&self, page: PageNo, lsn: Lsn) {
-        let Writer { postponed, owed, .. } = &mut *self.writer.lock();
-        postponed.insert((page, lsn));
-        owed.insert((page, lsn));
-    }
-
-    pub fn has_postponed_cuts(&self) -> bool {
-        !self.writer.lock().postponed.is_empty()
-    }
-
-    pub fn resume_cuts(&self) {
-        let Writer { cuts, postponed, .. } = &mut *self.writer.lock();
-        cuts.extend(std::mem::take(postponed));
-    }
-
-    /// Whether a cut that was postponed has not been made since.
-    pub fn owes_cuts(&self) -> bool {
-        !self.writer.lock().owed.is_empty()
+        self.writer.lock().cuts.push_back((page, lsn));
     }
 
     /// The oldest version that is waiting to be replaced by a base.
@@ -424,8 +394,7 @@ impl Memtable {
     pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
         let mut batch = ParsedBatch::default();
         batch.push(page, lsn, base, true);
-        let Writer { fill, owed, cut_bytes, memory, .. } = &mut *self.writer.lock();
-        owed.remove(&(page, lsn));
+        let Writer { fill, cut_bytes, memory, .. } = &mut *self.writer.lock();
         let filled_bytes = fill.memory_bytes;
         let place = Place::store(&self.arena, fill, batch.iter().next().expect("one was pushed"));
         let added_bytes = (fill.memory_bytes - filled_bytes) as u64;

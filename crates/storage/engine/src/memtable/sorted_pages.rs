@@ -9,7 +9,6 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use tidewell_cache::RecordCache;
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::PageNo;
 use tokio::task::yield_now;
@@ -56,17 +55,13 @@ impl SortedPages {
         sorted
     }
 
-    /// The next pages. Those that share an item of the record cache come together.
+    /// The next pages.
     pub fn next_batch(&mut self) -> Option<Vec<(PageNo, VersionList)>> {
         let mut batch: Vec<(PageNo, VersionList)> = Vec::new();
-        while let Some(&Reverse((page, piece, word))) = self.heads.peek() {
-            if batch.len() >= ENTRIES_PER_SLICE
-                && RecordCache::item_of(batch[batch.len() - 1].0) != RecordCache::item_of(page)
-            {
-                break;
-            }
+        while batch.len() < ENTRIES_PER_SLICE
+            && let Some(Reverse((page, piece, word))) = self.heads.pop()
+        {
             batch.push((page, VersionList::from_word(word)));
-            self.heads.pop();
             self.advance(piece);
         }
         (!batch.is_empty()).then_some(batch)

@@ -58,12 +58,6 @@ impl VersionList {
         self.used == 0
     }
 
-    /// Whether it has this many versions, which must be at most 256.
-    pub fn has_at_least(self, versions: usize) -> bool {
-        // The runs that are shorter than the newest are full.
-        (1 << self.size) - 1 + usize::from(self.used) >= versions
-    }
-
     /// Adds a version, which those who have an earlier copy of `self` do not see.
     pub fn push(&mut self, arena: &Arena, fill: &mut Fill, Slot { lsn, place }: Slot) {
         if self.is_empty() || self.used == 1 << self.size {

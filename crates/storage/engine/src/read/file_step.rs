@@ -142,7 +142,7 @@ impl<'a> Read<'a> {
         let Context { cache, load_memory, .. } = self.context;
         let files = self.steps.iter().filter_map(|step| match step {
             Step::File(step) => Some(step),
-            Step::Open(..) | Step::LongOpen(..) | Step::Cached(_) => None,
+            Step::Open(..) | Step::LongOpen(..) | Step::Tail(..) => None,
         });
         let (mut bytes, mut window_bytes, mut room) = (0, 0, self.most_blocks());
         for FileStep { layer, excerpt, chain, .. } in files.clone() {

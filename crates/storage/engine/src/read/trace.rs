@@ -94,9 +94,9 @@ pub async fn trace_page(
         Step::LongOpen(layer, chain) => {
             Contribution::Open { start: layer.start(), records: chain.records() }
         }
-        Step::Cached(records) => Contribution::Open {
-            start: records.stretch.start,
-            records: records.iter().count() as u32,
+        Step::Tail(tail, stretch) => Contribution::Open {
+            start: stretch.start,
+            records: tail.records(stretch.start, stretch.end).count() as u32,
         },
         Step::File(FileStep { layer, excerpt, chain, .. }) => {
             let stratum = stratum_of(layer);
@@ -118,9 +118,9 @@ pub async fn trace_page(
     trace.blocks_time = began.elapsed();
 
     let began = Instant::now();
-    let (stats, changed_at) = read.apply(out).await?;
+    let stats = read.apply(out).await?;
     (trace.redo_time, trace.records) = (began.elapsed(), stats.records);
-    read.keep(view, lsn, changed_at, out);
+    read.keep(view, lsn, out);
     Ok(trace)
 }
 
@@ -134,6 +134,10 @@ fn after_kept(view: &View, page: PageNo, changed_at: Lsn, lsn: Lsn) -> Vec<Contr
         if chain.has_base {
             return contributions;
         }
+    }
+    let tail = view.tails.as_ref().and_then(|tails| tails.of(page).ok()).unwrap_or_default();
+    if let records @ 1.. = tail.records(changed_at, lsn).count() as u32 {
+        contributions.push(Contribution::Open { start: changed_at, records });
     }
     contributions.push(Contribution::Kept { changed_at });
     contributions

@@ -1,7 +1,7 @@
 //! What all the tenants of a server share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
@@ -19,6 +19,7 @@ use crate::shared::config::Config;
 use crate::shared::core_yield::yield_core;
 use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
+use crate::shared::memory_split::TAIL_SHARE;
 use crate::shared::metrics::Metrics;
 use crate::shared::overdraft::Overdraft;
 use crate::shared::pace::DiskPressure;
@@ -58,6 +59,10 @@ pub struct Context {
     pub bookkeeping: Meter,
     /// Memory in what frozen memtables leave to the next ones.
     pub carry_over_memory: Meter,
+    /// Memory in [tails](crate::tails).
+    pub tail_memory: Meter,
+    /// Above this much of it, the largest tails are shed. It follows the room for the cache.
+    pub tail_target_bytes: AtomicU64,
     /// Log that has been admitted and is not durable.
     pub undurable: Meter,
     /// An append waits until memtables hold less log than this. The host resets it when it looks.
@@ -111,6 +116,8 @@ impl Context {
             retained_memory: Meter::default(),
             bookkeeping: Meter::default(),
             carry_over_memory: Meter::default(),
+            tail_memory: Meter::default(),
+            tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
             undurable: Meter::default(),
             wanted_open_log_bytes: AtomicU64::new(u64::MAX),
             load_memory: LoadMemory::new(config.load_memory_bytes),
@@ -155,6 +162,11 @@ impl Context {
     fn spare_log_memory_bytes(&self) -> u64 {
         let write_behind = self.cache.staged_bytes().saturating_sub(self.cache.unuploaded_bytes());
         self.retained_memory.bytes() + self.carry_over_memory.bytes() + write_behind
+    }
+
+    /// No tails grow beyond this. The room above the target is for the time that shedding takes.
+    pub fn most_tail_bytes(&self) -> u64 {
+        self.tail_target_bytes.load(Relaxed) / 4 * 5
     }
 
     /// Drops the writes of uploaded layers to the disk if the log needs their memory.

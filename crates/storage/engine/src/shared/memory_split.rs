@@ -1,6 +1,7 @@
 //! Divides memory between the cache and everything else. The log and the rest of the process take
 //! what they need, up to their own limits, and the cache gets what is left.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -16,6 +17,8 @@ const READY_SHARE: u64 = 128;
 /// The cache keeps this share of the memory whatever else is needed. With less, block indexes no
 /// longer fit, every read loads its own, and that takes more memory than it saved.
 const FLOOR_SHARE: u64 = 32;
+/// Tails may take this share of what the log and the rest of the process leave.
+pub const TAIL_SHARE: u64 = 3;
 /// The cache shrinks by at most this much before memory goes back to the system. That takes about 3 ms.
 const LARGEST_STEP_BYTES: u64 = 4 << 20;
 
@@ -47,7 +50,9 @@ impl MemorySplit {
 
     /// Notes that the process takes `resident_bytes`, and should take at most `aim_bytes`.
     pub fn record_measurement(&mut self, context: &Context, resident_bytes: u64, aim_bytes: u64) {
-        let cache = context.cache.cache_taken_bytes() + context.cache.chunks().spare_bytes();
+        let cache = context.cache.cache_taken_bytes()
+            + context.cache.chunks().spare_bytes()
+            + context.tail_memory.bytes();
         self.other_bytes = resident_bytes.saturating_sub(context.log_memory_bytes() + cache);
         self.aim_bytes = aim_bytes;
         let kept_bytes = self.other_bytes + context.needed_log_memory_bytes();
@@ -63,7 +68,10 @@ impl MemorySplit {
     pub fn divide(&mut self, context: &Context) -> Fit {
         let (Context { config, cache, .. }, log) = (context, context.log_memory_bytes());
         let elapsed = std::mem::replace(&mut self.divided_at, Instant::now()).elapsed();
-        let limit = self.cache_limit(config, log, elapsed);
+        let tails = context.tail_memory.bytes();
+        let limit = self.cache_limit(config, log + tails, elapsed);
+        let for_caches = self.aim_bytes.saturating_sub(self.other_bytes + log);
+        context.tail_target_bytes.store(for_caches / TAIL_SHARE, Relaxed);
         let taken = cache.cache_taken_bytes();
         let step = limit.max(taken.saturating_sub(LARGEST_STEP_BYTES));
         cache.set_cache_limit(step);
@@ -71,7 +79,7 @@ impl MemorySplit {
         let has_more = step > limit && cache.cache_taken_bytes() < taken;
 
         let used = self.other_bytes + context.log_memory_bytes() + cache.cache_taken_bytes();
-        let room = self.aim_bytes.saturating_sub(used);
+        let room = self.aim_bytes.saturating_sub(used + tails);
         let ready = if log == 0 { 0 } else { self.aim_bytes / READY_SHARE };
         // A growing log takes the chunks that the cache gives up. If those went back to the system
         // first, each would cost an interrupt of every core and then page faults.

@@ -21,7 +21,11 @@ pub struct Metrics {
     pub inline_images: Counter,
     pub flushes: Counter,
     pub flushed_bytes: Counter,
-    pub record_cache_hits: Counter,
+    pub tail_reads: Counter,
+    pub shed_tails: Counter,
+    pub images_from_tails: Counter,
+    pub image_base_reads: Counter,
+    pub cold_cuts: Counter,
     pub diskless_flushes: Counter,
     pub compactions: Counter,
     pub inline_flushes: Counter,
@@ -36,6 +40,12 @@ impl Metrics {
     pub fn record_failed_read(&self, code: ErrorCode) {
         self.corrupt_reads.inc_by((code == ErrorCode::Corrupt).into());
         self.unavailable_reads.inc_by((code == ErrorCode::Unavailable).into());
+    }
+
+    pub fn record_damaged_tail(&self) {
+        if self.wrong_cached_pages.inc().is_multiple_of(1024) {
+            tracing::error!("the records of a page were damaged in memory, and are not used");
+        }
     }
 
     pub fn register(&self, registry: &mut Registry) {
@@ -60,7 +70,11 @@ impl Metrics {
             ("inline_images", "Records replaced by their page", &self.inline_images),
             ("flushes", "Memtables flushed", &self.flushes),
             ("flushed_bytes", "Bytes of layers made by flushes", &self.flushed_bytes),
-            ("record_cache_hits", "Reads that used cached records", &self.record_cache_hits),
+            ("tail_reads", "Misses that took records from a tail", &self.tail_reads),
+            ("shed_tails", "Times that a tenant gave up its tails for memory", &self.shed_tails),
+            ("images_from_tails", "Image jobs that scanned no delta", &self.images_from_tails),
+            ("image_base_reads", "Pages that those jobs read one by one", &self.image_base_reads),
+            ("cold_cuts", "Cuts whose base was not in memory", &self.cold_cuts),
             ("diskless_flushes", "Flushes left off a busy disk", &self.diskless_flushes),
             ("inline_flushes", "Flushes saved inside their index", &self.inline_flushes),
             ("inline_merges", "Runs of inline layers merged", &self.inline_merges),
@@ -72,7 +86,7 @@ impl Metrics {
             ),
             (
                 "wrong_cached_pages",
-                "Cached pages that differed from layers",
+                "Cached pages that differed from layers, or whose tail was damaged",
                 &self.wrong_cached_pages,
             ),
             ("compacted_bytes", "Bytes of layers made by compactions", &self.compacted_bytes),

@@ -14,19 +14,15 @@ pub struct DiskPressure {
     /// The total wait of all reads at the last look, and the moving average of the queue's length.
     state: Mutex<(Duration, f64)>,
     is_high: AtomicBool,
-    /// Rises while the pressure is high and falls while it is not, so a short lull does not reset it.
-    high_for: Mutex<Duration>,
 }
 
 impl DiskPressure {
     const AVERAGE_OVER: Duration = Duration::from_secs(1);
     /// No device gains from a deeper queue than this.
     const SATURATED_QUEUE: f64 = 256.0;
-    const LONGEST_BURST: Duration = Duration::from_secs(60);
 
     pub fn new(busy_queue: f64) -> DiskPressure {
-        let (state, high_for) = Default::default();
-        DiskPressure { busy_queue, state, is_high: false.into(), high_for }
+        DiskPressure { busy_queue, state: Mutex::default(), is_high: false.into() }
     }
 
     /// The last call was `elapsed` ago. Returns whether the disk is saturated.
@@ -36,18 +32,7 @@ impl DiskPressure {
         let memory = Self::AVERAGE_OVER.as_secs_f64();
         *queue = (*queue * memory + waited.as_secs_f64()) / (memory + elapsed.as_secs_f64());
         self.is_high.store(*queue >= self.busy_queue, Relaxed);
-        let mut high_for = self.high_for.lock();
-        *high_for = match self.is_high() {
-            true => (*high_for + elapsed).min(2 * Self::LONGEST_BURST),
-            false => high_for.saturating_sub(elapsed),
-        };
         *queue >= Self::SATURATED_QUEUE
-    }
-
-    /// Whether the pressure is high, and has not been for long. Work that has to be done some time
-    /// can wait for the end of a burst, but not for a disk that is always busy.
-    pub fn is_burst(&self) -> bool {
-        self.is_high() && *self.high_for.lock() < Self::LONGEST_BURST
     }
 
     pub fn is_high(&self) -> bool {

@@ -16,6 +16,7 @@ const URGENT_STEPS: u32 = 8;
 #[derive(Default)]
 pub struct Stride {
     is_urgent: AtomicBool,
+    has_short_steps: AtomicBool,
     steps: AtomicU32,
 }
 
@@ -24,10 +25,16 @@ impl Stride {
         self.is_urgent.store(is_urgent, Relaxed);
     }
 
+    /// For a job that only copies from memory, whose steps take under 100 µs.
+    pub fn note_short_steps(&self) {
+        self.has_short_steps.store(true, Relaxed);
+    }
+
     /// Follows each step of a few hundred microseconds.
     pub async fn give_way(&self, context: &Context) {
         let steps = self.steps.fetch_add(1, Relaxed);
-        match self.is_urgent.load(Relaxed) && !steps.is_multiple_of(URGENT_STEPS) {
+        let takes_several = self.is_urgent.load(Relaxed) || self.has_short_steps.load(Relaxed);
+        match takes_several && !steps.is_multiple_of(URGENT_STEPS) {
             true => PROCESS_MEMORY.wait_for_room().await,
             false => context.give_way().await,
         }

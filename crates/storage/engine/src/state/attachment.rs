@@ -63,7 +63,7 @@ pub struct Attachment {
 pub struct Wakers {
     pub flush_timer: Notify,
     pub inline_images: Notify,
-    pub page_cache_refresh: Notify,
+    pub retire: Notify,
     pub compactor: Notify,
     pub inline_run: Notify,
     pub retention: Notify,

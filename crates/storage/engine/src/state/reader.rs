@@ -6,6 +6,7 @@
 //! that position in the view.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use tidewell_index::Index;
 use tidewell_types::{Lsn, Mark};
@@ -19,6 +20,7 @@ use crate::state::read_watermark::ReadWatermark;
 use crate::state::traffic::TrafficCounter;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
+use crate::tails::Tails;
 
 /// Where a tenant's log stands: `horizon <= durable <= ingested`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +38,8 @@ pub struct Reader {
     pub view: ArcSwap<View>,
     pub watermark: ReadWatermark,
     pub traffic: TrafficCounter,
+    /// Whether the host wants the memory of its tails.
+    pub must_shed_tails: AtomicBool,
     /// The reads that are waiting for the disk or the store.
     pub storage_reads: TaskTracker,
     /// Its receivers are not woken by appends.
@@ -49,12 +53,13 @@ impl Reader {
         let durable = index.durable();
         let progress = Progress { ingested: durable, durable, horizon: index.horizon() };
         let page_cache = Some(context.cache.page_cache(durable.lsn));
-        let record_cache = Some(context.cache.record_cache());
+        let tails = Some(Arc::new(Tails::empty(durable.lsn, context.tail_memory.clone())));
         Reader {
             context,
-            view: ArcSwap::from_pointee(View { page_cache, record_cache, ..View::of_saved(index) }),
+            view: ArcSwap::from_pointee(View { page_cache, tails, ..View::of_saved(index) }),
             watermark: ReadWatermark::new(Instant::now(), durable.lsn),
             traffic: TrafficCounter::default(),
+            must_shed_tails: AtomicBool::new(false),
             storage_reads: TaskTracker::new(),
             progress: watch::Sender::new(progress),
             lsn_waiters: LsnWaiters::new(durable.lsn),
@@ -63,6 +68,12 @@ impl Reader {
 
     pub fn progress(&self) -> Progress {
         *self.progress.borrow()
+    }
+
+    /// Whether the tenant has a cached page, or its reads have needed a file lately.
+    pub fn is_in_use(&self) -> bool {
+        self.traffic.has_read_files()
+            || self.view.load().page_cache.as_ref().is_some_and(|bases| bases.pages() > 0)
     }
 
     /// Changes with each commit.

@@ -26,8 +26,7 @@ pub struct Traffic {
 pub struct TrafficCounter {
     reads: AtomicU64,
     ingested_bytes: AtomicU64,
-    misses: AtomicUsize,
-    /// The same at any position.
+    /// Recent reads that had to wait for a file.
     file_reads: AtomicUsize,
     /// Reads of files that compaction would have spared, since the last one.
     excess_reads: AtomicU64,
@@ -48,8 +47,7 @@ impl TrafficCounter {
     }
 
     /// Notes a read that had to wait for a file.
-    pub fn record_miss(&self, is_near_tip: bool) {
-        self.misses.fetch_add(is_near_tip.into(), Relaxed);
+    pub fn record_miss(&self) {
         self.file_reads.fetch_add(1, Relaxed);
     }
 
@@ -74,17 +72,13 @@ impl TrafficCounter {
         self.file_reads.load(Relaxed) <= FEW_FILE_READS
     }
 
+    pub fn has_read_files(&self) -> bool {
+        self.file_reads.load(Relaxed) > 0
+    }
+
     /// Halves the count of those reads, at each flush.
     pub fn forget_file_reads(&self) {
         self.file_reads.store(self.file_reads.load(Relaxed) / 2, Relaxed);
-    }
-
-    /// A guess at the misses until the next call. Earlier ones count too, so that a short interval says
-    /// little.
-    pub fn take_misses(&self) -> usize {
-        let misses = self.misses.load(Relaxed);
-        self.misses.store(misses / 2, Relaxed);
-        misses
     }
 
     pub fn take(&self) -> Traffic {

@@ -6,13 +6,17 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tidewell_cache::{CachedRecords, PageCache, RecordCache};
+use tidewell_cache::PageCache;
 use tidewell_index::Index;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_types::{Lsn, PageNo};
 
 use crate::compact::policy::Debt;
 use crate::memtable::Memtable;
+use crate::tails::Tails;
+
+/// Each may be a whole copy, and in an outage of the store no commit would free them.
+const MOST_EARLIER_TAILS: usize = 3;
 
 /// A stretch of the log that the index does not name yet.
 #[derive(Clone)]
@@ -86,12 +90,15 @@ pub struct View {
     pub inline_run_start: Lsn,
     /// Everything above the durable position, oldest first and without gaps.
     pub unsaved: Vec<Unsaved>,
-    /// The end of the log that the caches may lack, saved or not, oldest first and without gaps.
+    /// The end of the log that the tails lack, saved or not, oldest first and without gaps.
     pub recent: Vec<Arc<Memtable>>,
-    /// Materialized pages, which [retiring](crate::write::page_cache_refresh) keeps current.
+    /// The cached bases of pages, under the invariants of [`retire`](crate::write::retire).
     pub page_cache: Option<PageCache>,
-    /// The small records above the bases of pages, which retiring keeps current too.
-    pub record_cache: Option<RecordCache>,
+    /// The records between the bases and the recent memtables.
+    pub tails: Option<Arc<Tails>>,
+    /// Their earlier versions that end at or above the durable position, oldest first. The next images
+    /// will be made at one of those ends.
+    pub earlier_tails: Vec<Arc<Tails>>,
 }
 
 impl View {
@@ -107,13 +114,14 @@ impl View {
             unsaved: Vec::new(),
             recent: Vec::new(),
             page_cache: None,
-            record_cache: None,
+            tails: None,
+            earlier_tails: Vec::new(),
         }
     }
 
-    /// The same history, to be read from its layers alone.
+    /// The same history, to be read without the page cache.
     pub fn uncached(&self) -> View {
-        View { page_cache: None, record_cache: None, ..self.clone() }
+        View { page_cache: None, ..self.clone() }
     }
 
     /// The recent memtables that may have changes at or below `lsn`, newest first.
@@ -121,11 +129,11 @@ impl View {
         self.recent.iter().rev().map(|layer| &**layer).skip_while(move |layer| layer.start() >= lsn)
     }
 
-    /// The cached records that a read of `page` at `lsn` can use. The layers of this view can give the
-    /// page at the start of their stretch, and its recent memtables have all that follows the end.
-    pub fn cached_records(&self, page: PageNo, lsn: Lsn) -> Option<CachedRecords> {
-        let cache = self.record_cache.as_ref().filter(|cache| !cache.is_empty())?;
-        (self.newest_image < lsn).then(|| cache.read(page, self.newest_image..lsn))?
+    /// The tails, if they and the recent memtables leave no gap up to `lsn`.
+    pub fn tails_for(&self, lsn: Lsn) -> Option<&Tails> {
+        let tails = self.tails.as_deref()?;
+        let needed_through = self.recent.first().map_or(lsn, |oldest| oldest.start());
+        (needed_through <= tails.end()).then_some(tails)
     }
 
     /// Where `page` as of `lsn` may have versions: newest first, down to the first image.
@@ -213,17 +221,40 @@ impl View {
         view
     }
 
-    pub fn without_oldest_recent(&self) -> View {
-        View { recent: self.recent[1..].to_vec(), ..self.clone() }
+    /// With `tails` in the place of its own and of the oldest recent memtable.
+    pub fn with_oldest_retired(&self, tails: &Arc<Tails>) -> View {
+        let mut view = View { recent: self.recent[1..].to_vec(), ..self.clone() };
+        let earlier = view.tails.replace(tails.clone());
+        if view.earlier_tails.len() < MOST_EARLIER_TAILS {
+            view.earlier_tails.extend(earlier.filter(|it| it.end() >= self.index.durable().lsn));
+        }
+        view
     }
 
+    /// With the tails `new`, if it still has `old`.
+    pub fn with_tails_replaced(&self, old: &Arc<Tails>, new: &Arc<Tails>) -> View {
+        if !self.tails.as_ref().is_some_and(|tails| Arc::ptr_eq(tails, old)) {
+            return self.clone();
+        }
+        View { tails: Some(new.clone()), earlier_tails: Vec::new(), ..self.clone() }
+    }
+
+    /// With no cached base and no tail.
     pub fn without_cached_pages(&self) -> View {
-        let page_cache = self.page_cache.as_ref().map(PageCache::emptied);
-        View { page_cache, ..self.without_cached_records() }
+        self.with_caches_restarted_at(Lsn(0))
     }
 
-    pub fn without_cached_records(&self) -> View {
-        View { record_cache: self.record_cache.as_ref().map(RecordCache::emptied), ..self.clone() }
+    /// The same, when the log up to `lsn` will pass through no memtable.
+    pub fn with_caches_restarted_at(&self, lsn: Lsn) -> View {
+        let start = self.tails.as_ref().map_or(lsn, |tails| tails.end().max(lsn));
+        // The new set must take no base that lacks a change from before the new tails.
+        self.page_cache.iter().for_each(|bases| bases.raise_floor(start));
+        View {
+            page_cache: self.page_cache.as_ref().map(PageCache::emptied),
+            tails: self.tails.as_ref().map(|it| Arc::new(it.emptied_at(start))),
+            earlier_tails: Vec::new(),
+            ..self.clone()
+        }
     }
 
     /// With `stratum` in the place of the memtable that it was made from.
@@ -238,7 +269,9 @@ impl View {
     pub fn with_index(&self, index: &Arc<Index>) -> View {
         let inline_run_start = first_inline_above(index, self.inline_run_start);
         let unsaved = self.unsaved.iter().filter(|it| it.start() >= index.durable().lsn);
+        let earlier_tails = self.earlier_tails.iter().filter(|it| it.end() >= index.durable().lsn);
         View {
+            earlier_tails: earlier_tails.cloned().collect(),
             index: index.clone(),
             horizon: index.horizon(),
             newest_image: newest_image(index),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidewell_cache::Provisional;
 use tidewell_index::{CommitError, Committer, Edit};
+use tidewell_layer::StratumKind;
 use tidewell_types::{Error, Lsn, Mark, Retention};
 use tokio::time::timeout;
 
@@ -57,6 +58,7 @@ impl Attachment {
         }
         edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
         let removed = layer_report::outline(edit.remove.iter()).collect();
+        let adds_images = edit.add.iter().any(|stratum| stratum.kind() == StratumKind::Image);
         let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();
         let committed = match committer.commit(edit).await {
             Ok(committed) => committed,
@@ -82,6 +84,9 @@ impl Attachment {
         let deletion = self.context.deleter.enqueue(dropped, drop_copies);
         if let Some(shown) = shown {
             self.context.background.spawn(async move { (deletion.done().await, shown) });
+        }
+        if adds_images {
+            self.wake.retire.notify_one();
         }
         self.wake.compactor.notify_one();
         self.wake.inline_run.notify_one();

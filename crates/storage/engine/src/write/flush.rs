@@ -32,6 +32,8 @@ use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// Cutting chains may need the disk or the store. A disk that hangs must cost a flush under a second.
 const DEFERRED_IMAGES_LIMIT: Duration = Duration::from_millis(750);
+/// On a busy disk, cuts queue behind readers, and every flush could wait for the whole limit.
+const BUSY_DISK_IMAGES_LIMIT: Duration = Duration::from_millis(100);
 /// How many layers of one flush are uploaded at once. No tenant gets more connections than this.
 const CONCURRENT_UPLOADS: usize = 64;
 /// A large carry-over is dropped if no append has taken it by then.
@@ -58,7 +60,7 @@ pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
         stretch.add_bookkeeping(FLUSH_BYTES);
         leave_carry_over(attachment, log, &stretch.layer);
         drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
-        attachment.wake.page_cache_refresh.notify_one();
+        attachment.wake.retire.notify_one();
     }
 }
 
@@ -185,14 +187,11 @@ async fn flush(
 ) -> Result<(), Error> {
     let (ActiveMemtable { layer, undurable, mut bookkeeping, .. }, context) =
         (stretch, &attachment.context);
-    // The cuts that are left need bytes from the disk, where they would queue behind the readers.
-    if !context.disk_pressure.is_high() {
-        let _ =
-            Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)))
-                .await;
-    }
+    let is_busy = context.disk_pressure.is_high();
+    let limit = if is_busy { BUSY_DISK_IMAGES_LIMIT } else { DEFERRED_IMAGES_LIMIT };
+    let cuts = Box::pin(timeout(limit, write_deferred_images(&attachment, &layer)));
     // A cut that is made from here on may come too late for the stratum.
-    let is_uncut = layer.owes_cuts();
+    let is_uncut = cuts.await.is_err();
     let is_huge = layer.is_lent && layer.memory_bytes() > context.config.log_memory_bytes;
     let Written { stratum, uploaded: streamed, waiting, copies } = if is_huge {
         Box::pin(write_to_store(&attachment, &layer, end)).await?

@@ -4,18 +4,15 @@
 //! itself. The flush writes that like any other record, so this one step bounds reads at the tip
 //! and, for ever after, in the past. It changes no answer, so it may fail or come late.
 //!
-//! A cut becomes durable and stands for all the records below it. So it is built from the layers,
-//! and never from a cached page, which nothing could prove right.
+//! A cut becomes durable and stands for all the records below it. So it is built from a base
+//! that is proven to be current, and never from a page that a reader has computed.
 //!
 //! The append itself makes every cut that needs only memory. A job that fell behind would make
 //! reads dearer, and they would leave it still less time. Only an append that must not yield leaves
 //! such cuts to the job, when it has more of them than fit one time slice.
 //!
-//! A cut that needs files is postponed during a burst of reads. On a busy disk its flush would come
-//! first, and the next memtable would begin the same cut again. Those wasted reads can keep the disk
-//! busy by themselves. If the flush comes before the burst ends, [a merge](crate::compact::uncut) makes the cut.
-//! The cuts of a [hot](Memtable::is_hot) page are never postponed. One read of its base lets all its
-//! later cuts be made in memory, and without them its readers would keep the disk busy.
+//! The records of a chain are in the memtables and the page's tail. So a cut reads nothing if its base
+//! is cached, and otherwise one block.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -23,10 +20,10 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::memtable::{LONG_CHAIN, Memtable};
-use crate::read::{read_from_layers, stale_view};
+use crate::read::{peek_cached, read_from_layers, stale_view};
 use crate::shared::config::Config;
 use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
@@ -37,7 +34,7 @@ use crate::write::verify::check_cached_page;
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
 /// How often cuts that are waiting look whether their memtable has been flushed without them, or their
-/// view is in the way, and those that are postponed whether the burst is over.
+/// view is in the way.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Makes those of `cuts` that need no waiting, until one time slice is spent, and leaves the others
@@ -71,35 +68,28 @@ fn cut_or_defer(
         && cut(attachment, layer, page, lsn, &own_slice).now_or_never().is_some();
     slice.charge(own_slice.records().max(LONG_CHAIN.into()));
     if !is_made {
-        // The flush may come before the job has looked at it.
-        match may_postpone(&attachment.context, layer, page) && !is_in_memory(attachment, page, lsn)
-        {
-            true => layer.postpone_cut(page, lsn),
-            false => layer.defer_cut(page, lsn),
-        }
+        layer.defer_cut(page, lsn);
         attachment.wake.inline_images.notify_one();
     }
 }
 
-fn may_postpone(context: &Context, layer: &Memtable, page: PageNo) -> bool {
-    context.disk_pressure.is_burst() && !layer.is_hot(page)
-}
-
+/// Whether the cut is likely to need no file.
 fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
     let view = attachment.reader.view.load();
     let has_base = |layer: &Memtable| matches!(layer.short_chain(page, Lsn(0), lsn), Ok(Some(chain)) if chain.has_base);
-    view.open_layers().any(|layer| has_base(layer))
+    let has_proven_base = || {
+        let (bases, tails) = view.page_cache.as_ref().zip(view.tails.as_ref())?;
+        let needed = tails.of(page).ok()?.anchor.max(tails.start()).max(Lsn(1));
+        Some(bases.proven_through(page)? >= needed)
+    };
+    view.recent.iter().rev().chain(view.open_layers()).any(|layer| has_base(layer))
+        || has_proven_base() == Some(true)
 }
 
 /// A standing job.
 pub async fn write_images_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
     loop {
-        let woken = attachment.wake.inline_images.notified();
-        if attachment.reader.view.load().open_layers().any(|layer| layer.has_postponed_cuts()) {
-            drop(Box::pin(timeout(FLUSH_CHECK_INTERVAL, woken)).await);
-        } else {
-            woken.await;
-        }
+        attachment.wake.inline_images.notified().await;
         Box::pin(condense(&attachment)).await;
     }
 }
@@ -127,11 +117,8 @@ fn is_open(view: &View, layer: &Memtable) -> bool {
     view.open_layers().any(|open| std::ptr::eq(&**open, layer))
 }
 
-/// Returns when every cut that was waiting in `layer` has been made or postponed.
+/// Returns when every cut that was waiting in `layer` has been made.
 pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
-    if !attachment.context.disk_pressure.is_burst() {
-        layer.resume_cuts();
-    }
     // Taking turns by the batch lets a flush in, however fast new cuts arrive.
     loop {
         let _turn = attachment.imaging.lock().await;
@@ -153,9 +140,6 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
-    if is_cold && may_postpone(context, layer, page) {
-        return layer.postpone_cut(page, lsn);
-    }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
     loop {
         let view = attachment.reader.view.load_full();
@@ -172,6 +156,7 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         if built.is_ok() && has_room_for_cut(context, layer) {
             layer.cut(page, lsn, &context.redo.base_of(&contents));
             context.metrics.inline_images.inc();
+            context.metrics.cold_cuts.inc_by(is_cold.into());
         }
         return;
     }
@@ -194,7 +179,7 @@ fn has_room_for_cut(context: &Context, layer: &Memtable) -> bool {
         && log_bytes < Config::log_memory_that_stops_cuts(context.needed_log_limit_bytes())
 }
 
-/// Builds the page from the nearest base in the layers.
+/// Builds the page from the nearest base.
 async fn build(
     attachment: &Attachment,
     view: &View,
@@ -208,7 +193,9 @@ async fn build(
     if let Some(chain) = chain.filter(|chain| chain.has_base) {
         slice.charge(chain.versions.len());
         layer.apply(&*context.redo, page, &chain.versions, contents);
-    } else {
+    } else if !peek_cached(&*context.redo, view, page, lsn, contents, slice)
+        .is_some_and(|built| built.is_proven)
+    {
         Box::pin(read_from_layers(context, &view.uncached(), page, lsn, contents, slice)).await?;
         check_cached_page(attachment, view, (page, lsn), contents, slice);
     }

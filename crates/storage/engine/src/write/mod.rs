@@ -5,7 +5,7 @@ pub mod backpressure;
 pub mod commit;
 pub mod flush;
 pub mod inline_image;
-pub mod page_cache_refresh;
+pub mod retire;
 pub mod run_writer;
 pub mod sorted_log;
 pub mod verify;

@@ -16,7 +16,7 @@ use crate::memtable::{Memtable, Slot};
 use crate::shared::context::Context;
 use crate::shared::stride::Stride;
 use crate::state::attachment::Attachment;
-use crate::write::page_cache_refresh::will_stay_cached;
+use crate::write::retire::will_stay_cached;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
 const MAX_RUNS: usize = 1 << 17;

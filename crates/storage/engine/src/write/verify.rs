@@ -1,8 +1,8 @@
 //! Compares a cached page with its layers, whenever a cut has built the page from those.
 //!
 //! The cache's checksum finds bytes that were damaged in memory, but not a page that was built
-//! wrongly or that missed a change. Nothing durable is made from a cached page, so such a page
-//! misleads only its readers, and only until it is dropped.
+//! wrongly or that missed a change. Nothing durable is made from a page that a reader has built, so
+//! such a page misleads only its readers, and only until it is dropped.
 
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
 
@@ -21,7 +21,7 @@ pub fn check_cached_page(
     slice: &TimeSlice,
 ) {
     let (context, mut cached) = (&attachment.context, Box::new([0; PAGE_BYTES]));
-    if !peek_cached(context, view, page, lsn, &mut cached, slice) {
+    if peek_cached(&*context.redo, view, page, lsn, &mut cached, slice).is_none() {
         return;
     }
     context.metrics.verified_cached_pages.inc();

@@ -12,7 +12,7 @@
 //!   of this tenant. Its copies ask for no new loan until the store has taken that layer. A second loan is
 //!   also given back if the store takes nobody's writes.
 //!
-//! The caches of pages and records [follow the log through memtables](crate::write::page_cache_refresh).
+//! The cached bases and the tails [follow the log through memtables](crate::write::retire).
 //! So all earlier memtables are retired first, and the caches are emptied before the commit.
 
 use std::sync::Arc;
@@ -95,7 +95,7 @@ pub fn begin(
         _upload,
     });
     flush::freeze(attachment, log);
-    attachment.wake.page_cache_refresh.notify_one();
+    attachment.wake.retire.notify_one();
     drop(attachment.spawn(|attachment| async move {
         let log_bytes = entries.len();
         let is_second_loan = admission.loan.as_ref().is_some_and(|loan| loan.is_second);
@@ -236,15 +236,8 @@ async fn commit(
     reached: Mark,
     log_bytes: usize,
 ) -> Result<(), Error> {
-    // With this floor, the new set takes no page until the append can be read.
-    attachment
-        .reader
-        .view
-        .load()
-        .page_cache
-        .iter()
-        .for_each(|pages| pages.raise_floor(reached.lsn));
-    attachment.reader.view.rcu(|view| view.without_cached_pages());
+    // The new page cache takes no page until the append can be read.
+    attachment.reader.view.rcu(|view| view.with_caches_restarted_at(reached.lsn));
 
     let metrics = &attachment.context.metrics;
     metrics.flushes.inc();

@@ -119,7 +119,7 @@ fn a_tenant_with_many_tiny_deltas_is_compacted_before_those_that_have_few() {
 }
 
 #[test]
-fn a_disk_that_is_always_busy_puts_compaction_off_only_for_its_first_minute() {
+fn a_disk_that_is_always_busy_does_not_put_compaction_off() {
     simulate(async {
         let server = Server::new(
             Setup::roomy().without_inline_layers().with(|config| config.busy_disk_queue = 0.0),
@@ -128,8 +128,7 @@ fn a_disk_that_is_always_busy_puts_compaction_off_only_for_its_first_minute() {
         sleep(SECOND).await;
         pile_up(&mut checked, 6, 2).await;
         settle().await;
-        assert_eq!(depth(&checked), 6);
-        sleep(MINUTE).await;
+        assert_eq!(depth(&checked), 0);
         for _ in 0..60 {
             pile_up(&mut checked, 1, 2).await;
             sleep(SECOND).await;

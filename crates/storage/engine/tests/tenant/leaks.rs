@@ -267,6 +267,7 @@ fn cuts_that_wait_for_the_store_delay_a_flush_by_a_second_and_keep_no_memory_aft
         checked.check_at(checked.tip()).await;
         checked.flush().await;
         settle().await;
+        checked.tenant.evict().await;
         let reads = server.bucket.hold(is_layer_read);
         checked.touch((0..200).flat_map(|page| [page; 120])).await;
         reads.caught(1).await;

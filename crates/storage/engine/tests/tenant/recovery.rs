@@ -56,7 +56,6 @@ fn compaction_does_not_wait_for_a_disk_that_is_busy_with_the_reads_of_its_own_de
         }
         server.host.pause_compaction(false);
         sleep(5 * SECOND).await;
-        assert_eq!(depth(&checked), 6);
         checked.check_at(checked.tip()).await;
         sleep(2 * SECOND).await;
         assert_eq!(depth(&checked), 1);

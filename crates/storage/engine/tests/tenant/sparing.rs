@@ -143,18 +143,18 @@ fn a_flush_goes_to_the_disk_if_that_is_calm_or_the_flush_small_or_its_pages_not_
 }
 
 #[test]
-fn a_cut_that_needs_files_leaves_the_disk_to_a_burst_of_reads_but_not_for_ever() {
+fn a_cut_that_needs_files_is_made_at_once_on_a_busy_disk() {
     simulate(async {
         let server = Server::new(busy());
         let mut checked = Checked::create(&server, "a").await;
         checked.fill([7]).await;
-        for is_burst in [true, false] {
+        for (cuts, busy_for) in [(1, SECOND), (2, 2 * MINUTE)] {
             checked.flush().await;
             checked.tenant.evict().await;
-            sleep(if is_burst { SECOND } else { 2 * MINUTE }).await;
+            sleep(busy_for).await;
             checked.touch([7; 120]).await;
             sleep(SECOND).await;
-            assert_eq!(server.metric("inline_images_total") == 0, is_burst);
+            assert_eq!(server.metric("inline_images_total"), cuts);
         }
         checked.check_history().await;
     });
@@ -178,8 +178,18 @@ fn a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards() {
     });
 }
 
+/// Gives page 7 so many records, and flushes them while its base cannot be read.
+async fn flush_uncut(server: &Server, checked: &mut Checked, records: usize) {
+    checked.tenant.evict().await;
+    let bases = server.bucket.hold(is_layer_read);
+    checked.touch(vec![7; records]).await;
+    checked.flush().await;
+    sleep(SECOND).await;
+    bases.release();
+}
+
 #[test]
-fn a_chain_that_was_flushed_uncut_in_a_burst_of_reads_is_cut_once_the_burst_is_over() {
+fn a_chain_that_was_flushed_uncut_is_cut_once_its_base_can_be_read() {
     for is_covered in [false, true] {
         simulate(async {
             let server = Server::new(busy().without_cache());
@@ -187,18 +197,14 @@ fn a_chain_that_was_flushed_uncut_in_a_burst_of_reads_is_cut_once_the_burst_is_o
             checked.fill([7]).await;
             checked.flush().await;
             sleep(SECOND).await;
-            checked.touch([7; 120]).await;
+            flush_uncut(&server, &mut checked, 120).await;
             let end_of_chain = checked.tip();
-            checked.flush().await;
             if is_covered {
                 checked.fill([7]).await;
                 checked.compact().await;
             }
             server.host.pause_compaction(false);
             let compactions = server.metric("compactions_total");
-            sleep(30 * SECOND).await;
-            assert_eq!(server.metric("compactions_total"), compactions, "the burst is not over");
-
             sleep(10 * MINUTE).await;
             assert!(server.metric("compactions_total") <= compactions + 1);
             let calls = server.redo.calls();
@@ -210,7 +216,6 @@ fn a_chain_that_was_flushed_uncut_in_a_burst_of_reads_is_cut_once_the_burst_is_o
     }
 }
 
-/// The first rounds lie in the burst, and their strata are merged again during the later ones.
 #[test]
 fn late_cuts_are_exact_beside_other_jobs_rising_horizons_and_refusals() {
     for seed in 0..8 {
@@ -257,8 +262,7 @@ fn a_chain_that_an_earlier_owner_left_uncut_is_cut_once_after_a_read_has_met_it(
         checked.flush().await;
         server.host.pause_compaction(false);
         sleep(SECOND).await;
-        checked.touch([7; 1000]).await;
-        checked.flush().await;
+        flush_uncut(&server, &mut checked, 1000).await;
         let (compactions, within) = (server.metric("compactions_total"), Lsn(900));
         for is_cut in [false, true, true] {
             checked.reattach(&server).await;
@@ -284,8 +288,7 @@ fn a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first() {
         checked.flush().await;
         server.host.pause_compaction(false);
         sleep(SECOND).await;
-        checked.touch([7; 1000]).await;
-        checked.flush().await;
+        flush_uncut(&server, &mut checked, 1000).await;
         checked.reattach(&server).await;
         sleep(10 * MINUTE).await;
         let calls = server.redo.calls();
@@ -295,7 +298,7 @@ fn a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first() {
 }
 
 #[test]
-fn a_flush_whose_postponed_cuts_were_all_made_is_not_written_again() {
+fn a_flush_whose_cuts_were_all_made_is_not_written_again() {
     simulate(async {
         let server = Server::new(busy().with(|config| config.max_undurable_age = 1000 * MINUTE));
         let mut checked = Checked::create(&server, "a").await;
@@ -382,7 +385,6 @@ fn images_of_spared_flushes_are_exact_after_an_eviction_and_a_crash() {
         let mut server = Server::new(busy().layers_of(256 << 10));
         let mut checked = due_for_images(&server, "a").await;
         server.host.pause_compaction(false);
-        // A busy disk puts compaction off.
         sleep(2 * MINUTE).await;
         assert!(spared(&server) > 0);
         assert_eq!(depth(&checked), 0);

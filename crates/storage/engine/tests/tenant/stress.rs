@@ -1,4 +1,4 @@
-//! The page cache, the record cache and the memtables under real threads that are paused at arbitrary moments.
+//! The page cache, the tails and the memtables under real threads that are paused at arbitrary moments.
 //!
 //! One writer appends and flushes without pause. Readers read at the newest position and a few flushes
 //! behind it, while the tenant is evicted and the cache changes its size. Every answer is compared with
@@ -140,7 +140,7 @@ async fn stress(pages: u64, setup: Setup, seed: u64) {
     for counter in ["wrong_cached_pages_total", "damaged_cache_items_total"] {
         assert_eq!(server.metric(counter), 0, "{counter}");
     }
-    for counter in ["inline_images_total", "record_cache_hits_total"] {
+    for counter in ["inline_images_total", "tail_reads_total"] {
         assert!(server.metric(counter) > 0, "{counter}");
     }
 

@@ -9,7 +9,7 @@ fn group(serial: u64) -> Arc<CacheGroup> {
 /// Reads an item, and puts a page-sized one there if it is missing. True for a hit.
 fn read(cache: &SlabCache, group: &Arc<CacheGroup>, number: u64) -> bool {
     let mut place = cache.place(group, number);
-    let is_hit = place.item().is_some();
+    let is_hit = place.lsn().is_some();
     if is_hit {
         place.record_hit()
     } else {
@@ -30,21 +30,17 @@ fn an_item_is_what_was_last_written_or_missing_while_the_limit_moves() {
         let mut bytes = vec![0; random.usize(..longest)];
         random.fill(&mut bytes);
         let mut place = cache.place(&group, number);
-        if let Some((label, _)) = place.item() {
+        if let Some(found_lsn) = place.lsn() {
             let (expected_lsn, expected): &(Lsn, Vec<u8>) = &model[&number];
-            assert_eq!(label.lsn, *expected_lsn);
+            assert_eq!(found_lsn, *expected_lsn);
             assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]) == Some(expected));
             place.record_hit();
             hits += 1;
         }
         match random.u8(..100) {
-            0..50 => {
+            0..95 => {
                 place.put(lsn, &bytes);
                 model.insert(number, (lsn, bytes));
-            }
-            50..95 => {
-                place.append(lsn, &bytes);
-                model.entry(number).and_modify(|it| *it = (lsn, [&it.1[..], &bytes].concat()));
             }
             95..99 => {
                 place.remove();
@@ -64,13 +60,12 @@ fn an_item_is_what_was_last_written_or_missing_while_the_limit_moves() {
 }
 
 #[test]
-fn an_item_with_any_flipped_bit_is_dropped_and_counted_even_after_an_append() {
+fn an_item_with_any_flipped_bit_is_dropped_and_counted() {
     const BYTES: usize = CELL_BYTES + 100;
     let (cache, group) = (SlabCache::new(ChunkPool::default(), 1 << 20), group(0));
     let mut damaged = 0;
-    for (bit, appends) in (0..8 * BYTES + 64 + 16).flat_map(|bit| [(bit, false), (bit, true)]) {
-        cache.place(&group, 7).put(Lsn(1), &[3; BYTES - 50]);
-        cache.place(&group, 7).append(Lsn(2), &[4; 50]);
+    for bit in 0..8 * BYTES + 64 {
+        cache.place(&group, 7).put(Lsn(1), &[3; BYTES]);
         let mut place = cache.place(&group, 7);
         assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]).is_some());
 
@@ -81,12 +76,7 @@ fn an_item_with_any_flipped_bit_is_dropped_and_counted_even_after_an_append() {
                 let cell = cell_mut(chunks, entry.cells[bit / 8 / CELL_BYTES]);
                 cell[bit / 8 % CELL_BYTES] ^= 1 << (bit % 8);
             }
-            Some(bit @ ..64) => entry.lsn.0 ^= 1 << bit,
-            Some(bit) => entry.first_bytes ^= 1 << (bit - 64),
-        }
-        if appends {
-            place.append(Lsn(3), &[5; 20]);
-            place = cache.place(&group, 7);
+            Some(bit) => entry.lsn.0 ^= 1 << bit,
         }
         assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]).is_none(), "bit {bit} went unnoticed");
         drop(place);
@@ -129,7 +119,7 @@ fn a_stream_of_misses_does_not_wear_away_items_that_are_read_far_more_often() {
     (0..1900).for_each(|number| _ = read(&cache, &useful, number));
     for _ in 0..100_000 {
         let mut place = cache.place(&useful, random.u64(..1900));
-        place.item().inspect(|_| place.record_hit());
+        place.lsn().inspect(|_| place.record_hit());
         drop(place);
         let number = random.u64(..40_000);
         if cache.place(&missing, number).admit(4000) {
@@ -154,7 +144,7 @@ fn shedding_many_chunks_at_once_keeps_the_other_items_intact_and_the_shards_even
         let mut kept_bytes = 0;
         for number in 0..10_000 {
             let mut place = cache.place(&group, number);
-            if place.item().is_some() {
+            if place.lsn().is_some() {
                 assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]) == Some(&contents(number)));
                 kept_bytes += 4000;
             }

@@ -1,4 +1,4 @@
-//! Cached records spare a miss its deltas, and change no answer.
+//! Tails spare misses, cuts and image jobs their deltas, and change no answer.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -8,13 +8,14 @@ use futures::poll;
 use tidewell_types::{Change, Lsn, PageNo};
 
 use crate::checked::{Checked, WAIT, read};
+use crate::compaction::depth;
 use crate::model::{any_change, delta};
 use crate::server::{Server, Setup, is_layer_read, settle, simulate};
 use crate::timed_disk::TimedDisk;
 
 /// The log changes these pages. They stay out of the page cache until a test reads them.
 const CHANGED: Range<u64> = 0..64;
-/// Reads of these pages are the misses that make a tenant cache its records.
+/// Reads of these pages are the misses that make a tenant keep tails.
 const UNCHANGED: Range<u64> = 64..256;
 
 /// A tenant with one image stratum, on a server with no disk, so that the bucket's log shows every
@@ -36,7 +37,7 @@ impl Missing {
         Missing { server, checked, unread: UNCHANGED }
     }
 
-    /// Misses so often that the next memtable's records are cached.
+    /// Misses so often that the next memtable's records join the tails.
     async fn miss(&mut self) {
         for page in self.unread.by_ref().rev().take(8) {
             self.checked.try_check(PageNo(page), self.checked.tip()).await.unwrap();
@@ -68,7 +69,7 @@ impl Missing {
     }
 
     fn hits(&self) -> u64 {
-        self.server.metric("record_cache_hits_total")
+        self.server.metric("tail_reads_total")
     }
 }
 
@@ -87,7 +88,7 @@ fn a_miss_at_the_tip_reads_only_its_base_while_log_arrives() {
 }
 
 #[test]
-fn a_tenant_that_does_not_miss_caches_no_records() {
+fn a_tenant_that_is_not_read_keeps_no_tails() {
     simulate(async {
         let mut tenant = Missing::new().await;
         for _ in 0..3 {
@@ -98,10 +99,8 @@ fn a_tenant_that_does_not_miss_caches_no_records() {
     });
 }
 
-/// The count of misses halves at each retirement. So for some deltas the items are only kept current,
-/// and then they are dropped.
 #[test]
-fn cached_records_lack_no_change_when_the_misses_stop_and_begin_again() {
+fn tails_lack_no_change_when_the_misses_stop_and_begin_again() {
     let mut hits = Vec::new();
     for (quiet_deltas, later_deltas) in (0..8).flat_map(|quiet| [(quiet, 0), (quiet, 2)]) {
         simulate(async {
@@ -115,26 +114,27 @@ fn cached_records_lack_no_change_when_the_misses_stop_and_begin_again() {
             hits.extend((later_deltas == 0).then(|| tenant.hits() > 0));
         });
     }
-    assert_eq!(hits, [true, true, true, true, false, false, false, false]);
+    assert_eq!(hits, [true; 8]);
 }
 
 #[test]
-fn a_read_behind_the_tip_takes_only_the_cached_records_up_to_its_position() {
+fn a_read_behind_the_tip_takes_only_the_tails_up_to_its_position() {
     simulate(async {
         let mut tenant = Missing::new().await;
         tenant.add_cached_deltas(2).await;
         tenant.checked.fill(CHANGED.step_by(3)).await;
         tenant.add_cached_deltas(3).await;
-        // A page that is built below the tip is not cached, so each of these reads is a miss.
+        // A page that is built below the tip may be cached, and its later reads then use its tail too.
         for lsn in (0..tenant.checked.tip().0).step_by(7) {
             tenant.layers_read_at(Lsn(lsn)).await;
         }
-        assert!(tenant.hits() > 1000, "{}", tenant.hits());
+        let reads = tenant.hits() + tenant.server.metric("page_cache_hits_total");
+        assert!(reads > 1000, "{reads}");
     });
 }
 
 #[test]
-fn cached_records_that_begin_below_the_horizon_or_below_an_image_give_exact_pages() {
+fn tails_that_begin_below_the_horizon_or_below_an_image_give_exact_pages() {
     for (deltas_above_the_horizon, compacts) in [(0, false), (0, true), (2, false), (2, true)] {
         for later_deltas in [0, 2] {
             simulate(async {
@@ -240,9 +240,119 @@ fn every_read_is_exact_with_a_cache_far_smaller_than_the_pages() {
                 }
             }
             checked.check_at(checked.tip()).await;
-            let hits = server.metric("record_cache_hits_total");
+            let hits = server.metric("tail_reads_total");
             assert!(hits > 500, "{hits}");
             assert_eq!(server.metric("wrong_cached_pages_total"), 0);
+        });
+    }
+}
+
+/// Lets the tenant's next images be made, and returns how many requests that sent for layers.
+async fn make_images(tenant: &Missing) -> usize {
+    tenant.server.bucket.take_log();
+    tenant.server.host.pause_compaction(false);
+    settle().await;
+    tenant.server.host.pause_compaction(true);
+    assert_eq!(depth(&tenant.checked), 0);
+    tenant.server.bucket.take_log().into_iter().filter(is_layer_read).count()
+}
+
+/// Six deltas that outweigh half of the images. Some of the changed pages get new bases.
+async fn add_large_deltas(tenant: &mut Missing) {
+    for round in 0..6 {
+        tenant.checked.fill(40 + 30 * round..70 + 30 * round).await;
+        tenant.add_delta().await;
+    }
+}
+
+#[test]
+fn cuts_and_images_of_cached_pages_read_no_layer() {
+    simulate(async {
+        let mut tenant = Missing::new().await;
+        tenant.checked.check_at(tenant.checked.tip()).await;
+        for round in 1..=3 {
+            tenant.server.bucket.take_log();
+            tenant.checked.touch([round; 120]).await;
+            assert_eq!(tenant.server.metric("inline_images_total"), round);
+            add_large_deltas(&mut tenant).await;
+            assert!(!tenant.server.bucket.take_log().iter().any(is_layer_read));
+            // Only the merges of the past that follow the images need the layers.
+            let reads = tenant.server.bucket.hold(is_layer_read);
+            make_images(&tenant).await;
+            reads.release();
+            settle().await;
+            assert_eq!(tenant.server.metric("images_from_tails_total"), round);
+        }
+        tenant.checked.tenant.evict().await;
+        tenant.checked.check_history().await;
+    });
+}
+
+#[test]
+fn images_from_tails_read_the_bases_that_are_not_cached() {
+    for first_cached in [1, 40] {
+        simulate(async {
+            let mut tenant = Missing::new().await;
+            let pages = Vec::from_iter((first_cached..UNCHANGED.end).map(PageNo));
+            read(&tenant.checked.tenant, &pages, tenant.checked.tip()).await.unwrap();
+            add_large_deltas(&mut tenant).await;
+            assert!(make_images(&tenant).await > 0);
+            assert_eq!(tenant.server.metric("images_from_tails_total"), 1);
+            // Many missing bases are scanned, and not read one by one.
+            assert_eq!(tenant.server.metric("image_base_reads_total"), first_cached % 40);
+            tenant.checked.tenant.evict().await;
+            tenant.checked.check_at(tenant.checked.tip()).await;
+        });
+    }
+}
+
+#[test]
+fn a_page_that_a_reader_has_miscalculated_does_not_reach_images_from_tails() {
+    simulate(async {
+        let mut tenant = Missing::new().await;
+        tenant.checked.check_at(tenant.checked.tip()).await;
+        // This page has no base, so its reader caches the finished page.
+        let wrong = PageNo(UNCHANGED.end);
+        tenant.checked.touch([wrong.0]).await;
+        tenant.server.redo.miscalculate(true);
+        read(&tenant.checked.tenant, &[wrong], tenant.checked.tip()).await.unwrap();
+        tenant.server.redo.miscalculate(false);
+        // These make the retirement pack it anew.
+        tenant.checked.append(vec![vec![(wrong, Change::Add { offset: 800, value: 1 })]; 60]).await;
+        add_large_deltas(&mut tenant).await;
+        let tip = tenant.checked.tip();
+        let found = read(&tenant.checked.tenant, &[wrong], tip).await.unwrap();
+        assert!(found[0] != tenant.checked.model.page(wrong, tip), "no wrong page was cached");
+
+        make_images(&tenant).await;
+        assert_eq!(tenant.server.metric("images_from_tails_total"), 1);
+        tenant.checked.tenant.evict().await;
+        tenant.checked.check_at(tip).await;
+    });
+}
+
+#[test]
+fn a_stale_base_that_a_slow_read_has_cached_reaches_no_answer_cut_or_image() {
+    for later_records in [1, 120] {
+        simulate(async {
+            let mut tenant = Missing::new().await;
+            let (handle, before) = (tenant.checked.tenant.clone(), tenant.checked.tip());
+            let mut slow = Box::pin(read(&handle, &[PageNo(0)], before));
+            assert!(poll!(&mut slow).is_pending());
+            read(&handle, &Vec::from_iter((1..UNCHANGED.end).map(PageNo)), before).await.unwrap();
+            tenant.checked.fill([0]).await;
+            add_large_deltas(&mut tenant).await;
+            slow.await.unwrap();
+            assert!(handle.has_cached(before, &[PageNo(0)]), "no stale base was cached");
+
+            tenant.checked.touch(vec![0; later_records]).await;
+            tenant.add_delta().await;
+            make_images(&tenant).await;
+            assert_eq!(tenant.server.metric("images_from_tails_total"), 1);
+            tenant.checked.check_at(tenant.checked.tip()).await;
+            handle.evict().await;
+            tenant.checked.check_at(tenant.checked.tip()).await;
+            tenant.checked.check_history().await;
         });
     }
 }

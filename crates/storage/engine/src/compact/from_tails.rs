@@ -1,0 +1,268 @@
+//! Makes an image stratum from bases and [tails](crate::tails), without reading the deltas.
+//!
+//! The result becomes durable, so each part of a page must be proven:
+//!
+//! - The tails cover the whole stretch from the old images to the new ones, and pass their checksums.
+//! - A cached base was not computed by a reader, and is known to be current where its tail begins.
+//!
+//! Whatever fails these checks is read from the layers.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use tidewell_cache::{CachedBase, PageCache, TableExcerpt};
+use tidewell_layer::{Layer, Stratum};
+use tidewell_types::{Lsn, PageNo};
+
+use super::image::{ImageWriter, PageImage, spans_of};
+use super::scan::{Scan, ScanInput};
+use super::turn::{Turn, Unreadable};
+use crate::memtable::Memtable;
+use crate::shared::context::Context;
+use crate::state::view::View;
+use crate::tails::{Tail, Tails};
+
+/// One read of a block costs as much as scanning this many bytes, on the disk and in the store.
+const DISK_READ_BYTES: u64 = 32 << 10;
+const STORE_READ_BYTES: u64 = 256 << 10;
+/// The missing bases among this many pages are read at once.
+const PAGES_AHEAD: usize = 32;
+/// How many blocks of one page's chain are loaded at once.
+const WINDOW_BLOCKS: u32 = 16;
+/// Looking at this many pages takes a few hundred microseconds.
+const PAGES_PER_TURN: usize = 512;
+
+/// What memory has of the log up to the position of new images.
+pub struct Snapshot {
+    tails: Arc<Tails>,
+    /// The memtables between the end of the tails and that position.
+    unretired: Vec<Arc<Memtable>>,
+}
+
+impl Snapshot {
+    /// `None` unless memory has all of `stretch`.
+    pub fn of(view: &View, stretch: Range<Lsn>) -> Option<Snapshot> {
+        let mut versions = view.earlier_tails.iter().chain(&view.tails);
+        let tails = versions.rfind(|tails| tails.end() <= stretch.end)?.clone();
+        let unretired = view.recent.iter().filter(|layer| layer.start() < stretch.end);
+        let unretired = Vec::from_iter(unretired.cloned());
+        let end = unretired.last().map_or(Some(tails.end()), |layer| layer.end())?;
+        (tails.start() <= stretch.start && end == stretch.end)
+            .then_some(Snapshot { tails, unretired })
+    }
+
+    pub async fn into_tails(self, context: &Context) -> Option<Arc<Tails>> {
+        let mut tails = self.tails;
+        for layer in self.unretired {
+            let extended = tails.extended(&layer, context.most_tail_bytes(), || context.give_way());
+            tails = Arc::new(extended.await?.tails);
+        }
+        Some(tails)
+    }
+}
+
+/// The inputs of one turn. The tails end where the deltas do.
+pub struct FromTails<'a> {
+    pub turn: &'a Turn<'a>,
+    pub tails: &'a Tails,
+    pub bases: PageCache,
+    pub old: Option<&'a Stratum>,
+    pub deltas: &'a [Stratum],
+}
+
+impl FromTails<'_> {
+    /// Whether fetching the bases that only the deltas have costs less than scanning the deltas.
+    pub async fn is_cheaper(&self) -> bool {
+        let layers = self.deltas.iter().flat_map(Stratum::tiles);
+        let mut affordable: u64 = layers.map(|tile| self.reads_worth_a_scan(&tile.layer)).sum();
+        for (at, page) in self.tails.changed(PageNo(0)..=PageNo(u64::MAX)).enumerate() {
+            let (anchor, _) = self.tail_of(page);
+            if anchor > self.start() && !self.seems_cached(page, anchor) {
+                let Some(left) = affordable.checked_sub(1) else { return false };
+                affordable = left;
+            }
+            self.give_way_after(at).await;
+        }
+        true
+    }
+
+    /// Writes all the pages. If the turn is over first, it returns the page to go on with.
+    pub async fn write(
+        &self,
+        writer: &mut ImageWriter<'_, '_>,
+    ) -> Result<Option<PageNo>, Unreadable> {
+        for (span, old_layer) in spans_of(self.old) {
+            let first = *span.start();
+            let has_changed = self.tails.changed(span.clone()).any(|page| {
+                let (anchor, tail) = self.tail_of(page);
+                anchor.max(tail.last_change(self.tails.end())) > self.start()
+            });
+            if let Some(layer) = old_layer.filter(|_| !has_changed) {
+                writer.output.share(first, layer).await;
+                continue;
+            }
+            if first > PageNo(0) && self.turn.ends_before(writer.output, first) {
+                return Ok(Some(first));
+            }
+            writer.output.reach(first).await;
+            if let Some(next) = self.write_span(writer, span, old_layer).await? {
+                return Ok(Some(next));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn write_span(
+        &self,
+        writer: &mut ImageWriter<'_, '_>,
+        span: RangeInclusive<PageNo>,
+        old_layer: Option<&Arc<Layer>>,
+    ) -> Result<Option<PageNo>, Unreadable> {
+        let turn = self.turn;
+        let redo = &*turn.attachment.context.redo;
+        let (old_pages, mut scan) = self.open_old(old_layer, &span).await?;
+        let is_scanning = scan.is_some();
+        let pages = old_pages.into_iter().merge(self.tails.changed(span.clone())).dedup();
+        let find_base = |page| async move {
+            let (anchor, tail) = self.tail_of(page);
+            let is_scanned = is_scanning && anchor == self.start();
+            let base = if is_scanned { None } else { Some(self.base_of(page, anchor).await?) };
+            Ok::<_, Unreadable>((page, anchor, tail, base))
+        };
+        let mut found = stream::iter(pages).map(find_base).buffered(PAGES_AHEAD).boxed();
+        while let Some((page, anchor, tail, base)) = found.next().await.transpose()? {
+            if page > *span.start() && turn.ends_before(writer.output, page) {
+                return Ok(Some(page));
+            }
+            turn.note_page();
+            turn.note_progress();
+            let mut scanned = PageImage::default();
+            while let Some(scan) = &mut scan
+                && let Some((version, layer)) = scan.next_of(page).await?
+            {
+                scanned.apply(redo, version).map_err(|why| Unreadable::corrupt(layer, why))?;
+            }
+            let mut image = base.unwrap_or(scanned);
+            let above = anchor.max(image.changed_at)..self.tails.end();
+            if tail.visit(page, above, |version| image.apply(redo, version)).is_err() {
+                image = Box::pin(self.read(page, self.tails.end())).await?;
+            }
+            writer.add(page, image).await;
+        }
+        Ok(None)
+    }
+
+    /// The pages that an old image layer has in `span`, and a scan of it if too few are cached.
+    async fn open_old(
+        &self,
+        layer: Option<&Arc<Layer>>,
+        span: &RangeInclusive<PageNo>,
+    ) -> Result<(Vec<PageNo>, Option<Scan<'_>>), Unreadable> {
+        let Some(layer) = layer else { return Ok((Vec::new(), None)) };
+        let turn = self.turn;
+        let table =
+            turn.load(layer, || turn.attachment.context.cache.table_for_scan(layer)).await?;
+        let pages = Vec::from_iter(table.pages().filter(|page| span.contains(page)));
+        drop(table);
+        let mut missing = 0;
+        for (at, &page) in pages.iter().enumerate() {
+            let is_cached = self.seems_cached(page, self.start());
+            missing += u64::from(!is_cached && self.tail_of(page).0 == self.start());
+            self.give_way_after(at).await;
+        }
+        if missing <= self.reads_worth_a_scan(layer) {
+            return Ok((pages, None));
+        }
+        let inputs = vec![ScanInput { layers: vec![layer.clone()], end: self.start() }];
+        let scan = Scan::open(turn, inputs, *span.start(), turn.buffers.beneath_bytes).await?;
+        Ok((pages, Some(scan)))
+    }
+
+    /// The position of the old images.
+    fn start(&self) -> Lsn {
+        self.deltas[0].start()
+    }
+
+    /// A position, and a tail that has all the page's changes above it.
+    fn tail_of(&self, page: PageNo) -> (Lsn, Tail<'_>) {
+        match self.tails.of(page) {
+            Ok(tail) => (tail.anchor.max(self.start()), tail),
+            Err(_) => {
+                self.turn.attachment.context.metrics.record_damaged_tail();
+                (self.tails.end(), Tail::default())
+            }
+        }
+    }
+
+    fn seems_cached(&self, page: PageNo, anchor: Lsn) -> bool {
+        self.bases.proven_through(page).is_some_and(|through| through >= anchor)
+            && self.bases.changed_at(page).is_some_and(|changed_at| changed_at <= self.tails.end())
+    }
+
+    /// The page as of some position from `anchor` to the end of the tails.
+    async fn base_of(&self, page: PageNo, anchor: Lsn) -> Result<PageImage, Unreadable> {
+        let copy = |base: CachedBase| {
+            (base.proven_through >= anchor.max(Lsn(1))).then(|| PageImage::from(base))
+        };
+        match self.bases.with_base(page, self.tails.end(), false, copy).flatten() {
+            Some(image) => Ok(image),
+            None => Box::pin(self.read(page, anchor)).await,
+        }
+    }
+
+    /// Builds a page from the job's input layers, and brings nothing into the cache or onto the disk.
+    async fn read(&self, page: PageNo, lsn: Lsn) -> Result<PageImage, Unreadable> {
+        let turn = self.turn;
+        let context @ Context { cache, redo, .. } = &*turn.attachment.context;
+        context.metrics.image_base_reads.inc();
+        let deltas = &self.deltas[..self.deltas.partition_point(|it| it.start() < lsn)];
+        let mut chains = Vec::new();
+        for stratum in deltas.iter().rev().chain(self.old) {
+            let layer = stratum.layer_for(page);
+            let end = lsn.min(stratum.end());
+            let table = turn.load(layer, || cache.table_for_scan(layer)).await?;
+            let Some(chain) = table.chain(page, end) else { continue };
+            let wanted = chain.base.unwrap_or_default()..=end;
+            chains.push((layer, TableExcerpt::new(&table, chain.blocks), wanted));
+            if chain.base.is_some() {
+                break;
+            }
+        }
+        let mut image = PageImage::default();
+        let mut scratch = Vec::new();
+        while let Some((layer, excerpt, wanted)) = chains.pop() {
+            let corrupt = |why| Unreadable::corrupt(layer, why);
+            for first in excerpt.numbers().step_by(WINDOW_BLOCKS as usize) {
+                let window = first..excerpt.numbers().end.min(first + WINDOW_BLOCKS);
+                let load = || cache.blocks_for_scan(layer, &excerpt, window.clone());
+                for (at, block) in turn.load(layer, load).await?.into_iter().enumerate() {
+                    if at > 0 {
+                        turn.note_progress();
+                        turn.stride.give_way(context).await;
+                    }
+                    let mut versions = block.versions(&mut scratch).map_err(corrupt)?;
+                    while let Some(version) = versions.try_next().map_err(corrupt)? {
+                        if version.page == page && wanted.contains(&version.lsn) {
+                            image.apply(&**redo, version).map_err(corrupt)?;
+                        }
+                    }
+                }
+            }
+        }
+        Ok(image)
+    }
+
+    fn reads_worth_a_scan(&self, layer: &Layer) -> u64 {
+        let is_local = 2 * self.turn.attachment.context.cache.local_bytes(layer) > layer.bytes;
+        layer.bytes.div_ceil(if is_local { DISK_READ_BYTES } else { STORE_READ_BYTES })
+    }
+
+    async fn give_way_after(&self, pages: usize) {
+        if (pages + 1).is_multiple_of(PAGES_PER_TURN) {
+            self.turn.note_progress();
+            self.turn.stride.give_way(&self.turn.attachment.context).await;
+        }
+    }
+}
