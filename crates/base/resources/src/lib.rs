@@ -2,15 +2,17 @@
 //!
 //! Memtables and the cache draw fixed-size chunks from one [`ChunkPool`], so that memory moves
 //! between them without fragmentation. A [`Meter`] counts the bytes that some kind of work holds.
-//! The [`MemoryAccount`] keeps the whole process within its budget.
+//! A [`Pool`] shares a budget fairly, and the [`MemoryAccount`] keeps the whole process within its budget.
 
 mod account;
 mod chunk_pool;
 mod cpu_prefetch;
 mod meter;
+mod pool;
 pub mod sync;
 
 pub use account::{MemoryAccount, PROCESS_MEMORY};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool, Words};
 pub use cpu_prefetch::{prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};
+pub use pool::{Holder, Pool, Reservation};

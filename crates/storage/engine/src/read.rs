@@ -78,7 +78,7 @@ pub struct Read<'a> {
     /// For the layers whose tables it has waited for.
     guards: Vec<LayerGuard<'a>>,
     /// For its blocks.
-    loan: Option<Loan<'a>>,
+    loan: Option<Loan>,
     found_base: bool,
     waited_on_store: bool,
     /// There is one if the page is to be cached.

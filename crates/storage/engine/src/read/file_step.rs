@@ -31,10 +31,10 @@ pub struct FileStep<'a> {
 }
 
 /// Permission to load the tables of the next `sources` layers, `at_once` at a time.
-pub struct TablesLoan<'a> {
+pub struct TablesLoan {
     pub sources: usize,
     pub at_once: usize,
-    _loan: Option<Loan<'a>>,
+    _loan: Option<Loan>,
 }
 
 /// At most `most` of these blocks.
@@ -107,7 +107,7 @@ impl<'a> FileStep<'a> {
 impl<'a> Read<'a> {
     /// Borrows for loading the tables of `sources`. If that would mean waiting, it borrows only for the
     /// first ones that are local, since the base may be among them and the store may be silent.
-    pub(super) async fn borrow_for_tables(&self, sources: &[Source<'a>]) -> TablesLoan<'a> {
+    pub(super) async fn borrow_for_tables(&self, sources: &[Source<'a>]) -> TablesLoan {
         let Context { cache, load_memory, .. } = self.context;
         let Some(first) = sources.iter().find_map(|source| source.file()) else {
             return TablesLoan { sources: sources.len(), at_once: 1, _loan: None };
@@ -138,7 +138,7 @@ impl<'a> Read<'a> {
     }
 
     /// Borrows for the blocks that it loads at first, and for a window of any others.
-    pub(super) async fn borrow_for_blocks(&self) -> Option<Loan<'a>> {
+    pub(super) async fn borrow_for_blocks(&self) -> Option<Loan> {
         let Context { cache, load_memory, .. } = self.context;
         let files = self.steps.iter().filter_map(|step| match step {
             Step::File(step) => Some(step),
