@@ -97,10 +97,6 @@ impl FileSystem for Disk {
         self.files.rename(from, to)
     }
 
-    fn sync_directory(&self, _: &Path) -> io::Result<()> {
-        Ok(())
-    }
-
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.files.remove(path)
     }

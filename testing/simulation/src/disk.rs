@@ -1,7 +1,7 @@
 //! A server's file system, which can lose, tear, rot, refuse and hang.
 //!
-//! A power cut may undo any recent change of a name whose directory has not been synced, in any
-//! combination. It tears every file that was not synced, and on a disk that lies, recent ones that were.
+//! The cache syncs nothing. So a power cut may undo any recent changes of names, in any combination,
+//! and it tears every file that was written recently.
 
 mod device;
 
@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tidewell_cache::{FileSystem, OpenFile};
+use tidewell_cache::{FileSystem, OpenFile, size_class};
 use tokio::runtime::Handle;
 
 pub use self::device::Device;
@@ -22,8 +22,6 @@ use crate::tally::{count, demand, fail, witness};
 use crate::world::{self, Life};
 
 const BLOCK_BYTES: usize = 4096;
-/// Unlike a real disk, one of a few megabytes has room for spares.
-const SPARE_SHARE: u64 = 3;
 /// Whatever is older than this has reached the device by itself.
 const WRITEBACK: u64 = 10_000;
 const HANG_POLL: u64 = 200;
@@ -34,10 +32,9 @@ type Node = Arc<Mutex<Contents>>;
 struct Contents {
     bytes: Vec<u8>,
     written_at: u64,
-    /// Where it was last written, and whether that has been synced.
-    last_write: (usize, bool),
-    /// When it was last written over as a spare, and what it held before.
-    reused_at: u64,
+    /// Where it was last written.
+    last_write: usize,
+    /// What it held before it was last written over as a spare.
     former: Option<Vec<u8>>,
 }
 
@@ -115,9 +112,9 @@ impl Disk {
         for (at, path, before) in std::mem::take(&mut state.changes).into_iter().rev() {
             if is_recent(at) && dice::chance(0.3) {
                 count("fault: disk: a change of a name undone");
-                let is_reused = |node: &Node| node.lock().reused_at > at;
-                if !is_temporary(&path) && before.as_ref().is_some_and(is_reused) {
-                    fail("Budgets", format!("{path:?} is back, and has been written over since"));
+                let is_longer = |node: &Node| node.lock().bytes.len() as u64 > room_named_by(&path);
+                if before.as_ref().is_some_and(is_longer) {
+                    fail("Budgets", format!("{path:?} is back, and is longer than its name says"));
                 }
                 match before {
                     Some(node) => state.files.insert(path, node),
@@ -126,12 +123,12 @@ impl Disk {
             }
         }
         for mut file in state.nodes().into_iter().map(|node| node.lock()) {
-            let (start, is_synced) = file.last_write;
-            if is_recent(file.written_at) && (!is_synced || lies && dice::chance(0.5)) {
+            if is_recent(file.written_at) {
+                let start = if lies || dice::chance(0.5) { 0 } else { file.last_write };
                 count("fault: disk: a file torn");
                 match file.former.take() {
                     Some(former) => mingle(&mut file.bytes, &former),
-                    None => tear(&mut file.bytes, if is_synced { 0 } else { start }),
+                    None => tear(&mut file.bytes, start),
                 }
             }
         }
@@ -202,8 +199,10 @@ fn mingle(bytes: &mut [u8], former: &[u8]) {
     }
 }
 
-fn is_temporary(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "tmp")
+/// The room that a restart counts for a file that holds one extent. Other files have no such limit.
+fn room_named_by(path: &Path) -> u64 {
+    let bytes = path.extension().and_then(|last_field| last_field.to_str()?.parse().ok());
+    bytes.map_or(u64::MAX, size_class)
 }
 
 impl State {
@@ -323,10 +322,6 @@ impl FileSystem for Mount {
         self.sector_bytes
     }
 
-    fn spare_share(&self) -> u64 {
-        SPARE_SHARE
-    }
-
     fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
         self.open(path)
     }
@@ -345,13 +340,6 @@ impl FileSystem for Mount {
         self.call(true, |state| {
             let node = state.name(from, None).ok_or(Errno::NOENT)?;
             state.name(to, Some(node));
-            Ok(())
-        })
-    }
-
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.call(true, |state| {
-            state.changes.retain(|(_, path, _)| path.parent() != Some(directory));
             Ok(())
         })
     }
@@ -395,7 +383,7 @@ impl OpenFile for Opened {
             // A bundle is written again too, but never at its start.
             if offset == 0 && !file.bytes.is_empty() {
                 count("reached: an evicted file was written over");
-                (file.reused_at, file.former) = (world::now(), Some(file.bytes.clone()));
+                file.former = Some(file.bytes.clone());
                 if state.health.dies_at_a_reuse {
                     state.health.changes_left = Some(dice::number(0..16));
                 }
@@ -407,21 +395,8 @@ impl OpenFile for Opened {
                 count("fault: disk: a write garbled");
                 dice::garble(&mut file.bytes[offset as usize..end]);
             }
-            (file.written_at, file.last_write) = (world::now(), (offset as usize, false));
-            Ok(())
-        })
-    }
-
-    fn shorten(&self, bytes: u64) -> io::Result<()> {
-        self.mount.call(true, |_| {
-            self.node.lock().bytes.truncate(bytes as usize);
-            Ok(())
-        })
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.mount.call(true, |state| {
-            self.node.lock().last_write.1 = true;
+            (file.written_at, file.last_write) = (world::now(), offset as usize);
+            drop(file);
             state.check_budget();
             Ok(())
         })

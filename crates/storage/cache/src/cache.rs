@@ -24,11 +24,10 @@ use tokio::runtime::Handle;
 
 pub use self::excerpt::TableExcerpt;
 use crate::decode_limiter::DecodeLimiter;
-use crate::disk::cache::{DiskCache, concurrent_changes};
+use crate::disk::cache::{DiskCache, Disposal};
 use crate::disk::directory::Disk;
 use crate::disk::eviction_guards::Guards;
 use crate::disk::extent_table::{ExtentLocation, ExtentTable};
-use crate::disk::recycled_files::RecycledFiles;
 use crate::disk::watchdog::Watchdog;
 use crate::error::Error;
 use crate::extent::{EXTENT_BYTES, Extent, ExtentFile, ExtentKey};
@@ -37,6 +36,7 @@ use crate::fetch::prefetcher::Prefetcher;
 use crate::fetch::single_flight::SingleFlight;
 use crate::fetch::stampede::Place;
 use crate::io::file_system::FileSystem;
+use crate::io::queue::{DiskQueue, concurrent_changes};
 use crate::location::Location;
 use crate::memory::cache::{CachedIndex, MemoryCache};
 use crate::memory::page_cache::PageCache;
@@ -106,17 +106,11 @@ pub struct LayerCache {
 impl LayerCache {
     /// Lists the directory, which blocks. Downloads and writes will run on `background`.
     pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<LayerCache>> {
-        let spares = RecycledFiles::within(config.disk_bytes / config.files.spare_share());
-        let disk_bytes = config.disk_bytes - spares.room_bytes();
-        let metrics = Metrics::default();
+        let (disk_bytes, metrics) = (config.disk_bytes, Metrics::default());
         let watchdog = Watchdog::new(background.clone(), metrics.disk_stalled.clone());
-        let (disk, files) = Disk::open(
-            config.files.clone(),
-            &config.directory,
-            config.open_files,
-            spares,
-            watchdog,
-        )?;
+        let queue = DiskQueue::new(config.files.clone(), watchdog, background.clone());
+        let (disk, files) =
+            Disk::open(config.files.clone(), &config.directory, config.open_files, queue)?;
         let mut extent_table =
             ExtentTable::new(disk_bytes, config.files.sector_bytes(), config.seed);
         extent_table.most_entries = config.most_files;
@@ -133,7 +127,8 @@ impl LayerCache {
             by_tenant.entry(file.tenant.clone()).or_default().push(file);
         }
         for (tenant, files) in by_tenant {
-            unreconciled.insert(tenant.clone(), files.iter().map(|file| file.key).collect());
+            let keys = files.iter().filter(|file| !file.is_spare()).map(|file| file.key);
+            unreconciled.insert(tenant.clone(), keys.collect());
             for file in files {
                 let file = ExtentFile { tenant: tenant.clone(), ..file };
                 extent_table.found(file).or_else(|twin| remove(&twin))?;
@@ -146,8 +141,13 @@ impl LayerCache {
 
         let chunks = ChunkPool::default();
         let memory = Arc::new(MemoryCache::new(chunks.clone(), config.cache_bytes));
-        let disk_cache =
-            Arc::new(DiskCache::new(extent_table, disk, background.clone(), metrics.clone()));
+        let disk_cache = DiskCache::new(
+            extent_table,
+            disk,
+            config.open_files,
+            background.clone(),
+            metrics.clone(),
+        );
         let (buffer_bytes, parts) = (config.buffer_bytes, config.download_parts);
         let counters = metrics.clone();
         let prefetcher =
@@ -281,17 +281,27 @@ impl LayerCache {
     /// Resolves when its files are gone or the disk has stalled; they go even if that is not waited for.
     /// If a read [guards](LayerCache::guard) the layer, this resolves at once and the layer goes later.
     pub fn evict(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
+        self.dispose_of(layer, Disposal::Remove)
+    }
+
+    /// As [`LayerCache::evict`], for a layer that others have replaced. Its files lose their names,
+    /// and stay for up to a minute for new layers to be written over them.
+    pub fn recycle(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
+        self.dispose_of(layer, Disposal::Recycle)
+    }
+
+    fn dispose_of(&self, layer: &Layer, disposal: Disposal) -> impl Future<Output = ()> + use<> {
         let mut keys = Vec::new();
         if !self.guards.postpone_eviction(layer.id) {
             self.memory.remove(layer.id);
             keys.extend(Extent::all(layer).map(|extent| extent.key));
         }
         let Some((writes, drop_writes)) = self.stage.writes.lock().get(&layer.id).cloned() else {
-            return self.disk_cache.evict(keys.into_iter()).left_future();
+            return self.disk_cache.evict(keys.into_iter(), disposal).left_future();
         };
         drop_writes.cancel();
         let disk_cache = self.disk_cache.clone();
-        let evict = writes.then(move |()| disk_cache.evict(keys.into_iter()));
+        let evict = writes.then(move |()| disk_cache.evict(keys.into_iter(), disposal));
         self.background.spawn(evict).map(drop).right_future()
     }
 
@@ -318,7 +328,7 @@ impl LayerCache {
             let mut extent_table = self.disk_cache.extent_table();
             some.iter().for_each(|&key| extent_table.claim_found(key));
         }
-        drop(self.disk_cache.evict(stale.into_iter()));
+        drop(self.disk_cache.evict(stale.into_iter(), Disposal::Remove));
     }
 
     /// How much of a layer is on the disk.
@@ -522,18 +532,23 @@ impl LayerCache {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Sourced<Bytes>, Error> {
-        let (pattern, mut location) = {
-            let mut extent_table = self.disk_cache.extent_table();
-            let is_for_reader = matches!(priority, Priority::Reader);
-            let pattern = is_for_reader.then(|| extent_table.record_read(&extent, range.start));
-            (pattern, extent_table.location(extent.key))
+        let (pattern, mut location) = match priority {
+            Priority::Reader if let Some(file) = self.disk_cache.find_readable(extent.key) => {
+                self.disk_cache.record_use(&extent, range.start);
+                (None, ExtentLocation::Disk(file))
+            }
+            Priority::Reader => {
+                let (pattern, location) = self.disk_cache.locate_for_reader(&extent, range.start);
+                (Some(pattern), location)
+            }
+            _ => (None, self.disk_cache.extent_table().location(extent.key)),
         };
         let mut waited_on_store = false;
         loop {
             let near = match location {
                 ExtentLocation::Memory(data) => Some(extent.slice(&data, &range)),
                 ExtentLocation::Disk(file) => {
-                    let read = self.disk_cache.read(file, extent.within(&range)).await;
+                    let read = self.disk_cache.read(file, extent.within(&range), priority).await;
                     read.inspect_err(|_| self.fetcher.record_damage(layer)).ok()
                 }
                 ExtentLocation::Arriving(_) | ExtentLocation::Store

@@ -19,6 +19,10 @@ pub const TINY_LAYER_BYTES: u64 = 16 << 10;
 /// A name's share of its directory.
 pub const NAME_BYTES: u64 = 256;
 
+/// The number of a spare, which no extent has.
+const SPARE_NUMBER: u32 = u32::MAX;
+const SPARE_NAME: &str = "spare";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ExtentKey {
     pub layer: LayerId,
@@ -61,7 +65,7 @@ impl Extent {
         self.range.end - self.range.start
     }
 
-    /// FairQueue a range of the layer into a range of this extent.
+    /// Turns a range of the layer into a range of this extent.
     pub fn within(&self, range: &Range<u64>) -> Range<u64> {
         range.start - self.range.start..range.end - self.range.start
     }
@@ -105,6 +109,21 @@ impl ExtentFile {
         ExtentFile { tenant, key, bytes, slot: None }
     }
 
+    /// A file that holds nothing, and waits to be written over by an extent of about `bytes`.
+    pub(crate) fn spare(id: LayerId, bytes: u64) -> ExtentFile {
+        let tenant = SPARE_NAME.parse().expect("it is a valid name");
+        ExtentFile::alone(tenant, ExtentKey { layer: id, number: SPARE_NUMBER }, bytes)
+    }
+
+    pub(crate) fn is_spare(&self) -> bool {
+        self.key.number == SPARE_NUMBER
+    }
+
+    /// Whether it is worth keeping as a spare. A tiny file costs little to make and to remove.
+    pub(crate) fn is_reusable(&self) -> bool {
+        self.slot.is_none() && self.bytes > TINY_LAYER_BYTES && !self.is_spare()
+    }
+
     /// Where in the file the extent begins.
     pub(crate) fn offset(&self) -> u64 {
         self.slot.map_or(0, |slot| slot.offset)
@@ -112,21 +131,28 @@ impl ExtentFile {
 
     /// The inverse of `Display`.
     pub fn parse(name: &str) -> Option<ExtentFile> {
+        let is_named = |file: &ExtentFile| file.to_string() == name;
         let mut fields = name.split('.');
         let tenant = fields.next()?.parse().ok()?;
         let layer = LayerId(u128::from_str_radix(fields.next()?, 16).ok()?.to_be_bytes());
-        let key = ExtentKey { layer, number: fields.next()?.parse().ok()? };
-        let bytes = fields.next()?.parse::<u32>().ok()?.into();
+        let number = fields.next()?.parse().ok()?;
+        if fields.clone().eq(["tmp"]) {
+            return Some(ExtentFile::spare(layer, u64::from(number))).filter(is_named);
+        }
+        let (key, bytes) =
+            (ExtentKey { layer, number }, fields.next()?.parse::<u32>().ok()?.into());
         let holds_it = |slot: &Slot| slot.offset + bytes <= slot.bundle_bytes.min(SMALL_BYTES);
         let slot = fields.next().and_then(Slot::parse).filter(holds_it);
-        let file = ExtentFile { tenant, key, bytes, slot };
-        (file.to_string() == name).then_some(file)
+        Some(ExtentFile { tenant, key, bytes, slot }).filter(is_named)
     }
 }
 
 impl fmt::Display for ExtentFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let layer = u128::from_be_bytes(self.key.layer.0);
+        if self.is_spare() {
+            return write!(f, "{SPARE_NAME}.{layer:032x}.{}.tmp", self.bytes);
+        }
         write!(f, "{}.{layer:032x}.{}.{}", self.tenant, self.key.number, self.bytes)?;
         self.slot.map_or(Ok(()), |Slot { bundle, bundle_bytes, offset }| {
             write!(f, ".{bundle:x}-{bundle_bytes}-{offset}")
@@ -134,9 +160,15 @@ impl fmt::Display for ExtentFile {
     }
 }
 
-/// The room that a file takes: whole blocks, and its share of a directory.
+/// The room that the file of an extent of `bytes` takes, with its share of a directory.
 pub fn footprint(bytes: u64) -> u64 {
-    padded(bytes) + NAME_BYTES
+    size_class(bytes) + NAME_BYTES
+}
+
+/// The most that the file of an extent of `bytes` may be long. There are eight such lengths in each
+/// doubling, and a file is reused only within its own, so every name that it has had says what room it takes.
+pub fn size_class(bytes: u64) -> u64 {
+    padded(bytes.next_multiple_of((bytes.next_power_of_two() / 16).max(1)))
 }
 
 pub fn padded(bytes: u64) -> u64 {

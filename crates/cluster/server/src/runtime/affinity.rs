@@ -27,7 +27,7 @@ const SHORT_TURN: Duration = Duration::from_micros(100);
 /// How one thread is to be scheduled.
 #[derive(Clone, Debug)]
 pub struct ThreadAffinity {
-    cores: Vec<usize>,
+    pub cores: Vec<usize>,
     priority: i32,
     /// Zero for the system's usual length.
     turn: Duration,

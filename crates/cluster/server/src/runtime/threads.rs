@@ -161,10 +161,11 @@ fn reader(
     disk: ThreadAffinity,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
+    let worker_cores = disk.cores.clone();
     let runtime = disk_pool(disk, 16)?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
-    runtime.spawn(async {
-        if let Err(error) = serve_disk_reads().await {
+    runtime.spawn(async move {
+        if let Err(error) = serve_disk_reads(&worker_cores).await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });

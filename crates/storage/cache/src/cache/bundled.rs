@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use tidewell_layer::{Layer, Table};
+use tidewell_store::Priority;
 use tokio::runtime::Handle;
 
 use super::{LayerCache, check_blocks};
@@ -61,7 +62,9 @@ impl LayerCache {
         members.sort_by_key(|(_, file)| file.offset());
         let end = members.iter().map(|(_, file)| file.offset() + file.bytes).max();
         let (Some((_, first)), Some(end)) = (members.first(), end) else { return };
-        let Ok(all) = self.disk_cache.read(first.clone(), 0..end - first.offset()).await else {
+        let Ok(all) =
+            self.disk_cache.read(first.clone(), 0..end - first.offset(), Priority::Reader).await
+        else {
             return;
         };
         for (layer, file) in &members {

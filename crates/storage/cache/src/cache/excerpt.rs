@@ -68,7 +68,7 @@ impl LayerCache {
     /// Counts a read of a block that was spared by memory, so that its file outlasts unread ones.
     pub fn record_use(&self, layer: &Layer, excerpt: &TableExcerpt, number: u32) {
         let offset = excerpt.span(number..number).start;
-        self.disk_cache.extent_table().record_use(&Extent::at(layer, offset), offset);
+        self.disk_cache.record_use(&Extent::at(layer, offset), offset);
     }
 
     /// Consecutive blocks, for a reader. They are kept in memory.

@@ -6,7 +6,7 @@
 //! No caller waits for a disk that the [watchdog](super::watchdog) has declared stalled: a read
 //! fails, a write is given up, and a removal goes on unattended.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,31 +17,39 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::io::Errno;
+use tidewell_store::Priority;
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
-use crate::disk::directory::{Disk, Payload, is_transient};
-use crate::disk::extent_table::{ExtentTable, Removal, Room, Site};
-use crate::disk::watchdog::{Call, Lane, TICK, Watchdog};
+use crate::disk::directory::{Disk, Payload, SharedMap, is_transient, shared_map};
+use crate::disk::extent_table::{ExtentLocation, ExtentTable, Removal, Room, Site};
+use crate::disk::policy::Pattern;
+use crate::disk::watchdog::{TICK, Watchdog};
 use crate::error::Error;
-use crate::extent::{ExtentFile, ExtentKey, SMALL_BYTES};
-use crate::io::uring::{Outcome, drive_disk_reads};
+use crate::extent::{Extent, ExtentFile, ExtentKey, size_class};
+use crate::io::queue::{Class, DiskQueue, Turn};
+use crate::io::uring::{Opener, Outcome};
 use crate::metrics::Metrics;
 
-/// The bounds on [`concurrent_changes`].
-const CONCURRENT_CHANGES: RangeInclusive<usize> = 4..=16;
+/// A reader's larger reads wait in the disk's queue.
+const SMALL_READ_BYTES: u64 = 256 << 10;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
-const SPARES_POLL: Duration = Duration::from_millis(10);
-const SPARE_LIFE: Duration = Duration::from_secs(5);
+/// A spare goes after one to two of these, since it may hold pages of a tenant that has been deleted.
+const SPARE_LIFE: Duration = Duration::from_secs(25);
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
 
-/// The right to make one change.
-type Turn = OwnedSemaphorePermit;
+/// What becomes of the file of an extent that is evicted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Disposal {
+    Remove,
+    /// It stays for a while as a spare.
+    Recycle,
+}
 
 /// Lets readers wait for an extent that is being downloaded.
 #[derive(Clone)]
@@ -54,60 +62,88 @@ pub struct Arrival {
 pub struct DiskCache {
     extent_table: Mutex<ExtentTable<Arrival>>,
     disk: Arc<Disk>,
-    changes: Arc<Semaphore>,
+    queue: Arc<DiskQueue>,
+    /// Files that readers have found in the extent table, so that they need not lock it again.
+    /// One is added only under that lock, and so not once its removal has begun.
+    readable: SharedMap<ExtentKey, Arc<ExtentFile>>,
     failed_at: Mutex<Option<Instant>>,
     is_saturated: AtomicBool,
-    /// When a file was last set aside. While this is set, a job tends the spares.
-    spared_at: Mutex<Option<Instant>>,
+    /// Whether a task is removing old spares.
+    is_expiring: Mutex<bool>,
     /// Whether a task is removing the files that failed writes have left.
     is_tidying: Mutex<bool>,
     background: Handle,
     metrics: Metrics,
 }
 
-/// How many files are written or removed at once. Each takes a thread, and with tiny files those are
-/// busy in the kernel. Many more of them than of `background` threads would take those threads' cores.
-pub fn concurrent_changes(background: &Handle) -> usize {
-    let threads = background.metrics().num_workers();
-    (2 * threads).clamp(*CONCURRENT_CHANGES.start(), *CONCURRENT_CHANGES.end())
-}
-
 impl DiskCache {
     pub fn new(
         extent_table: ExtentTable<Arrival>,
         disk: Disk,
+        open_files: usize,
         background: Handle,
         metrics: Metrics,
-    ) -> Self {
-        DiskCache {
+    ) -> Arc<Self> {
+        let disk_cache = Arc::new(DiskCache {
             extent_table: Mutex::new(extent_table),
+            queue: disk.queue().clone(),
             disk: Arc::new(disk),
-            changes: Arc::new(Semaphore::new(concurrent_changes(&background))),
+            readable: shared_map(open_files),
             failed_at: Mutex::new(None),
             is_saturated: AtomicBool::new(false),
-            spared_at: Mutex::new(None),
+            is_expiring: Mutex::default(),
             is_tidying: Mutex::default(),
             background,
             metrics,
+        });
+        if !disk_cache.extent_table().spares().is_empty() {
+            disk_cache.expire_spares_later();
         }
+        disk_cache
     }
 
     pub fn extent_table(&self) -> MutexGuard<'_, ExtentTable<Arrival>> {
         self.extent_table.lock()
     }
 
+    /// The file of an extent that readers have found on the disk before, unless it is leaving.
+    pub fn find_readable(&self, key: ExtentKey) -> Option<Arc<ExtentFile>> {
+        self.readable.get(&key)
+    }
+
+    /// Counts a read at `offset` in the layer, and says where to make it.
+    pub fn locate_for_reader(
+        &self,
+        extent: &Extent,
+        offset: u64,
+    ) -> (Pattern, ExtentLocation<Arrival>) {
+        let mut extent_table = self.extent_table();
+        let location = extent_table.location(extent.key);
+        if let ExtentLocation::Disk(file) = &location {
+            self.readable.insert(extent.key, file.clone());
+        }
+        (extent_table.record_read(extent, offset), location)
+    }
+
+    /// Counts a read for the choice of what to evict, unless that would take waiting.
+    pub fn record_use(&self, extent: &Extent, offset: u64) {
+        if let Some(mut extent_table) = self.extent_table.try_lock() {
+            extent_table.record_use(extent, offset);
+        }
+    }
+
     /// Whether the disk has stopped answering reads or changes.
     pub fn is_stalled(&self) -> bool {
-        self.disk.watchdog().is_stalled()
+        self.queue.watchdog().is_stalled()
     }
 
     pub fn have_reads_stalled(&self) -> bool {
-        self.disk.watchdog().have_reads_stalled()
+        self.queue.watchdog().have_reads_stalled()
     }
 
     /// Runs `work`, but drops it if the disk has stalled, or as soon as it does.
     pub async fn unless_stalled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        self.disk.watchdog().unless(Watchdog::is_stalled, work).await
+        self.queue.watchdog().unless(Watchdog::is_stalled, work).await
     }
 
     /// False while the disk has stalled, and for a while after it has refused a write, or to make room for one.
@@ -131,14 +167,27 @@ impl DiskCache {
         self: &Arc<Self>,
         file: Arc<ExtentFile>,
         range: Range<u64>,
+        priority: Priority,
     ) -> io::Result<Bytes> {
-        let key = file.key;
-        let read =
-            self.disk.watchdog().unless(Watchdog::have_reads_stalled, self.transfer(file, range));
-        let Some(read) = read.await else {
-            // This empties the ring's queue.
-            drive_disk_reads();
+        if self.have_reads_stalled() {
             return Err(Errno::CANCELED.into());
+        }
+        self.metrics.disk_reads.inc();
+        let (key, bytes) = (file.key, range.end - range.start);
+        let class = match priority {
+            Priority::Reader => (bytes > SMALL_READ_BYTES).then_some(Class::Deep),
+            _ => Some(Class::of_background_read(bytes)),
+        };
+        let outcome = match class.is_none().then(|| self.disk.read_on_ring(&file, range.clone())) {
+            Some(Some(outcome)) => {
+                drop(file);
+                outcome.await
+            }
+            _ => Outcome::Unopened(file),
+        };
+        let read = match outcome {
+            Outcome::Read(read) => read,
+            Outcome::Unopened(file) => Box::pin(self.read_on_pool(file, range, class)).await,
         };
         if let Some(error) = read.as_ref().err().filter(|error| !is_transient(error)) {
             self.drop_damaged(key, error);
@@ -146,29 +195,26 @@ impl DiskCache {
         read
     }
 
-    async fn transfer(&self, file: Arc<ExtentFile>, range: Range<u64>) -> io::Result<Bytes> {
-        self.metrics.disk_reads.inc();
-        let outcome = match self.disk.read_on_ring(&file, range.clone()) {
-            Some(outcome) => {
-                drop(file);
-                outcome.await
+    /// A read without a class waits for nothing but a thread of the pool.
+    async fn read_on_pool(
+        &self,
+        file: Arc<ExtentFile>,
+        range: Range<u64>,
+        class: Option<Class>,
+    ) -> io::Result<Bytes> {
+        let (tenant, bytes) = (file.tenant.clone(), range.end - range.start);
+        let (disk, (reply, read)) = (self.disk.clone(), oneshot::channel());
+        let work = move |turn: &mut Turn| {
+            if !reply.is_canceled() {
+                let _ = reply.send(disk.read(&file, range, turn));
             }
-            None => Outcome::Unopened(file),
         };
-        match outcome {
-            Outcome::Read(read) => read,
-            Outcome::Unopened(file) => {
-                // The pool's own queue is the only limit. Taking turns here would need this thread
-                // between every two reads, and it is busiest when the pool is needed most.
-                let (disk, (reply, read)) = (self.disk.clone(), oneshot::channel());
-                self.disk.run(&Handle::current(), Lane::Reads, move |call| {
-                    if !reply.is_canceled() {
-                        let _ = reply.send(disk.read(&file, range, call));
-                    }
-                });
-                read.await.unwrap_or_else(|_| Err(Errno::CANCELED.into()))
-            }
+        match class {
+            Some(class) => self.queue.submit(class, tenant, bytes, work),
+            None => self.queue.run_read(&Handle::current(), work),
         }
+        let read = self.queue.watchdog().unless(Watchdog::have_reads_stalled, read).await;
+        read.and_then(Result::ok).unwrap_or_else(|| Err(Errno::CANCELED.into()))
     }
 
     pub fn drop_damaged(self: &Arc<Self>, key: ExtentKey, why: &dyn std::error::Error) {
@@ -176,7 +222,7 @@ impl DiskCache {
         if let Some(removal) = removal {
             tracing::warn!(file = %removal, %why, "dropping a damaged local copy");
             self.metrics.damaged_files.inc();
-            self.background.spawn(self.clone().remove(removal));
+            drop(self.begin_disposal(removal, Disposal::Remove));
         }
     }
 
@@ -205,10 +251,10 @@ impl DiskCache {
     pub fn evict<Keys: Iterator<Item = ExtentKey>>(
         self: &Arc<Self>,
         keys: Keys,
+        disposal: Disposal,
     ) -> impl Future<Output = ()> + use<Keys> {
         let removals = keys.filter_map(|key| self.extent_table().evict(key));
-        let tasks: Vec<_> =
-            removals.map(|removal| self.background.spawn(self.clone().remove(removal))).collect();
+        let tasks = Vec::from_iter(removals.map(|it| self.begin_disposal(it, disposal)));
         let disk_cache = self.clone();
         async move {
             disk_cache.unless_stalled(futures::future::join_all(tasks)).await;
@@ -216,7 +262,10 @@ impl DiskCache {
     }
 
     async fn put(self: &Arc<Self>, tenant: &TenantName, key: ExtentKey, data: Bytes) -> bool {
-        while let Some(site) = self.unless_stalled(self.make_room(tenant, key)).await.flatten() {
+        let bytes = data.len() as u64;
+        while let Some(site) =
+            self.unless_stalled(self.make_room(tenant, key, bytes)).await.flatten()
+        {
             let joins_a_bundle = site.neighbour.is_some();
             let Some(written) = self.write(site, data.clone()).await else { break };
             match written {
@@ -236,16 +285,26 @@ impl DiskCache {
         false
     }
 
-    async fn make_room(self: &Arc<Self>, tenant: &TenantName, key: ExtentKey) -> Option<Site> {
+    async fn make_room(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        key: ExtentKey,
+        bytes: u64,
+    ) -> Option<Site> {
         loop {
             let room = self.extent_table().reserve(tenant, key);
             match room {
                 Room::Reserved(site) => return Some(site),
                 Room::After(removal) => {
-                    self.metrics.record_eviction(removal.key());
+                    let file = removal.file();
+                    if !file.is_spare() {
+                        self.metrics.record_eviction(file.key);
+                    }
+                    let suits = size_class(file.bytes) == size_class(bytes);
+                    let disposal = if suits { Disposal::Recycle } else { Disposal::Remove };
+                    let disposed = self.clone().dispose_for_room(removal, disposal);
                     // Going on would condemn every file of a disk that refuses all changes.
-                    let recycling = self.background.spawn(self.clone().recycle(removal));
-                    if !recycling.await.unwrap_or(false) {
+                    if !self.background.spawn(disposed).await.unwrap_or(false) {
                         *self.failed_at.lock() = Some(Instant::now());
                         return None;
                     }
@@ -258,12 +317,8 @@ impl DiskCache {
 
     /// `None` if the disk stalls first.
     async fn write(self: &Arc<Self>, site: Site, data: Bytes) -> Option<io::Result<()>> {
-        let Some(turn) = self.unless_stalled(self.turn()).await else {
-            self.extent_table().write_failed(&site.file);
-            return None;
-        };
         let (key, data) = (site.file.key, Arc::new(Payload::new(data)));
-        let mut write = Box::pin(self.clone().write_in_turn(turn, site, data.clone()));
+        let mut write = Box::pin(self.clone().write_payload(site, data.clone()));
         let written = self.unless_stalled(&mut write).await;
         if written.is_none() {
             data.withdraw();
@@ -272,39 +327,31 @@ impl DiskCache {
             self.background.spawn(async move {
                 let _ = write.await;
                 disk_cache.extent_table().release(key);
-                disk_cache.evict([key].into_iter()).await;
+                disk_cache.evict([key].into_iter(), Disposal::Remove).await;
             });
         }
         written
     }
 
-    async fn write_in_turn(
-        self: Arc<Self>,
-        turn: Turn,
-        site: Site,
-        data: Arc<Payload>,
-    ) -> io::Result<()> {
-        let (file, Site { file: copy, neighbour }) = (site.file.clone(), site);
-        let write = move |disk: &Disk, call: &mut Call| match neighbour {
-            Some(neighbour) => disk.write_beside(&neighbour, &copy, &data, call),
-            None => disk.write(&copy, &data, call),
-        };
-        let written = self.change_in_turn(turn, write).await.flatten();
+    async fn write_payload(self: Arc<Self>, site: Site, data: Arc<Payload>) -> io::Result<()> {
+        let (file, tenant) = (site.file.clone(), site.file.tenant.clone());
+        let write = move |disk: &Disk, turn: &mut Turn| disk.write(&site, &data, turn);
+        let written = self.change(tenant.clone(), file.bytes, write).await.flatten();
         match written {
             Ok(()) => self.extent_table().written(file),
             Err(_) => self.extent_table().write_failed(&file),
         }
         if self.disk.has_leftovers() && !mem::replace(&mut *self.is_tidying.lock(), true) {
-            self.background.spawn(self.clone().keep_tidying());
+            self.background.spawn(self.clone().keep_tidying(tenant));
         }
         written
     }
 
     /// Removes what failed writes have left, since there may be no later write to do so.
-    async fn keep_tidying(self: Arc<Self>) {
+    async fn keep_tidying(self: Arc<Self>, tenant: TenantName) {
         loop {
             sleep(RETRY_UNLINK_AFTER).await;
-            _ = self.change(Disk::remove_leftovers).await;
+            _ = self.change(tenant.clone(), 0, |disk, _| disk.remove_leftovers()).await;
             let mut is_tidying = self.is_tidying.lock();
             *is_tidying = self.disk.has_leftovers();
             if !*is_tidying {
@@ -313,119 +360,113 @@ impl DiskCache {
         }
     }
 
-    /// As [`DiskCache::remove_for_room`], but the file may stay for a while as a spare.
-    async fn recycle(self: Arc<Self>, removal: Removal) -> bool {
-        if removal.unread().is_none_or(|file| file.bytes < SMALL_BYTES) {
-            return self.remove_for_room(removal).await;
+    fn expire_spares_later(self: &Arc<Self>) {
+        if !mem::replace(&mut *self.is_expiring.lock(), true) {
+            self.background.spawn(self.clone().expire_spares());
         }
-        let set_aside =
-            |disk: &Disk| (removal.unread().is_some_and(|it| disk.set_aside(it)), removal);
-        let Ok((is_spare, removal)) = self.change(set_aside).await else { return false };
-        if !is_spare {
-            return self.remove_for_room(removal).await;
-        }
-        self.extent_table().removed(removal);
-        if self.spared_at.lock().replace(Instant::now()).is_none() {
-            self.background.spawn(self.clone().tend_spares());
-        }
-        true
     }
 
-    /// Keeps room among the spares, and removes them all once no more are coming.
-    async fn tend_spares(self: Arc<Self>) {
+    /// Removes the spares that no write takes, one at a time, since discards hold up reads.
+    async fn expire_spares(self: Arc<Self>) {
         loop {
-            let is_over = |at: &mut Instant| at.elapsed() > SPARE_LIFE;
-            let are_unwanted = self.spared_at.lock().as_mut().is_some_and(is_over);
-            if (are_unwanted || self.disk.spares().are_crowded())
-                && self.change(Disk::shorten_a_spare).await.unwrap_or(false)
-            {
-                continue;
-            }
-            if are_unwanted && !self.disk.spares().is_empty() {
-                // The disk has refused, so they get another life.
-                self.spared_at.lock().replace(Instant::now());
-            } else if are_unwanted && self.spared_at.lock().take_if(is_over).is_some() {
+            let spares = {
+                let (mut is_expiring, spares) =
+                    (self.is_expiring.lock(), self.extent_table().spares());
+                *is_expiring = !spares.is_empty();
+                spares
+            };
+            if spares.is_empty() {
                 return;
             }
-            sleep(SPARES_POLL).await;
-        }
-    }
-
-    /// False if the disk refuses. The file then keeps its space, and is tried again until it goes.
-    async fn remove(self: Arc<Self>, removal: Removal) -> bool {
-        self.unlink(removal).await.is_ok_and(|(removal, unlinked)| self.settle(removal, unlinked))
-    }
-
-    /// As [`DiskCache::remove`], for a file that is sound. A read-only disk keeps it in use, or else
-    /// every write that wanted room would cost one more of the files that can still be read.
-    async fn remove_for_room(self: Arc<Self>, removal: Removal) -> bool {
-        let Ok((removal, unlinked)) = self.unlink(removal).await else { return false };
-        if unlinked.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ReadOnlyFilesystem) {
-            self.extent_table().reinstate(removal);
-            self.metrics.failed_writes.inc();
-            return false;
-        }
-        self.settle(removal, unlinked)
-    }
-
-    fn settle(self: &Arc<Self>, removal: Removal, unlinked: io::Result<()>) -> bool {
-        if let Err(error) = unlinked {
-            tracing::warn!(file = %removal, %error, "could not remove a local copy");
-            self.extent_table().removal_stalled();
-            self.background.spawn(self.clone().keep_unlinking(removal));
-            return false;
-        }
-        self.extent_table().removed(removal);
-        true
-    }
-
-    async fn keep_unlinking(self: Arc<Self>, mut removal: Removal) {
-        loop {
-            sleep(RETRY_UNLINK_AFTER).await;
-            match self.unlink(removal).await {
-                Ok((gone, Ok(()))) => {
-                    let mut extent_table = self.extent_table();
-                    extent_table.removal_resumed();
-                    return extent_table.removed(gone);
-                }
-                Ok((stuck, Err(_))) => removal = stuck,
-                Err(_) => return,
+            sleep(SPARE_LIFE).await;
+            for key in spares {
+                self.evict([key].into_iter(), Disposal::Remove).await;
             }
         }
     }
 
-    async fn unlink(self: &Arc<Self>, removal: Removal) -> io::Result<(Removal, io::Result<()>)> {
+    /// If the disk refuses, the file keeps its space, and is tried again until it goes.
+    fn begin_disposal(self: &Arc<Self>, removal: Removal, disposal: Disposal) -> JoinHandle<()> {
+        self.readable.remove(&removal.file().key);
+        let disk_cache = self.clone();
+        self.background.spawn(async move {
+            if let Some((removal, error)) = disk_cache.dispose(removal, disposal).await {
+                disk_cache.retry_later(removal, &error);
+            }
+        })
+    }
+
+    /// False if the disk refuses. A read-only disk keeps the file in use, or else every write that
+    /// wanted room would cost one more of the files that can still be read.
+    async fn dispose_for_room(self: Arc<Self>, removal: Removal, disposal: Disposal) -> bool {
+        self.readable.remove(&removal.file().key);
+        let Some((removal, error)) = self.dispose(removal, disposal).await else { return true };
+        if error.kind() == io::ErrorKind::ReadOnlyFilesystem {
+            self.extent_table().reinstate(removal);
+            self.metrics.failed_writes.inc();
+        } else {
+            self.retry_later(removal, &error);
+        }
+        false
+    }
+
+    fn retry_later(self: &Arc<Self>, mut removal: Removal, error: &io::Error) {
+        tracing::warn!(file = %removal, %error, "could not remove a local copy");
+        self.extent_table().removal_stalled();
+        let disk_cache = self.clone();
+        self.background.spawn(async move {
+            loop {
+                sleep(RETRY_UNLINK_AFTER).await;
+                disk_cache.extent_table().removal_resumed();
+                let Some((stuck, _)) = disk_cache.dispose(removal, Disposal::Remove).await else {
+                    return;
+                };
+                disk_cache.extent_table().removal_stalled();
+                removal = stuck;
+            }
+        });
+    }
+
+    /// Carries out a removal once the file is unread, or hands it back if the disk refuses.
+    async fn dispose(
+        self: &Arc<Self>,
+        removal: Removal,
+        disposal: Disposal,
+    ) -> Option<(Removal, io::Error)> {
         while removal.unread().is_none() {
             // A read that has stalled holds its file for as long as the disk hangs.
             sleep(if self.is_stalled() { TICK } else { MOMENT }).await;
         }
-        let unlink = move |disk: &Disk| {
-            let unlinked = removal.unread().map_or(Ok(()), |file| disk.remove(file));
-            (removal, unlinked)
+        let file = removal.file().clone();
+        let is_kept = disposal == Disposal::Recycle && file.is_reusable();
+        let spare = is_kept.then(|| self.extent_table().name_spare(&removal));
+        // A removal may discard the file's blocks.
+        let (tenant, bytes) = (file.tenant.clone(), if is_kept { 0 } else { file.bytes });
+        let dispose = move |disk: &Disk, _: &mut Turn| match spare {
+            Some(spare) if disk.set_aside(&file, &spare).is_ok() => Ok(Some(spare)),
+            _ => disk.remove(&file).map(|()| None),
         };
-        self.change(unlink).await
+        match self.change(tenant, bytes, dispose).await.flatten() {
+            Ok(Some(spare)) => {
+                self.extent_table().recycled(removal, spare);
+                self.expire_spares_later();
+            }
+            Ok(None) => self.extent_table().removed(removal),
+            Err(error) => return Some((removal, error)),
+        }
+        None
     }
 
     /// Fails only if the runtime is shutting down.
     async fn change<T: Send + 'static>(
-        self: &Arc<Self>,
-        work: impl FnOnce(&Disk) -> T + Send + 'static,
-    ) -> io::Result<T> {
-        self.change_in_turn(self.turn().await, |disk, _| work(disk)).await
-    }
-
-    async fn turn(&self) -> Turn {
-        self.changes.clone().acquire_owned().await.expect("it is never closed")
-    }
-
-    async fn change_in_turn<T: Send + 'static>(
         &self,
-        _turn: Turn,
-        work: impl FnOnce(&Disk, &mut Call) -> T + Send + 'static,
+        tenant: TenantName,
+        bytes: u64,
+        work: impl FnOnce(&Disk, &mut Turn) -> T + Send + 'static,
     ) -> io::Result<T> {
         let (disk, (reply, done)) = (self.disk.clone(), oneshot::channel());
-        self.disk
-            .run(&self.background, Lane::Changes, move |call| _ = reply.send(work(&disk, call)));
+        self.queue
+            .submit(Class::Change, tenant, bytes, move |turn| _ = reply.send(work(&disk, turn)));
         done.await.map_err(|_| Errno::CANCELED.into())
     }
 }

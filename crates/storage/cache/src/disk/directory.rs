@@ -1,8 +1,9 @@
 //! The files under `layers/`. Every call blocks, apart from [`Disk::read_on_ring`].
 //!
-//! No file is trusted: whatever is read is checked by the caller.
+//! Nothing is synced, and no file is trusted: whatever is read is checked by the caller.
 
 use std::fs::File;
+use std::hash::Hash;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -15,22 +16,29 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
 use rustix::io::Errno;
-use tokio::runtime::Handle;
 
-use crate::disk::recycled_files::RecycledFiles;
-use crate::disk::watchdog::{Call, Lane, Watchdog};
-use crate::extent::{ExtentFile, ExtentKey, padded};
+use crate::disk::extent_table::Site;
+use crate::extent::{ExtentFile, ExtentKey, padded, size_class};
 use crate::io::aligned::{ALIGNMENT, AlignedBuffer, aligned_buffer};
 use crate::io::file_system::{FileSystem, OpenFile};
-use crate::io::throttle::{IoThrottle, LARGEST_PIECE_BYTES};
+use crate::io::queue::{DiskQueue, Turn};
 use crate::io::uring::{self, Opener, Outcome, Transfer};
 
-/// Discarding this much holds up reads no longer than a few writes do.
-const SHORTENING_BYTES: u64 = 256 << 10;
 /// Files are spread over directories because each directory has one lock.
 const DIRECTORIES: u8 = 16;
 /// Fewer names than this are parsed too soon to be worth another thread.
 const NAMES_PER_THREAD: usize = 10_000;
+
+/// A bounded map that many threads read without waiting for each other.
+pub type SharedMap<K, V> = Cache<K, V, UnitWeighter, FixedState>;
+
+pub fn shared_map<K: Eq + Hash, V: Clone>(capacity: usize) -> SharedMap<K, V> {
+    // The defaults depend on the machine and on addresses, which a simulation cannot replay.
+    let mut options = OptionsBuilder::new();
+    options.shards(64).estimated_items_capacity(capacity).weight_capacity(capacity as u64);
+    let options = options.build().expect("every required option is set");
+    Cache::with_options(options, UnitWeighter, FixedState::default(), Default::default())
+}
 
 /// What a descriptor is open on. The members of a bundle share one.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -65,12 +73,10 @@ impl Payload {
 pub struct Disk {
     root: PathBuf,
     files: Arc<dyn FileSystem>,
-    descriptors: Cache<Inode, Arc<dyn OpenFile>, UnitWeighter, FixedState>,
-    bulk: IoThrottle,
-    spares: RecycledFiles,
+    descriptors: SharedMap<Inode, Arc<dyn OpenFile>>,
     /// Temporary files that a failed write could not remove, as on a disk that is unmounted.
     leftovers: Mutex<Vec<PathBuf>>,
-    watchdog: Arc<Watchdog>,
+    queue: Arc<DiskQueue>,
 }
 
 impl Disk {
@@ -80,8 +86,7 @@ impl Disk {
         files: Arc<dyn FileSystem>,
         root: &Path,
         open_files: usize,
-        spares: RecycledFiles,
-        watchdog: Arc<Watchdog>,
+        queue: Arc<DiskQueue>,
     ) -> io::Result<(Disk, Vec<ExtentFile>)> {
         let directories: Vec<_> = (0..DIRECTORIES).map(|number| directory(root, number)).collect();
         let paths = files.list(&directories)?;
@@ -96,41 +101,21 @@ impl Disk {
                 }
             }
         }
-        // The defaults depend on the machine and on addresses, which a simulation cannot replay.
-        let mut options = OptionsBuilder::new();
-        options.shards(64).estimated_items_capacity(open_files).weight_capacity(open_files as u64);
-        let options = options.build().expect("every required option is set");
-        let descriptors =
-            Cache::with_options(options, UnitWeighter, FixedState::default(), Default::default());
-        let (root, bulk, leftovers) = (root.to_owned(), IoThrottle::default(), Mutex::default());
-        Ok((Disk { root, files, descriptors, bulk, spares, leftovers, watchdog }, found))
-    }
-
-    /// Runs `work`, which may make the calls that block, off the runtime's own threads.
-    pub fn run(&self, runtime: &Handle, lane: Lane, work: impl FnOnce(&mut Call) + Send + 'static) {
-        let mut call = self.watchdog.begin(lane);
-        let work = Box::new(move || work(&mut call));
-        match lane {
-            Lane::Reads => self.files.run_read(runtime, work),
-            Lane::Changes => self.files.run(runtime, work),
-        }
-    }
-
-    pub fn watchdog(&self) -> &Watchdog {
-        &self.watchdog
+        let (root, descriptors) = (root.to_owned(), shared_map(open_files));
+        let leftovers = Mutex::default();
+        Ok((Disk { root, files, descriptors, leftovers, queue }, found))
     }
 
     /// `range` counts from the start of the extent, and may go on into the rest of its bundle.
-    pub fn read(&self, file: &ExtentFile, range: Range<u64>, call: &mut Call) -> io::Result<Bytes> {
+    pub fn read(&self, file: &ExtentFile, range: Range<u64>, turn: &mut Turn) -> io::Result<Bytes> {
         let (inode, range) = locate(file, range);
         let descriptor =
             self.descriptors.get_or_insert_with(&inode, || self.files.open(&self.path(file)))?;
         let (mut span, mut filled) = (AlignedBuffer::around(range, self.files.sector_bytes()), 0);
         let target = &mut span.buffer[span.target.clone()];
-        self.bulk.in_pieces(target.len(), |piece| {
+        turn.in_pieces(target.len(), |piece| {
             let offset = span.offset + piece.start as u64;
             filled += descriptor.read(&mut target[piece], offset)?;
-            call.renew();
             Ok(())
         })?;
         span.into_wanted(filled)
@@ -142,7 +127,7 @@ impl Disk {
         file: &Arc<ExtentFile>,
         range: Range<u64>,
     ) -> Option<impl Future<Output = Outcome> + use<>> {
-        if range.end - range.start > LARGEST_PIECE_BYTES as u64 || !uring::has_room() {
+        if !uring::has_room() {
             return None;
         }
         let ((_, range), sector_bytes) = (locate(file, range), self.files.sector_bytes());
@@ -151,23 +136,26 @@ impl Disk {
         Some(async { outcome.await.unwrap_or_else(|_| Outcome::Read(Err(Errno::CANCELED.into()))) })
     }
 
-    /// Writes a whole file, or leaves nothing.
-    ///
-    /// Its new name is not synced. A rename that a power cut undoes costs a download, and a
-    /// restart drops everything that was not uploaded anyway.
-    pub fn write(&self, file: &ExtentFile, data: &Payload, call: &mut Call) -> io::Result<()> {
+    /// Writes an extent, or leaves nothing. It gets its name last.
+    pub fn write(&self, site: &Site, data: &Payload, turn: &mut Turn) -> io::Result<()> {
+        let Site { file, neighbour, spare } = site;
+        if let Some(neighbour) = neighbour {
+            return self.write_beside(neighbour, file, data, turn);
+        }
         self.remove_leftovers();
         let path = self.path(file);
-        let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
-        let reused = spare.as_ref().map(|spare| self.reopen(spare));
-        let is_spare = spare.is_some();
-        let temporary = spare.unwrap_or_else(|| path.with_added_extension("tmp"));
-        // A bundle is written in full now, so that its blocks lie together on the device.
-        let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
-        let opened = reused.unwrap_or_else(|| self.files.create(&temporary));
-        let may_exist = is_spare || opened.is_ok();
+        let (temporary, bytes) = match (spare, file.slot) {
+            // No byte of the extent that was there may stay.
+            (Some(spare), _) => (self.path(spare), size_class(file.bytes)),
+            // A bundle is written in full now, so that its blocks lie together on the device.
+            (None, Some(slot)) => (path.with_added_extension("tmp"), slot.bundle_bytes),
+            (None, None) => (path.with_added_extension("tmp"), padded(file.bytes)),
+        };
+        let reused = spare.as_ref().and_then(|_| self.files.open_to_write(&temporary).ok());
+        let opened = reused.map_or_else(|| self.files.create(&temporary), Ok);
+        let may_exist = spare.is_some() || opened.is_ok();
         let written = opened
-            .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes, call))
+            .and_then(|descriptor| fill(&*descriptor, 0, data, bytes as usize, turn))
             .and_then(|()| self.files.rename(&temporary, &path));
         if written.is_err() && self.unlink(&temporary).is_err() && may_exist {
             self.leftovers.lock().push(temporary);
@@ -189,17 +177,17 @@ impl Disk {
         }
     }
 
-    /// Writes a file into the bundle that `neighbour` is in. It gets its name last.
-    pub fn write_beside(
+    /// Writes a file into the bundle that `neighbour` is in.
+    fn write_beside(
         &self,
         neighbour: &ExtentFile,
         file: &ExtentFile,
         data: &Payload,
-        call: &mut Call,
+        turn: &mut Turn,
     ) -> io::Result<()> {
         let bundle = self.path(neighbour);
         let bytes = (file.bytes as usize).next_multiple_of(self.files.sector_bytes());
-        self.fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, bytes, call)?;
+        fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, bytes, turn)?;
         self.files.link(&bundle, &self.path(file))
     }
 
@@ -208,42 +196,10 @@ impl Disk {
         self.unlink(&self.path(file))
     }
 
-    pub fn spares(&self) -> &RecycledFiles {
-        &self.spares
-    }
-
-    /// Takes a file's name away and keeps it as a spare. False if that was not done.
-    pub fn set_aside(&self, file: &ExtentFile) -> bool {
-        let path = self.path(file);
+    /// Gives a file the name of a spare in place of its own.
+    pub fn set_aside(&self, file: &ExtentFile, spare: &ExtentFile) -> io::Result<()> {
         self.descriptors.remove(&inode_of(file));
-        let spare = self.spares.admit(&path, file.bytes);
-        let renamed = spare.filter(|spare| self.files.rename(&path, &spare.path).is_ok());
-        renamed.map(|spare| self.spares.put(spare)).is_some()
-    }
-
-    /// Shortens the oldest spare, or removes what is left of it. False if nothing more can be done.
-    pub fn shorten_a_spare(&self) -> bool {
-        let Some(spare) = self.spares.take_oldest() else { return false };
-        let left = spare.bytes.saturating_sub(SHORTENING_BYTES);
-        // Without the sync, the file system would save up the pieces and discard them as one.
-        let shorten = |file: Arc<dyn OpenFile>| file.shorten(left).and_then(|()| file.sync());
-        if left > 0 && self.files.open_to_write(&spare.path).and_then(shorten).is_ok() {
-            self.spares.put_back(spare, left);
-        } else if self.unlink(&spare.path).is_err() {
-            self.spares.put(spare);
-            return false;
-        }
-        true
-    }
-
-    /// A file's name says what room it takes, so a power cut must not give the old one back once it has grown.
-    fn reopen(&self, spare: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        let synced = self.files.sync_directory(spare.parent().unwrap_or(&self.root));
-        synced.and_then(|()| self.files.open_to_write(spare)).or_else(|_| {
-            // Creating it where it is would only empty it, and it would still be that file.
-            self.unlink(spare)?;
-            self.files.create(spare)
-        })
+        self.files.rename(&self.path(file), &self.path(spare))
     }
 
     fn unlink(&self, path: &Path) -> io::Result<()> {
@@ -251,26 +207,6 @@ impl Disk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
-    }
-
-    /// Writes `data` at `offset`, and zeros after it up to `bytes`.
-    fn fill(
-        &self,
-        descriptor: &dyn OpenFile,
-        offset: u64,
-        data: &Payload,
-        bytes: usize,
-        call: &mut Call,
-    ) -> io::Result<()> {
-        let (mut buffer, aligned) = aligned_buffer(bytes.min(LARGEST_PIECE_BYTES), ALIGNMENT);
-        let buffer = &mut buffer[aligned];
-        self.bulk.in_pieces(bytes, |piece| {
-            // The last block is padded. The file's name has its true length.
-            let padded = &mut buffer[..piece.len()];
-            data.copy(piece.start, padded)?;
-            descriptor.write(padded, offset + piece.start as u64).map(|()| call.renew())
-        })?;
-        descriptor.sync()
     }
 
     fn path(&self, file: &ExtentFile) -> PathBuf {
@@ -289,9 +225,28 @@ impl Opener for Disk {
         descriptor?.descriptor()
     }
 
-    fn begin_read(&self) -> Call {
-        self.watchdog.begin(Lane::Reads)
+    fn queue(&self) -> &Arc<DiskQueue> {
+        &self.queue
     }
+}
+
+/// Writes `data` at `offset`, and zeros after it up to `bytes`.
+fn fill(
+    descriptor: &dyn OpenFile,
+    offset: u64,
+    data: &Payload,
+    bytes: usize,
+    turn: &mut Turn,
+) -> io::Result<()> {
+    let (mut buffer, mut aligned) = (Vec::new(), 0..0);
+    turn.in_pieces(bytes, |piece| {
+        if aligned.len() < piece.len() {
+            (buffer, aligned) = aligned_buffer(piece.len(), ALIGNMENT);
+        }
+        let padded = &mut buffer[aligned.start..][..piece.len()];
+        data.copy(piece.start, padded)?;
+        descriptor.write(padded, offset + piece.start as u64)
+    })
 }
 
 /// Removes every file under `root`.
@@ -362,9 +317,11 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use tidewell_layer::LayerId;
+    use tokio::runtime::Handle;
 
     use super::*;
     use crate::LocalFiles;
+    use crate::disk::watchdog::{Lane, Watchdog};
 
     /// To mount a disk takes privileges, so a link to another file system stands in for the mount.
     #[tokio::test]
@@ -373,14 +330,16 @@ mod tests {
         let (home, device) = (home.unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
         let root = home.path().join("layers");
         symlink(device.path(), &root).unwrap();
-        let (files, spares) = (LocalFiles::under(&root).unwrap(), RecycledFiles::within(0));
+        let files = LocalFiles::under(&root).unwrap();
         let watchdog = Watchdog::new(Handle::current(), Default::default());
-        let (disk, _) = Disk::open(files, &root, 64, spares, watchdog.clone()).unwrap();
+        let queue = DiskQueue::new(files.clone(), watchdog, Handle::current());
+        let (disk, _) = Disk::open(files, &root, 64, queue.clone()).unwrap();
         let data = Payload::new(Bytes::from_static(b"data"));
         let write = |number| {
             let key = ExtentKey { layer: LayerId([0; 16]), number };
             let file = ExtentFile::alone("t".parse().unwrap(), key, 4);
-            disk.write(&file, &data, &mut watchdog.begin(Lane::Changes))
+            let site = Site { file, neighbour: None, spare: None };
+            disk.write(&site, &data, &mut queue.turn(Lane::Changes))
         };
         let count_files = || fs::read_dir(directory(device.path(), 0)).unwrap().count();
 

@@ -15,6 +15,8 @@
 //! - A write that is given up is *abandoned*: it keeps its space and its name, but not its bytes, until it ends.
 //! - A reader of a file holds its `Arc<ExtentFile>`, and a [`Removal`] waits for it to let go.
 //! - An extent that is leaving cannot be fetched, so a late unlink never hits a newer file.
+//! - A *spare* is a file that holds nothing any more. It is an entry like any other, worth nothing, whose
+//!   room passes to the extent that is written over it. So a busy cache neither allocates nor discards blocks.
 //! - A *pinned* extent is the only copy. It does not leave, and is read from memory even if it has a file.
 
 #[cfg(test)]
@@ -27,11 +29,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use tidewell_layer::LayerId;
 use tidewell_types::TenantName;
 
 use crate::disk::bundle::Bundles;
 use crate::disk::policy::{AccessStats, Age, DownloadCredit, Pattern};
-use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, footprint};
+use crate::disk::size_classes::SizeClasses;
+use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, TINY_LAYER_BYTES, footprint};
 
 /// How many extents are drawn for each choice of what to evict, and how many are kept for the next.
 const SAMPLE: usize = 32;
@@ -92,6 +96,8 @@ pub struct Site {
     pub file: ExtentFile,
     /// A member of the bundle that it joins. Holding it keeps a name by which to reach that.
     pub neighbour: Option<Arc<ExtentFile>>,
+    /// The file to write over, which the table has forgotten.
+    pub spare: Option<Arc<ExtentFile>>,
 }
 
 /// The duty to unlink a file once it is unread, and then to call [`ExtentTable::removed`].
@@ -99,8 +105,8 @@ pub struct Site {
 pub struct Removal(Arc<ExtentFile>);
 
 impl Removal {
-    pub fn key(&self) -> ExtentKey {
-        self.0.key
+    pub fn file(&self) -> &ExtentFile {
+        &self.0
     }
 
     /// The file, once its last reader has let go. No new reader can find it.
@@ -121,6 +127,9 @@ pub struct ExtentTable<A> {
     /// The least worthy that samples have turned up, so that what is judged is what goes.
     next_to_go: Vec<ExtentKey>,
     bundles: Bundles,
+    spares: SizeClasses,
+    /// Those that were demoted. They are large and few, so a sample of all extents would miss them.
+    superseded: SizeClasses,
     /// The bundle of the last file that was evicted. It frees no room until it is empty.
     emptying: Option<u64>,
     budget_bytes: u64,
@@ -141,6 +150,8 @@ impl<A: Clone> ExtentTable<A> {
             ghosts: IndexMap::default(),
             next_to_go: Vec::new(),
             bundles: Bundles::new(budget_bytes, sector_bytes as u64),
+            spares: SizeClasses::default(),
+            superseded: SizeClasses::default(),
             emptying: None,
             budget_bytes,
             most_entries: usize::MAX,
@@ -201,6 +212,9 @@ impl<A: Clone> ExtentTable<A> {
     pub fn demote(&mut self, key: ExtentKey) {
         if let Some(entry) = self.entries.get_mut(&key) {
             entry.heat = AccessStats::default();
+            if entry.bytes > TINY_LAYER_BYTES {
+                self.superseded.insert(key, entry.bytes);
+            }
         }
     }
 
@@ -233,7 +247,7 @@ impl<A: Clone> ExtentTable<A> {
     }
 
     /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
-    pub fn spares(&mut self, bytes: u64) -> bool {
+    pub fn has_idle_room(&mut self, bytes: u64) -> bool {
         self.admits(bytes, |extent_table, other, _| other.is_cold(extent_table.now))
     }
 
@@ -250,6 +264,9 @@ impl<A: Clone> ExtentTable<A> {
         let (key, bytes, heat) = (file.key, file.bytes, AccessStats::default());
         self.used_bytes += self.bundles.cost(&file);
         self.bundles.add(&file);
+        if file.is_spare() {
+            self.spares.insert(key, bytes);
+        }
         let state = State::OnDisk(Arc::new(file));
         self.entries.insert(key, Entry { state, bytes, heat, pinned: None });
         Ok(())
@@ -311,18 +328,20 @@ impl<A: Clone> ExtentTable<A> {
             return Room::None;
         };
         let (data, file) = (data.clone(), ExtentFile::alone(tenant.clone(), key, *bytes));
-        let site = self.site_for(file);
+        let mut site = self.site_for(file);
         let needed = self.bundles.cost(&site.file);
         if needed > self.budget_bytes {
             return Room::None;
         }
-        if self.used_bytes + needed <= self.budget_bytes && !self.has_too_many() {
+        site.spare = site.file.is_reusable().then(|| self.take_spare(site.file.bytes)).flatten();
+        let has_room = self.used_bytes + needed <= self.budget_bytes && !self.has_too_many();
+        if has_room || site.spare.is_some() {
             self.used_bytes += needed;
             self.bundles.add_new(&site.file);
             self.entries[&key].state = State::Writing(data);
             return Room::Reserved(site);
         }
-        match self.evict_least_worthy() {
+        match self.evict_superseded(site.file.bytes).or_else(|| self.evict_least_worthy()) {
             Some(removal) => Room::After(removal),
             None if self.leaving > 0 => Room::Soon,
             None => Room::None,
@@ -395,6 +414,29 @@ impl<A: Clone> ExtentTable<A> {
         self.forget(file.key);
     }
 
+    /// What the file of `removal` may be renamed to in place of being unlinked.
+    pub fn name_spare(&mut self, removal: &Removal) -> ExtentFile {
+        loop {
+            let mut id = self.random.u128(..).to_be_bytes();
+            // It stays in its directory.
+            id[0] = removal.0.key.layer.0[0];
+            let spare = ExtentFile::spare(LayerId(id), removal.0.bytes);
+            if !self.entries.contains_key(&spare.key) {
+                return spare;
+            }
+        }
+    }
+
+    /// The file of `removal` has been renamed to `spare`.
+    pub fn recycled(&mut self, removal: Removal, spare: ExtentFile) {
+        self.removed(removal);
+        self.found(spare).expect("its name was new");
+    }
+
+    pub fn spares(&self) -> Vec<ExtentKey> {
+        self.spares.all().collect()
+    }
+
     /// Takes back an eviction that the disk has refused, so that the file serves reads again.
     pub fn reinstate(&mut self, Removal(file): Removal) {
         let key = file.key;
@@ -416,6 +458,26 @@ impl<A: Clone> ExtentTable<A> {
         self.entries.len() > self.most_entries
     }
 
+    /// Forgets a spare that suits an extent of `bytes`, and so frees exactly the room for that.
+    fn take_spare(&mut self, bytes: u64) -> Option<Arc<ExtentFile>> {
+        let draw = self.random.usize(..);
+        let key = self.spares.suiting(bytes, draw).find(|key| self.entries[key].is_evictable())?;
+        let removal = self.evict(key)?;
+        let spare = removal.0.clone();
+        self.removed(removal);
+        Some(spare)
+    }
+
+    /// Evicts a demoted extent that is hardly read, and whose file would suit one of `bytes`.
+    fn evict_superseded(&mut self, bytes: u64) -> Option<Removal> {
+        let draw = self.random.usize(..);
+        let is_unused = |entry: &Entry<A>| entry.is_evictable() && entry.heat.is_cold(self.now);
+        let mut suiting = self.superseded.suiting(bytes, draw).take(SAMPLE);
+        let key = suiting.find(|key| is_unused(&self.entries[key]));
+        drop(suiting);
+        self.evict(key?)
+    }
+
     /// A bundle cannot be joined while none of its members is on the disk.
     fn site_for(&mut self, file: ExtentFile) -> Site {
         let slot = self.bundles.slot_for(&file, &mut self.random);
@@ -425,7 +487,7 @@ impl<A: Clone> ExtentTable<A> {
             _ => None,
         });
         let slot = slot.filter(|_| members.is_empty() || neighbour.is_some());
-        Site { file: ExtentFile { slot, ..file }, neighbour }
+        Site { file: ExtentFile { slot, ..file }, neighbour, spare: None }
     }
 
     /// Whether there is room for `bytes`, or else they `beat` the best of what would make room.
@@ -469,7 +531,11 @@ impl<A: Clone> ExtentTable<A> {
     fn least_worthy(&mut self) -> Vec<usize> {
         let (entries, count) = (&self.entries, self.entries.len());
         let evictable = |&at: &usize| entries[at].is_evictable();
-        let known = self.next_to_go.iter().filter_map(|key| entries.get_index_of(key));
+        let draw = self.random.usize(..);
+        let likely =
+            [&self.superseded, &self.spares].map(|it| it.one_of_each(draw).take(SAMPLE / 4));
+        let known = self.next_to_go.iter().copied().chain(likely.into_iter().flatten());
+        let known = known.filter_map(|key| entries.get_index_of(&key));
         let drawn = (0..SAMPLE.min(count))
             .map(|at| if count <= SAMPLE { at } else { self.random.usize(..count) });
         let mut places: Vec<usize> = known.chain(drawn).filter(evictable).collect();
@@ -489,9 +555,10 @@ impl<A: Clone> ExtentTable<A> {
     }
 
     fn forget(&mut self, key: ExtentKey) {
-        if let Some(Entry { heat, .. }) = self.entries.swap_remove(&key)
-            && !heat.is_cold(self.now)
-        {
+        let Some(Entry { heat, bytes, .. }) = self.entries.swap_remove(&key) else { return };
+        self.spares.remove(key, bytes);
+        self.superseded.remove(key, bytes);
+        if !heat.is_cold(self.now) {
             self.ghost(key).heat = heat;
         }
     }

@@ -6,6 +6,6 @@ pub mod directory;
 pub mod eviction_guards;
 pub mod extent_table;
 pub mod policy;
-pub mod recycled_files;
 pub mod refetch;
+pub mod size_classes;
 pub mod watchdog;

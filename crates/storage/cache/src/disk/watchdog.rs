@@ -1,6 +1,7 @@
 //! Notices that the disk has stopped answering. Nothing else in the cache times the disk.
 //!
-//! Every call to the disk is registered here while it is in flight. The disk has *stalled* once a call
+//! A call to the disk is registered here while it is in flight, or for a read on a ring, once it is slow.
+//! The disk has *stalled* once a call
 //! has waited for a few seconds in which no earlier call has ended, and until that call ends. The age
 //! of a call would not do: on a disk that is merely busy, calls grow old while those ahead of them end.
 //!
@@ -25,14 +26,14 @@ pub const TICK: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug)]
 pub enum Lane {
     Reads,
-    /// Writes, syncs, renames and removals.
+    /// Writes, renames and removals.
     Changes,
 }
 
 impl Lane {
     const ALL: [Lane; 2] = [Lane::Reads, Lane::Changes];
 
-    /// Both limits leave a reader most of its 10 s for the store. A sync on a busy machine can take seconds.
+    /// Both limits leave a reader most of its 10 s for the store. A write on a busy machine can take seconds.
     fn limit(self) -> Duration {
         match self {
             Lane::Reads => Duration::from_secs(2),
@@ -164,10 +165,6 @@ impl Call {
     /// Notes that one piece of a long transfer has ended, and that the next begins.
     pub fn renew(&mut self) {
         *self = self.watchdog.begin(self.lane);
-    }
-
-    pub fn watchdog(&self) -> &Watchdog {
-        &self.watchdog
     }
 }
 

@@ -129,7 +129,10 @@ impl Prefetcher {
             let (mut allowance, takes_writes) =
                 (self.allowance.lock(), self.disk_cache.takes_writes());
             let mut extent_table = self.disk_cache.extent_table();
-            if !takes_writes || !allowance.covers(footprint(bytes)) || !extent_table.spares(bytes) {
+            if !takes_writes
+                || !allowance.covers(footprint(bytes))
+                || !extent_table.has_idle_room(bytes)
+            {
                 return false;
             }
             if !extent_table.begin_prefetch(&extent, Arrival { data: data.shared(), urgent: false })

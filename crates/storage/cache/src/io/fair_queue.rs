@@ -12,11 +12,13 @@ pub struct FairQueue<T> {
     length: usize,
 }
 
-impl<T> FairQueue<T> {
-    pub fn new() -> Self {
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
         FairQueue { queues: HashMap::default(), order: VecDeque::new(), length: 0 }
     }
+}
 
+impl<T> FairQueue<T> {
     pub fn len(&self) -> usize {
         self.length
     }
@@ -32,6 +34,11 @@ impl<T> FairQueue<T> {
         });
         queue.push_back(item);
         self.length += 1;
+    }
+
+    /// As [`FairQueue::pop`], if the item whose turn it is `fits`.
+    pub fn pop_if(&mut self, fits: impl FnOnce(&T) -> bool) -> Option<T> {
+        fits(self.queues[self.order.front()?].front()?).then(|| self.pop())?
     }
 
     pub fn pop(&mut self) -> Option<T> {
@@ -53,7 +60,7 @@ mod tests {
 
     #[test]
     fn a_late_tenant_waits_for_one_item_of_each_other() {
-        let mut turns = FairQueue::new();
+        let mut turns = FairQueue::default();
         for (tenant, item) in [("a", 1), ("a", 2), ("a", 3), ("b", 4), ("b", 5), ("c", 6)] {
             turns.push(tenant.parse().unwrap(), item);
         }

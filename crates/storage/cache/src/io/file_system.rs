@@ -49,11 +49,6 @@ pub trait FileSystem: Debug + Send + Sync {
         ALIGNMENT
     }
 
-    /// One part in this many of a disk is for evicted files that wait to be written over.
-    fn spare_share(&self) -> u64 {
-        128
-    }
-
     /// Makes an empty file for writing, and its directory if somebody has erased that.
     fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
 
@@ -68,9 +63,6 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Removes a file. A power cut may undo it.
     fn remove(&self, path: &Path) -> io::Result<()>;
-
-    /// Makes the changes of names in a directory survive a power cut.
-    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
 }
 
 /// An open file. Buffers, offsets and lengths are aligned for direct I/O.
@@ -78,14 +70,8 @@ pub trait OpenFile: Send + Sync {
     /// Reads until the buffer is full or the file ends, and says how much that was.
     fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
 
-    /// Writes all the bytes.
+    /// Writes all the bytes. A power cut may undo any part of that.
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
-
-    /// Cuts off all but the first `bytes`.
-    fn shorten(&self, bytes: u64) -> io::Result<()>;
-
-    /// Makes what was written survive a power cut.
-    fn sync(&self) -> io::Result<()>;
 
     /// The operating system's own file, if it is one, which a ring can read.
     fn descriptor(self: Arc<Self>) -> Option<Arc<File>>;
@@ -223,10 +209,6 @@ impl FileSystem for LocalFiles {
         fs::rename(from, to)
     }
 
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        File::open(directory)?.sync_all()
-    }
-
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.mount.check()?;
         // If the disk has been unmounted just now, the file is not found although it is still there.
@@ -241,14 +223,6 @@ impl OpenFile for File {
 
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_all_at(bytes, offset)
-    }
-
-    fn shorten(&self, bytes: u64) -> io::Result<()> {
-        self.set_len(bytes)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.sync_data()
     }
 
     fn descriptor(self: Arc<Self>) -> Option<Arc<File>> {

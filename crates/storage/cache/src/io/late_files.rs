@@ -152,10 +152,6 @@ impl FileSystem for LateFiles {
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.disk()?.remove(path)
     }
-
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.disk()?.sync_directory(directory)
-    }
 }
 
 #[cfg(all(test, not(feature = "loom")))]

@@ -5,5 +5,5 @@ pub mod fair_queue;
 pub mod file_system;
 pub mod late_files;
 pub mod mount;
-pub mod throttle;
+pub mod queue;
 pub mod uring;

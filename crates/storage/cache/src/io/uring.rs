@@ -6,31 +6,41 @@
 //!
 //! A worker of the kernel carries out each read. If this thread did, it would sleep inside the
 //! submission whenever the device's queue was full, and with a disk that hangs it would answer nobody.
+//!
+//! A read takes no lock that other threads share. The watchdog hears only of those that are slow.
 
 use std::cell::RefCell;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use io_uring::{IoUring, Probe, opcode, squeue, types};
+use rustix::thread::CpuSet;
 use slab::Slab;
+use tidewell_resources::Charge;
 use tidewell_types::TenantName;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
-use crate::disk::watchdog::Call;
+use crate::disk::watchdog::{Call, Lane};
 use crate::extent::ExtentFile;
 use crate::io::aligned::AlignedBuffer;
 use crate::io::fair_queue::FairQueue;
+use crate::io::queue::DiskQueue;
 
-/// More reads in the device would finish no sooner, and would leave flushes no room to write.
+/// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
 const MAX_QUEUED: usize = 16_384;
+/// A read is slow if it is in flight at two looks that are this far apart.
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
 thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
 
@@ -39,8 +49,7 @@ pub trait Opener {
     /// `None` if that might block.
     fn open_at_once(&self, file: &ExtentFile) -> Option<Arc<File>>;
 
-    /// Tells the watchdog that a read is going to the kernel.
-    fn begin_read(&self) -> Call;
+    fn queue(&self) -> &Arc<DiskQueue>;
 }
 
 /// A read of part of a file. The ring owns it until it completes.
@@ -78,10 +87,14 @@ struct Ring {
 struct InFlight {
     /// Closed before the file may be removed, since the last close of a removed file writes to the disk.
     _opened: Arc<File>,
-    _transfer: Transfer,
-    call: Call,
+    transfer: Transfer,
+    _counted: Charge,
+    has_been_seen: bool,
+    /// Set once it is slow.
+    call: Option<Call>,
     span: AlignedBuffer,
-    reply: Reply,
+    /// Dropped if the disk stalls.
+    reply: Option<Reply>,
 }
 
 /// Takes the thread's ring away when nothing serves it any more, so that no read waits for it.
@@ -94,8 +107,10 @@ impl Drop for Served {
 }
 
 /// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
+///
+/// The kernel's workers run on `worker_cores`, or if there are none, wherever this thread may.
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
-pub async fn serve_disk_reads() -> io::Result<()> {
+pub async fn serve_disk_reads(worker_cores: &[usize]) -> io::Result<()> {
     // Since Linux 5.19 a completion need not interrupt a thread that is busy.
     let polite = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(DEPTH as u32);
     let uring = polite.or_else(|_| IoUring::new(DEPTH as u32))?;
@@ -105,6 +120,13 @@ pub async fn serve_disk_reads() -> io::Result<()> {
     if !probe.is_supported(opcode::Read::CODE) {
         return Err(io::ErrorKind::Unsupported.into());
     }
+    if !worker_cores.is_empty() {
+        // A worker that shared this thread's only core would preempt it for each read.
+        let mut cores = CpuSet::new();
+        worker_cores.iter().for_each(|&core| cores.set(core));
+        // SAFETY: both types are the kernel's mask of processors, of equal size.
+        let _ = uring.submitter().register_iowq_aff(&unsafe { std::mem::transmute(cores) });
+    }
     // SAFETY: `uring` keeps its descriptor open beyond this borrow.
     let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;
     // SAFETY: an `OwnedFd` is the same open descriptor for as long as the `AsyncFd` owns it.
@@ -112,17 +134,28 @@ pub async fn serve_disk_reads() -> io::Result<()> {
     let queued = Arc::new(Notify::new());
     RING.set(Some(Ring {
         uring,
-        queue: FairQueue::new(),
+        queue: FairQueue::default(),
         queued: queued.clone(),
         in_flight: Slab::new(),
     }));
     let _served = Served;
+    let (mut look, mut is_looking) = (pin!(sleep(LOOK_PERIOD)), false);
     loop {
         tokio::select! {
-            () = queued.notified() => {}
+            biased;
+            () = &mut look, if is_looking => {
+                is_looking = false;
+                with_ring(Ring::look_for_slow_reads);
+            }
             ready = completions.readable() => ready?.clear_ready(),
+            () = queued.notified() => {}
         }
-        if RING.with_borrow_mut(|ring| ring.as_mut().is_some_and(Ring::turn)) {
+        let has_more = with_ring(Ring::turn);
+        if !is_looking && with_ring(|ring| !ring.in_flight.is_empty()) {
+            is_looking = true;
+            look.set(sleep(LOOK_PERIOD));
+        }
+        if has_more {
             tokio::task::yield_now().await;
             queued.notify_one();
         }
@@ -172,56 +205,28 @@ pub fn read(transfer: Transfer) -> oneshot::Receiver<Outcome> {
     filled
 }
 
+fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
+    RING.with_borrow_mut(|ring| act(ring.as_mut().expect("the caller has seen the ring")))
+}
+
 fn enqueue(tenant: TenantName, queued: Queued) {
-    RING.with_borrow_mut(|ring| {
-        let ring = ring.as_mut().expect("the caller has seen the ring");
-        ring.queue.push(tenant, queued);
+    with_ring(|ring| {
+        match ring.queue.len() == 0 && ring.in_flight.len() < DEPTH {
+            true => ring.start(queued),
+            false => ring.queue.push(tenant, queued),
+        }
         ring.queued.notify_one();
     });
 }
 
 impl Ring {
     /// Submits what is queued and hands out what has completed. True if more can go at once.
-    #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
     fn turn(&mut self) -> bool {
         self.hand_out_completed();
-        if self
-            .in_flight
-            .iter()
-            .next()
-            .is_some_and(|(_, it)| it.call.watchdog().have_reads_stalled())
-        {
-            // These go round the disk now, and must not count as a backlog for as long as it hangs.
-            self.queue = FairQueue::new();
-        }
         while self.in_flight.len() < DEPTH
             && let Some(queued) = self.queue.pop()
         {
-            let (transfer, reply) = match queued {
-                Queued::Read(transfer, reply) if !reply.is_canceled() => (transfer, reply),
-                Queued::Read(..) => continue,
-                Queued::Marker(marker) => {
-                    let _ = marker.send(());
-                    continue;
-                }
-            };
-            let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
-                let _ = reply.send(Outcome::Unopened(transfer.file));
-                continue;
-            };
-            let descriptor = types::Fd(opened.as_raw_fd());
-            let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
-            let target = &mut span.buffer[span.target.clone()];
-            let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
-            let read = read.offset(span.offset).build().flags(squeue::Flags::ASYNC);
-            let call = transfer.opener.begin_read();
-            let in_flight = InFlight { _opened: opened, _transfer: transfer, call, span, reply };
-            let number = self.in_flight.insert(in_flight);
-            let read = read.user_data(number as u64);
-            // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
-            // until the completion has been seen. A ring that is dropped before then leaks the
-            // buffer, and the kernel has its own hold on the file of a read that it has taken.
-            unsafe { self.uring.submission().push(&read) }.expect("it is as deep as `in_flight`");
+            self.start(queued);
         }
         if !self.uring.submission().is_empty() {
             let _ = self.uring.submit();
@@ -231,10 +236,57 @@ impl Ring {
             || (self.in_flight.len() < DEPTH && self.queue.len() > 0)
     }
 
+    /// Prepares a read, which the next turn submits. There must be room for it in flight.
+    #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
+    fn start(&mut self, queued: Queued) {
+        let (transfer, reply) = match queued {
+            Queued::Read(transfer, reply) if !reply.is_canceled() => (transfer, reply),
+            Queued::Read(..) => return,
+            Queued::Marker(marker) => return marker.send(()).unwrap_or(()),
+        };
+        let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
+            return drop(reply.send(Outcome::Unopened(transfer.file)));
+        };
+        let descriptor = types::Fd(opened.as_raw_fd());
+        let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
+        let target = &mut span.buffer[span.target.clone()];
+        let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
+        let read = read.offset(span.offset).build().flags(squeue::Flags::ASYNC);
+        let number = self.in_flight.insert(InFlight {
+            _opened: opened,
+            _counted: transfer.opener.queue().count_read(),
+            transfer,
+            has_been_seen: false,
+            call: None,
+            span,
+            reply: Some(reply),
+        });
+        let read = read.user_data(number as u64);
+        // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
+        // until the completion has been seen. A ring that is dropped before then leaks the
+        // buffer, and the kernel has its own hold on the file of a read that it has taken.
+        unsafe { self.uring.submission().push(&read) }.expect("it is as deep as `in_flight`");
+    }
+
+    /// Tells the watchdog of slow reads. If the disk has stalled, all who wait go round it.
+    fn look_for_slow_reads(&mut self) {
+        self.hand_out_completed();
+        for (_, read) in &mut self.in_flight {
+            let watchdog = read.transfer.opener.queue().watchdog();
+            if std::mem::replace(&mut read.has_been_seen, true) {
+                read.call.get_or_insert_with(|| watchdog.begin(Lane::Reads));
+            }
+            if watchdog.have_reads_stalled() {
+                (read.reply, self.queue) = (None, FairQueue::default());
+            }
+        }
+    }
+
     fn hand_out_completed(&mut self) {
         for completion in self.uring.completion() {
             let InFlight { span, reply, .. } =
                 self.in_flight.remove(completion.user_data() as usize);
+            let Some(reply) = reply else { continue };
             let _ = reply.send(Outcome::Read(match usize::try_from(completion.result()) {
                 Ok(filled) => span.into_wanted(filled),
                 Err(_) => Err(io::Error::from_raw_os_error(-completion.result())),

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::Stage;
+use crate::disk::cache::Disposal;
 use crate::extent::ExtentKey;
 
 /// What the staging of one layer has set in motion.
@@ -51,7 +52,10 @@ impl Drop for Provisional {
             activity.users.wait().await;
             stage.memory.remove(layer);
             let numbers = 0..activity.extents.load(Relaxed);
-            stage.disk_cache.evict(numbers.map(|number| ExtentKey { layer, number })).await;
+            stage
+                .disk_cache
+                .evict(numbers.map(|number| ExtentKey { layer, number }), Disposal::Remove)
+                .await;
         });
     }
 }

@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tidewell_cache::size_class;
 use tidewell_layer::Layer;
 
 use crate::rig::{Rig, SMALL, settle};
@@ -114,7 +115,7 @@ async fn room_is_made_by_emptying_bundles_and_not_by_thinning_them_all() {
     settle().await;
     // What they take depends on the size of the disk's sectors.
     let large = rig.remote(255, SMALL + 20);
-    rig.config.disk_bytes = rig.cache.disk_bytes() + large.bytes - LACKING_BYTES;
+    rig.config.disk_bytes = rig.cache.disk_bytes() + size_class(large.bytes) - LACKING_BYTES;
     rig.restart().await;
     let before = members(&rig);
     rig.stage(255, SMALL + 20, false).await;

@@ -55,10 +55,6 @@ impl FileSystem for FullDisk {
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.0.remove(path)
     }
-
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.0.sync_directory(directory)
-    }
 }
 
 impl OpenFile for FileOnFullDisk {
@@ -68,14 +64,6 @@ impl OpenFile for FileOnFullDisk {
 
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         take(&self.1, bytes.len()).and_then(|()| self.0.write(bytes, offset))
-    }
-
-    fn shorten(&self, bytes: u64) -> io::Result<()> {
-        self.0.shorten(bytes)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
     }
 
     fn descriptor(self: Arc<Self>) -> Option<Arc<File>> {

@@ -99,8 +99,4 @@ impl FileSystem for HangingDisk {
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.writable()?.remove(path)
     }
-
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.files.sync_directory(directory)
-    }
 }

@@ -32,7 +32,7 @@ struct Scene {
 fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
     let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
     runtime.unwrap().block_on(async {
-        let (ring, rig) = (tokio::spawn(serve_disk_reads()), Rig::with(|it| it.cache_bytes = 0));
+        let (ring, rig) = (tokio::spawn(serve_disk_reads(&[])), Rig::with(|it| it.cache_bytes = 0));
         let layer = rig.local(1, SMALL).await;
         // The first reads come from memory, until the file is written, and the next one opens it.
         while rig.counter("disk_reads") == 0 {

@@ -264,10 +264,6 @@ impl Vanishing {
 }
 
 impl FileSystem for Vanishing {
-    fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        self.0.sync_directory(path)
-    }
-
     fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
         self.0.run(runtime, work)
     }
@@ -314,66 +310,61 @@ async fn the_file_of_a_write_that_was_cut_short_goes_without_another_write() {
     assert_eq!(rig.files(), [] as [PathBuf; 0]);
 }
 
-/// The real disk, but no directory can be synced.
-#[derive(Debug)]
-struct Unsyncable(Arc<dyn FileSystem>);
-
-impl FileSystem for Unsyncable {
-    fn sync_directory(&self, _: &Path) -> io::Result<()> {
-        Err(io::Error::other("too many open files"))
-    }
-
-    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
-        self.0.run(runtime, work)
-    }
-
-    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
-        self.0.list(directories)
-    }
-
-    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.open(path)
-    }
-
-    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.create(path)
-    }
-
-    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.open_to_write(path)
-    }
-
-    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.0.link(from, to)
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        self.0.remove(path)
-    }
-}
-
 /// A power cut could give it back its old name, which says how much room it takes.
 #[tokio::test(start_paused = true)]
-async fn an_evicted_file_is_not_written_over_while_the_loss_of_its_name_is_unsynced() {
-    let rig = Rig::with(|config| {
-        (config.disk_bytes, config.files) = (170 << 20, Arc::new(Unsyncable(config.files.clone())));
-    });
+async fn a_file_that_is_written_over_keeps_its_length() {
+    let rig = Rig::with(|config| config.disk_bytes = 170 << 20);
     let (mut layers, mut first_files) = (Vec::new(), Vec::new());
     for number in 0..190 {
-        layers.push(rig.stage(number, 130, false).await.layer().clone());
-        if number == 150 {
-            let open = |path: PathBuf| (fs::File::open(&path).unwrap(), path);
+        let pages = 120 + u64::from(number % 40);
+        layers.push(rig.stage(number, pages, false).await.layer().clone());
+        if number == 120 {
+            let open = |path| (fs::metadata(&path).unwrap().len(), fs::File::open(&path).unwrap());
             first_files.extend(rig.files().into_iter().map(open));
         }
     }
-    settle().await;
-    let evicted = Vec::from_iter(first_files.iter().filter(|(_, path)| !path.exists()));
-    assert!(evicted.len() > 5 && rig.cache.local_bytes(&layers[189]) > 0);
-    assert!(evicted.iter().all(|(file, _)| file.metadata().unwrap().nlink() == 0));
+    assert!(first_files.iter().all(|(bytes, file)| file.metadata().unwrap().len() == *bytes));
+    rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_layers_take_the_files_of_those_that_were_replaced() {
+    let rig = Rig::new();
+    let mut replaced = Vec::new();
+    for number in 0..20 {
+        replaced.push(rig.local(number, 136).await);
+    }
+    let files = Vec::from_iter(rig.files().iter().map(|path| fs::File::open(path).unwrap()));
+    for layer in &replaced {
+        rig.cache.recycle(layer).await;
+    }
+    let mut layers = Vec::new();
+    for number in 20..40 {
+        layers.push(rig.stage(number, 130, false).await.layer().clone());
+        rig.read(layers.last().unwrap(), 129).await.unwrap();
+    }
+    assert_eq!(rig.files().len(), files.len());
+    assert!(files.iter().all(|file| file.metadata().unwrap().nlink() == 1));
+    rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn spares_give_their_room_to_files_of_other_sizes() {
+    const BUDGET: u64 = 170 << 20;
+    let rig = Rig::with(|config| config.disk_bytes = BUDGET);
+    let (mut replaced, mut layers) = (Vec::new(), Vec::new());
+    for number in 0..120 {
+        replaced.push(rig.stage(number, 130, false).await.layer().clone());
+    }
+    for layer in &replaced {
+        rig.cache.recycle(layer).await;
+    }
+    assert!(rig.file_bytes() > BUDGET / 2);
+    for number in 120..180 {
+        layers.push(rig.stage(number, 300, false).await.layer().clone());
+        assert!(rig.file_bytes() <= BUDGET);
+    }
+    assert!(layers.iter().all(|layer| rig.cache.local_bytes(layer) == layer.bytes));
     rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
 }
 

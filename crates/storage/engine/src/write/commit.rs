@@ -78,7 +78,7 @@ impl Attachment {
         self.reader.publish_durable(&index);
         self.writer.log.lock().trim(index.durable().lsn);
         let cache = self.context.cache.clone();
-        let drop_copies = move |layer: &_| drop(cache.evict(layer));
+        let drop_copies = move |layer: &_| drop(cache.recycle(layer));
         let dropped = committed.into_dropped();
         let shown = self.leaving.show(removed, &dropped);
         let deletion = self.context.deleter.enqueue(dropped, drop_copies);

@@ -60,8 +60,4 @@ impl FileSystem for TimedDisk {
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.files.remove(path)
     }
-
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.files.sync_directory(directory)
-    }
 }

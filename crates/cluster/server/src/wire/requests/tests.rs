@@ -78,10 +78,6 @@ impl FileSystem for HungReads {
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.0.remove(path)
     }
-
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.0.sync_directory(directory)
-    }
 }
 
 struct Scene {
@@ -98,7 +94,7 @@ impl Scene {
     }
 
     async fn with_budgets_of(waiting_bytes: Option<u64>) -> Scene {
-        tokio::spawn(serve_disk_reads());
+        tokio::spawn(serve_disk_reads(&[]));
         let (directory, bucket) = (TempDir::new().unwrap(), TestBucket::new(1));
         let line = "--id 0 --cluster-id 00000000000000000000000000000001 --store s3://none \
                     --controller http://none --dir"
