@@ -12,7 +12,7 @@ use std::{fs, io};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::poll;
-use tidewell_cache::{EXTENT_BYTES, FileSystem, OpenFile, Staged};
+use tidewell_cache::{EXTENT_BYTES, FileSystem, OpenFile, Staged, size_class};
 use tidewell_layer::{Layer, checksum};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
@@ -230,27 +230,46 @@ async fn a_full_disk_writes_over_what_it_evicts_and_leaves_no_spare_behind() {
 
 #[tokio::test(start_paused = true)]
 async fn a_spare_that_cannot_be_removed_for_a_while_goes_once_it_can() {
-    let rig = Rig::with(|config| (config.disk_bytes, config.cache_bytes) = (170 << 20, 1 << 20));
-    let is_spare =
-        |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("spare-");
-    let (mut layers, mut numbers) = (Vec::new(), 0..=u8::MAX);
-    let spare = loop {
-        // A write takes a spare that it covers. So large files nearly fill the disk, and those that
-        // evict them are shorter than a spare is even once it has been shortened.
-        let number = numbers.next().unwrap();
-        let pages = if number < 160 { 130 } else { 40 };
-        layers.push(rig.stage(number, pages, false).await.layer().clone());
-        sleep(LATENCY).await;
-        if let Some(spare) = rig.files().into_iter().find(is_spare) {
-            break spare;
-        }
-    };
+    let rig = Rig::new();
+    rig.cache.recycle(&*rig.local(1, SMALL).await).await;
+    let spare = rig.files().remove(0);
     // Not even root can unlink a directory.
     fs::remove_file(&spare).and_then(|()| fs::create_dir(&spare)).unwrap();
-    sleep(Duration::from_secs(12)).await;
+    settle().await;
+    assert!(rig.cache.disk_bytes() > 0);
     fs::remove_dir(&spare).and_then(|()| fs::write(&spare, "old bytes")).unwrap();
-    sleep(Duration::from_secs(12)).await;
-    assert!(!spare.exists());
+    rig.assert_accounted_for(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_counts_the_spares_and_removes_them_later() {
+    let mut rig = Rig::new();
+    let layer = rig.local(1, SMALL).await;
+    rig.cache.recycle(&layer).await;
+    let (spare, used_bytes) = (rig.files().remove(0), rig.cache.disk_bytes());
+    let bytes = fs::read(&spare).unwrap();
+    settle().await;
+    fs::write(&spare, bytes).unwrap();
+    rig.restart().await;
+    assert_eq!((rig.cache.disk_bytes(), rig.cache.local_bytes(&layer)), (used_bytes, 0));
+    rig.assert_accounted_for(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_superseded_layers_go_before_any_of_many_live_ones() {
+    let mut rig = Rig::new();
+    let mut live = join_all((0..240).map(|number| rig.local(number, TINY))).await;
+    let superseded = join_all((240..248).map(|number| rig.local(number, SMALL))).await;
+    rig.config.disk_bytes = rig.cache.disk_bytes();
+    rig.restart().await;
+    let all = live.iter().chain(&superseded).map(|layer| &**layer);
+    rig.cache.reconcile(&live[0].object.namespace.tenant, all);
+    superseded.iter().for_each(|layer| rig.cache.demote(layer));
+    // Half of them suit the files that are there.
+    for number in 248..=255 {
+        live.push(rig.local(number, SMALL - u64::from(number % 2) * 20).await);
+    }
+    assert!(live.iter().all(|layer| rig.cache.local_bytes(layer) == layer.bytes));
 }
 
 /// The real disk, but while the flag is set nothing can be renamed or removed.
@@ -312,7 +331,7 @@ async fn the_file_of_a_write_that_was_cut_short_goes_without_another_write() {
 
 /// A power cut could give it back its old name, which says how much room it takes.
 #[tokio::test(start_paused = true)]
-async fn a_file_that_is_written_over_keeps_its_length() {
+async fn a_file_that_is_written_over_stays_within_its_size_class() {
     let rig = Rig::with(|config| config.disk_bytes = 170 << 20);
     let (mut layers, mut first_files) = (Vec::new(), Vec::new());
     for number in 0..190 {
@@ -323,7 +342,11 @@ async fn a_file_that_is_written_over_keeps_its_length() {
             first_files.extend(rig.files().into_iter().map(open));
         }
     }
-    assert!(first_files.iter().all(|(bytes, file)| file.metadata().unwrap().len() == *bytes));
+    assert!(
+        first_files
+            .iter()
+            .all(|(bytes, file)| file.metadata().unwrap().len() <= size_class(*bytes))
+    );
     rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
 }
 
@@ -332,7 +355,7 @@ async fn new_layers_take_the_files_of_those_that_were_replaced() {
     let rig = Rig::new();
     let mut replaced = Vec::new();
     for number in 0..20 {
-        replaced.push(rig.local(number, 136).await);
+        replaced.push(rig.local(number, SMALL + 2).await);
     }
     let files = Vec::from_iter(rig.files().iter().map(|path| fs::File::open(path).unwrap()));
     for layer in &replaced {
@@ -340,8 +363,8 @@ async fn new_layers_take_the_files_of_those_that_were_replaced() {
     }
     let mut layers = Vec::new();
     for number in 20..40 {
-        layers.push(rig.stage(number, 130, false).await.layer().clone());
-        rig.read(layers.last().unwrap(), 129).await.unwrap();
+        layers.push(rig.stage(number, SMALL, false).await.layer().clone());
+        rig.read(layers.last().unwrap(), SMALL - 1).await.unwrap();
     }
     assert_eq!(rig.files().len(), files.len());
     assert!(files.iter().all(|file| file.metadata().unwrap().nlink() == 1));

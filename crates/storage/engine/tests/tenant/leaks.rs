@@ -1,5 +1,6 @@
 //! What a tenant leaves behind in the bucket, on the disk and in memory, and what it costs at rest.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -93,7 +94,11 @@ fn dropped_layers_leave_the_bucket_and_the_disk_without_a_sweep() {
         settle().await;
         assert!(server.bucket.take_log().iter().all(|request| request.kind != Kind::List));
         assert_eq!(server.bucket.orphans(), [""; 0]);
-        assert_eq!(server.local_files().len(), checked.tenant.layers().len());
+        let is_spare = |path: &&PathBuf| path.extension().is_some_and(|it| it == "tmp");
+        let (files, layers) = (server.local_files(), checked.tenant.layers().len());
+        assert_eq!(files.len() - files.iter().filter(is_spare).count(), layers);
+        sleep(MINUTE).await;
+        assert_eq!(server.local_files().len(), layers, "spares stay for under a minute");
     });
 }
 
