@@ -230,6 +230,7 @@ async fn server(
         concurrent_flushes: one_of(&[1, usual.concurrent_flushes]),
         concurrent_attaches: one_of(&[1, usual.concurrent_attaches]),
         compaction_delay: Duration::from_millis(scale(5000)),
+        compaction_depth: 6..=one_of(&[6, 6, 20]),
         compaction_memory_bytes: one_of(&[1, usual.compaction_memory_bytes]),
         busy_disk_queue: match disk_is_busy {
             true => 0.0,

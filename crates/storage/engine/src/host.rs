@@ -18,6 +18,7 @@ mod memory;
 mod orders;
 mod registry;
 mod slot;
+mod tails;
 mod usage;
 
 use std::collections::{BTreeMap, HashMap};
@@ -95,6 +96,7 @@ impl Host {
         let context = host.context.clone();
         let stopped = host.stopped.clone();
         urgent.spawn(stopped.clone().run_until_cancelled_owned(host.clone().balance_memory()));
+        host.spawn(host.clone().limit_tails());
         background.spawn(async move { context.deleter.run(stopped).await });
         host
     }

@@ -27,8 +27,8 @@ use crate::tails::{Tail, Tails};
 /// One read of a block costs as much as scanning this many bytes, on the disk and in the store.
 const DISK_READ_BYTES: u64 = 32 << 10;
 const STORE_READ_BYTES: u64 = 256 << 10;
-/// The missing bases among this many pages are read at once.
-const PAGES_AHEAD: usize = 32;
+/// How many missing bases are read at once.
+const CONCURRENT_READS: usize = 32;
 /// How many blocks of one page's chain are loaded at once.
 const WINDOW_BLOCKS: u32 = 16;
 /// Looking at this many pages takes a few hundred microseconds.
@@ -124,15 +124,21 @@ impl FromTails<'_> {
         let redo = &*turn.attachment.context.redo;
         let (old_pages, mut scan) = self.open_old(old_layer, &span).await?;
         let is_scanning = scan.is_some();
-        let pages = old_pages.into_iter().merge(self.tails.changed(span.clone())).dedup();
-        let find_base = |page| async move {
-            let (anchor, tail) = self.tail_of(page);
-            let is_scanned = is_scanning && anchor == self.start();
-            let base = if is_scanned { None } else { Some(self.base_of(page, anchor).await?) };
-            Ok::<_, Unreadable>((page, anchor, tail, base))
-        };
-        let mut found = stream::iter(pages).map(find_base).buffered(PAGES_AHEAD).boxed();
-        while let Some((page, anchor, tail, base)) = found.next().await.transpose()? {
+        let pages =
+            Vec::from_iter(old_pages.into_iter().merge(self.tails.changed(span.clone())).dedup());
+        let is_scanned = |anchor| is_scanning && anchor == self.start();
+        // The reads run ahead by themselves, since few of any 32 neighbours may need one.
+        let mut missing = Vec::new();
+        for (at, &page) in pages.iter().enumerate() {
+            let anchor = self.tail_of(page).0;
+            missing
+                .extend((!is_scanned(anchor) && !self.seems_cached(page, anchor)).then_some(page));
+            self.give_way_after(at).await;
+        }
+        let read = |page| self.read(page, self.tail_of(page).0);
+        let mut reads = stream::iter(missing.clone()).map(read).buffered(CONCURRENT_READS).boxed();
+        let mut missing = missing.into_iter().peekable();
+        for page in pages {
             if page > *span.start() && turn.ends_before(writer.output, page) {
                 return Ok(Some(page));
             }
@@ -144,7 +150,12 @@ impl FromTails<'_> {
             {
                 scanned.apply(redo, version).map_err(|why| Unreadable::corrupt(layer, why))?;
             }
-            let mut image = base.unwrap_or(scanned);
+            let (anchor, tail) = self.tail_of(page);
+            let mut image = match missing.next_if_eq(&page) {
+                Some(_) => reads.next().await.expect("each missing base is read")?,
+                None if is_scanned(anchor) => scanned,
+                None => self.base_of(page, anchor).await?,
+            };
             let above = anchor.max(image.changed_at)..self.tails.end();
             if tail.visit(page, above, |version| image.apply(redo, version)).is_err() {
                 image = Box::pin(self.read(page, self.tails.end())).await?;

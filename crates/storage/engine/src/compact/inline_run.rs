@@ -8,7 +8,7 @@
 //! One task for each tenant empties that run in one of two ways. It replaces the layers by their
 //! merge, or it *releases* them to the planner as ordinary deltas. It releases them when the tenant
 //! has stopped committing, and whenever a merge fails or is slow. So this module needs no retries,
-//! and a tenant whose merges cannot run is slowed by its debt as usual.
+//! and a tenant whose merges cannot run is slowed by its depth as usual.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +18,7 @@ use tidewell_layer::Stratum;
 use tidewell_types::{Error, Lsn, PageNo};
 use tokio::time::timeout;
 
-use super::plan::DEPTH;
-use super::policy::is_tiny;
+use super::plan::LEAST_INPUTS;
 use super::turn::Turn;
 use super::{Requester, merge};
 use crate::state::attachment::Attachment;
@@ -55,7 +54,7 @@ fn next_step(run: impl Iterator<Item = Option<u64>>) -> Step {
     for stratum in run {
         match stratum {
             // A larger flush has ended the inline layers, and must not wait for more of them.
-            None if layers < DEPTH && bytes < RUN_BYTES => return Step::Release(layers + 1),
+            None if layers < LEAST_INPUTS && bytes < RUN_BYTES => return Step::Release(layers + 1),
             None => return Step::Merge(layers),
             Some(inline_bytes) => bytes += inline_bytes,
         }
@@ -90,7 +89,9 @@ async fn empty_the_run(attachment: &Arc<Attachment>) -> Result<(), Error> {
         }
         let is_paused = *attachment.context.compaction_paused.borrow();
         let layer_bytes = attachment.context.config.layer_bytes;
-        let is_small = |stratum| is_inline(stratum) && is_tiny(stratum, layer_bytes);
+        let is_small = |stratum: &Stratum| {
+            is_inline(stratum) && stratum.bytes() <= layer_bytes / RUN_LAYERS as u64
+        };
         match next_step(run.iter().map(|stratum| is_small(stratum).then(|| stratum.bytes()))) {
             Step::Merge(count) if !is_paused => merge(attachment, &run[..count]).await?,
             Step::Merge(count) | Step::Release(count) => release(attachment, run[count - 1].end()),
@@ -172,6 +173,9 @@ mod tests {
     #[test]
     fn a_larger_flush_ends_the_run_beneath_it() {
         let step = |layers| next_step(repeat_n(Some(100), layers).chain([None, Some(100)]));
-        assert_eq!([step(DEPTH - 1), step(DEPTH)], [Step::Release(DEPTH), Step::Merge(DEPTH)]);
+        assert_eq!(
+            [step(LEAST_INPUTS - 1), step(LEAST_INPUTS)],
+            [Step::Release(LEAST_INPUTS), Step::Merge(LEAST_INPUTS)]
+        );
     }
 }

@@ -7,6 +7,7 @@
 //! Thousands of jobs can wait for a turn, in no budget. So the futures of their steps are boxed.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::buffers::Buffers;
 use super::from_tails::Snapshot;
-use super::plan::Plan;
+use super::plan::{BYTES_PER_READ, Plan};
 use super::scheduler::JobPermit;
 use super::turn::{Turn, Unreadable};
 use super::{RETRY_AFTER, REVIEW_PERIOD, Requester, image, merge, refusal};
@@ -28,7 +29,7 @@ use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// A turn that makes no progress for this long has stalled. It is twice the store's deadline for a part.
 const STALL: Duration = Duration::from_secs(12);
-/// After this many stalls in a row, a job queues behind even those with no debt.
+/// After this many stalls in a row, a job queues behind even those of the shallowest tenants.
 const MOST_DOUBLINGS: u32 = 6;
 /// A layer that has ended this many turns, while the store gave the index, [may be damaged](refusal).
 const MOST_REFUSALS: usize = 3;
@@ -91,7 +92,7 @@ pub async fn plan_first_turn(
 }
 
 /// Gives up after a short time. Asking again with the same `due_at` keeps the job's place in the
-/// queue, or moves it up if its tenant's debt has grown.
+/// queue, or moves it up if its tenant's depth has grown.
 async fn try_admit<'a>(
     attachment: &'a Attachment,
     plan: &Plan,
@@ -297,8 +298,16 @@ async fn commit(
     attachment.commit(edit).await?;
     attachment.keep_copies(new_copies);
     context.metrics.compactions.inc();
-    if !is_past {
-        attachment.reader.traffic.forget_excess_reads();
+    match plan {
+        Plan::Image { .. } if !is_past => {
+            attachment.wants_images.store(false, Relaxed);
+            *attachment.imaged_at.lock() = Instant::now();
+            attachment.reader.traffic.forget_excess_reads(u64::MAX);
+        }
+        Plan::Merge(_) if !is_past => {
+            attachment.reader.traffic.forget_excess_reads(plan.cost_bytes() / BYTES_PER_READ);
+        }
+        _ => {}
     }
     to_cool.iter().for_each(|layer| context.cache.demote(layer));
     Ok(())

@@ -10,13 +10,13 @@
 
 mod beneath;
 pub mod buffers;
+pub mod depth;
 mod from_tails;
 mod image;
 pub mod inline_run;
 mod job;
 mod merge;
 mod plan;
-pub mod policy;
 mod refusal;
 mod scan;
 pub mod scheduler;
@@ -32,18 +32,14 @@ use futures::future::BoxFuture;
 use tidewell_layer::Stratum;
 use tidewell_types::{Error, Lsn};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use self::depth::URGENT_DEPTH;
 use self::job::FirstTurn;
-use self::plan::{
-    MAX_DEPTH, Plan, Postponement, Strata, above_damage, are_images_due, leave_room, plan_above,
-    plan_around, plan_thorough,
-};
-use self::policy::Debt;
-use self::turn::{FINISHING_TURN, SHORTEST_TURN};
+pub use self::plan::{Demand, image_cost_bytes};
+use self::plan::{Plan, are_images_due, plan_above, plan_around, plan_thorough};
 use crate::state::attachment::Attachment;
-use crate::state::damage::Place;
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A job that waits for its turn looks at its tenant again this often.
@@ -60,10 +56,10 @@ pub enum Requester {
 }
 
 impl Requester {
-    fn urgency(self, attachment: &Attachment) -> Debt {
+    fn urgency(self, attachment: &Attachment) -> usize {
         match self {
-            Requester::Server => debt(attachment),
-            Requester::Operator | Requester::InlineRun => Debt::SLOWS_INGEST,
+            Requester::Server => depth::urgency(attachment),
+            Requester::Operator | Requester::InlineRun => URGENT_DEPTH,
         }
     }
 }
@@ -74,19 +70,23 @@ struct Beside<'a> {
     /// They take only deltas above this position.
     floor: Lsn,
     most_bytes: u64,
-    /// Beside a job that should be short, they wait until it has proved slow and the tenant is deep.
-    is_job_long: bool,
     /// If the job is itself a merge beside others, this tells when the first of those has ended.
     first_ended: Option<&'a CancellationToken>,
 }
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
-    let (context, mut postponement) = (&attachment.context, Postponement::default());
+    let context = &attachment.context;
     loop {
-        let (damaged, retry_at) = attachment.damage.to_avoid().unzip();
-        if !is_job_due(&attachment, damaged) {
-            let woken = attachment.wake.compactor.notified();
+        let retry_at = attachment.damage.to_avoid().map(|(_, retry_at)| retry_at);
+        if next_plan(&attachment).is_none() {
+            let woken = async {
+                tokio::select! {
+                    biased;
+                    () = attachment.wake.compactor.notified() => {}
+                    () = attachment.reader.traffic.excess_reads_grew.notified() => {}
+                }
+            };
             match retry_at {
                 Some(retry_at) => drop(Box::pin(timeout_at(retry_at, woken)).await),
                 None => woken.await,
@@ -95,7 +95,7 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         }
         sleep_until(context.started + context.config.compaction_delay).await;
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
-        if let Err(error) = Box::pin(compact_once(&attachment, &mut postponement)).await {
+        if let Err(error) = Box::pin(compact_once(&attachment)).await {
             attachment.check_live()?;
             sleep(pause_after(&attachment, &error)).await;
         }
@@ -112,7 +112,7 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
         let horizon = attachment.progress().horizon;
         inline_run::release_all(&attachment).await;
         let floor = tip.max(horizon);
-        let beside = Beside { floor, most_bytes: u64::MAX, is_job_long: true, first_ended: None };
+        let beside = Beside { floor, most_bytes: u64::MAX, first_ended: None };
         let steps = take_thorough_steps(&attachment, horizon, tip);
         merge_beside(&attachment, beside, steps.map(|result| drop(answer.send(result)))).await;
         Ok(())
@@ -132,70 +132,21 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
     Ok(())
 }
 
-/// Deltas that damage keeps compaction from covering do not count.
-fn debt(attachment: &Attachment) -> Debt {
+fn next_plan(attachment: &Attachment) -> Option<Plan> {
     let view = attachment.reader.view.load();
-    let sound = || above_damage(view.compactable(), attachment.damage.highest());
-    Debt::by_depth(sound()).max(Debt::by_reads(sound(), attachment.reader.traffic.excess_reads()))
-}
-
-/// The debt that back-pressure goes by. While compaction is paused there is none. The inline run
-/// counts only if it takes the tenant to the limit of its depth.
-pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
-    let view = attachment.reader.view.load();
-    if view.index_load.is_shallow || *attachment.context.compaction_paused.borrow() {
-        return Debt::default();
+    let (strata, layer_bytes) = (view.compactable(), attachment.layer_bytes());
+    let demand = attachment.demand();
+    match attachment.damage.to_avoid() {
+        Some((damaged, _)) => plan_around(strata, view.horizon, layer_bytes, demand, damaged),
+        None => plan::plan(strata, view.horizon, layer_bytes, demand),
     }
-    let with_run = weigh(attachment, view.index.map().iter());
-    if with_run >= Debt::STOPS_INGEST { with_run } else { weigh(attachment, view.compactable()) }
+    .or_else(|| uncut::plan(attachment, &view))
 }
 
-fn debt_by_size(attachment: &Attachment) -> Debt {
-    weigh(attachment, attachment.reader.view.load().compactable())
-}
-
-fn weigh<'a>(attachment: &Attachment, strata: impl Strata<'a>) -> Debt {
-    let sound = above_damage(strata, attachment.damage.highest());
-    Debt::by_size(sound, attachment.context.config.layer_bytes, *attachment.backlog_end.lock())
-}
-
-fn is_job_due(attachment: &Attachment, damaged: Option<Place>) -> bool {
-    next_plan(attachment, damaged, &mut Postponement::default()).is_some()
-}
-
-fn next_plan(
-    attachment: &Attachment,
-    damaged: Option<Place>,
-    postponement: &mut Postponement,
-) -> Option<Plan> {
-    let view = attachment.reader.view.load();
-    let (strata, horizon, layer_bytes) =
-        (view.compactable(), view.horizon, attachment.layer_bytes());
-    match damaged {
-        Some(damaged) => plan_around(strata, horizon, layer_bytes, damaged),
-        // Without a writer, each merge before a long job brings it nearer and makes room above it.
-        None if attachment.progress().ingested.lsn <= *attachment.backlog_end.lock() => {
-            plan::plan(strata, horizon, layer_bytes)
-        }
-        None => (postponement.plan(strata.clone(), horizon, layer_bytes))
-            .map(|plan| leave_room(plan, strata, layer_bytes)),
-    }
-}
-
-async fn compact_once(
-    attachment: &Attachment,
-    postponement: &mut Postponement,
-) -> Result<(), Error> {
+async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
     let _alone = attachment.compacting.lock().await;
-    let so_far = *postponement;
-    let plan = || {
-        // Only the plan that is carried out counts.
-        *postponement = so_far;
-        next_plan(attachment, attachment.damage.to_avoid().map(|(place, _)| place), postponement)
-    };
-    let Some((plan, first_turn)) = job::plan_first_turn(attachment, plan).await else {
-        return Ok(());
-    };
+    let admitted = job::plan_first_turn(attachment, || next_plan(attachment)).await;
+    let Some((plan, first_turn)) = admitted else { return Ok(()) };
     run_with_merges(attachment, plan, first_turn, u64::MAX, None).await
 }
 
@@ -215,8 +166,7 @@ fn run_with_merges<'a>(
         };
         let job = Box::pin(job::run(attachment, &plan, Requester::Server, first_turn, superseded));
         let Some(floor) = end else { return job.await };
-        let is_job_long = plan.is_long(attachment.layer_bytes());
-        merge_beside(attachment, Beside { floor, most_bytes, is_job_long, first_ended }, job).await
+        merge_beside(attachment, Beside { floor, most_bytes, first_ended }, job).await
     })
 }
 
@@ -231,7 +181,7 @@ async fn images_wait_for(attachment: &Attachment, first_ended: &CancellationToke
 
 fn would_be_covered(attachment: &Attachment, end: Lsn) -> bool {
     attachment.damage.to_avoid().is_none()
-        && are_images_due(attachment.reader.view.load().compactable(), end)
+        && are_images_due(attachment.reader.view.load().compactable(), end, attachment.demand())
 }
 
 /// Merges the flushes that arrive during `job`. Such a merge may be long too, and so has merges beside
@@ -247,16 +197,6 @@ async fn merge_beside<T>(
         job.await
     };
     let merges = async {
-        if !beside.is_job_long {
-            // Merges would take turns with it, and cut the chains that it may be about to cover.
-            let is_nearly_slowed = async {
-                sleep(SHORTEST_TURN).await;
-                while debt_by_size(attachment) < Debt::URGENT {
-                    sleep(REVIEW_PERIOD).await;
-                }
-            };
-            done.run_until_cancelled(Box::pin(timeout(FINISHING_TURN, is_nearly_slowed))).await;
-        }
         while let Some((plan, first_turn)) =
             done.run_until_cancelled(next_merge(attachment, beside)).await
         {
@@ -279,9 +219,8 @@ async fn next_merge<'a>(attachment: &'a Attachment, beside: Beside<'_>) -> (Plan
     let plan = || {
         let view = attachment.reader.view.load();
         let damaged = attachment.damage.to_avoid().map(|(place, _)| place.end());
-        let is_due = beside.is_job_long || view.deltas_on_top(MAX_DEPTH) == MAX_DEPTH;
         let floor = beside.floor.max(damaged.unwrap_or_default());
-        let plan = is_due.then(|| plan_above(view.compactable(), floor, beside.most_bytes))??;
+        let plan = plan_above(view.compactable(), floor, beside.most_bytes, attachment.demand())?;
         // It would be abandoned at once, and planned again.
         let is_superseded = beside.first_ended.is_some_and(CancellationToken::is_cancelled)
             && would_be_covered(attachment, plan.inputs().last()?.end());

@@ -3,30 +3,33 @@
 //! The deltas between two image strata are an *interval*. In order of urgency:
 //!
 //! 1. **Collect** what lies under an image at or below the horizon.
-//! 2. **Keep the top interval shallow**, since nearly all reads are there: cover it with images if
-//!    they would cost no more than twice its size, and otherwise merge deltas of similar size.
+//! 2. **Cover the top interval** with images once they pay: their tails' memory is wanted, reads have
+//!    cost as much as the job would, or the deltas are three times their size. A top that is deep gets
+//!    images if they cost at most twice its size, and otherwise a merge of deltas of similar size.
 //! 3. **Fold** expired deltas into an image once that frees more than it writes, unless the horizon
 //!    will reach other images before they are most of the tenant.
 //! 4. **Thin the past** under the newest image. Merge small files within an interval. Then merge
 //!    intervals that are small, or are outweighed by their images, and drop the images between them.
 //!    Each byte is merged only a few times.
-//!
-//! A long job waits for the cheap merges of a very deep top, whose deltas would otherwise count
-//! against the tenant for as long as the job runs. A writer with a backlog keeps the top deep
-//! whatever is merged, so that wait has a [limit](Postponement).
 
 use std::ops::Range;
 
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_types::Lsn;
 
-use super::policy::Debt;
 use crate::state::damage::Place;
 
-/// This many deltas above the newest image are too many.
-pub const DEPTH: usize = 6;
-/// With this many, some are merged even if their sizes differ, well before ingest is held back.
-pub const MAX_DEPTH: usize = 4 * DEPTH;
+/// A merge takes at least this many deltas, and so do images that nothing else asks for.
+pub const LEAST_INPUTS: usize = 6;
+/// With this many deltas on top, some are merged even if their sizes differ.
+const MAX_DEPTH: usize = 24;
+/// Deltas of this many times the cost of images get them. That bounds what reads at the tip need of
+/// the disk, and what a rising horizon leaves in the bucket.
+const DELTAS_PER_IMAGE: u64 = 3;
+/// A job's requests, its commit and its files cost about as much as writing this many bytes.
+const JOB_BYTES: u64 = 1 << 20;
+/// One read of a file costs about as much as compacting this many bytes. LevelDB assumes the same.
+pub const BYTES_PER_READ: u64 = 16 << 10;
 /// The most strata that one job reads, which bounds its memory.
 const MAX_INPUTS: usize = 128;
 /// Small files collect near the top, so only this many strata are searched for them.
@@ -62,9 +65,13 @@ impl Plan {
         self.inputs().map(Stratum::bytes).sum()
     }
 
-    /// Whether many flushes may arrive while it runs.
-    pub fn is_long(&self, layer_bytes: u64) -> bool {
-        self.input_bytes() > MAX_DEPTH as u64 * layer_bytes
+    /// What it reads and writes, at most.
+    pub fn cost_bytes(&self) -> u64 {
+        let written_bytes = match self {
+            Plan::Image { base, .. } => base.as_ref().map_or(0, Stratum::bytes),
+            _ => self.input_bytes(),
+        };
+        JOB_BYTES + self.input_bytes() + written_bytes
     }
 
     /// `None` if one page might have too much history for a layer. In each stratum that history lies
@@ -87,64 +94,53 @@ pub trait Strata<'a>: DoubleEndedIterator<Item = &'a Stratum> + Clone {}
 
 impl<'a, T: DoubleEndedIterator<Item = &'a Stratum> + Clone> Strata<'a> for T {}
 
-/// The next job that is worth its cost.
-pub fn plan<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
-    most_urgent(strata.clone(), horizon, layer_bytes)
-        .map(|plan| Interval::top(strata.rev()).shallow_before(plan, horizon, layer_bytes))
+/// What asks for a job, beside the sizes of the strata.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    /// This many deltas above the newest image are too many for a cold read.
+    pub depth: usize,
+    /// Whether the memory of the tenant's tails is wanted.
+    pub wants_images: bool,
+    /// The reads of files that a job would have spared. A tenant without tails gets them back by these.
+    pub excess_reads: u64,
 }
 
-fn most_urgent<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
+impl Demand {
+    /// Whether memory or readers are waiting for a job.
+    pub fn is_pressing<'a>(self, strata: impl Strata<'a>) -> bool {
+        (self.wants_images || self.has_paid_for(JOB_BYTES))
+            && demanded(&Interval::top(strata.rev()), self).is_some()
+    }
+
+    fn has_paid_for(self, cost_bytes: u64) -> bool {
+        self.excess_reads >= cost_bytes / BYTES_PER_READ
+    }
+}
+
+/// The next job that is worth its cost.
+pub fn plan<'a>(
+    strata: impl Strata<'a>,
+    horizon: Lsn,
+    layer_bytes: u64,
+    demand: Demand,
+) -> Option<Plan> {
     collect(strata.clone(), horizon)
-        .or_else(|| flatten_top(strata.clone()))
+        .or_else(|| flatten_top(strata.clone(), demand))
         .or_else(|| fold(strata.clone(), horizon))
         .or_else(|| merge_small(strata, horizon, layer_bytes))
 }
 
-/// How much has been merged while a long job has waited.
-#[derive(Clone, Copy, Default)]
-pub struct Postponement {
-    merged_bytes: u64,
-}
-
-impl Postponement {
-    /// As [`plan`], but the merges that go before a long job read at most a quarter of what it does.
-    pub fn plan<'a>(
-        &mut self,
-        strata: impl Strata<'a>,
-        horizon: Lsn,
-        layer_bytes: u64,
-    ) -> Option<Plan> {
-        let urgent = most_urgent(strata.clone(), horizon, layer_bytes)?;
-        let first = plan(strata, horizon, layer_bytes)?;
-        self.merged_bytes += first.input_bytes();
-        if self.merged_bytes < urgent.input_bytes() / 4 {
-            return Some(first);
-        }
-        self.merged_bytes = 0;
-        Some(urgent)
-    }
-}
-
-/// Leaves the newest deltas of a nearly full top out of a long job. Its inputs count against the tenant
-/// until it ends, and a merge beside it is sure to be found only among `MAX_DEPTH / 2` deltas above them.
-/// A top that is over the limit is left whole, since merging so many beside the job would take as long.
-pub fn leave_room<'a>(mut plan: Plan, strata: impl Strata<'a>, layer_bytes: u64) -> Plan {
-    let (top, limit) = (Interval::top(strata.rev()).deltas, Debt::STOPS_INGEST.0 as usize);
-    if let Some(last) = top.get(limit - MAX_DEPTH / 2 - 1)
-        && top.len() <= limit
-        && plan.is_long(layer_bytes)
-        && let Plan::Image { deltas, .. } | Plan::Merge(deltas) = &mut plan
-        && let kept @ DEPTH.. = deltas.partition_point(|it| it.end() <= last.end())
-    {
-        deltas.truncate(kept);
-    }
-    plan
+/// What writing new images would cost, unless there is no delta for them to cover.
+pub fn image_cost_bytes<'a>(strata: impl Strata<'a>) -> Option<u64> {
+    let mut downward = strata.rev();
+    downward.next().filter(|newest| is_delta(newest))?;
+    Some(JOB_BYTES + downward.find(|it| !is_delta(it)).map_or(0, Stratum::bytes))
 }
 
 /// Whether the images that are due would cover the deltas up to `end`.
-pub fn are_images_due<'a>(strata: impl Strata<'a>, end: Lsn) -> bool {
+pub fn are_images_due<'a>(strata: impl Strata<'a>, end: Lsn, demand: Demand) -> bool {
     let reaches = |deltas: &[Stratum]| deltas.last().is_some_and(|it| it.end() >= end);
-    matches!(flatten_top(strata), Some(Plan::Image { deltas, .. }) if reaches(&deltas))
+    matches!(flatten_top(strata, demand), Some(Plan::Image { deltas, .. }) if reaches(&deltas))
 }
 
 /// As [`plan`], but reading nothing at or below `damaged`.
@@ -152,13 +148,15 @@ pub fn plan_around<'a>(
     strata: impl Strata<'a>,
     horizon: Lsn,
     layer_bytes: u64,
+    demand: Demand,
     damaged: Place,
 ) -> Option<Plan> {
     let sound = strata.clone().filter(move |stratum| Place::of(stratum) > damaged);
     let top = Interval::top(sound.clone().rev());
     // Images need all that lies under them, down to the images before.
     let flatten = || match top.base {
-        Some(_) => flatten_top(sound.clone()),
+        Some(_) => flatten_top(sound.clone(), demand),
+        None if top.deltas.len() < demand.depth => None,
         None => top.merge_similar().or_else(|| top.merge_pair()),
     };
     collect(strata, horizon)
@@ -193,14 +191,17 @@ pub fn plan_thorough<'a>(
         .or_else(|| Interval::expired(strata.clone(), horizon).image())
         .or_else(|| top.image())
         .or_else(|| merge_small(strata, horizon, layer_bytes))
-        .map(|plan| top.shallow_before(plan, horizon, layer_bytes))
 }
 
 /// A merge of up to `most_bytes` of deltas above `floor`, which can run beside a long job below it.
-pub fn plan_above<'a>(strata: impl Strata<'a>, floor: Lsn, most_bytes: u64) -> Option<Plan> {
-    let top = Interval::top(strata.clone().rev().take_while(|stratum| stratum.start() >= floor));
-    let is_deep = strata.rev().take(MAX_DEPTH).filter(|it| is_delta(it)).count() == MAX_DEPTH;
-    top.merge_within(most_bytes, if is_deep { MAX_DEPTH / 2 } else { MAX_DEPTH })
+pub fn plan_above<'a>(
+    strata: impl Strata<'a>,
+    floor: Lsn,
+    most_bytes: u64,
+    demand: Demand,
+) -> Option<Plan> {
+    let top = Interval::top(strata.rev().take_while(|stratum| stratum.start() >= floor));
+    top.merge_within(most_bytes).filter(|_| top.deltas.len() >= demand.depth)
 }
 
 /// Deltas, oldest first, and the image under them.
@@ -236,7 +237,7 @@ impl<'a> Interval<'a> {
     }
 
     fn merge_similar(&self) -> Option<Plan> {
-        self.merge_within(u64::MAX, MAX_DEPTH)
+        self.merge_within(u64::MAX)
     }
 
     /// The cheapest two neighbours above the full deltas, if very many lie there.
@@ -246,30 +247,15 @@ impl<'a> Interval<'a> {
         Plan::merge(deltas.windows(2).min_by_key(|pair| bytes(pair))?)
     }
 
-    /// A merge of up to `most_bytes`. With `too_many` deltas or more, their sizes need not be similar.
-    fn merge_within(&self, most_bytes: u64, too_many: usize) -> Option<Plan> {
+    /// A merge of up to `most_bytes`. With [`MAX_DEPTH`] deltas or more, their sizes need not be similar.
+    fn merge_within(&self, most_bytes: u64) -> Option<Plan> {
         let newest = &self.deltas[self.deltas.len().saturating_sub(MAX_INPUTS)..];
         let sizes: Vec<u64> = newest.iter().map(|stratum| stratum.bytes()).collect();
         let merge = |run: Range<usize>| {
             Plan::merge(&newest[run]).filter(|plan| plan.input_bytes() <= most_bytes)
         };
-        let cheapest = || cheapest_run(&sizes).filter(|_| sizes.len() >= too_many);
+        let cheapest = || cheapest_run(&sizes).filter(|_| sizes.len() >= MAX_DEPTH);
         similar_run(&sizes).and_then(merge).or_else(|| merge(cheapest()?))
-    }
-
-    /// `plan`, or a merge of these deltas if they are very many and that costs far less. The merge
-    /// does not cross the horizon, since that would keep expired history for longer.
-    fn shallow_before(&self, plan: Plan, horizon: Lsn, layer_bytes: u64) -> Plan {
-        if self.deltas.len() < MAX_DEPTH || !plan.is_long(layer_bytes) {
-            return plan;
-        }
-        let (expired, retained) =
-            self.deltas.split_at(self.deltas.partition_point(|it| it.end() <= horizon));
-        let merge = |deltas: &[&Stratum]| {
-            let part = Interval { base: None, deltas: deltas.to_vec() };
-            part.merge_within(plan.input_bytes() / 8, MAX_DEPTH / 2)
-        };
-        merge(retained).or_else(|| merge(expired)).unwrap_or(plan)
     }
 }
 
@@ -289,18 +275,33 @@ fn collect<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
     (under_an_image > 0).then(|| Plan::Collect(owned(&expired[..under_an_image])))
 }
 
-fn flatten_top<'a>(strata: impl Strata<'a>) -> Option<Plan> {
+/// The job that memory or readers ask for.
+fn demanded(top: &Interval, demand: Demand) -> Option<Plan> {
+    let is_paid = |plan: &Plan| demand.has_paid_for(plan.cost_bytes());
+    // Only images bring the tails back, so a merge must be far cheaper to go before them.
+    let is_cheap = |merge: &Plan| 3 * merge.input_bytes() < top.base_bytes();
+    (top.image().filter(|image| demand.wants_images || is_paid(image)))
+        .or_else(|| top.merge_similar().filter(|merge| is_cheap(merge) && is_paid(merge)))
+}
+
+fn flatten_top<'a>(strata: impl Strata<'a>, demand: Demand) -> Option<Plan> {
     let top = Interval::top(strata.rev());
-    if top.deltas.len() < DEPTH {
-        return None;
-    }
-    let batch = &top.deltas[..top.deltas.len().min(MAX_INPUTS)];
-    if 2 * bytes(batch) >= top.base_bytes() {
+    let batch_bytes = bytes(&top.deltas[..top.deltas.len().min(MAX_INPUTS)]);
+    let is_deep = top.deltas.len() >= demand.depth;
+    let is_heavy = top.deltas.len() >= LEAST_INPUTS
+        && batch_bytes / DELTAS_PER_IMAGE >= top.base_bytes() + JOB_BYTES;
+    if is_heavy || is_deep && 2 * batch_bytes >= top.base_bytes() {
         return top.image();
+    }
+    if let plan @ Some(_) = demanded(&top, demand) {
+        return plan;
+    }
+    if !is_deep {
+        return None;
     }
     // Images would soon follow such a merge of a backlog, and its cuts can cost more than they do.
     let is_futile = |merge: &Plan| {
-        merge.inputs().count() >= 2 * DEPTH && 3 * merge.input_bytes() >= top.base_bytes()
+        merge.inputs().count() >= 2 * LEAST_INPUTS && 3 * merge.input_bytes() >= top.base_bytes()
     };
     match top.merge_similar() {
         Some(merge) if is_futile(&merge) => top.image(),
@@ -359,15 +360,15 @@ fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> O
     })
 }
 
-/// The longest run, as late as possible, of at least [`DEPTH`] sizes of which none is over a third
+/// The longest run, as late as possible, of at least [`LEAST_INPUTS`] sizes of which none is over a third
 /// of their sum. Merging such runs at least triples the file that a byte is in, every time.
 fn similar_run(sizes: &[u64]) -> Option<Range<usize>> {
-    (DEPTH..=sizes.len()).rev().find_map(|end| {
+    (LEAST_INPUTS..=sizes.len()).rev().find_map(|end| {
         let (mut sum, mut largest, mut longest) = (0, 0, None);
         for start in (0..end).rev() {
             sum += sizes[start];
             largest = sizes[start].max(largest);
-            if end - start >= DEPTH && 3 * largest <= sum {
+            if end - start >= LEAST_INPUTS && 3 * largest <= sum {
                 longest = Some(start..end);
             }
         }
@@ -375,9 +376,9 @@ fn similar_run(sizes: &[u64]) -> Option<Range<usize>> {
     })
 }
 
-/// The [`DEPTH`] neighbours with the least sum.
+/// The [`LEAST_INPUTS`] neighbours with the least sum.
 fn cheapest_run(sizes: &[u64]) -> Option<Range<usize>> {
-    let runs = (DEPTH..=sizes.len()).map(|end| end - DEPTH..end);
+    let runs = (LEAST_INPUTS..=sizes.len()).map(|end| end - LEAST_INPUTS..end);
     runs.min_by_key(|run| sizes[run.clone()].iter().sum::<u64>())
 }
 

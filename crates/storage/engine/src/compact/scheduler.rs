@@ -1,7 +1,7 @@
 //! The one queue in which all tenants' compactions wait for memory, most urgent first.
 //!
-//! A job's place is the time at which it became due, less a [head start](Debt::head_start) for its
-//! debt. The first job in the queue starts as soon as the memory that it needs is free, and no job
+//! A job's place is the time at which it became due, less a head start for its tenant's
+//! [depth](super::depth). The first job in the queue starts as soon as the memory that it needs is free, and no job
 //! passes it. A job holds its memory for one [turn](super::turn), and then queues again.
 
 use std::collections::BTreeMap;
@@ -13,8 +13,11 @@ use tidewell_resources::PROCESS_MEMORY;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::policy::Debt;
+use super::depth::URGENT_DEPTH;
 
+/// Each delta of a tenant counts as much as having waited this long. So the job that would unblock a
+/// writer runs first, and no job waits for ever.
+const HEAD_START_PER_DELTA: Duration = Duration::from_secs(20);
 /// No job counts for less than this share of the memory, which bounds how many run at once.
 const MOST_JOBS: u64 = 32;
 
@@ -62,13 +65,13 @@ impl CompactionScheduler {
 
     /// Waits for the turn of a job that needs `bytes` and has been due since `due_at`. No job counts
     /// for more than half of the memory, so any job fits, and one that is stuck stops no other.
-    pub async fn admit(&self, bytes: u64, due_at: Instant, debt: Debt) -> JobPermit<'_> {
+    pub async fn admit(&self, bytes: u64, due_at: Instant, depth: usize) -> JobPermit<'_> {
         let bytes = bytes.clamp(self.memory_bytes.div_ceil(MOST_JOBS), self.share_bytes());
         let wake = Arc::new(Notify::new());
         let queued = {
             let mut state = self.state.lock();
             state.serial += 1;
-            let rank = (due_at + handicap(debt), state.serial);
+            let rank = (due_at + handicap(depth), state.serial);
             state.waiting.insert(rank, Waiter { wake: wake.clone() });
             Queued(self, rank)
         };
@@ -84,9 +87,9 @@ impl CompactionScheduler {
         self.memory_bytes / 2
     }
 
-    /// Whether a waiting job would start before one with this debt that came now.
-    pub fn has_waiter_before(&self, debt: Debt) -> bool {
-        let place = Instant::now() + handicap(debt);
+    /// Whether a waiting job would start before one with this depth that came now.
+    pub fn has_waiter_before(&self, depth: usize) -> bool {
+        let place = Instant::now() + handicap(depth);
         self.state.lock().waiting.keys().next().is_some_and(|&(first, _)| first <= place)
     }
 
@@ -105,8 +108,8 @@ impl CompactionScheduler {
     }
 }
 
-fn handicap(debt: Debt) -> Duration {
-    Debt::URGENT.head_start().saturating_sub(debt.head_start())
+fn handicap(depth: usize) -> Duration {
+    HEAD_START_PER_DELTA * URGENT_DEPTH.saturating_sub(depth) as u32
 }
 
 impl JobPermit<'_> {
@@ -154,14 +157,14 @@ mod tests {
     async fn a_deep_tenant_passes_thousands_that_were_due_earlier_but_not_one_that_is_long_overdue()
     {
         let (scheduler, began) = (CompactionScheduler::new(100), Instant::now());
-        let running = [(); 2].map(|()| scheduler.admit(50, began, Debt(0.0)).now_or_never());
+        let running = [(); 2].map(|()| scheduler.admit(50, began, 0).now_or_never());
         let order = Mutex::new(Vec::new());
-        let job = async |name, due_s, debt| {
-            let _permit = scheduler.admit(50, began + Duration::from_secs(due_s), Debt(debt)).await;
+        let job = async |name, due_s, depth| {
+            let _permit = scheduler.admit(50, began + Duration::from_secs(due_s), depth).await;
             order.lock().push(name);
         };
-        let small = (0..2000).map(|_| job("small", 1000, 0.1));
-        let jobs = join_all(small.chain([job("deep", 1060, 6.0), job("overdue", 0, 0.0)]));
+        let small = (0..2000).map(|_| job("small", 1000, 0));
+        let jobs = join_all(small.chain([job("deep", 1060, 6), job("overdue", 0, 0)]));
         tokio::join!(jobs, async {
             tokio::time::sleep(Duration::from_secs(1)).await;
             assert_eq!(scheduler.waiting_jobs(), 2002);
@@ -173,10 +176,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_job_that_leaves_the_head_of_the_queue_lets_the_next_one_start() {
         let (scheduler, now) = (CompactionScheduler::new(100), Instant::now());
-        let _running = [50, 40].map(|bytes| scheduler.admit(bytes, now, Debt(0.0)).now_or_never());
-        let large =
-            tokio::time::timeout(Duration::from_secs(1), scheduler.admit(50, now, Debt(9.0)));
-        let (large, _small) = tokio::join!(biased; large, scheduler.admit(10, now, Debt(0.0)));
+        let _running = [50, 40].map(|bytes| scheduler.admit(bytes, now, 0).now_or_never());
+        let large = tokio::time::timeout(Duration::from_secs(1), scheduler.admit(50, now, 9));
+        let (large, _small) = tokio::join!(biased; large, scheduler.admit(10, now, 0));
         assert!(large.is_err() && now.elapsed() == Duration::from_secs(1));
     }
 }

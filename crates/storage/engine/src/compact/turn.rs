@@ -17,19 +17,19 @@ use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
 use super::buffers::Buffers;
-use super::policy::Debt;
+use super::depth::{URGENT_DEPTH, urgency};
 use super::scheduler::JobPermit;
-use super::{REVIEW_PERIOD, Requester, debt};
+use super::{REVIEW_PERIOD, Requester};
 use crate::shared::stride::Stride;
 use crate::state::attachment::Attachment;
 use crate::write::run_writer::RunWriter;
 
 /// The end of a turn wastes what had been read ahead, so a turn works for at least this long.
-pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
+const SHORTEST_TURN: Duration = Duration::from_secs(2);
 /// A job may read for minutes to fill one layer, so after this long it ends the layer early.
 const LONGEST_TURN: Duration = Duration::from_secs(8);
 /// A job that will be done within this time does not give way.
-pub const FINISHING_TURN: Duration = Duration::from_secs(20);
+const FINISHING_TURN: Duration = Duration::from_secs(20);
 /// The next inline run may be due in a second, so its merge spends at most this long on loads for cuts.
 const INLINE_RUN_CUT_TIME: Duration = Duration::from_millis(500);
 /// A turn ends when one load has failed this often.
@@ -141,7 +141,7 @@ impl<'a> Turn<'a> {
 
     /// Whether the work that is optional would now delay somebody.
     fn is_in_a_hurry(&self) -> bool {
-        debt(self.attachment) >= Debt::URGENT || self.is_over()
+        urgency(self.attachment) >= URGENT_DEPTH || self.is_over()
     }
 
     pub fn note_progress(&self) {
@@ -161,7 +161,7 @@ impl<'a> Turn<'a> {
         // Since when it has been both in one page and in somebody's way, once its inputs are open.
         let mut overdue_since = None;
         while advanced_at.elapsed() < patience || context.compactions.waiting_jobs() == 0 {
-            self.stride.set_urgent(debt(self.attachment) >= Debt::URGENT);
+            self.stride.set_urgent(urgency(self.attachment) >= URGENT_DEPTH);
             sleep(REVIEW_PERIOD).await;
             let is_over = self.is_over();
             let is_down = context.store.seems_down_for_writes();

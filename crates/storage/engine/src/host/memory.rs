@@ -36,7 +36,7 @@ impl Host {
         let (config, mut last, mut last_seen) = (&self.context.config, Instant::now(), None);
         loop {
             let fit = self.memory_split.lock().divide(&self.context);
-            self.shed_largest_tails();
+            self.context.tails_changed.notify_one();
             let disk_wait = self.context.metrics.reads.disk_wait();
             let is_saturated = self.context.disk_pressure.update(disk_wait, last.elapsed());
             self.context.cache.set_disk_saturated(is_saturated);
@@ -62,29 +62,6 @@ impl Host {
                 let _ = timeout(100 * BALANCE_PERIOD, self.context.memory_wanted.notified()).await;
             }
             sleep(BALANCE_PERIOD).await;
-        }
-    }
-
-    /// Has tenants give up their tails until the rest are well within the target: first those that
-    /// nobody reads, and then the largest.
-    fn shed_largest_tails(&self) {
-        let target_bytes = self.context.tail_target_bytes.load(Ordering::Relaxed);
-        let mut total = self.context.tail_memory.bytes();
-        if total <= target_bytes {
-            return;
-        }
-        let weigh = |tenant: Tenant| {
-            let bytes = tenant.0.reader.view.load().tails.as_ref()?.bytes();
-            (bytes > 0).then_some((bytes, tenant))
-        };
-        let mut holders: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
-        holders.sort_by_cached_key(|(bytes, tenant)| (!tenant.0.reader.is_in_use(), *bytes));
-        while total > target_bytes / 16 * 15
-            && let Some((bytes, Tenant(attachment))) = holders.pop()
-        {
-            attachment.reader.must_shed_tails.store(true, Ordering::Relaxed);
-            attachment.wake.retire.notify_one();
-            total = total.saturating_sub(bytes);
         }
     }
 

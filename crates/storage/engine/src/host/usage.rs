@@ -9,7 +9,6 @@ use tokio::time::Instant;
 
 use super::Host;
 use crate::compact;
-use crate::compact::policy::Debt;
 use crate::tenant::Tenant;
 
 /// What a host holds.
@@ -61,8 +60,7 @@ impl Host {
     /// What it holds now.
     pub fn usage(&self) -> Usage {
         let (tenants, metrics) = (self.tenants(), &self.context.metrics);
-        let is_in_debt =
-            |tenant: &Tenant| compact::debt_against_ingest(&tenant.0) > Debt::default();
+        let is_in_debt = |tenant: &Tenant| compact::depth::depth_against_ingest(&tenant.0) > 0;
         let may_index_hold =
             self.context.index_memory.bytes() > self.context.index_allowance_bytes();
         let writing = tenants

@@ -1,5 +1,6 @@
 //! The limits and targets that a server applies to all its tenants.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewell_cache::EXTENT_BYTES;
@@ -40,6 +41,9 @@ pub struct Config {
     pub index_memory_bytes: u64,
     /// Memory for compactions.
     pub compaction_memory_bytes: u64,
+    /// How many deltas may lie above a tenant's newest image before a job is due for their number
+    /// alone. Each tenant draws its own, so that those which flush in step do not come due together.
+    pub compaction_depth: RangeInclusive<usize>,
     /// How long after the start compaction waits, so that attaching and reading come first.
     pub compaction_delay: Duration,
     /// The disk is busy while on average at least this many reads are waiting for it. Background
@@ -79,6 +83,7 @@ impl Config {
             // of under 500 MB cannot keep to its memory anyway.
             index_memory_bytes: percent(70).max(350_000_000) - 100_000_000,
             compaction_memory_bytes: percent(6).max(two_jobs_bytes.unwrap_or(0)),
+            compaction_depth: 12..=20,
             compaction_delay: Duration::from_secs(5),
             busy_disk_queue: 2.0,
             least_skipped_bytes: EXTENT_BYTES,

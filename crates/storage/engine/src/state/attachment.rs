@@ -6,6 +6,7 @@
 //! An attachment ends once and for good. Its jobs stop, and it answers everything with `moved`.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::compact::Demand;
 use crate::shared::context::Context;
 use crate::state::cancel_flag::CancelFlag;
 use crate::state::damage::Damage;
@@ -44,6 +46,12 @@ pub struct Attachment {
     /// Held while the inline run is being merged.
     pub merging_inline_run: tokio::sync::Mutex<()>,
     pub damage: Damage,
+    /// Its draw from [`Config::compaction_depth`](crate::Config::compaction_depth).
+    compaction_depth: usize,
+    /// Whether the host wants the memory that new images would free.
+    pub wants_images: AtomicBool,
+    /// When it last committed images at its tip, or else was attached.
+    pub imaged_at: Mutex<Instant>,
     /// The end and the first layer of each stratum whose long chains have yet to be cut.
     pub uncut: Mutex<VecDeque<(Lsn, LayerId)>>,
     /// The end of the deltas that compaction had no chance to merge as they came.
@@ -78,7 +86,11 @@ impl Attachment {
         ended: CancellationToken,
     ) -> Self {
         let index = committer.index().clone();
+        let (least, most) = context.config.compaction_depth.clone().into_inner();
         Attachment {
+            compaction_depth: least + (context.jitter() * (most + 1 - least) as f64) as usize,
+            wants_images: AtomicBool::new(false),
+            imaged_at: Mutex::new(Instant::now()),
             namespace: index.namespace().clone(),
             incarnation: index.incarnation(),
             generation: index.generation(),
@@ -145,6 +157,14 @@ impl Attachment {
     pub fn layer_bytes(&self) -> u64 {
         let chosen = self.reader.view.load().index.settings().layer_bytes;
         chosen.unwrap_or(self.context.config.layer_bytes).clamp(1, MAX_LAYER_BYTES)
+    }
+
+    pub fn demand(&self) -> Demand {
+        Demand {
+            depth: self.compaction_depth,
+            wants_images: self.wants_images.load(Relaxed),
+            excess_reads: self.reader.traffic.excess_reads(),
+        }
     }
 
     /// Runs `job` in the background until it finishes or the attachment ends, whether or not the

@@ -6,12 +6,14 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use tokio::sync::Notify;
+
 /// A prime, so that tenants which are read in rotation seldom fall in step with it.
 const READS_PER_BATCH: u64 = 61;
 /// The store could answer this many between two flushes.
 const FEW_FILE_READS: usize = 128;
-/// A read may need this many files even just after a compaction.
-const SHALLOW_FILES: usize = 2;
+/// The planner looks at a tenant again after this many excess reads.
+const EXCESS_READS_PER_REVIEW: u64 = 64;
 
 /// What a tenant has been asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,8 +30,9 @@ pub struct TrafficCounter {
     ingested_bytes: AtomicU64,
     /// Recent reads that had to wait for a file.
     file_reads: AtomicUsize,
-    /// Reads of files that compaction would have spared, since the last one.
+    /// Reads of files that compaction would have spared, and that have paid for no job yet.
     excess_reads: AtomicU64,
+    pub excess_reads_grew: Notify,
 }
 
 impl TrafficCounter {
@@ -53,8 +56,11 @@ impl TrafficCounter {
 
     /// Notes that a read above the newest images needed so many files.
     pub fn record_depth(&self, files: usize) {
-        if files > SHALLOW_FILES {
-            self.excess_reads.fetch_add((files - SHALLOW_FILES) as u64, Relaxed);
+        if let excess @ 1.. = files.saturating_sub(1) as u64 {
+            let before = self.excess_reads.fetch_add(excess, Relaxed);
+            if before % EXCESS_READS_PER_REVIEW + excess >= EXCESS_READS_PER_REVIEW {
+                self.excess_reads_grew.notify_one();
+            }
         }
     }
 
@@ -63,8 +69,8 @@ impl TrafficCounter {
         self.excess_reads.load(Relaxed)
     }
 
-    pub fn forget_excess_reads(&self) {
-        self.excess_reads.store(0, Relaxed);
+    pub fn forget_excess_reads(&self, most: u64) {
+        self.excess_reads.fetch_sub(most.min(self.excess_reads()), Relaxed);
     }
 
     /// Whether next to none of its reads have waited for a file lately.

@@ -11,7 +11,7 @@ use tidewell_index::Index;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_types::{Lsn, PageNo};
 
-use crate::compact::policy::Debt;
+use crate::compact::depth::SLOWING_DEPTH;
 use crate::memtable::Memtable;
 use crate::tails::Tails;
 
@@ -65,9 +65,8 @@ impl IndexLoad {
     fn of(index: &Index, inline_run_start: Lsn) -> IndexLoad {
         let is_on_top =
             |it: &&Stratum| it.end() > inline_run_start || it.kind() == StratumKind::Delta;
-        let least = Debt::SLOWS_INGEST.0 as usize;
-        let depth = index.map().iter().rev().take(least).take_while(is_on_top).count();
-        IndexLoad { is_shallow: depth < least, memory_bytes: index.memory_bytes() }
+        let depth = index.map().iter().rev().take(SLOWING_DEPTH).take_while(is_on_top).count();
+        IndexLoad { is_shallow: depth < SLOWING_DEPTH, memory_bytes: index.memory_bytes() }
     }
 }
 

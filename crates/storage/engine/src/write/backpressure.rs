@@ -9,14 +9,13 @@
 //! forty of them together at 85%. A tenant that holds a ten-thousandth of the budget writes until
 //! 99% is used. So modest tenants are the last to be held in an outage of the store.
 //!
-//! Compaction debt is a tenant's own, and only that tenant is slowed by it.
+//! A tenant's [depth](crate::compact::depth) is its own, and only that tenant is slowed by it.
 
 use std::time::Duration;
 
 use tidewell_types::ThrottleCause;
 
-use crate::compact;
-use crate::compact::policy::Debt;
+use crate::compact::depth::{SLOWING_DEPTH, STOPPING_DEPTH, depth_against_ingest};
 use crate::state::attachment::Attachment;
 
 /// No append is delayed for longer than this. Past half of its allowance, a tenant is also paced so
@@ -37,7 +36,7 @@ pub struct Share {
 pub struct WritePressure {
     pub undurable: Share,
     pub memory: Share,
-    pub debt: Debt,
+    pub depth: usize,
     /// The size of the layer that a flush makes.
     pub layer_bytes: u64,
     /// Whether the [memory for indexes](crate::shared::index_memory) allows no more layers.
@@ -65,13 +64,13 @@ impl WritePressure {
         let log_bytes = used_bytes.saturating_sub(context.bookkeeping.bytes());
         let own_bytes = (part * log_bytes as f64) as u64 + attachment.writer.bookkeeping.bytes();
         let memory = Share { own_bytes, used_bytes, limit_bytes };
-        let debt = compact::debt_against_ingest(attachment);
+        let depth = depth_against_ingest(attachment);
         let is_index_full =
             attachment.reader.view.load().index_load.memory_bytes > context.index_allowance_bytes();
         WritePressure {
             undurable,
             memory,
-            debt,
+            depth,
             layer_bytes: context.config.layer_bytes,
             is_index_full,
         }
@@ -99,13 +98,13 @@ impl Decision {
 
 /// The size of an append only sets its delay. [Admission](crate::write::admission) finds room for it.
 pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
-    let WritePressure { undurable, memory, debt, layer_bytes, is_index_full } = *pressure;
+    let WritePressure { undurable, memory, depth, layer_bytes, is_index_full } = *pressure;
     if is_index_full {
         return Decision::Hold(ThrottleCause::IndexMemory);
     }
     by_share(undurable, append_bytes, ThrottleCause::UndurableLog)
         .max(by_share(memory, append_bytes, ThrottleCause::LogMemory))
-        .max(by_debt(debt, append_bytes as f64 / layer_bytes as f64))
+        .max(by_depth(depth, append_bytes as f64 / layer_bytes as f64))
 }
 
 /// How much of a shared budget one tenant may hold.
@@ -129,14 +128,14 @@ fn by_share(share: Share, append_bytes: u64, cause: ThrottleCause) -> Decision {
     }
 }
 
-/// From [`Debt::SLOWS_INGEST`] to [`Debt::STOPS_INGEST`] the rate that is allowed falls
+/// From [`SLOWING_DEPTH`] to [`STOPPING_DEPTH`] the rate that is allowed falls
 /// geometrically, from 32 layers a second to one layer in 32 seconds.
-fn by_debt(debt: Debt, append_layers: f64) -> Decision {
-    let (start, end) = (Debt::SLOWS_INGEST.0, Debt::STOPS_INGEST.0);
-    if debt.0 < start {
+fn by_depth(depth: usize, append_layers: f64) -> Decision {
+    let (depth, start, end) = (depth as f64, SLOWING_DEPTH as f64, STOPPING_DEPTH as f64);
+    if depth < start {
         Decision::Admit
-    } else if debt.0 < end {
-        let layers_per_second = 32f64.powf(1.0 - 2.0 * (debt.0 - start) / (end - start));
+    } else if depth < end {
+        let layers_per_second = 32f64.powf(1.0 - 2.0 * (depth - start) / (end - start));
         let seconds = append_layers / layers_per_second;
         delay(seconds / LONGEST_DELAY.as_secs_f64(), ThrottleCause::Compaction)
     } else {
@@ -154,11 +153,11 @@ mod tests {
 
     const LIMIT: u64 = 1_000_000_000;
 
-    fn pressure(own_bytes: u64, used_bytes: u64, debt: f64) -> WritePressure {
+    fn pressure(own_bytes: u64, used_bytes: u64, depth: usize) -> WritePressure {
         WritePressure {
             undurable: Share { own_bytes, used_bytes, limit_bytes: LIMIT },
             memory: Share { limit_bytes: LIMIT, ..Share::default() },
-            debt: Debt(debt),
+            depth,
             layer_bytes: 64_000_000,
             is_index_full: false,
         }
@@ -170,7 +169,7 @@ mod tests {
         loop {
             let before = *used_bytes;
             for own in &mut own {
-                if !matches!(decide(&pressure(*own, *used_bytes, 0.0), 1), Decision::Hold(_)) {
+                if !matches!(decide(&pressure(*own, *used_bytes, 0), 1), Decision::Hold(_)) {
                     *own += append_bytes;
                     *used_bytes += append_bytes;
                 }
@@ -194,11 +193,11 @@ mod tests {
 
     #[test]
     fn delays_grow_steadily_before_a_tenant_is_held_for_either_cause() {
-        let by_bytes = (0..=40).map(|step| pressure(step * LIMIT / 100, step * LIMIT / 100, 0.0));
-        let by_debt = (0..=64).map(|depth| pressure(0, 0, depth.into()));
+        let by_bytes = (0..=40).map(|step| pressure(step * LIMIT / 100, step * LIMIT / 100, 0));
+        let by_depth = (0..=256).map(|depth| pressure(0, 0, depth));
         let cases = [
             (Vec::from_iter(by_bytes), ThrottleCause::UndurableLog),
-            (Vec::from_iter(by_debt), ThrottleCause::Compaction),
+            (Vec::from_iter(by_depth), ThrottleCause::Compaction),
         ];
         for (pressures, cause) in cases {
             let decisions = Vec::from_iter(pressures.iter().map(|it| decide(it, 1_000_000)));
@@ -215,8 +214,8 @@ mod tests {
 
     #[test]
     fn a_budget_that_is_overdrawn_holds_even_a_tenant_that_has_none_of_it() {
-        assert_eq!(decide(&pressure(0, LIMIT, 0.0), 1), Decision::Admit);
+        assert_eq!(decide(&pressure(0, LIMIT, 0), 1), Decision::Admit);
         let held = Decision::Hold(ThrottleCause::UndurableLog);
-        assert_eq!(decide(&pressure(0, LIMIT + 1, 0.0), 1), held);
+        assert_eq!(decide(&pressure(0, LIMIT + 1, 0), 1), held);
     }
 }

@@ -80,6 +80,7 @@ impl Setup {
         Setup {
             config: Config {
                 compaction_delay: Duration::ZERO,
+                compaction_depth: 6..=6,
                 ..Config::for_memory(4 << 30, 2, 1)
             },
             disk_bytes: SMALL_DISK_BYTES,

@@ -116,26 +116,17 @@ fn check(planner: impl Fn(&Stack) -> Option<Plan>, script: &str) {
     }
 }
 
-/// With layers of 800 bytes, a file is small below 100, and an interval below 400 or its images.
-fn routine(stack: &Stack) -> Option<Plan> {
-    plan(stack.strata.iter(), stack.horizon, 800)
+const fn at_depth(depth: usize) -> Demand {
+    Demand { depth, wants_images: false, excess_reads: 0 }
 }
 
-/// The writer has a backlog, so it fills whatever room a merge makes.
-#[test]
-fn merges_of_a_top_that_stays_deep_do_not_put_its_images_off_for_long() {
-    let (mut stack, mut postponement) = (Stack::default(), Postponement::default());
-    stack.cover(2000);
-    let mut merged_bytes = 0;
-    for _ in 0..1000 {
-        (stack.top_depth()..55).for_each(|_| stack.flush(400));
-        let plan = postponement.plan(stack.strata.iter(), stack.horizon, 800).unwrap();
-        if let Plan::Image { .. } = plan {
-            return assert!((1..plan.input_bytes() / 4).contains(&merged_bytes), "{merged_bytes}");
-        }
-        merged_bytes += stack.apply(&plan, 2000);
-    }
-    panic!("the tenant gets no images");
+const SHALLOW: Demand = at_depth(LEAST_INPUTS);
+/// The middle of the default range.
+const USUAL: Demand = at_depth(16);
+
+/// With layers of 800 bytes, a file is small below 100, and an interval below 400 or its images.
+fn routine(stack: &Stack) -> Option<Plan> {
+    plan(stack.strata.iter(), stack.horizon, 800, SHALLOW)
 }
 
 #[test]
@@ -180,6 +171,22 @@ fn a_deep_top_gets_images_if_they_are_cheap_and_a_merge_if_not() {
          image([60] 5*128) 5*2
          [9000] 5*2 merge(5*128)",
     );
+}
+
+#[test]
+fn a_top_that_is_not_deep_gets_images_only_once_they_pay() {
+    let check = |demand, script: &str| {
+        let planner = |stack: &Stack| plan(stack.strata.iter(), stack.horizon, 800, demand);
+        check(planner, &script.replace('M', "000000"));
+    };
+    check(
+        USUAL,
+        "[9M] 2M*15 \n image([9M] 3M*11) \n [9M] 90M*5 \n [900] 5*15 \n [900] merge(5*16)",
+    );
+    check(Demand { wants_images: true, ..USUAL }, "image([900M] 5) \n [900M]");
+    // These reads have cost as much as 33 MB of compaction.
+    let read = Demand { excess_reads: 2000, ..USUAL };
+    check(read, "image([15M] 1M) \n [16M] 1M \n [900M] merge(2M*7) \n [900M] 2M*8");
 }
 
 #[test]
@@ -270,7 +277,7 @@ fn a_thorough_compaction_merges_small_deltas_last_and_only_under_an_image() {
 #[test]
 fn a_merge_beside_a_long_job_leaves_that_jobs_inputs_alone() {
     check(
-        |stack| plan_above(stack.strata.iter(), Lsn(7), u64::MAX),
+        |stack| plan_above(stack.strata.iter(), Lsn(7), u64::MAX, SHALLOW),
         "[9] 5*6 5*5
          [9] 5*6 merge(5*6)
          [9] 5*6 [9] merge(5*6)",
@@ -278,23 +285,13 @@ fn a_merge_beside_a_long_job_leaves_that_jobs_inputs_alone() {
 }
 
 #[test]
-fn a_merge_beside_a_job_keeps_to_its_size_and_is_less_choosy_when_the_top_is_very_deep() {
+fn a_merge_beside_a_job_keeps_to_its_size_and_is_less_choosy_when_very_many_deltas_lie_above_it() {
     check(
-        |stack| plan_above(stack.strata.iter(), Lsn(13), 100),
+        |stack| plan_above(stack.strata.iter(), Lsn(13), 100, SHALLOW),
         "[9] 5*12 20*6
          [9] 5*12 merge(10*10)
-         [9] 5*12 merge(10*6) 10*6",
+         [9] 5*12 merge(10*6) 10*18",
     );
-}
-
-#[test]
-fn a_long_job_waits_for_the_cheap_merges_of_a_very_deep_top() {
-    let script = "image([40000] 20000 5*22)
-                  [40000] 20000 merge(5*23)
-                  image([4000] 2000 5*23)
-                  image([4000] 900*24)";
-    check(routine, script);
-    check(|stack| plan_thorough(stack.strata.iter(), Lsn(0), stack.tip(), 800), script);
 }
 
 #[test]
@@ -312,7 +309,7 @@ fn no_merge_gives_one_page_more_history_than_an_upload_can_carry() {
     let unmasked = |it: &Stratum| stratum(it.start(), it.end(), it.bytes());
     let planner = |stack: &Stack| {
         let strata = Vec::from_iter(stack.strata.iter().map(of_one_page));
-        Some(match plan(strata.iter(), stack.horizon, 800)? {
+        Some(match plan(strata.iter(), stack.horizon, 800, SHALLOW)? {
             Plan::Merge(strata) => Plan::Merge(strata.iter().map(unmasked).collect()),
             Plan::Image { base, deltas } => Plan::Image {
                 base: base.as_ref().map(unmasked),
@@ -335,7 +332,7 @@ fn a_huge_history_of_one_page_above_damage_is_compacted() {
         Stratum::new(stratum.start(), stratum.end(), tiles).unwrap()
     };
     let strata = Vec::from_iter(stack.strata.iter().map(of_one_page));
-    let plan = plan_around(strata.iter(), Lsn(0), 800, Place::of(&strata[0]));
+    let plan = plan_around(strata.iter(), Lsn(0), 800, USUAL, Place::of(&strata[0]));
     assert!(plan.is_some(), "the tenant stays held");
 }
 
@@ -355,7 +352,7 @@ fn no_history_of_one_page_above_damage_leaves_a_debt_that_no_job_can_pay() {
             let large = (least_gb + random.u64(..spread_gb)) << 30;
             let bytes = 1000 + if random.u8(..4) == 0 { 0 } else { large };
             strata.push(of_one_page(Lsn(end - 1), Lsn(end), bytes));
-            while let Some(plan) = plan_around(strata.iter(), Lsn(0), 800, damaged) {
+            while let Some(plan) = plan_around(strata.iter(), Lsn(0), 800, USUAL, damaged) {
                 let Plan::Merge(inputs) = &plan else { panic!("{plan:?} needs the damage") };
                 assert!(inputs.len() > 1 && plan.input_bytes() <= MAX_PAGE_HISTORY_BYTES);
                 let first = strata.iter().position(|it| *it == inputs[0]).unwrap();
@@ -401,7 +398,7 @@ proptest! {
     #[test]
     fn planning_always_ends_with_a_shallow_top(seed: u64, layer_shift in 0..32u32) {
         let mut stack = random_stack(seed);
-        exhaust(&mut stack, |stack| plan(stack.strata.iter(), stack.horizon, 1 << layer_shift));
+        exhaust(&mut stack, |stack| plan(stack.strata.iter(), stack.horizon, 1 << layer_shift, USUAL));
         prop_assert!(stack.top_depth() < MAX_DEPTH);
     }
 
@@ -448,7 +445,7 @@ fn live(database_bytes: u64, flush_bytes: u64, flush_seconds: u64) -> Costs {
         flushed += bytes;
         stack.horizon = Lsn(stack.tip().0.saturating_sub(retained).max(1));
         let mut jobs = 0;
-        while let Some(plan) = plan(stack.strata.iter(), stack.horizon, LAYER_BYTES) {
+        while let Some(plan) = plan(stack.strata.iter(), stack.horizon, LAYER_BYTES, USUAL) {
             written += stack.apply(&plan, database_bytes);
             jobs += 1;
             assert!(jobs <= 64, "planning does not end");
