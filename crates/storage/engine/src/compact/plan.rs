@@ -194,14 +194,18 @@ pub fn plan_thorough<'a>(
 }
 
 /// A merge of up to `most_bytes` of deltas above `floor`, which can run beside a long job below it.
+/// It waits until the tenant is very deep, since the next images would cover those deltas for far less.
 pub fn plan_above<'a>(
     strata: impl Strata<'a>,
     floor: Lsn,
     most_bytes: u64,
     demand: Demand,
 ) -> Option<Plan> {
+    let very_deep = 4 * demand.depth;
+    let depth = strata.clone().rev().take(very_deep).take_while(|it| is_delta(it)).count();
     let top = Interval::top(strata.rev().take_while(|stratum| stratum.start() >= floor));
-    top.merge_within(most_bytes).filter(|_| top.deltas.len() >= demand.depth)
+    let is_due = depth == very_deep && top.deltas.len() >= demand.depth;
+    is_due.then(|| top.merge_within(most_bytes))?
 }
 
 /// Deltas, oldest first, and the image under them.

@@ -19,7 +19,7 @@ fn images_that_are_due_do_not_wait_for_a_merge_that_they_would_cover() {
         server.host.pause_compaction(false);
         images.caught(1).await;
         server.host.pause_compaction(true);
-        pile_up(&mut checked, 6, 20).await;
+        pile_up(&mut checked, 18, 20).await;
         let merge = server.hold_next_upload();
         server.host.pause_compaction(false);
         merge.caught(1).await;

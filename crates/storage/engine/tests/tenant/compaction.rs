@@ -167,7 +167,7 @@ fn fresh_deltas_are_merged_beside_a_long_job() {
             checked.touch(0..4).await;
             checked.flush().await;
             sleep(SECOND / 50).await;
-            assert!(depth(&checked) <= 6 + 12, "{} deltas have piled up", depth(&checked));
+            assert!(depth(&checked) <= 6 + 24, "{} deltas have piled up", depth(&checked));
         }
         assert!(checked.tenant.layers().iter().all(|layer| layer.kind == StratumKind::Delta));
         checked.check_history().await;
@@ -190,7 +190,7 @@ fn only_the_tenant_that_outruns_compaction_is_held_back_and_only_until_that_catc
         let mut other = Checked::create(&server, "other").await;
         let reads = server.bucket.hold(|it| is_layer_read(it) && it.key.contains("/fast/"));
         let refused = loop {
-            assert!(depth(&fast) <= 64, "nothing pushes back");
+            assert!(depth(&fast) <= 240, "nothing pushes back");
             let entries = fast.images(0..2);
             match fast.try_append(entries, SECOND).await {
                 Ok(()) => fast.flush().await,

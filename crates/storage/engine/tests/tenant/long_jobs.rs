@@ -297,7 +297,7 @@ fn flushes_are_merged_beside_a_long_merge_that_runs_beside_a_long_job() {
         let mut checked = Checked::create(&server, "a").await;
         pile_up(&mut checked, 6, 20).await;
         let images = stall_next_job(&server).await;
-        pile_up(&mut checked, 5, 40).await;
+        pile_up(&mut checked, 17, 40).await;
         server.host.pause_compaction(true);
         pile_up(&mut checked, 1, 40).await;
         // Its first input is read as soon as it is planned.

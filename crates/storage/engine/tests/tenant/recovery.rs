@@ -101,23 +101,6 @@ fn jobs_that_will_soon_be_done_finish_one_after_another_and_not_all_at_the_end()
 }
 
 #[test]
-fn small_deltas_are_merged_beside_a_short_job_only_once_it_has_had_the_time_to_finish() {
-    simulate(async {
-        let server = Server::new(cold().layers_of(64 << 20));
-        let mut checked = Checked::create(&server, "a").await;
-        pile_up(&mut checked, 24, 1).await;
-        let upload = server.hold_next_upload();
-        server.host.pause_compaction(false);
-        upload.caught(1).await;
-        pile_up(&mut checked, 6, 1).await;
-        sleep(10 * SECOND).await;
-        assert_eq!(depth(&checked), 30);
-        sleep(12 * SECOND).await;
-        assert_eq!(depth(&checked), 25);
-    });
-}
-
-#[test]
 fn an_urgent_job_gets_more_of_a_busy_thread_than_one_that_can_wait() {
     let most_records_in_a_round = |flushes| {
         simulate(async {

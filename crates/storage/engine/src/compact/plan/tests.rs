@@ -277,10 +277,10 @@ fn a_thorough_compaction_merges_small_deltas_last_and_only_under_an_image() {
 #[test]
 fn a_merge_beside_a_long_job_leaves_that_jobs_inputs_alone() {
     check(
-        |stack| plan_above(stack.strata.iter(), Lsn(7), u64::MAX, SHALLOW),
-        "[9] 5*6 5*5
-         [9] 5*6 merge(5*6)
-         [9] 5*6 [9] merge(5*6)",
+        |stack| plan_above(stack.strata.iter(), Lsn(13), u64::MAX, SHALLOW),
+        "[9] 5*12 5*11
+         [9] 5*12 merge(5*12)
+         [9] 5*12 [9] merge(5*24)",
     );
 }
 
@@ -288,8 +288,8 @@ fn a_merge_beside_a_long_job_leaves_that_jobs_inputs_alone() {
 fn a_merge_beside_a_job_keeps_to_its_size_and_is_less_choosy_when_very_many_deltas_lie_above_it() {
     check(
         |stack| plan_above(stack.strata.iter(), Lsn(13), 100, SHALLOW),
-        "[9] 5*12 20*6
-         [9] 5*12 merge(10*10)
+        "[9] 5*12 20*12
+         [9] 5*12 merge(5*20)
          [9] 5*12 merge(10*6) 10*18",
     );
 }
@@ -495,7 +495,7 @@ fn an_average_tenant_stays_cheap() {
 
 #[test]
 fn a_small_tenant_that_is_rewritten_all_the_time_stays_cheap() {
-    let bounds = Costs { tip_depth: 5, depth: 5, files: 2200, writes: 6.0, space: 1.3 };
+    let bounds = Costs { tip_depth: 15, depth: 15, files: 2200, writes: 4.0, space: 1.3 };
     assert_within(live(8 << 20, 850 << 10, 45), bounds);
 }
 
