@@ -125,7 +125,8 @@ pub async fn serve_disk_reads(worker_cores: &[usize]) -> io::Result<()> {
         let mut cores = CpuSet::new();
         worker_cores.iter().for_each(|&core| cores.set(core));
         // SAFETY: both types are the kernel's mask of processors, of equal size.
-        let _ = uring.submitter().register_iowq_aff(&unsafe { std::mem::transmute(cores) });
+        let cores = unsafe { std::mem::transmute::<CpuSet, libc::cpu_set_t>(cores) };
+        let _ = uring.submitter().register_iowq_aff(&cores);
     }
     // SAFETY: `uring` keeps its descriptor open beyond this borrow.
     let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;

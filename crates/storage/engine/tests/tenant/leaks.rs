@@ -10,7 +10,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{
-    HOUR, SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate, simulate_for,
+    HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate,
+    simulate_for,
 };
 use crate::timed_disk::TimedDisk;
 
