@@ -126,9 +126,8 @@ impl Cluster {
                 let config = server_config(id, self.id, &self.plan);
                 let wrong = self.node(host).wrong_bucket.take();
                 let &Node { ref disk, ref clock_skew, is_cramped, .. } = &self.nodes[&host];
-                let strains = Strains { disk_is_busy: self.plan.is_herd(), is_cramped };
                 let (disk, skew) = (disk.clone(), clock_skew.clone());
-                let server = server(life, config, wrong, disk, strains, skew, shutdown);
+                let server = server(life, config, wrong, disk, is_cramped, skew, shutdown);
                 self.machines.spawn(host, server);
             }
             Host::Controller(_) => {
@@ -192,17 +191,12 @@ fn random_reclaimer(budget_bytes: u64) -> StartReclaimer {
     })
 }
 
-struct Strains {
-    disk_is_busy: bool,
-    is_cramped: bool,
-}
-
 async fn server(
     life: Life,
     mut config: tidewell_server::Config,
     wrong_bucket: Option<WrongBucket>,
     disk: Disk,
-    Strains { disk_is_busy, is_cramped }: Strains,
+    is_cramped: bool,
     clock_skew: Arc<AtomicI64>,
     shutdown: CancellationToken,
 ) {
@@ -232,11 +226,6 @@ async fn server(
         compaction_delay: Duration::from_millis(scale(5000)),
         compaction_depth: 6..=one_of(&[6, 6, 20]),
         compaction_memory_bytes: one_of(&[1, usual.compaction_memory_bytes]),
-        busy_disk_queue: match disk_is_busy {
-            true => 0.0,
-            false => one_of(&[0.0, 0.01, usual.busy_disk_queue, usual.busy_disk_queue]),
-        },
-        least_skipped_bytes: one_of(&[0, 0, 20_000]),
         index_memory_bytes: if is_cramped { 0 } else { usual.index_memory_bytes },
         ..usual
     };

@@ -161,7 +161,7 @@ impl Plan {
         Plan { tenants: (0..number(1..5)).map(doomed).collect(), ..Plan::draw() }
     }
 
-    /// Whether it has many growing tenants on busy disks, so that their compactions meet.
+    /// Whether it has many growing tenants, so that their compactions meet.
     pub fn is_herd(&self) -> bool {
         self.tenants.len() == HERD as usize
     }

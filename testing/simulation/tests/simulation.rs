@@ -34,7 +34,6 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "a cut was compared with its kept page",
         "a miss used a tail",
         "images were made from tails",
-        "a flush was left off a busy disk",
         "undurable log slowed an append",
         "memory for log slowed an append",
         "a gateway's 404",

@@ -311,12 +311,6 @@ impl LayerCache {
         Extent::all(layer).for_each(|extent| self.disk_cache.extent_table().demote(extent.key));
     }
 
-    /// Notes that a layer was left off the disk because its pages are kept.
-    pub fn skip_admission(&self, layer: &Layer) {
-        Extent::all(layer)
-            .for_each(|extent| self.disk_cache.extent_table().skip_admission(extent.key));
-    }
-
     /// Removes the files that an earlier run left for `tenant`, except those of `layers`.
     /// The files of a tenant for which this is never called are the first to be evicted.
     pub fn reconcile<'a>(&self, tenant: &TenantName, layers: impl Iterator<Item = &'a Layer>) {
@@ -401,9 +395,9 @@ impl LayerCache {
     }
 
     /// Says how much of the memory for log is unused, which is negative if that is overdrawn. Writes
-    /// of uploaded layers are dropped rather than take more, or pile up in the way of readers.
-    pub fn limit_write_behind(&self, unused_bytes: i64, is_disk_busy: bool) {
-        let is_behind = is_disk_busy || self.stage.slow.bytes() > 0;
+    /// of uploaded layers are dropped rather than take more, or pile up behind a slow disk.
+    pub fn limit_write_behind(&self, unused_bytes: i64) {
+        let is_behind = self.stage.slow.bytes() > 0;
         let most_bytes = if is_behind { self.stage.buffer_bytes } else { u64::MAX };
         self.stage.write_behind.set_room(unused_bytes, most_bytes);
     }
@@ -411,12 +405,6 @@ impl LayerCache {
     /// The part of [`LayerCache::staged_bytes`] which waits to be written to the disk.
     pub fn unwritten_bytes(&self) -> u64 {
         self.stage.unwritten.bytes()
-    }
-
-    /// Says whether reads are queueing for the disk. While they are, nothing is downloaded merely to
-    /// be written to it.
-    pub fn set_disk_saturated(&self, is_saturated: bool) {
-        self.disk_cache.set_saturated(is_saturated);
     }
 
     /// Whether the disk has stopped answering. Nothing waits for it meanwhile.

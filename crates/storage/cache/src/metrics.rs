@@ -49,7 +49,7 @@ impl Metrics {
             ("failed_disk_writes", "Local files that could not be written", &self.failed_writes),
             (
                 "skipped_write_bytes",
-                "Flushed bytes left off a busy disk",
+                "Flushed bytes that the disk was too slow to take",
                 &self.skipped_write_bytes,
             ),
         ] {

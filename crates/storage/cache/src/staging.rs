@@ -56,7 +56,7 @@ pub(crate) struct Stage {
     pub unwritten: Meter,
     /// The part of that whose write has been in progress for longer than [`SLOW_WRITE`].
     pub slow: Meter,
-    /// The most that writes of uploaded layers keep while the disk is busy with reads, or that slow.
+    /// The most that writes of uploaded layers keep while the disk is that slow.
     pub buffer_bytes: u64,
     pub write_behind: WriteBehind,
     pub skipped_bytes: Counter,
@@ -86,7 +86,6 @@ pub struct Staging {
     layer: LayerId,
     offset: u64,
     is_flush: bool,
-    is_unwanted: bool,
     pinned: Vec<Arc<Pinned>>,
     unuploaded: Charge,
     writes: Vec<JoinHandle<()>>,
@@ -117,7 +116,6 @@ impl Staging {
             layer,
             offset: 0,
             is_flush,
-            is_unwanted: false,
             pinned: Vec::new(),
             writes: Vec::new(),
             user: activity.users.token(),
@@ -131,11 +129,6 @@ impl Staging {
         Provisional { stage: self.stage.clone(), layer: self.layer, activity }
     }
 
-    /// Says that nobody will read the layer. It then does not go to the disk.
-    pub fn skip_the_disk(&mut self) {
-        self.is_unwanted = true;
-    }
-
     /// Takes the layer's next [`EXTENT_BYTES`](crate::EXTENT_BYTES) of blocks. A compaction waits
     /// here for the write of the extent before, so that it runs no faster than the disk.
     pub async fn add(&mut self, data: Bytes) {
@@ -144,7 +137,7 @@ impl Staging {
         self.offset += data.len() as u64;
         if self.is_flush {
             self.pin(key, data);
-        } else if !self.is_unwanted {
+        } else {
             join_all(self.writes.drain(..)).await;
             self.stage.disk_cache.extent_table().hold_new(key, data.clone(), false);
             let write = self.stage.disk_cache.keep(self.tenant.clone(), key, data);
@@ -164,10 +157,6 @@ impl Staging {
         });
         self.pinned.push(pinned.clone());
         self.unuploaded.add(bytes);
-        if self.is_unwanted {
-            stage.skipped_bytes.inc_by(bytes);
-            return;
-        }
         let charges = (stage.unwritten.charge(bytes), stage.held.charge(WRITE_OVERHEAD_BYTES));
         let (tenant, activity) = (self.tenant.clone(), self.activity.clone());
         self.writes.push(self.stage.background.spawn(async move {

@@ -29,7 +29,6 @@ const COUNTERS: [(&str, &str); 21] = [
     ("tidewell_verified_cached_pages_total", "reached: a cut was compared with its kept page"),
     ("tidewell_tail_reads_total", "reached: a miss used a tail"),
     ("tidewell_images_from_tails_total", "reached: images were made from tails"),
-    ("tidewell_diskless_flushes_total", "reached: a flush was left off a busy disk"),
     ("tidewell_store_hedges_total", "reached: a slow fetch was hedged"),
     ("tidewell_appends_throttled_by_compaction_total", "reached: compaction debt slowed an append"),
     (

@@ -8,7 +8,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, mem};
 
@@ -67,7 +66,6 @@ pub struct DiskCache {
     /// One is added only under that lock, and so not once its removal has begun.
     readable: SharedMap<ExtentKey, Arc<ExtentFile>>,
     failed_at: Mutex<Option<Instant>>,
-    is_saturated: AtomicBool,
     /// Whether a task is removing old spares.
     is_expiring: Mutex<bool>,
     /// Whether a task is removing the files that failed writes have left.
@@ -90,7 +88,6 @@ impl DiskCache {
             disk: Arc::new(disk),
             readable: shared_map(open_files),
             failed_at: Mutex::new(None),
-            is_saturated: AtomicBool::new(false),
             is_expiring: Mutex::default(),
             is_tidying: Mutex::default(),
             background,
@@ -128,7 +125,7 @@ impl DiskCache {
     /// Counts a read for the choice of what to evict, unless that would take waiting.
     pub fn record_use(&self, extent: &Extent, offset: u64) {
         if let Some(mut extent_table) = self.extent_table.try_lock() {
-            extent_table.record_use(extent, offset);
+            extent_table.record_read(extent, offset);
         }
     }
 
@@ -150,15 +147,6 @@ impl DiskCache {
     pub fn takes_writes(&self) -> bool {
         !self.is_stalled()
             && self.failed_at.lock().is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE)
-    }
-
-    pub fn set_saturated(&self, is_saturated: bool) {
-        self.is_saturated.store(is_saturated, Relaxed);
-    }
-
-    /// Whether an extent may be downloaded for the sake of keeping it on the disk.
-    pub fn wants_downloads(&self) -> bool {
-        !self.is_saturated.load(Relaxed) && self.takes_writes()
     }
 
     /// Reads part of a file, unchecked. A file that cannot be read is dropped.

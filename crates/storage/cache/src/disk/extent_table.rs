@@ -195,19 +195,6 @@ impl<A: Clone> ExtentTable<A> {
         pattern
     }
 
-    /// Counts a read that memory answered. Those are why an extent is shunned, so they do not end that.
-    pub fn record_use(&mut self, extent: &Extent, offset: u64) {
-        let waived = self
-            .ghosts
-            .get(&extent.key)
-            .map(|ghost| ghost.credit)
-            .filter(DownloadCredit::is_waived);
-        self.record_read(extent, offset);
-        if let Some(credit) = waived {
-            self.ghost(extent.key).credit = credit;
-        }
-    }
-
     /// Makes an extent the first to be evicted, unless it is read again.
     pub fn demote(&mut self, key: ExtentKey) {
         if let Some(entry) = self.entries.get_mut(&key) {
@@ -216,11 +203,6 @@ impl<A: Clone> ExtentTable<A> {
                 self.superseded.insert(key, entry.bytes);
             }
         }
-    }
-
-    /// Makes an extent that was left off the disk slow to come there.
-    pub fn skip_admission(&mut self, key: ExtentKey) {
-        self.ghost(key).credit = DownloadCredit::waived();
     }
 
     /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.

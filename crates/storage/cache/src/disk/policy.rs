@@ -20,7 +20,6 @@ use crate::extent::{SMALL_BYTES, footprint};
 
 /// A request costs about as much time as transferring this much.
 const REQUEST_WORTH_BYTES: u64 = 2 << 20;
-const STRAY_READS: u8 = 64;
 /// A read continues a scan if it is a little ahead of one of this many before it.
 const RECENT_READS: usize = 8;
 /// "A little" is this part of the extent, so that chance does it as seldom in any size.
@@ -151,24 +150,10 @@ pub struct DownloadCredit {
     requests: u32,
     visits: u32,
     since: Age,
-    /// So many requests will not count.
-    waived: u8,
 }
 
 impl DownloadCredit {
-    /// For an extent that was left off the disk, and that a few stray reads must not bring there.
-    pub fn waived() -> DownloadCredit {
-        DownloadCredit { waived: STRAY_READS, ..DownloadCredit::default() }
-    }
-
-    pub fn is_waived(&self) -> bool {
-        self.waived > 0
-    }
-
     pub fn record_read(&mut self, now: Age, pattern: Pattern) {
-        if let Some(left) = self.waived.checked_sub(1) {
-            return self.waived = left;
-        }
         if self.requests == 0 {
             self.since = now;
         }
@@ -193,7 +178,7 @@ impl DownloadCredit {
         let margin = if scanned { 2.0 } else { 256.0 / f64::from(self.visits).powi(2) };
         let outpaces = now.0 - other.last_read.0 > margin * (now.0 - self.since.0);
         if !outpaces {
-            *self = DownloadCredit { requests: 1, visits: 1, since: now, waived: 0 };
+            *self = DownloadCredit { requests: 1, visits: 1, since: now };
         }
         outpaces
     }

@@ -272,7 +272,7 @@ impl Fetcher {
         let Ok(buffer) = self.buffers.clone().try_acquire_many_owned(extent.bytes() as u32) else {
             return;
         };
-        let is_wanted = self.disk_cache.wants_downloads() && !self.stampedes.is_spoilt(layer.id);
+        let is_wanted = self.disk_cache.takes_writes() && !self.stampedes.is_spoilt(layer.id);
         let mut extent_table = self.disk_cache.extent_table();
         let admitted = is_wanted && extent_table.deserves_download(extent);
         if !admitted && extent.bytes() > TINY_BYTES {

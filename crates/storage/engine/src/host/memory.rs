@@ -33,15 +33,11 @@ impl Host {
 
     /// Keeps the cache within what the log leaves, and flushes when the log takes too much.
     pub(super) async fn balance_memory(self: Arc<Self>) {
-        let (config, mut last, mut last_seen) = (&self.context.config, Instant::now(), None);
+        let (config, mut last_seen) = (&self.context.config, None);
         loop {
             let fit = self.memory_split.lock().divide(&self.context);
             self.context.tails_changed.notify_one();
-            let disk_wait = self.context.metrics.reads.disk_wait();
-            let is_saturated = self.context.disk_pressure.update(disk_wait, last.elapsed());
-            self.context.cache.set_disk_saturated(is_saturated);
             self.context.limit_write_behind();
-            last = Instant::now();
             let memory_target = self.context.allow_for_log(config.open_memory_target());
             if self.context.layer_memory.bytes() > memory_target {
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
@@ -51,14 +47,13 @@ impl Host {
             if self.context.undurable.bytes() > log_target {
                 self.freeze_largest(log_target, |open| open.undurable[0].bytes());
             }
-            let seen = Some((self.context.log_memory_bytes(), disk_wait));
+            let seen =
+                Some((self.context.log_memory_bytes(), self.context.metrics.reads.by_source()[1]));
             if fit.is_shrinking {
                 sleep(BALANCE_PERIOD / 20).await;
                 continue;
             }
-            if std::mem::replace(&mut last_seen, seen) == seen
-                && !self.context.disk_pressure.is_high()
-            {
+            if std::mem::replace(&mut last_seen, seen) == seen {
                 let _ = timeout(100 * BALANCE_PERIOD, self.context.memory_wanted.notified()).await;
             }
             sleep(BALANCE_PERIOD).await;

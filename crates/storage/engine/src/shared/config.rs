@@ -46,11 +46,6 @@ pub struct Config {
     pub compaction_depth: RangeInclusive<usize>,
     /// How long after the start compaction waits, so that attaching and reading come first.
     pub compaction_delay: Duration,
-    /// The disk is busy while on average at least this many reads are waiting for it. Background
-    /// work then leaves it to readers.
-    pub busy_disk_queue: f64,
-    /// A smaller stratum is written even to a busy disk.
-    pub least_skipped_bytes: u64,
     /// How many tenants that nobody has asked for yet are attached at once, and how many others.
     pub concurrent_attaches: usize,
     /// Seeds the jitter of timers.
@@ -85,8 +80,6 @@ impl Config {
             compaction_memory_bytes: percent(6).max(two_jobs_bytes.unwrap_or(0)),
             compaction_depth: 12..=20,
             compaction_delay: Duration::from_secs(5),
-            busy_disk_queue: 2.0,
-            least_skipped_bytes: EXTENT_BYTES,
             concurrent_attaches: 512,
             seed,
         }

@@ -22,7 +22,6 @@ use crate::shared::load_memory::LoadMemory;
 use crate::shared::memory_split::TAIL_SHARE;
 use crate::shared::metrics::Metrics;
 use crate::shared::overdraft::Overdraft;
-use crate::shared::pace::DiskPressure;
 use crate::shared::receipts::Receipts;
 use crate::shared::revocations::RevocationCache;
 
@@ -81,7 +80,6 @@ pub struct Context {
     pub compactions: CompactionScheduler,
     /// One permit for each byte.
     inline_merge_memory: Semaphore,
-    pub disk_pressure: DiskPressure,
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
     pub cold_cut_turns: Semaphore,
@@ -130,7 +128,6 @@ impl Context {
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),
-            disk_pressure: DiskPressure::new(config.busy_disk_queue),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
             cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
@@ -176,7 +173,7 @@ impl Context {
     pub fn limit_write_behind(&self) {
         let used_bytes = self.limited_log_memory_bytes() + self.spare_log_memory_bytes();
         let unused_bytes = self.log_limit_bytes() as i64 - used_bytes as i64;
-        self.cache.limit_write_behind(unused_bytes, self.disk_pressure.is_high());
+        self.cache.limit_write_behind(unused_bytes);
     }
 
     /// The limit on that, which is lower while the process is out of memory, or indexes are large.

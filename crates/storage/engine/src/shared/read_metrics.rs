@@ -118,11 +118,6 @@ impl ReadMetrics {
         std::array::from_fn(|source| self.total(|own| &own.waits[source]).1.iter().sum())
     }
 
-    /// How long all reads together have waited for the disk.
-    pub fn disk_wait(&self) -> Duration {
-        Duration::from_micros(self.total(|own| &own.waits[1]).0)
-    }
-
     /// The upper bound of the bucket that holds the 99th percentile of recent reads' waits for
     /// bytes, or zero if there were none.
     pub fn recent_p99(&self, now: Instant) -> Duration {

@@ -10,8 +10,6 @@ use tokio::sync::Notify;
 
 /// A prime, so that tenants which are read in rotation seldom fall in step with it.
 const READS_PER_BATCH: u64 = 61;
-/// The store could answer this many between two flushes.
-const FEW_FILE_READS: usize = 128;
 /// The planner looks at a tenant again after this many excess reads.
 const EXCESS_READS_PER_REVIEW: u64 = 64;
 
@@ -71,11 +69,6 @@ impl TrafficCounter {
 
     pub fn forget_excess_reads(&self, most: u64) {
         self.excess_reads.fetch_sub(most.min(self.excess_reads()), Relaxed);
-    }
-
-    /// Whether next to none of its reads have waited for a file lately.
-    pub fn reads_only_memory(&self) -> bool {
-        self.file_reads.load(Relaxed) <= FEW_FILE_READS
     }
 
     pub fn has_read_files(&self) -> bool {

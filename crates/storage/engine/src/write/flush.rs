@@ -32,8 +32,6 @@ use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// Cutting chains may need the disk or the store. A disk that hangs must cost a flush under a second.
 const DEFERRED_IMAGES_LIMIT: Duration = Duration::from_millis(750);
-/// On a busy disk, cuts queue behind readers, and every flush could wait for the whole limit.
-const BUSY_DISK_IMAGES_LIMIT: Duration = Duration::from_millis(100);
 /// How many layers of one flush are uploaded at once. No tenant gets more connections than this.
 const CONCURRENT_UPLOADS: usize = 64;
 /// A large carry-over is dropped if no append has taken it by then.
@@ -187,9 +185,7 @@ async fn flush(
 ) -> Result<(), Error> {
     let (ActiveMemtable { layer, undurable, mut bookkeeping, .. }, context) =
         (stretch, &attachment.context);
-    let is_busy = context.disk_pressure.is_high();
-    let limit = if is_busy { BUSY_DISK_IMAGES_LIMIT } else { DEFERRED_IMAGES_LIMIT };
-    let cuts = Box::pin(timeout(limit, write_deferred_images(&attachment, &layer)));
+    let cuts = Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)));
     // A cut that is made from here on may come too late for the stratum.
     let is_uncut = cuts.await.is_err();
     let is_huge = layer.is_lent && layer.memory_bytes() > context.config.log_memory_bytes;
@@ -280,7 +276,6 @@ async fn write(
     PROCESS_MEMORY.wait_for_room().await;
     let mut sorted = layer.pages().await;
     let mut output = RunWriter::new(attachment, destination, layer.memory_bytes());
-    output.skip_the_disk_if_cached(sorted.sample.iter().copied());
     attachment.reader.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;
     for runs in layer.times() {

@@ -42,23 +42,9 @@ const MAX_RECENT: usize = 16;
 /// Most reads that hold a view are over by then.
 const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
-const SAMPLE: usize = 128;
 /// Replacing a cached base costs as much as applying this many records.
 const REBASE_WORK: usize = 24;
 const HAS_CACHES: &str = "an attachment's view has a page cache and tails";
-
-/// Whether these pages are kept and far from eviction, and the tenant's reads have needed no file lately.
-pub fn will_stay_cached(
-    attachment: &Attachment,
-    pages: impl ExactSizeIterator<Item = PageNo>,
-) -> bool {
-    let (view, step) = (attachment.reader.view.load(), pages.len().div_ceil(SAMPLE).max(1));
-    attachment.reader.traffic.reads_only_memory()
-        && view.page_cache.as_ref().is_some_and(|kept| {
-            let missing = pages.step_by(step).filter(|&page| kept.changed_at(page).is_none());
-            kept.is_safe() && missing.count() <= SAMPLE / 64
-        })
-}
 
 /// A standing job that retires frozen memtables, oldest first, and folds the tails.
 pub async fn retire_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {

@@ -13,10 +13,8 @@ use tidewell_types::{Lsn, PageNo, TimeRun};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memtable::{Memtable, Slot};
-use crate::shared::context::Context;
 use crate::shared::stride::Stride;
 use crate::state::attachment::Attachment;
-use crate::write::retire::will_stay_cached;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
 const MAX_RUNS: usize = 1 << 17;
@@ -64,7 +62,6 @@ impl Current {
 pub struct RunWriter<'a> {
     attachment: &'a Attachment,
     destination: Destination,
-    skips_the_disk: bool,
     layer_bytes: u64,
     expected_bytes: u64,
     /// For the extents that it is filling and uploading.
@@ -92,7 +89,6 @@ impl<'a> RunWriter<'a> {
         RunWriter {
             attachment,
             destination,
-            skips_the_disk: false,
             layer_bytes: attachment.layer_bytes(),
             expected_bytes,
             memory_bytes: u64::MAX,
@@ -115,15 +111,6 @@ impl<'a> RunWriter<'a> {
         self.memory_bytes = bytes;
     }
 
-    /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
-    pub fn skip_the_disk_if_cached(&mut self, pages: impl ExactSizeIterator<Item = PageNo>) {
-        let Context { config, disk_pressure, metrics, .. } = &*self.attachment.context;
-        self.skips_the_disk = self.expected_bytes >= config.least_skipped_bytes
-            && disk_pressure.is_high()
-            && will_stay_cached(self.attachment, pages);
-        metrics.diskless_flushes.inc_by(self.skips_the_disk.into());
-    }
-
     /// Makes sure that a new layer covers `page`, which must be above all that were added.
     /// This comes before the first version of each page, and before anything else for page 0.
     pub async fn reach(&mut self, page: PageNo) {
@@ -141,11 +128,7 @@ impl<'a> RunWriter<'a> {
             let object = self.attachment.writer.names.next();
             let pinned = self.destination == Destination::Pinned;
             let stage = || {
-                let mut staging =
-                    context.cache.stage(namespace.tenant.clone(), object.id(), pinned);
-                if self.skips_the_disk {
-                    staging.skip_the_disk();
-                }
+                let staging = context.cache.stage(namespace.tenant.clone(), object.id(), pinned);
                 self.copies.push(staging.provisional());
                 staging
             };
@@ -271,9 +254,6 @@ impl<'a> RunWriter<'a> {
             Some(staging) => {
                 let staged = staging.finish(finished).await;
                 let layer = staged.layer().clone();
-                if self.skips_the_disk {
-                    self.attachment.context.cache.skip_admission(&layer);
-                }
                 if self.destination == Destination::Pinned {
                     self.tiles.push(Tile { first_page, layer });
                     return self.waiting.push((staged, upload));

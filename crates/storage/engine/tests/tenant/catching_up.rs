@@ -39,7 +39,7 @@ fn compaction_comes_to_rest_and_leaves_no_orphan_whatever_became_of_its_jobs() {
             let mut random = Rng::with_seed(seed);
             let setup = cold().layers_of(random.choice([1, 16 << 10, 1 << 20]).unwrap());
             let setup = Setup { disk_bytes: random.choice([0, 64 << 20]).unwrap(), ..setup };
-            let server = Server::new(setup.with(|it| it.busy_disk_queue = 0.0));
+            let server = Server::new(setup);
             let mut tenants = Vec::new();
             for name in ["a", "b", "c"] {
                 let mut checked = Checked::create(&server, name).await;

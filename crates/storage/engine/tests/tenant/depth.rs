@@ -121,9 +121,7 @@ fn a_tenant_with_many_tiny_deltas_is_compacted_before_those_that_have_few() {
 #[test]
 fn a_disk_that_is_always_busy_does_not_put_compaction_off() {
     simulate(async {
-        let server = Server::new(
-            Setup::roomy().without_inline_layers().with(|config| config.busy_disk_queue = 0.0),
-        );
+        let server = Server::new(Setup::roomy().without_inline_layers());
         let mut checked = Checked::create(&server, "a").await;
         sleep(SECOND).await;
         pile_up(&mut checked, 6, 2).await;

@@ -11,7 +11,7 @@ const MOST_RECORDS: u64 = 128;
 
 /// A server whose disk always counts as busy, and a tenant whose hot page has its base in a file.
 async fn with_a_saved_base() -> (Server, Checked) {
-    let server = Server::new(Setup::manual().with(|config| config.busy_disk_queue = 0.0));
+    let server = Server::new(Setup::manual());
     let mut checked = Checked::create(&server, "a").await;
     checked.fill([HOT]).await;
     checked.flush().await;

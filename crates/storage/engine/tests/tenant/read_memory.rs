@@ -32,6 +32,11 @@ fn small_server() -> Setup {
     Setup { config, ..Setup::manual() }.layers_of(RECORDS * 8000)
 }
 
+/// With more room, small layers would be downloaded whole for their tables.
+fn with_room_for_one_chain() -> Setup {
+    Setup { disk_bytes: CHAIN_BYTES * 3 / 2, ..small_server() }
+}
+
 /// A tenant whose pages each have a block for every record.
 async fn with_long_chains(server: &Server, name: &str, pages: u64) -> Checked {
     let mut checked = Checked::create(server, name).await;
@@ -92,7 +97,7 @@ fn one_tenants_cold_reads_take_half_of_the_pool_and_leave_a_neighbour_room() {
 #[test]
 fn many_tenants_cold_reads_keep_to_the_pool_and_stop_no_local_read_or_cut() {
     simulate(async {
-        let server = Server::new(small_server());
+        let server = Server::new(with_room_for_one_chain());
         let mut hogs = Vec::new();
         for number in 0..12 {
             let hog = with_long_chains(&server, &format!("hog{number}"), 2).await;
@@ -108,8 +113,6 @@ fn many_tenants_cold_reads_keep_to_the_pool_and_stop_no_local_read_or_cut() {
             let is_large = |range: &Range<u64>| range.end - range.start > 10_000;
             request.key.contains("/hog") && request.range.as_ref().is_some_and(is_large)
         });
-        // Without this, small layers would be downloaded whole for their tables.
-        server.cache.set_disk_saturated(true);
         let mut reads = JoinSet::new();
         hogs.iter().for_each(|hog| start_reads(&mut reads, hog, 0..2));
         let bytes = bytes_asked_for(&server).await;
@@ -141,17 +144,15 @@ async fn fill_the_pool(server: &Server, reads: &mut JoinSet<()>) -> Hold {
         hogs.push(hog);
     }
     let store = hold_blocks_of_hogs(server);
-    server.cache.set_disk_saturated(true);
     hogs.iter().for_each(|hog| start_reads(reads, hog, 0..2));
     sleep(SECOND / 10).await;
-    server.cache.set_disk_saturated(false);
     store
 }
 
 #[test]
 fn a_full_pool_stops_no_read_whose_base_is_local_although_older_layers_are_not() {
     simulate(async {
-        let server = Server::new(small_server());
+        let server = Server::new(Setup { disk_bytes: CHAIN_BYTES / 2, ..small_server() });
         let mut local = Checked::create(&server, "local").await;
         for _ in 0..20 {
             local.touch([0]).await;
@@ -176,7 +177,7 @@ fn a_full_pool_stops_no_read_whose_base_is_local_although_older_layers_are_not()
 #[test]
 fn cuts_that_wait_for_a_silent_store_stop_no_cut_whose_chain_is_local() {
     simulate(async {
-        let server = Server::new(small_server());
+        let server = Server::new(with_room_for_one_chain());
         let mut hogs = Vec::new();
         for number in 0..4 {
             let hog = with_long_chains(&server, &format!("hog{number}"), 1).await;
@@ -185,7 +186,6 @@ fn cuts_that_wait_for_a_silent_store_stop_no_cut_whose_chain_is_local() {
         }
         let mut local = with_long_chains(&server, "local", 1).await;
         let store = hold_blocks_of_hogs(&server);
-        server.cache.set_disk_saturated(true);
         for hog in &mut hogs {
             hog.touch([0; 20]).await;
         }

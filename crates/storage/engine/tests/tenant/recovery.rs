@@ -45,7 +45,7 @@ fn slow_tenants_do_not_keep_the_memory_for_log_while_a_fast_one_is_flushed_ever_
 #[test]
 fn compaction_does_not_wait_for_a_disk_that_is_busy_with_the_reads_of_its_own_deltas() {
     simulate(async {
-        let setup = Setup::manual().without_cache().with(|it| it.busy_disk_queue = 0.0);
+        let setup = Setup::manual().without_cache();
         let server = Server::new(setup);
         let mut checked = Checked::create(&server, "a").await;
         pile_up(&mut checked, 1, 100).await;

@@ -1,4 +1,4 @@
-//! New layers whose pages are kept stay off a busy disk, and that changes no answer.
+//! Flushes that never reach the disk, and cuts that need files. Neither changes an answer.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tidewell_types::{ErrorCode, Lsn, PageNo};
 use tokio::time::sleep;
 
-use crate::checked::{Checked, WAIT, read, refusal};
+use crate::checked::{Checked, WAIT, refusal};
 use crate::compaction::depth;
 use crate::long_jobs::{assert_all_is_exact, delay_requests};
 use crate::server::{
@@ -15,10 +15,8 @@ use crate::server::{
 
 const PAGES: u64 = 100;
 
-/// Its disk always counts as busy, and no stratum is too small to be left off it.
-fn busy() -> Setup {
+fn with_disk() -> Setup {
     Setup { disk_bytes: 64 << 20, ..Setup::manual() }
-        .with(|config| (config.busy_disk_queue, config.least_skipped_bytes) = (0.0, 0))
 }
 
 /// A tenant whose pages are all kept, and not yet flushed.
@@ -36,23 +34,14 @@ async fn begin_flush(checked: &Checked) {
     assert_eq!(refusal(flushed), ErrorCode::Unavailable);
 }
 
-fn spared(server: &Server) -> u64 {
-    server.metric("diskless_flushes_total")
-}
-
-/// How much of the newest stratum is on this machine.
-fn local_bytes(server: &Server, checked: &Checked) -> u64 {
-    let index = checked.tenant.index();
-    let tiles = index.map().iter().next_back().unwrap().tiles();
-    tiles.iter().map(|tile| server.cache.local_bytes(&tile.layer)).sum()
-}
-
 #[test]
-fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
+fn a_flush_that_gets_no_file_is_exact_at_every_stage() {
     // Reading brings layers to the disk, so each stage is looked at in a run of its own.
     for stage in ["unsaved", "unsaved and evicted", "saved", "evicted", "crashed"] {
         simulate(async {
-            let mut server = Server::new(busy().without_inline_layers().layers_of(1 << 20));
+            let mut server = Server::new(
+                Setup::manual().without_disk().without_inline_layers().layers_of(1 << 20),
+            );
             let mut checked = keeping(&server, "a", PAGES).await;
             checked.touch((0..PAGES).chain(0..PAGES)).await;
             let (uploads, tip) = (server.bucket.hold(is_layer_write), checked.tip());
@@ -66,7 +55,7 @@ fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
                 checked.flush().await;
                 assert_eq!(server.cache.staged_bytes(), 0);
             }
-            assert_eq!((spared(&server), server.local_files().len()), (1, 0));
+            assert!(server.local_files().is_empty());
             if stage.ends_with("evicted") {
                 checked.tenant.evict().await;
             } else if stage == "crashed" {
@@ -80,15 +69,14 @@ fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
 }
 
 #[test]
-fn a_crash_before_a_spared_flush_is_uploaded_loses_only_what_was_not_durable() {
+fn a_crash_before_a_flush_without_a_file_is_uploaded_loses_only_what_was_not_durable() {
     simulate(async {
-        let mut server = Server::new(busy().without_inline_layers());
+        let mut server = Server::new(Setup::manual().without_disk().without_inline_layers());
         let mut checked = keeping(&server, "a", PAGES).await;
         checked.flush().await;
         let (durable, uploads) = (checked.tip(), server.bucket.hold(is_layer_write));
         checked.touch(0..PAGES).await;
         begin_flush(&checked).await;
-        assert_eq!(spared(&server), 2);
         server.restart().await;
         drop(uploads);
         checked.reattach(&server).await;
@@ -99,17 +87,20 @@ fn a_crash_before_a_spared_flush_is_uploaded_loses_only_what_was_not_durable() {
 }
 
 #[test]
-fn while_the_store_is_down_spared_flushes_stay_readable_and_memory_stays_bounded() {
+fn while_the_store_is_down_flushes_without_files_stay_readable_and_memory_stays_bounded() {
     const LIMIT_BYTES: u64 = 8 << 20;
     simulate(async {
         let server = Server::new(
-            busy().without_inline_layers().with(|config| config.log_memory_bytes = LIMIT_BYTES),
+            Setup::manual()
+                .without_disk()
+                .without_inline_layers()
+                .with(|config| config.log_memory_bytes = LIMIT_BYTES),
         );
         let mut checked = keeping(&server, "a", PAGES).await;
         let uploads = server.bucket.hold(is_layer_write);
         for round in 1.. {
             begin_flush(&checked).await;
-            assert_eq!((spared(&server), server.local_files().len()), (round, 0));
+            assert!(server.local_files().is_empty());
             assert!(server.host.usage().log_memory_bytes <= LIMIT_BYTES / 2);
             let entries = checked.images(0..PAGES);
             if let Err(refusal) = checked.try_append(entries, SECOND).await {
@@ -128,30 +119,15 @@ fn while_the_store_is_down_spared_flushes_stay_readable_and_memory_stays_bounded
 }
 
 #[test]
-fn a_flush_goes_to_the_disk_if_that_is_calm_or_the_flush_small_or_its_pages_not_kept() {
-    let calm = busy().with(|config| config.busy_disk_queue = 1.0);
-    let choosy = busy().with(|config| config.least_skipped_bytes = 8 << 20);
-    for (setup, kept) in [(calm, PAGES), (choosy, PAGES), (busy(), PAGES - 10)] {
-        simulate(async {
-            let server = Server::new(setup);
-            let mut checked = keeping(&server, "a", kept).await;
-            checked.fill(0..PAGES).await;
-            checked.flush().await;
-            assert!(spared(&server) == 0 && local_bytes(&server, &checked) > 0);
-        });
-    }
-}
-
-#[test]
-fn a_cut_that_needs_files_is_made_at_once_on_a_busy_disk() {
+fn a_cut_that_needs_files_is_made_at_once() {
     simulate(async {
-        let server = Server::new(busy());
+        let server = Server::new(with_disk());
         let mut checked = Checked::create(&server, "a").await;
         checked.fill([7]).await;
-        for (cuts, busy_for) in [(1, SECOND), (2, 2 * MINUTE)] {
+        for (cuts, pause) in [(1, SECOND), (2, 2 * MINUTE)] {
             checked.flush().await;
             checked.tenant.evict().await;
-            sleep(busy_for).await;
+            sleep(pause).await;
             checked.touch([7; 120]).await;
             sleep(SECOND).await;
             assert_eq!(server.metric("inline_images_total"), cuts);
@@ -163,7 +139,7 @@ fn a_cut_that_needs_files_is_made_at_once_on_a_busy_disk() {
 #[test]
 fn a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards() {
     simulate(async {
-        let server = Server::new(busy());
+        let server = Server::new(with_disk());
         let mut checked = Checked::create(&server, "a").await;
         checked.fill([7]).await;
         checked.flush().await;
@@ -192,7 +168,7 @@ async fn flush_uncut(server: &Server, checked: &mut Checked, records: usize) {
 fn a_chain_that_was_flushed_uncut_is_cut_once_its_base_can_be_read() {
     for is_covered in [false, true] {
         simulate(async {
-            let server = Server::new(busy().without_cache());
+            let server = Server::new(with_disk().without_cache());
             let mut checked = Checked::create(&server, "a").await;
             checked.fill([7]).await;
             checked.flush().await;
@@ -222,7 +198,7 @@ fn late_cuts_are_exact_beside_other_jobs_rising_horizons_and_refusals() {
         simulate(async {
             let mut random = Rng::with_seed(seed);
             let layer_bytes = random.choice([1, 16 << 10, 1 << 20]).unwrap();
-            let server = Server::new(busy().layers_of(layer_bytes).without_cache());
+            let server = Server::new(with_disk().layers_of(layer_bytes).without_cache());
             let mut checked = Checked::create(&server, "a").await;
             checked.fill(0..4).await;
             checked.flush().await;
@@ -256,7 +232,7 @@ fn late_cuts_are_exact_beside_other_jobs_rising_horizons_and_refusals() {
 #[test]
 fn a_chain_that_an_earlier_owner_left_uncut_is_cut_once_after_a_read_has_met_it() {
     simulate(async {
-        let server = Server::new(busy().without_cache());
+        let server = Server::new(with_disk().without_cache());
         let mut checked = Checked::create(&server, "a").await;
         checked.fill([7]).await;
         checked.flush().await;
@@ -282,7 +258,7 @@ fn a_chain_that_an_earlier_owner_left_uncut_is_cut_once_after_a_read_has_met_it(
 #[should_panic(expected = "the chain is still uncut")]
 fn a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first() {
     simulate(async {
-        let server = Server::new(busy().without_cache());
+        let server = Server::new(with_disk().without_cache());
         let mut checked = Checked::create(&server, "a").await;
         checked.fill([7]).await;
         checked.flush().await;
@@ -300,7 +276,8 @@ fn a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first() {
 #[test]
 fn a_flush_whose_cuts_were_all_made_is_not_written_again() {
     simulate(async {
-        let server = Server::new(busy().with(|config| config.max_undurable_age = 1000 * MINUTE));
+        let server =
+            Server::new(with_disk().with(|config| config.max_undurable_age = 1000 * MINUTE));
         let mut checked = Checked::create(&server, "a").await;
         checked.fill([7]).await;
         checked.flush().await;
@@ -316,58 +293,6 @@ fn a_flush_whose_cuts_were_all_made_is_not_written_again() {
     });
 }
 
-#[test]
-fn a_tenant_whose_reads_need_files_is_not_spared_until_they_have_stopped() {
-    simulate(async {
-        let server = Server::new(busy().without_disk());
-        let mut checked = keeping(&server, "a", 400).await;
-        checked.flush().await;
-        settle().await;
-        checked.tenant.evict().await;
-        for page in scattered(400) {
-            checked.try_check(page, checked.tip()).await.unwrap();
-        }
-        let mut counts = Vec::new();
-        for _ in 0..4 {
-            checked.touch(0..400).await;
-            checked.flush().await;
-            counts.push(spared(&server));
-        }
-        assert_eq!(counts, [1, 1, 2, 3]);
-    });
-}
-
-/// Each of so many pages, in an order that is no scan.
-fn scattered(pages: u64) -> impl Iterator<Item = PageNo> {
-    (0..pages).map(move |step| PageNo(step * 157 % pages))
-}
-
-#[test]
-fn a_spared_extent_is_downloaded_for_many_reads_but_not_for_a_few_or_for_kept_pages() {
-    simulate(async {
-        let server = Server::new(busy());
-        let mut checked = keeping(&server, "a", 400).await;
-        let past = checked.tip();
-        checked.flush().await;
-        // A sample of these is counted for the layer that the pages rest on.
-        let pages = Vec::from_iter(scattered(400));
-        for _ in 0..60 {
-            read(&checked.tenant, &pages, past).await.unwrap();
-        }
-        checked.fill(0..400).await;
-        checked.flush().await;
-        settle().await;
-        assert_eq!(spared(&server), 2);
-        for (some, files) in [(&pages[..32], 0), (&pages[32..], 1)] {
-            for &page in some {
-                checked.try_check(page, past).await.unwrap();
-            }
-            settle().await;
-            assert_eq!(server.local_files().len(), files);
-        }
-    });
-}
-
 async fn due_for_images(server: &Server, name: &str) -> Checked {
     let mut checked = keeping(server, name, PAGES).await;
     checked.compact().await;
@@ -380,13 +305,12 @@ async fn due_for_images(server: &Server, name: &str) -> Checked {
 }
 
 #[test]
-fn images_of_spared_flushes_are_exact_after_an_eviction_and_a_crash() {
+fn images_of_flushes_without_files_are_exact_after_an_eviction_and_a_crash() {
     simulate(async {
-        let mut server = Server::new(busy().layers_of(256 << 10));
+        let mut server = Server::new(Setup::manual().without_disk().layers_of(256 << 10));
         let mut checked = due_for_images(&server, "a").await;
         server.host.pause_compaction(false);
         sleep(2 * MINUTE).await;
-        assert!(spared(&server) > 0);
         assert_eq!(depth(&checked), 0);
         checked.tenant.evict().await;
         checked.check_history().await;
@@ -400,7 +324,8 @@ fn images_of_spared_flushes_are_exact_after_an_eviction_and_a_crash() {
 #[test]
 fn an_image_job_waits_for_compaction_memory_and_gets_that_of_one_which_is_detached() {
     simulate(async {
-        let setup = busy().layers_of(256 << 10).with(|config| config.compaction_memory_bytes = 2);
+        let setup =
+            with_disk().layers_of(256 << 10).with(|config| config.compaction_memory_bytes = 2);
         let server = Server::new(setup);
         let mut tenants = Vec::new();
         for name in ["a", "b", "c"] {
@@ -433,25 +358,5 @@ fn an_image_job_waits_for_compaction_memory_and_gets_that_of_one_which_is_detach
             checked.tenant.evict().await;
             checked.check_history().await;
         }
-    });
-}
-
-#[test]
-fn a_flush_does_not_wait_for_cuts_whose_reads_would_queue_on_a_busy_disk() {
-    simulate(async {
-        let server = Server::new(busy());
-        let mut checked = Checked::create(&server, "a").await;
-        checked.fill([0]).await;
-        checked.flush().await;
-        settle().await;
-        // No such cut begins until the disk has been busy for longer than a burst.
-        sleep(2 * MINUTE).await;
-        checked.tenant.evict().await;
-        let bases = server.bucket.hold(is_layer_read);
-        checked.touch([0; 200]).await;
-        bases.caught(1).await;
-        checked.tenant.flush(Some(checked.end()), SECOND / 2).await.unwrap();
-        drop(bases);
-        checked.check_history().await;
     });
 }
