@@ -17,7 +17,7 @@ use crate::output::announce_ready;
 use crate::signals::shutdown_token;
 
 /// Keeps a child that cannot start from spinning.
-const RESTART_PAUSE: Duration = Duration::from_secs(1);
+const RESTART_PAUSE: Duration = Duration::from_millis(50);
 
 /// As `eprintln!`, which would panic and take the cluster down once standard error has been closed.
 macro_rules! report {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewell_auth::serving::{AccessConfig, ServerKeys};
 use tidewell_auth::{Scope, Token};
 use tidewell_controller::{
-    Lease, Policy, Records, RevocationReader, Standing, Storage, StorageError, Timing,
+    Lease, Policy, Port, Records, RevocationReader, Standing, Storage, StorageError, Timing,
 };
 use tidewell_index::init_label;
 use tidewell_index::testing::TestBucket;
@@ -89,8 +89,7 @@ impl Cluster {
             storage,
             its_network,
             keys.clone(),
-            listener,
-            url,
+            Port { listener, url, clients: Handle::current() },
             Policy {
                 timing: *TIMING,
                 store: Some(CONFIG.store.clone()),

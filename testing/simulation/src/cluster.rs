@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use clap::{Args, Command, FromArgMatches};
 use tidewell_auth::serving::ServerKeys;
-use tidewell_controller::{Etcd, Policy, Timing};
+use tidewell_controller::{Etcd, Policy, Port, Timing};
 use tidewell_server::{Environment, StartError, StartReclaimer, Threads};
 use tidewell_store::{Store, StoreOptions};
 use tidewell_types::ClusterId;
@@ -333,8 +333,7 @@ async fn controller(life: Life, policy: Policy, shutdown: CancellationToken) {
         storage,
         network,
         ServerKeys::default(),
-        listener,
-        url,
+        Port { listener, url, clients: Handle::current() },
         policy,
         shutdown.clone(),
     )

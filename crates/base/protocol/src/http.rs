@@ -409,9 +409,15 @@ pub struct RoutesQuery {
     pub unreachable: String,
     /// The digest of the names in the body. A request whose names have another is refused.
     pub names_digest: Option<Digest>,
+    /// With one name: the generation of the route that the client has. The answer is held for up
+    /// to a second while the route is still that one.
+    pub known_generation: Option<Generation>,
 }
 
 impl RoutesQuery {
+    /// For how long a lookup with a `known_generation` is held at most.
+    pub const LONGEST_HOLD: std::time::Duration = std::time::Duration::from_secs(1);
+
     /// The `names_digest` of these names, in this order.
     pub fn digest_of(names: &[TenantName]) -> Digest {
         names.iter().fold(Digest(0), |digest, name| digest.then(name.as_str().as_bytes()))

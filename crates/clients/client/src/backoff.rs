@@ -11,6 +11,7 @@ use tidewell_types::Error;
 use tokio::time::{Instant, sleep, timeout_at};
 
 const FIRST_PAUSE_US: u64 = 4_000;
+const LONGEST_PAUSE_US: u64 = 1_000_000;
 const DOUBLINGS: u32 = 5;
 
 /// A client's source of jittered pauses.
@@ -26,7 +27,16 @@ impl Backoff {
 
     /// The pause before a request that has been retried `retries` times is sent again.
     pub fn pause(&self, retries: u32) -> Duration {
-        let longest = FIRST_PAUSE_US << retries.min(DOUBLINGS);
+        self.up_to(FIRST_PAUSE_US << retries.min(DOUBLINGS))
+    }
+
+    /// The pause after this many background lookups in a row have been in vain. It grows to a
+    /// second, since every client of a lost server asks the same controller.
+    pub fn long_pause(&self, setbacks: u32) -> Duration {
+        self.up_to(LONGEST_PAUSE_US >> DOUBLINGS.saturating_sub(setbacks))
+    }
+
+    fn up_to(&self, longest: u64) -> Duration {
         let mut random = fastrand::Rng::with_seed(self.draws.fetch_add(1, Ordering::Relaxed));
         Duration::from_micros(random.u64(longest / 2..=longest))
     }

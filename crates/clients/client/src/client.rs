@@ -46,7 +46,7 @@ impl Client {
         let urls = controllers.urls().iter().map(|url| parse_url(url));
         options.network = network_for(options.network, &urls.collect::<Result<Vec<_>, _>>()?)?;
         let http = Http::new(&options.network, options.credentials.clone())?;
-        let router = Router::new(controllers, http, Pools::new(&options));
+        let router = Router::new(controllers, http, Pools::new(&options), options.seed);
         Ok(Client { context: Context::new(router, &options) })
     }
 

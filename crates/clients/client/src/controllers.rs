@@ -29,13 +29,42 @@ impl Controllers {
 
     /// Makes one attempt. If that finds nobody, the next goes to another controller.
     pub async fn ask<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        self.ask_until(call, None).await
+    }
+
+    /// The same for a call that is answered within `limit`. It needs no second connection to find
+    /// out that its controller is frozen.
+    pub async fn ask_within<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        self.ask_until(call, Some(limit)).await
+    }
+
+    async fn ask_until<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        limit: Option<Duration>,
+    ) -> Result<T, Error> {
         let controller = self.peers.current();
         let asked = Mutex::new(call.url(controller)?);
+        let silence = async {
+            match limit {
+                Some(limit) => sleep(limit).await,
+                None => self.silence(&asked).await,
+            }
+            let controller = asked.lock().origin().ascii_serialization();
+            Error::unavailable(format!("the controller at {controller} is silent"))
+        };
         let answer = tokio::select! {
             biased;
             answer = self.http.follow_openly(call, &asked) => answer,
-            silent = self.silence(&asked) => Err(silent),
+            silent = silence => Err(silent),
         };
+        if answer.is_ok() {
+            self.peers.prefer(asked.lock().as_str());
+        }
         if answer
             .as_ref()
             .is_err_and(|it| matches!(it.code, ErrorCode::Unavailable | ErrorCode::Moved))
@@ -48,7 +77,7 @@ impl Controllers {
     /// A call may rightly take long, so a frozen controller is found by asking it something quick.
     /// It must be the very one that has the call: the others may have a new leader by now.
     /// A lone controller is waited for, unless it has redirected the call to another.
-    async fn silence(&self, asked: &Mutex<Url>) -> Error {
+    async fn silence(&self, asked: &Mutex<Url>) {
         let quick = Call::new(Method::GET, "/healthz");
         loop {
             sleep(CHECK_INTERVAL).await;
@@ -60,7 +89,7 @@ impl Controllers {
                 .await
                 .is_err()
             {
-                return Error::unavailable(format!("the controller at {controller} is silent"));
+                return;
             }
         }
     }

@@ -59,7 +59,8 @@ impl Tenant {
         loop {
             // The owner redirects this to the present version, which another change may then take.
             let call = self.call(Method::POST, "/settings").with_body(&settings);
-            match self.ask_for_state(call).await {
+            let left = deadline.saturating_duration_since(Instant::now());
+            match self.with_deadline(left).ask_for_state(call).await {
                 Err(why) if why.code == ErrorCode::Conflict && Instant::now() < deadline => {}
                 // The caller named no version, so this is no final refusal. The change that took the
                 // version may even be an earlier attempt of this call.

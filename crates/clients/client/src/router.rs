@@ -3,6 +3,10 @@
 //! One round of lookups is in flight at a time, for a client and all its sessions. It carries every
 //! tenant that was asked about meanwhile, in one request for each token. Only a route check, for
 //! which a caller waits although nothing has failed, has a request of its own.
+//!
+//! One tenant at a time whose requests fail is *watched*: the controller holds its lookup until the
+//! route changes. So a client of one tenant does not poll, and thousands of them cost the leader one
+//! request each. While lookups are in vain, those that no caller waits for are put off ever longer.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -16,13 +20,14 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::Method;
 use tidewell_auth::{Credentials, Token};
-use tidewell_protocol::http::{Located, RouteAnswer};
+use tidewell_protocol::http::{Located, RouteAnswer, RoutesQuery};
 use tidewell_protocol::peers::Peers;
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{Error, Generation, TenantName};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use crate::backoff::Backoff;
 use crate::controllers::Controllers;
 use crate::fair_queue::TenantId;
 use crate::http::{Call, Http};
@@ -54,6 +59,7 @@ pub(crate) struct Router {
 #[derive(Debug)]
 struct Shared {
     pools: Pools,
+    backoff: Backoff,
     next_tenant_id: AtomicU64,
     next_serial: AtomicU64,
     lookups: Mutex<Lookups>,
@@ -72,6 +78,9 @@ type Askers = BTreeMap<TenantId, Arc<Whereabouts>>;
 struct Lookups {
     next: BTreeMap<Option<Token>, Lookup>,
     task: Option<JoinHandle<()>>,
+    watch: Option<(TenantId, JoinHandle<()>)>,
+    /// How many lookups in a row have been in vain, and until when doubts are therefore ignored.
+    setbacks: Option<(u32, Instant)>,
 }
 
 #[derive(Debug, Default)]
@@ -81,10 +90,11 @@ struct Lookup {
 }
 
 impl Router {
-    pub fn new(controllers: Peers, http: Http, pools: Pools) -> Self {
+    pub fn new(controllers: Peers, http: Http, pools: Pools, seed: u64) -> Self {
         let controllers = Controllers::new(controllers, http.clone());
         let shared = Arc::new(Shared {
             pools,
+            backoff: Backoff::new(seed),
             next_tenant_id: AtomicU64::new(0),
             next_serial: AtomicU64::new(1),
             lookups: Mutex::default(),
@@ -141,8 +151,44 @@ impl Router {
         let mut doubted_at = tenant.doubted_at.lock();
         if doubted_at.is_none_or(|at| at.elapsed() >= DOUBT_INTERVAL) {
             *doubted_at = Some(Instant::now());
-            self.enqueue(tenant);
+            if !self.watch_or_put_off(tenant) {
+                self.enqueue(tenant);
+            }
         }
+    }
+
+    /// Returns `false` if the tenant has to join the next round instead.
+    fn watch_or_put_off(self: &Arc<Self>, tenant: &Arc<Whereabouts>) -> bool {
+        let mut lookups = self.shared.lookups.lock();
+        if lookups.setbacks.is_some_and(|(_, until)| Instant::now() < until) {
+            return true;
+        }
+        if let Some((watched, _)) = lookups.watch.as_ref().filter(|(_, it)| !it.is_finished()) {
+            return *watched == tenant.id;
+        }
+        let Some(owner) = tenant.owner() else { return false };
+        let task = tokio::spawn(self.clone().watch(tenant.clone(), owner));
+        lookups.watch = Some((tenant.id, task));
+        true
+    }
+
+    async fn watch(self: Arc<Self>, tenant: Arc<Whereabouts>, owner: Arc<Owner>) {
+        let began = Instant::now();
+        let outcome = self.ask_about(&tenant, Some(owner.route.generation)).await;
+        // A controller that has too many lookups to hold answers at once.
+        let was_turned_away =
+            tenant.is_at(&owner) && began.elapsed() < RoutesQuery::LONGEST_HOLD / 2;
+        self.note_outcome(outcome.map_or_else(|why| why.code.is_retryable(), |()| was_turned_away));
+    }
+
+    fn note_outcome(&self, was_in_vain: bool) {
+        let setbacks = &mut self.shared.lookups.lock().setbacks;
+        *setbacks = was_in_vain.then(|| {
+            let count = setbacks.map_or(0, |(count, _)| count.saturating_add(1));
+            // The next lookup goes to another controller, so each is asked once in a whole pause.
+            let controllers = self.controllers.peers.urls().len() as u32;
+            (count, Instant::now() + self.shared.backoff.long_pause(count) / controllers)
+        });
     }
 
     /// Waits for a lookup that starts after this call, and returns the owner if the tenant exists.
@@ -158,9 +204,17 @@ impl Router {
         let Shared { checks, searches, .. } = &*self.shared;
         let is_known = tenant.owner().is_some() || self.can_recall(&tenant.name);
         let _permit = if is_known { checks } else { searches }.acquire().await;
+        self.ask_about(tenant, None).await
+    }
+
+    async fn ask_about(
+        &self,
+        tenant: &Arc<Whereabouts>,
+        known: Option<Generation>,
+    ) -> Result<(), Error> {
         let token = self.http.credentials.token(Some(&tenant.name));
         let askers = Askers::from([(tenant.id, tenant.clone())]);
-        self.ask_controller(token, [(tenant.name.clone(), askers)].into()).await
+        self.ask_controller(token, [(tenant.name.clone(), askers)].into(), known).await
     }
 
     fn enqueue(
@@ -180,7 +234,9 @@ impl Router {
         while let Some(round) = self.next_round() {
             let router = &*self;
             let look_up = |(token, Lookup { tenants, outcome })| async move {
-                outcome.send_replace(Some(router.ask_controller(token, tenants).await));
+                let answered = router.ask_controller(token, tenants, None).await;
+                router.note_outcome(answered.as_ref().is_err_and(|why| why.code.is_retryable()));
+                outcome.send_replace(Some(answered));
             };
             stream::iter(round).for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await;
             sleep(LOOKUP_INTERVAL).await;
@@ -196,22 +252,23 @@ impl Router {
         Some(std::mem::take(&mut lookups.next))
     }
 
+    /// The controller holds the lookup of one tenant while its route has the `known` generation.
     async fn ask_controller(
         &self,
         token: Option<Token>,
         tenants: BTreeMap<TenantName, Askers>,
+        known: Option<Generation>,
     ) -> Result<(), Error> {
         let names: Vec<_> = tenants.keys().cloned().collect();
         for names in names.chunks(LOOKUP_TENANTS) {
             let askers = names.iter().flat_map(|name| tenants[name].values());
-            let path = lookup_path(askers.filter_map(|tenant| tenant.owner()));
+            let path = lookup_path(askers.filter_map(|tenant| tenant.owner()), known);
             let call =
                 Call::new(Method::POST, &path).with_body(&names).looking_up_with(token.clone());
             let serial = self.shared.next_serial.fetch_add(1, SeqCst);
-            let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
-            let located: Vec<Located> = answer.map_err(|_| {
-                Error::unavailable(format!("the controller at {} is silent", self.controllers.name))
-            })??;
+            let limit =
+                LOOKUP_TIMEOUT + known.map_or(Duration::ZERO, |_| RoutesQuery::LONGEST_HOLD);
+            let located: Vec<Located> = self.controllers.ask_within(&call, limit).await?;
             let mut answers: BTreeMap<_, _> = located.into_iter().map(to_answer).collect();
             for name in names {
                 let answer = answers.remove(name).unwrap_or(Answer::Missing);
@@ -250,14 +307,14 @@ fn to_answer(located: Located) -> (TenantName, Answer) {
 }
 
 /// A lookup names the owners that cannot be reached. Only clients can tell the controller that.
-fn lookup_path(owners: impl Iterator<Item = Arc<Owner>>) -> String {
+fn lookup_path(owners: impl Iterator<Item = Arc<Owner>>, known: Option<Generation>) -> String {
     let failing = owners.filter(|owner| owner.is_failing());
     let servers: BTreeSet<_> = failing.map(|owner| owner.route.server).collect();
     let servers: Vec<_> = servers.iter().map(ToString::to_string).collect();
-    match servers.is_empty() {
-        true => "/v1/routes".into(),
-        false => format!("/v1/routes?unreachable={}", servers.join(",")),
-    }
+    let unreachable = (!servers.is_empty()).then(|| format!("unreachable={}", servers.join(",")));
+    let known = known.map(|generation| format!("known_generation={generation}"));
+    let query = Vec::from_iter(unreachable.into_iter().chain(known)).join("&");
+    if query.is_empty() { "/v1/routes".into() } else { format!("/v1/routes?{query}") }
 }
 
 #[cfg(test)]
@@ -275,11 +332,11 @@ mod tests {
         let answer = Answer::At { route: route_to_nowhere(&tenant), is_confirmed: true };
         tenant.store_answer(1, &answer, &pools);
         let owner = tenant.owner().unwrap();
-        assert_eq!(lookup_path([owner.clone()].into_iter()), "/v1/routes");
+        assert_eq!(lookup_path([owner.clone()].into_iter(), None), "/v1/routes");
 
         // A failure counts for a second, so a test that is held up for longer connects again.
         let reported = async {
-            while lookup_path([owner.clone()].into_iter()) != "/v1/routes?unreachable=0" {
+            while lookup_path([owner.clone()].into_iter(), None) != "/v1/routes?unreachable=0" {
                 _ = owner.pool(Lane::Flood).connection();
                 tokio::task::yield_now().await;
             }

@@ -207,7 +207,7 @@ impl Whereabouts {
         self.until(|| !self.is_at(owner)).await;
     }
 
-    fn is_at(&self, owner: &Arc<Owner>) -> bool {
+    pub fn is_at(&self, owner: &Arc<Owner>) -> bool {
         self.owner().is_some_and(|current| Arc::ptr_eq(&current, owner))
     }
 

@@ -306,8 +306,9 @@ impl Tenant {
         Ok(response)
     }
 
-    /// Makes a call that names `generation`. A slow read is given up once the tenant has moved on.
-    /// The server ends any other request after its `wait_ms`, and the route is checked then.
+    /// Makes a call that names `generation`. A slow read, or any call behind an overdue ping, is
+    /// given up once the tenant has moved on. The server ends any other request after its `wait_ms`,
+    /// and the route is checked then.
     async fn call_owner(
         &self,
         connection: &Connection,
@@ -325,10 +326,11 @@ impl Tenant {
         if let Some(outcome) = ticket.response_unless_slow().await {
             return Ok(outcome?);
         }
+        let interval = || if connection.is_in_doubt() { ROUTE_CHECK_INTERVAL } else { SLOW_CALL };
         tokio::select! {
             biased;
             outcome = ticket.response() => Ok(outcome?),
-            moved = Box::pin(self.watch_route(generation)) => Err(moved.into()),
+            moved = Box::pin(self.watch_route_every(interval, generation)) => Err(moved.into()),
         }
     }
 
@@ -338,18 +340,30 @@ impl Tenant {
 
     /// Keeps having the route checked, and returns `moved` once a higher generation has begun.
     pub(crate) async fn watch_route(&self, generation: Generation) -> Error {
-        self.checking_route(SLOW_CALL, self.whereabouts.superseded(generation)).await;
+        self.watch_route_every(|| SLOW_CALL, generation).await
+    }
+
+    async fn watch_route_every(
+        &self,
+        interval: impl Fn() -> Duration,
+        generation: Generation,
+    ) -> Error {
+        self.checking_route(interval, self.whereabouts.superseded(generation)).await;
         Error::moved(format!("{} has left generation {generation}", self.name()))
     }
 
     /// Has the route checked every `interval` until `wait` ends. Of all the tenant's requests that wait
     /// like this, only one keeps a timer.
-    async fn checking_route<T>(&self, interval: Duration, wait: impl Future<Output = T>) -> T {
+    async fn checking_route<T>(
+        &self,
+        interval: impl Fn() -> Duration,
+        wait: impl Future<Output = T>,
+    ) -> T {
         let check = async {
             let _watcher = self.whereabouts.route_watcher.lock().await;
             loop {
                 self.context.router.doubt(&self.whereabouts);
-                sleep(interval).await;
+                sleep(interval()).await;
             }
         };
         tokio::select! { biased; outcome = wait => outcome, never = check => never }
@@ -468,7 +482,7 @@ impl Tenant {
                 () = owner.retry_budget.take_token(self.origin(began)) => true,
             }
         };
-        self.checking_route(ROUTE_CHECK_INTERVAL, wait).await
+        self.checking_route(|| ROUTE_CHECK_INTERVAL, wait).await
     }
 
     /// Has the route checked, and pauses after an attempt that began at `started` has failed.
@@ -488,7 +502,8 @@ impl Tenant {
         if in_turns {
             let turn = async {
                 let _turn = self.whereabouts.turn.lock().await;
-                self.checking_route(ROUTE_CHECK_INTERVAL, owner.failing_reads().pause(pause)).await;
+                self.checking_route(|| ROUTE_CHECK_INTERVAL, owner.failing_reads().pause(pause))
+                    .await;
             };
             tokio::select! { biased; () = self.whereabouts.news_of(owner) => {} () = turn => {} }
         } else {

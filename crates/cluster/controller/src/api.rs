@@ -16,11 +16,12 @@ use axum::{Json, Router};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::control::{
-    Admission, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
+    Admission, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register, STARTING_PATH,
 };
 use tidewell_protocol::http::{Leader, Removed, ServerInfo, TenantState};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, ServerId};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::console;
@@ -36,6 +37,8 @@ pub(crate) struct Api {
     /// The base URL of this controller.
     pub(crate) url: String,
     pub(crate) lifecycle: Arc<Lifecycle>,
+    /// Bounds the lookups that wait for a new route, since each takes a connection.
+    pub(crate) held_lookups: Semaphore,
 }
 
 type Shared = State<Arc<Api>>;
@@ -46,6 +49,7 @@ pub(crate) fn router(api: Api) -> Router {
     Router::new()
         .route("/readyz", get(ready))
         .route("/v1/leader", get(leader))
+        .route(STARTING_PATH, post(starting))
         .route(REGISTER_PATH, post(register))
         .route(HEARTBEAT_PATH, post(heartbeat))
         .route("/v1/servers", get(servers))
@@ -74,6 +78,11 @@ async fn ready(api: Shared) -> Result<&'static str, Refusal> {
 
 async fn leader(api: Shared) -> Answer<Leader> {
     Ok(Json(api.lifecycle.ledger.with(|_| Leader { url: api.url.clone() }).await?))
+}
+
+async fn starting(api: Shared, body: Body) -> Answer<()> {
+    let run = parse(body).await?;
+    Ok(Json(api.lifecycle.ledger.without_waiting(|it| it.note_starting(&run))?))
 }
 
 async fn register(api: Shared, body: Body) -> Answer<Admission> {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,7 +26,7 @@ use crate::revoker::Revoker;
 use crate::servers::Servers;
 use crate::storage::{Standing, Storage, StorageError};
 
-const CAMPAIGN_PAUSE: Duration = Duration::from_millis(200);
+const CAMPAIGN_PAUSE: Duration = Duration::from_millis(100);
 /// Each reason why nobody leads is logged once in an outage, up to this many of them.
 const MOST_LOGGED_REASONS: usize = 32;
 
@@ -37,6 +37,7 @@ pub(crate) struct Candidate {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) role: watch::Sender<Role>,
     pub(crate) stopped: CancellationToken,
+    pub(crate) most_held_lookups: usize,
 }
 
 impl Candidate {
@@ -106,7 +107,8 @@ impl Candidate {
             metrics: self.metrics.clone(),
             timing,
         });
-        let api = router(Api { url: self.url.clone(), lifecycle: lifecycle.clone() });
+        let held_lookups = Semaphore::new(self.most_held_lookups);
+        let api = router(Api { url: self.url.clone(), lifecycle: lifecycle.clone(), held_lookups });
         self.role.send_replace(Role::Leading { api, ledger: ledger.clone() });
 
         let revoker = Arc::new(Revoker {

@@ -23,7 +23,7 @@ pub struct Config {
     #[arg(long, default_value = "/tidewell")]
     pub etcd_prefix: String,
     /// How long the leader may be out of touch with etcd before another controller takes over
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(2..))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     pub lease_seconds: u32,
     /// The address to listen on
     #[arg(long, default_value = "127.0.0.1:7400")]
@@ -70,10 +70,10 @@ pub struct Timing {
     #[arg(long = "silence-ms", value_name = "MS")]
     #[arg(default_value = "3000", value_parser = milliseconds)]
     pub silence: Duration,
-    /// How long a server must be out of action before its tenants go to the others
-    #[arg(long = "failover-ms", value_name = "MS")]
-    #[arg(default_value = "4500", value_parser = milliseconds)]
-    pub failover: Duration,
+    /// How long a server must be out of action before its tenants go to the others [default: 300
+    /// after a crash, 1250 after a freeze, and 4500 if the signs are not clear]
+    #[arg(long = "failover-ms", value_name = "MS", value_parser = milliseconds)]
+    pub failover: Option<Duration>,
     /// How long a request is held while its tenant is between owners
     #[arg(long = "hold-ms", value_name = "MS")]
     #[arg(default_value = "5000", value_parser = milliseconds)]
@@ -98,6 +98,13 @@ pub struct Timing {
     #[arg(long = "grace-seconds", value_name = "SECONDS")]
     #[arg(default_value = "604800", value_parser = seconds)]
     pub grace: Duration,
+}
+
+impl Timing {
+    /// How long a failure must last if it gets no early verdict.
+    pub(crate) fn patience(&self) -> Duration {
+        self.failover.unwrap_or(Duration::from_millis(4500))
+    }
 }
 
 fn seconds(text: &str) -> Result<Duration, ParseIntError> {

@@ -14,6 +14,10 @@
 //!
 //! A server that crashes as it starts is heard from again and again, and serves nobody. It counts as
 //! silent until one of its runs has lasted as long as a failover takes.
+//!
+//! A plain crash or freeze is judged sooner, by the [`symptoms`].
+
+mod symptoms;
 
 use std::time::Duration;
 
@@ -21,6 +25,8 @@ use tidewell_protocol::control::{HEARTBEAT_PERIOD, StoreReach};
 use tidewell_protocol::http::{Health, ServerStatus};
 use tokio::time::Instant;
 
+use self::symptoms::Absence;
+pub(crate) use self::symptoms::{Suspicion, Symptom};
 use crate::config::Timing;
 
 /// Clients stop trying a server that has lost its tenants to them, so nothing shows that it is
@@ -51,6 +57,9 @@ pub(crate) struct Signs {
     /// How many brief runs came just before this one, and when the first of them started.
     brief_runs: (u32, Instant),
     heard: Instant,
+    /// From then on it has run, without a gap in its heartbeats, for as long as a failover takes.
+    steady_from: Instant,
+    absence: Absence,
     answered: Instant,
     probed: Probed,
     answered_late: Option<Instant>,
@@ -83,13 +92,15 @@ pub(crate) struct Signs {
 
 impl Signs {
     /// The signs of a server that is taken to be well as of `now`.
-    pub(crate) fn new(&Timing { silence, failover, .. }: &Timing, now: Instant) -> Signs {
+    pub(crate) fn new(timing: &Timing, now: Instant) -> Signs {
         Signs {
-            silence,
-            failover,
+            silence: timing.silence,
+            failover: timing.patience(),
             started: now,
             brief_runs: (0, now),
             heard: now,
+            steady_from: now + timing.patience(),
+            absence: Absence::default(),
             answered: now,
             probed: Probed::Answered,
             answered_late: None,
@@ -137,6 +148,7 @@ impl Signs {
 
     pub(crate) fn hear(&mut self, now: Instant) {
         self.note_any_gap(now);
+        self.end_absence(now);
         self.heard = now;
     }
 
@@ -169,6 +181,7 @@ impl Signs {
 
     pub(crate) fn probe(&mut self, probed: Probed, now: Instant) {
         self.note_any_gap(now);
+        self.note_refusal(probed, now);
         self.probed = probed;
         match probed {
             Probed::Answered => self.answered = now,
@@ -262,7 +275,7 @@ impl Signs {
 
     pub(crate) fn health(&self, now: Instant) -> Health {
         let answers = matches!(self.probed, Probed::Answered | Probed::Late);
-        if !self.is_heard(now) || self.is_in_crash_loop(now) {
+        if !self.is_heard(now) || self.is_in_crash_loop(now) || self.suspicion().is_some() {
             Health::Silent
         } else if !answers && now - self.answered >= self.silence {
             Health::Unreachable
@@ -293,9 +306,12 @@ impl Signs {
                 }
             },
         };
-        let is_crowded = self.probed != Probed::Refused
-            && self.answered_late.is_some_and(|at| now - at < 2 * self.failover);
-        Some(health).filter(|_| lasted >= self.failover && !is_crowded)
+        Some(health).filter(|_| lasted >= self.failover && !self.is_crowded(now))
+    }
+
+    fn is_crowded(&self, now: Instant) -> bool {
+        self.probed != Probed::Refused
+            && self.answered_late.is_some_and(|at| now - at < 2 * self.failover)
     }
 
     /// Whether all that ails it is that another server answers at its address for clients.

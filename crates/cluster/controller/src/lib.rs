@@ -55,5 +55,5 @@ pub use embedded::Embedded;
 pub use etcd::Etcd;
 pub use lease::Lease;
 pub use records::{Life, Records, ServerRecord, TenantRecord};
-pub use run::{RunError, run, serve};
+pub use run::{Port, RunError, run, serve};
 pub use storage::{RevocationReader, Standing, Storage, StorageError};

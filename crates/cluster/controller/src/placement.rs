@@ -162,6 +162,9 @@ impl Placement {
                 self.roster.add_tenant(server, weight);
             }
         }
+        if let Some(holder) = new.lease_holder().filter(|&it| Some(it) != old.lease_holder()) {
+            self.withdraw_revocations_of(name, holder.generation);
+        }
         self.leases.note_change(name, old.lease_holder(), new.lease_holder());
         if let Some(at) = old.alarm_unix_ms() {
             self.alarms.remove(&(at, name.clone()));

@@ -1,4 +1,4 @@
-//! Asks every server each second whether it is there.
+//! Asks every server each second whether it is there, and at once if its heartbeat is late.
 //!
 //! Heartbeats show only that a server can open connections, and clients need it to accept them.
 //! While clients report that they cannot reach some server, the ports for clients are probed too.
@@ -16,6 +16,8 @@ use crate::ledger::Ledger;
 use crate::servers::Servers;
 
 const PERIOD: Duration = Duration::from_secs(1);
+/// How often the leader looks for late heartbeats, and judges their servers.
+pub(crate) const WATCH_PERIOD: Duration = Duration::from_millis(25);
 
 /// Runs until the ledger is closed. Each server has one question open, for at most `patience`.
 pub(crate) async fn keep_probing(
@@ -26,8 +28,14 @@ pub(crate) async fn keep_probing(
     let mut open: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
     let mut connecting: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
     let mut checking: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
+    let mut next_round = Instant::now();
     loop {
-        let runs = ledger.with(|placement| placement.roster().runs()).await?;
+        let now = Instant::now();
+        let is_round = now >= next_round;
+        let runs = ledger.without_waiting(|it| match is_round {
+            true => it.roster().runs(),
+            false => it.roster().runs_unaccounted_for(now),
+        })?;
         open.retain(|_, question| !question.is_finished());
         for run in runs {
             let (id, ledger, servers) = (run.server, ledger.clone(), servers.clone());
@@ -37,6 +45,11 @@ pub(crate) async fn keep_probing(
             };
             open.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(question)));
         }
+        if !is_round {
+            sleep(WATCH_PERIOD).await;
+            continue;
+        }
+        next_round = now + PERIOD;
         let ports = ledger.with(|it| it.roster().client_ports_to_probe(Instant::now())).await?;
         connecting.retain(|_, probe| !probe.is_finished());
         for (run, address) in ports {
@@ -63,6 +76,5 @@ pub(crate) async fn keep_probing(
             };
             checking.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(check)));
         }
-        sleep(PERIOD).await;
     }
 }

@@ -4,11 +4,14 @@
 //! it, and dropped as soon as the state asks for another, so a frozen server holds up nothing that
 //! has moved on. The loop remembers nothing that matters.
 
+mod batches;
+
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidewell_protocol::control::Outcome;
 use tidewell_types::{Error, ServerId, TenantName};
@@ -17,9 +20,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::batches::{FirstAttempt, batch};
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
+use crate::probe::WATCH_PERIOD;
 use crate::revoker::Revoker;
 use crate::servers::Servers;
 use crate::tenant::{Action, Call, Event, obstacle_error};
@@ -94,6 +99,8 @@ impl Reconciler {
         let mut revoking = JoinSet::new();
         let mut review = interval(REVIEW_INTERVAL);
         review.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut watch = interval(WATCH_PERIOD);
+        watch.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let touched = tokio::select! {
                 biased;
@@ -103,18 +110,28 @@ impl Reconciler {
                     while revoking.try_join_next().is_some() {}
                     None
                 }
+                _ = watch.tick() => Some(Vec::new()),
                 names = self.ledger.touched() => Some(Vec::from_iter(names)),
             };
             let plan = self.ledger.with(|placement| {
                 let now = Instant::now();
+                let mut revocations = placement.revoke_suspects(now);
+                self.metrics.failed_over.inc_by(placement.fail_over_suspects(now) as u64);
                 let mut names = touched.unwrap_or_else(|| self.review(placement, now));
                 names.sort_by_cached_key(|name| Reverse(placement.weight(name)));
                 names.iter().for_each(|name| placement.hand_over_if_stuck(name, now));
-                let revocations = placement.make_revocations(&names, now);
+                revocations.extend(placement.make_revocations(&names, now));
                 let with_call = |name| (placement.next_call(&name, now), name);
-                (revocations, Vec::from_iter(names.into_iter().map(with_call)))
+                let mut calls = Vec::from_iter(names.into_iter().map(with_call));
+                calls.retain(|(call, name)| call.as_ref() != under_way.get(name).map(|it| &it.0));
+                let orders = calls.iter().filter_map(|(call, name)| {
+                    let call = call.as_ref()?;
+                    Some((call.run.clone(), placement.attach_order(name, call)?))
+                });
+                let first_attempts = batch(&self.servers, orders);
+                (revocations, calls, first_attempts)
             });
-            let (revocations, calls) = plan.await?;
+            let (revocations, calls, mut first_attempts) = plan.await?;
             for revocation in revocations {
                 revoking.spawn(self.revoker.clone().carry_out(revocation));
             }
@@ -123,11 +140,9 @@ impl Reconciler {
                     under_way.remove(&name);
                     continue;
                 };
-                if under_way.get(&name).is_none_or(|(current, _)| *current != call) {
-                    let calls = self.clone().repeat(name.clone(), call.clone(), lanes.clone());
-                    let task = tokio::spawn(calls);
-                    under_way.insert(name, (call, AbortOnDropHandle::new(task)));
-                }
+                let first = first_attempts.remove(&name);
+                let calls = self.clone().repeat(name.clone(), call.clone(), first, lanes.clone());
+                under_way.insert(name, (call, AbortOnDropHandle::new(tokio::spawn(calls))));
             }
         }
     }
@@ -140,7 +155,21 @@ impl Reconciler {
     }
 
     /// Makes a call again and again, until the name no longer asks for it.
-    async fn repeat(self, name: TenantName, call: Call, lanes: Lanes) -> Result<(), Error> {
+    async fn repeat(
+        self,
+        name: TenantName,
+        call: Call,
+        first: Option<FirstAttempt>,
+        lanes: Lanes,
+    ) -> Result<(), Error> {
+        if let Some((receipts, outcome)) = OptionFuture::from(first).await.flatten() {
+            self.metrics.calls.inc();
+            self.ledger.without_waiting(|placement| {
+                placement.answered(&name, &call, &receipts, &outcome, Instant::now());
+            })?;
+            // The loop may have another server try it meanwhile.
+            sleep(FIRST_RETRY).await;
+        }
         let mut pause = FIRST_RETRY;
         let mut has_warned = false;
         let mut slow_calls = 0;

@@ -71,7 +71,7 @@ impl Revoker {
             tokio::select! {
                 biased;
                 Some((server, written)) = writes.next() => match written {
-                    Ok(()) => return Ok(()),
+                    Ok(()) => return self.ledger.without_waiting(|it| it.note_in_bucket(revocation.id)),
                     Err(_) => busy.retain(|&it| it != server),
                 },
                 _ = hedge.tick() => {

@@ -4,6 +4,8 @@
 //! condemns nobody. A server has failed only if others were well all the while that it was not:
 //! when all fall silent or lose the store together, the fault is not theirs.
 
+mod suspects;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
@@ -13,8 +15,9 @@ use tidewell_protocol::http::{Duty, Health, ServerInfo, ServerStatus};
 use tidewell_types::{Error, ServerId};
 use tokio::time::Instant;
 
+use self::suspects::Allowance;
 use crate::config::Timing;
-use crate::health::{Probed, Signs};
+use crate::health::{Probed, Signs, Suspicion};
 use crate::records::ServerRecord;
 use crate::weight::{IDLE, Weight};
 
@@ -25,6 +28,7 @@ pub(crate) struct Roster {
     servers: BTreeMap<ServerId, Server>,
     unsaved: BTreeSet<ServerId>,
     burdens: BTreeMap<ServerId, Burden>,
+    allowance: Allowance,
 }
 
 struct Server {
@@ -58,8 +62,8 @@ pub(crate) struct Run {
 
 impl Roster {
     pub(crate) fn new(saved: Vec<(ServerId, ServerRecord)>, timing: Timing, now: Instant) -> Self {
-        let (servers, unsaved, burdens) = Default::default();
-        let mut roster = Roster { timing, servers, unsaved, burdens };
+        let (servers, unsaved, burdens, allowance) = Default::default();
+        let mut roster = Roster { timing, servers, unsaved, burdens, allowance };
         for (id, record) in saved {
             roster.enter(id, record, None, Signs::new(&timing, now));
         }
@@ -98,7 +102,10 @@ impl Roster {
                 if registration.is_some_and(|it| it.attempt > attempt) {
                     return Err(Error::unavailable(format!("server {id} has registered since")));
                 }
-                signs.hear(now);
+                match message.uptime_ms.filter(|_| registration.is_none()) {
+                    Some(uptime_ms) => signs.hear_again(Duration::from_millis(uptime_ms), now),
+                    None => signs.hear(now),
+                }
                 signs.note_store(StoreReach::Untested, now);
                 registration.take_if(|it| it.attempt < attempt);
                 return Ok(registration.get_or_insert(fresh).session);
@@ -361,6 +368,9 @@ impl Roster {
         let is_doubtful = |signs: &Signs| signs.well_for(now).is_none() && !is_proven(signs);
         let doubtful = self.owners().filter(|(_, signs)| is_doubtful(signs)).count();
         let verdict = |(id, signs): (ServerId, &Signs)| {
+            if signs.suspicion() == Some(Suspicion::Condemned) {
+                return Some((id, Health::Silent));
+            }
             let failure = signs.failure(now)?;
             let (lack, needed) =
                 if is_proven(signs) { (Health::Well, 1) } else { (failure, doubtful) };

@@ -11,7 +11,7 @@ use tidewell_auth::serving::{
     AccessError, AuthMiddleware, Budget, ConnectionLimiter, HTTP_CONNECTION_BYTES, ServerKeys,
 };
 use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -48,6 +48,9 @@ pub enum RunError {
     /// Its address cannot be had.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    /// Its threads cannot be made.
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
     /// It cannot call servers.
     #[error("cannot make an HTTP client: {0}")]
     Http(HttpError),
@@ -86,16 +89,30 @@ pub async fn run(
         seed: RandomState::new().hash_one(&url),
         clock: Arc::new(|| tidewell_auth::system_clock().as_millis() as u64),
     };
-    serve(storage, network, keys, listener, url, policy, shutdown).await
+    let clients = Builder::new_multi_thread().thread_name("clients").enable_all().build();
+    let clients = clients.map_err(RunError::Threads)?;
+    let port = Port { listener, url, clients: clients.handle().clone() };
+    let served = serve(storage, network, keys, port, policy, shutdown).await;
+    clients.shutdown_background();
+    served
 }
 
-/// Runs a controller, which others reach at `url`, until `shutdown` or until the storage fails.
+/// Where a controller is reached.
+pub struct Port {
+    /// Its one port, for servers and clients alike.
+    pub listener: Listener,
+    /// The base URL at which they reach that.
+    pub url: String,
+    /// The runtime that serves clients. Heartbeats and the leader's own work stay on the caller's.
+    pub clients: Handle,
+}
+
+/// Runs a controller until `shutdown` or until the storage fails.
 pub async fn serve(
     mut storage: Box<dyn Storage>,
     network: Network,
     keys: ServerKeys,
-    listener: Listener,
-    url: String,
+    Port { listener, url, clients }: Port,
     policy: Policy,
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
@@ -110,11 +127,21 @@ pub async fn serve(
     let servers = Servers::new(&network, keys.credentials.clone()).map_err(RunError::Http)?;
     let stopped = shutdown.child_token();
     let url = url.trim_end_matches('/').to_owned();
-    let candidate = Candidate { url, policy, servers, metrics, role, stopped: stopped.clone() };
-
     // The other half is for its calls to servers, and for its records.
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let limiter = ConnectionLimiter::new(MOST_CONNECTIONS.min(open_files / 2) as usize);
+    let connections = MOST_CONNECTIONS.min(open_files / 2) as usize;
+    let most_held_lookups = connections / 2;
+    let candidate = Candidate {
+        url,
+        policy,
+        servers,
+        metrics,
+        role,
+        stopped: stopped.clone(),
+        most_held_lookups,
+    };
+
+    let limiter = ConnectionLimiter::new(connections);
     let _renewing = AbortOnDropHandle::new(tokio::spawn(keys.clone().keep_renewing()));
     let middleware = AuthMiddleware {
         router: router(front),
@@ -123,7 +150,7 @@ pub async fn serve(
         arriving: Budget::new(ARRIVING_BYTES),
         keeps_large_bodies_of_tenants: false,
     };
-    let http = middleware.serve(listener, stopped.clone());
+    let http = middleware.serve_apart(clients, listener, stopped.clone());
     let answering = async {
         tokio::select! {
             _ = http => {}

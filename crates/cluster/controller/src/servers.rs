@@ -13,10 +13,11 @@ use serde::de::DeserializeOwned;
 use tidewell_auth::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
-    ATTACH_PATH, Attach, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, CheckRestore, Commit,
-    DETACH_PATH, Detach, HAND_OVER_PATH, HandOver, INSPECT_PATH, Inspect, LIST_REVOCATIONS_PATH,
-    Obstacle, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge,
-    REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, Stop, WARM_PATH, WRITE_REVOCATION_PATH, Warm,
+    ATTACH_BATCH_PATH, ATTACH_PATH, Attach, BATCH_LIMIT, BOOT_HEADER, CHECK_RESTORE_PATH,
+    COMMIT_PATH, CheckRestore, Commit, DETACH_PATH, Detach, HAND_OVER_PATH, HandOver, INSPECT_PATH,
+    Inspect, LIST_REVOCATIONS_PATH, Obstacle, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
+    PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, Stop, WARM_PATH,
+    WRITE_REVOCATION_PATH, Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
@@ -93,6 +94,15 @@ impl Servers {
             }
         };
         self.send(call.run.server, request).await
+    }
+
+    pub(crate) async fn attach_batch(
+        &self,
+        run: &Run,
+        orders: &[Attach],
+    ) -> Result<Vec<Option<Outcome>>, Error> {
+        let request = self.post_to(run, ATTACH_BATCH_PATH).json(orders);
+        self.send(run.server, request.timeout(4 * BATCH_LIMIT)).await
     }
 
     pub(crate) async fn inspect(

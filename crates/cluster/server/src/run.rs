@@ -18,12 +18,14 @@ use tidewell_engine::Host;
 use tidewell_index::keys::{NAMES, WRITTEN_AND_DELETED};
 use tidewell_index::{LabelError, Membership, check_label};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
+use tidewell_protocol::control::Starting;
 use tidewell_store::{OpenError, ProbeError, Store, StoreOptions};
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::caller::Admission;
 use crate::cache_directory::{self, Lock};
@@ -217,6 +219,15 @@ pub async fn serve(
         Some(url) => url.trim_end_matches('/').to_owned(),
         None => keys.url_of(http.address()),
     };
+    let controllers = Controllers {
+        peers: config.controller.clone(),
+        http: network.http(&HttpOptions::default()).map_err(StartError::Http)?,
+        credentials: keys.credentials.clone(),
+    };
+    let run = Starting { cluster: config.cluster_id, server: config.id, boot: environment.boot };
+    let announcer = controllers.clone();
+    let _announcing =
+        AbortOnDropHandle::new(tokio::spawn(async move { announcer.announce(run).await }));
     // The store is tried out while the directory is listed.
     let proof = background.spawn(check_store(store.clone(), config.clone()));
     let cache = config.cache(&environment.tenants, environment.files.clone(), *open_files);
@@ -244,9 +255,6 @@ pub async fn serve(
         .map_err(StartError::Threads)?;
     on_ready(&url);
 
-    let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;
-    let peers = server.config.controller.clone();
-    let controllers = Controllers { peers, http, credentials: keys.credentials.clone() };
     let link = ClusterLink::new(server.clone(), controllers, address, url);
     let serving = async {
         let note = environment.note_path.clone();

@@ -29,6 +29,8 @@ use tidewell_protocol::serving::{
 };
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::Error;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
@@ -38,6 +40,7 @@ use super::budget::{Budget, Lease};
 use super::connection_limiter::{ConnectionLimiter, ConnectionPermit};
 use super::crc_layer::{Transport, check_crcs};
 use super::early_refusal::{closing, refuse_and_close};
+use super::lanes::{Lane, Lanes};
 use super::pace::{STALL_LIMIT, patience};
 use super::rules::{Need, need};
 use super::server_keys::ServerKeys;
@@ -77,16 +80,34 @@ fn unauthenticated(error: Error) -> Response {
 
 impl AuthMiddleware {
     /// Serves until `stop`, and then until the requests that have begun are answered.
-    pub async fn serve(self, mut listener: Listener, stop: CancellationToken) {
+    pub async fn serve(self, listener: Listener, stop: CancellationToken) {
+        self.serve_in(None, listener, stop).await;
+    }
+
+    /// The same, but only the cluster's own connections stay on the present runtime. All others are
+    /// served on `clients`, so that no number of them delays a heartbeat.
+    pub async fn serve_apart(self, clients: Handle, listener: Listener, stop: CancellationToken) {
+        self.serve_in(Some(Lanes::new(clients)), listener, stop).await;
+    }
+
+    async fn serve_in(self, lanes: Option<Lanes>, mut listener: Listener, stop: CancellationToken) {
         let (middleware, mut connections) = (Arc::new(self), JoinSet::new());
         let accept = async {
             loop {
                 let (stream, peer) = listener.accept().await;
                 let permit = middleware.limiter.acquire(peer.ip()).await;
                 let eviction = permit.eviction();
+                let first = lanes.as_ref().map(|it| it.first_lane(permit.is_from_known_source()));
+                let (lane, placed) = watch::channel(first.unwrap_or(Lane::Clients));
                 let conversation =
-                    middleware.clone().converse(stream, peer.ip(), permit, stop.clone());
-                connections.spawn(eviction.run_until_cancelled_owned(conversation));
+                    middleware.clone().converse(stream, peer.ip(), permit, lane, stop.clone());
+                match lanes.clone() {
+                    Some(lanes) => connections.spawn(
+                        eviction.run_until_cancelled_owned(lanes.drive(conversation, placed)),
+                    ),
+                    None => connections
+                        .spawn(eviction.run_until_cancelled_owned(conversation.map(drop))),
+                };
                 while connections.try_join_next().is_some() {}
             }
         };
@@ -100,6 +121,7 @@ impl AuthMiddleware {
         mut stream: Stream,
         peer: IpAddr,
         permit: ConnectionPermit,
+        lane: watch::Sender<Lane>,
         stop: CancellationToken,
     ) -> io::Result<()> {
         permit.turn_to_shake_hands(stream.readable()).await;
@@ -107,7 +129,7 @@ impl AuthMiddleware {
         let transport = Transport::of(matches!(stream, Stream::Tls(_)), peer);
         let stream = WriteTimeout::new(stream, STALL_LIMIT);
         let service = service_fn(|request: Request<_>| {
-            let answer = |request| self.answer(request, &permit);
+            let answer = |request| self.answer(request, &permit, &lane);
             check_crcs(request.map(Body::new), transport, answer).map(Ok::<_, Infallible>)
         });
         let mut http = http1::Builder::new();
@@ -120,11 +142,17 @@ impl AuthMiddleware {
         Ok(())
     }
 
-    async fn answer(&self, request: Request, permit: &Mutex<ConnectionPermit>) -> Response {
+    async fn answer(
+        &self,
+        request: Request,
+        permit: &Mutex<ConnectionPermit>,
+        lane: &watch::Sender<Lane>,
+    ) -> Response {
         match self.admit(&request, permit) {
             // No limit on connections would bound the work of strangers who could pipeline requests.
             Ok(None) => closing(self.route(request.map(|_| Body::empty())).await),
             Ok(Some((scope, time_left))) => {
+                lane.send_replace(Lane::of_path(request.uri().path()));
                 let eviction = permit.lock().eviction();
                 let response = self.route_for(scope, time_left, eviction, request).await;
                 let may_stay_open = permit.lock().release();

@@ -239,6 +239,11 @@ impl ConnectionPermit {
         self.eviction.clone()
     }
 
+    /// Whether administration has called from the same address.
+    pub(super) fn is_from_known_source(&self) -> bool {
+        self.limiter.0.permits.lock().strangers.knows(self.source)
+    }
+
     /// Ends when a new connection may shake hands. If it may have to wait for that, it first waits
     /// until its peer `has_spoken`, so that a silent one takes nobody's turn.
     pub fn turn_to_shake_hands<F: Future>(

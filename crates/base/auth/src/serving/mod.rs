@@ -8,6 +8,7 @@ mod connection_limiter;
 mod crc_layer;
 mod early_refusal;
 mod flood_watch;
+mod lanes;
 mod line;
 mod pace;
 mod rules;

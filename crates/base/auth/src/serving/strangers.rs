@@ -81,6 +81,10 @@ impl Strangers {
         self.known.insert(source);
     }
 
+    pub(super) fn knows(&self, source: Source) -> bool {
+        self.known.contains(&source)
+    }
+
     fn change(&mut self, source: Source, change: impl FnOnce(&mut BTreeSet<Key>) -> bool) {
         let rank = |keys: &BTreeSet<Key>, uncounted: isize| {
             Some((keys.len() as isize - uncounted, Reverse(*keys.first()?)))

@@ -8,6 +8,8 @@ use tidewell_types::{ClusterId, Generation, Incarnation, Receipt, ServerId, Tena
 use super::Attach;
 use crate::http::ServerStatus;
 
+/// On the leader: takes [`Starting`], and answers `null`.
+pub const STARTING_PATH: &str = "/v1/internal/starting";
 /// On the leader: takes [`Register`], and answers [`Admission`].
 pub const REGISTER_PATH: &str = "/v1/internal/register";
 /// On the leader: takes [`Heartbeat`], and answers [`HeartbeatReply`].
@@ -27,6 +29,18 @@ pub const HEALTH_PERIOD: Duration = Duration::from_secs(1);
 /// calls that name the session, and ignores the replies to that session's heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Session(pub u64);
+
+/// Sent by a server as soon as it starts, since it may take a while to be ready to [`Register`].
+/// The leader then does not hurry to give its tenants away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Starting {
+    /// The id that the server was given.
+    pub cluster: ClusterId,
+    /// The server.
+    pub server: ServerId,
+    /// As in [`Register`].
+    pub boot: u64,
+}
 
 /// Sent by a server that has started, or has been told [`HeartbeatReply::Unregistered`].
 ///

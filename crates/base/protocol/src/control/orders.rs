@@ -15,6 +15,9 @@ use super::Session;
 
 /// Takes [`Attach`], and answers [`Outcome`].
 pub const ATTACH_PATH: &str = "/v1/internal/attach";
+/// Takes an array of [`Attach`], and begins them in that order. Answers by [`BATCH_LIMIT`] with
+/// each one's [`Outcome`], or `null` if it has none yet.
+pub const ATTACH_BATCH_PATH: &str = "/v1/internal/attach-batch";
 /// Takes [`Detach`], and answers [`Outcome::Ended`].
 pub const DETACH_PATH: &str = "/v1/internal/detach";
 /// Takes [`Stop`], and answers [`Outcome::Ended`] or [`Outcome::Refused`].
@@ -38,6 +41,9 @@ pub const WARM_PATH: &str = "/v1/internal/warm";
 /// Takes [`HandOver`], and answers `null` once the flush is confirmed.
 pub const HAND_OVER_PATH: &str = "/v1/internal/hand-over";
 
+/// One slow attach holds up the outcomes of its batch for this long, which is within the wait for a
+/// revocation.
+pub const BATCH_LIMIT: Duration = Duration::from_millis(700);
 /// A server answers a [`Warm`] by this time, with as much as it has got by then.
 pub const WARM_LIMIT: Duration = Duration::from_secs(20);
 /// A [`Stop`] whose flush takes longer than this is refused, and a [`Commit`] is answered with

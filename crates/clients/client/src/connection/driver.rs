@@ -223,6 +223,7 @@ impl Driver {
                     self.liveness.allow(self.link.transfer_time());
                 }
             }
+            Verdict::Doubt => self.link.doubt(),
             Verdict::GiveUp => return Err(Failure::Silent),
         }
         cx.waker().wake_by_ref();

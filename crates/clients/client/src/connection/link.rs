@@ -81,6 +81,8 @@ struct State {
     outbox: BytesMut,
     /// Whether reads are sent with the flag that lets the server pack their pages.
     accepts_packed_pages: bool,
+    /// Whether a ping is overdue, which makes every call slow until the next answer.
+    is_in_doubt: bool,
     calls: Slab<Call>,
     serial: NonZeroU32,
     /// The [alarm](Call::alarm) and key of each call whose deadline has not been seen to pass.
@@ -175,6 +177,7 @@ impl Link {
             health: Health::Connecting,
             outbox: BytesMut::new(),
             accepts_packed_pages: false,
+            is_in_doubt: false,
             calls: Slab::new(),
             serial: NonZeroU32::MIN,
             alarms: BTreeSet::new(),
@@ -219,7 +222,7 @@ impl Link {
             },
             deadline,
             reminder: read.map(|read| read.reminder),
-            is_slow: false,
+            is_slow: state.is_in_doubt,
             waker: None,
             outcome: None,
         };
@@ -288,6 +291,7 @@ impl Link {
     /// Gives a response to the call with this id, if it still waits.
     pub fn answer(&self, id: u64, response: Response) {
         let mut state = self.state.lock();
+        state.is_in_doubt = false;
         if id == PROBE_ID {
             state.window.record_probe_answer();
         }
@@ -305,6 +309,22 @@ impl Link {
         let driver = if state.window.has_waiting_reads() { state.driver.take() } else { None };
         drop(state);
         waker.into_iter().chain(driver).for_each(Waker::wake);
+    }
+
+    /// Tells the callers that a ping is overdue.
+    pub fn doubt(&self) {
+        let mut state = self.state.lock();
+        state.is_in_doubt = true;
+        let wakers = Vec::from_iter(state.calls.iter_mut().filter_map(|(_, call)| {
+            call.is_slow = true;
+            call.waker.take()
+        }));
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.state.lock().is_in_doubt
     }
 
     pub fn has_calls(&self) -> bool {

@@ -13,6 +13,9 @@ use tidewell_protocol::wire::Operation;
 use tokio::time::Instant;
 
 const PING_AFTER: Duration = Duration::from_millis(500);
+/// From then on the calls that wait have their routes checked, since the leader fails a silent server
+/// over sooner than its connections are given up.
+const PING_OVERDUE: Duration = Duration::from_millis(400);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The slowest path that log must get through.
 const SLOWEST_BYTES_PER_MS: usize = 32;
@@ -33,6 +36,7 @@ pub(super) enum Liveness {
     },
     Pinged {
         at: Instant,
+        is_overdue: bool,
     },
 }
 
@@ -40,6 +44,7 @@ pub(super) enum Liveness {
 pub(super) enum Verdict {
     Wait,
     Ping,
+    Doubt,
     GiveUp,
 }
 
@@ -60,7 +65,7 @@ impl Liveness {
 
     /// The ping that has just been sent may take this much longer.
     pub fn allow(&mut self, extra: Duration) {
-        if let Liveness::Pinged { at } = self {
+        if let Liveness::Pinged { at, .. } = self {
             *at += extra;
         }
     }
@@ -70,7 +75,8 @@ impl Liveness {
         match self {
             Liveness::Idle => None,
             Liveness::Waiting { since, .. } => Some(since + PING_AFTER),
-            Liveness::Pinged { at } => Some(at + PING_TIMEOUT),
+            Liveness::Pinged { at, is_overdue: false } => Some(at + PING_OVERDUE),
+            Liveness::Pinged { at, is_overdue: true } => Some(at + PING_TIMEOUT),
         }
     }
 
@@ -81,11 +87,14 @@ impl Liveness {
         }
         let verdict;
         (*self, verdict) = match *self {
+            Liveness::Pinged { at, is_overdue: false } => {
+                (Liveness::Pinged { at, is_overdue: true }, Verdict::Doubt)
+            }
             Liveness::Pinged { .. } => (*self, Verdict::GiveUp),
             Liveness::Waiting { has_sent: false, .. } if !has_calls => {
                 (Liveness::Idle, Verdict::Wait)
             }
-            _ => (Liveness::Pinged { at: now }, Verdict::Ping),
+            _ => (Liveness::Pinged { at: now, is_overdue: false }, Verdict::Ping),
         };
         verdict
     }
@@ -98,13 +107,13 @@ mod tests {
     #[test]
     fn a_stream_of_abandoned_requests_does_not_hide_silence() {
         let (start, mut liveness) = (Instant::now(), Liveness::Idle);
-        let verdicts = [0, 499, 500, 1999, 2000].map(|ms| {
+        let verdicts = [0, 499, 500, 900, 1999, 2000].map(|ms| {
             let now = start + Duration::from_millis(ms);
             liveness.sent(now);
             liveness.judge(now, false)
         });
         use Verdict::*;
-        assert_eq!(verdicts, [Wait, Wait, Ping, Wait, GiveUp]);
+        assert_eq!(verdicts, [Wait, Wait, Ping, Doubt, Wait, GiveUp]);
     }
 
     #[test]

@@ -127,6 +127,11 @@ impl Connection {
         matches!(self.health(), Health::Open { .. })
     }
 
+    /// Whether a ping is overdue.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.0.0.is_in_doubt()
+    }
+
     pub(crate) fn health(&self) -> Health {
         self.0.0.health()
     }

@@ -69,6 +69,15 @@ pub(super) async fn routes(
         let vacant = confirm_vacant(&api.lifecycle, doubtful, Instant::now() + patience).await;
         names.retain(|name| !vacant.contains(name));
     }
+    if let (Some(known), [name]) = (query.known_generation, &names[..])
+        && let Ok(_held) = api.held_lookups.try_acquire()
+    {
+        let has_news = |placement: &mut Placement| {
+            let is_known = matches!(locate(placement, name.clone()), Located::At(it) if it.route.generation == known);
+            Ok((!is_known).then_some(()))
+        };
+        _ = ledger.wait_for(name, Instant::now() + RoutesQuery::LONGEST_HOLD, has_news).await;
+    }
     let located = ledger.with(|it| Vec::from_iter(names.into_iter().map(|name| locate(it, name))));
     Ok(Json(located.await?).into_response())
 }

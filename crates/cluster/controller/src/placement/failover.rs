@@ -1,8 +1,7 @@
 //! Gives the tenants of failed servers, and of those whose disks have stalled, to the others.
 //!
 //! The busiest go first, each to whichever survivor is then the lightest, which evens out the load
-//! and ends the most waiting soonest. They go in batches, so the first need not wait for the last to
-//! be saved, and a server that returns half way keeps the rest.
+//! and ends the most waiting soonest.
 //!
 //! No survivor takes more than about twice an even share, however light it is. Taking over costs far
 //! more than serving, so an empty server that got them all would be the slowest way to end the wait.
@@ -21,13 +20,19 @@ use crate::scheduler::Scheduler;
 use crate::tenant::Event;
 use crate::weight::Weight;
 
-const BATCH: usize = 1024;
 const MOST_CRASH_LOOPS_LEFT: u8 = 2;
 /// After this long a tenant may try other servers again, since it may only have had bad company.
 const CRASH_LOOP_MEMORY: Duration = Duration::from_secs(600);
 
 impl Placement {
-    /// Moves one batch, and says how many tenants that was.
+    /// Fails over the suspects whose time is up. None is before the store has confirmed its
+    /// revocation, so an outage of the store moves nothing.
+    pub(crate) fn fail_over_suspects(&mut self, now: Instant) -> usize {
+        let has_verdict = self.roster.condemn(|id| self.revocations.are_in_bucket(id), now);
+        if has_verdict { self.fail_over(now) } else { 0 }
+    }
+
+    /// Says how many tenants it has moved.
     pub(crate) fn fail_over(&mut self, now: Instant) -> usize {
         let (failed, diskless) = (self.roster.failed(now), self.roster.diskless(now));
         self.crash_loops_left.retain(|_, &mut (_, at)| now - at < CRASH_LOOP_MEMORY);
@@ -38,7 +43,7 @@ impl Placement {
                 || !self.roster.is_in_crash_loop(self.tenants[name].server(), now)
         });
         stranded.sort_by_key(|&(_, &weight)| Reverse(weight));
-        let batch = stranded.into_iter().take(BATCH).map(|(name, &weight)| (name.clone(), weight));
+        let batch = stranded.into_iter().map(|(name, &weight)| (name.clone(), weight));
         let batch: Vec<_> = batch.collect();
 
         let mut taken: BTreeMap<_, Weight> = self.roster.takers(now).map(|id| (id, 0)).collect();

@@ -1,16 +1,19 @@
 //! The revocations that this leader relies on (S5). The revoker does their I/O.
 //!
-//! A name is revoked only below the generation of an attach that has been ordered, so no revoked
-//! attachment is ever renewed again. Revoking on mere suspicion, ahead of the verdict, would go in
-//! [`Placement::make_revocations`], and would need a way to resume the renewals.
+//! Most cover only generations below an attach that has been ordered, which nobody will renew again.
+//! Those of a suspected server cover its present attachments, so that the wait has begun when the
+//! verdict comes. The leader must not renew what it has revoked (S2). So it withdraws such a
+//! revocation before it answers that server's next heartbeat, and before it lists anything that the
+//! revocation covers for any other.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewell_types::{Generation, Revocation, RevocationId, TenantName};
+use tidewell_types::{Generation, Revocation, RevocationId, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
+use crate::health::Suspicion;
 use crate::tenant::Event;
 
 /// For how long from its making a leader relies on a revocation. Servers ignore one after 10 s.
@@ -22,12 +25,24 @@ pub(super) struct Revocations(BTreeMap<RevocationId, Standing>);
 struct Standing {
     revocation: Revocation,
     relied_on_until: Instant,
+    is_in_bucket: bool,
     is_effective: bool,
+    /// The server whose present attachments it covers, until the suspicion of that has ended.
+    suspect: Option<ServerId>,
 }
 
 impl Revocations {
     fn relied_on(&self, now: Instant) -> impl Iterator<Item = &Standing> {
         self.0.values().filter(move |it| now < it.relied_on_until)
+    }
+
+    fn ids(&self, is_meant: impl Fn(&Standing) -> bool) -> Vec<RevocationId> {
+        self.0.values().filter(|it| is_meant(it)).map(|it| it.revocation.id).collect()
+    }
+
+    /// Whether the store has confirmed every revocation that was made on suspicion of the server.
+    pub(super) fn are_in_bucket(&self, suspect: ServerId) -> bool {
+        self.0.values().all(|it| it.suspect != Some(suspect) || it.is_in_bucket)
     }
 
     /// The highest generation of the name that an effective revocation covers.
@@ -55,17 +70,76 @@ impl Placement {
         for (name, _) in &wanted {
             self.apply(name, Event::Revoked, now);
         }
+        self.revoke(&wanted, None, now)
+    }
+
+    /// Begins and ends suspicions, and revokes the tenants of the new suspects in the same way.
+    pub(crate) fn revoke_suspects(&mut self, now: Instant) -> Vec<Revocation> {
+        let suspects = self.roster.review_suspicions(now);
+        for server in Vec::from_iter(self.revocations.0.values().filter_map(|it| it.suspect)) {
+            if self.roster.suspicion(server) != Some(Suspicion::Suspected) {
+                self.end_suspicion(server);
+            }
+        }
+        let mut made = Vec::new();
+        for server in suspects {
+            // A tenant that is being moved may have an owner elsewhere, which is still renewed.
+            let owned = self.owned.get(&server).into_iter().flat_map(|owned| owned.keys());
+            let at_rest = owned.filter(|&name| self.tenants[name].is_at_rest());
+            let wanted = at_rest.map(|name| (name.clone(), self.tenants[name].generation()));
+            made.extend(self.revoke(&Vec::from_iter(wanted), Some(server), now));
+        }
+        made
+    }
+
+    /// Withdraws what was revoked on suspicion of the server, unless all of that has been replaced.
+    pub(super) fn end_suspicion(&mut self, server: ServerId) {
+        for id in self.revocations.ids(|it| it.suspect == Some(server)) {
+            let Some(standing) = self.revocations.0.get_mut(&id) else { continue };
+            standing.suspect = None;
+            let is_still_wanted = standing.revocation.names.iter().any(|(name, &revoked)| {
+                let tenant = &self.tenants[name];
+                tenant.lease_holder().unwrap_or(tenant.newest()).generation <= revoked
+            });
+            if is_still_wanted {
+                self.withdraw_revocation(id);
+            }
+        }
+    }
+
+    /// To be called before an attachment is listed for renewal.
+    pub(super) fn withdraw_revocations_of(&mut self, name: &TenantName, generation: Generation) {
+        for id in self.revocations.ids(|it| it.revocation.covers(name, generation)) {
+            self.withdraw_revocation(id);
+        }
+    }
+
+    fn revoke(
+        &mut self,
+        wanted: &[(TenantName, Generation)],
+        suspect: Option<ServerId>,
+        now: Instant,
+    ) -> Vec<Revocation> {
         let mut made = Vec::new();
         for names in wanted.chunks(Revocation::MOST_NAMES) {
             let id = RevocationId(self.random.u128(..));
             let revocation = Revocation { id, names: names.iter().cloned().collect() };
             self.unsaved.revocations.push(revocation.clone());
             made.push(revocation.clone());
-            let standing =
-                Standing { revocation, relied_on_until: now + RELIANCE, is_effective: false };
+            let standing = Standing {
+                revocation,
+                relied_on_until: now + RELIANCE,
+                is_in_bucket: false,
+                is_effective: false,
+                suspect,
+            };
             self.revocations.0.insert(id, standing);
         }
         made
+    }
+
+    pub(crate) fn note_in_bucket(&mut self, id: RevocationId) {
+        self.revocations.0.entry(id).and_modify(|it| it.is_in_bucket = true);
     }
 
     /// Notes that the wait has passed since both copies were confirmed, and that the records still
@@ -78,12 +152,14 @@ impl Placement {
         }
     }
 
-    /// Whether any attachment that the revocation was made for has yet to open.
+    /// Whether a verdict, or any attachment that the revocation was made for, is still to come.
     pub(crate) fn needs_revocation(&self, revocation: &Revocation) -> bool {
-        revocation.names.iter().any(|(name, revoked)| {
-            let tenant = &self.tenants[name];
-            tenant.is_between_owners() && tenant.generation().0 - 1 == revoked.0
-        })
+        let Some(standing) = self.revocations.0.get(&revocation.id) else { return false };
+        standing.suspect.is_some()
+            || revocation.names.iter().any(|(name, revoked)| {
+                let tenant = &self.tenants[name];
+                tenant.is_between_owners() && tenant.generation().0 - 1 == revoked.0
+            })
     }
 
     /// Stops relying on a revocation, and removes it from the records.

@@ -7,13 +7,13 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use tidewell_protocol::control::{
-    Admission, Attach, Heartbeat, HeartbeatReply, Load, Register, Renewal, Session,
+    Admission, Attach, Heartbeat, HeartbeatReply, Load, Register, Renewal, Session, Starting,
 };
 use tidewell_types::{Error, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
-use crate::tenant::{Action, Event, Owner};
+use crate::tenant::{Action, Call, Event, Owner};
 use crate::weight::{IDLE, weigh};
 
 impl Placement {
@@ -96,14 +96,21 @@ impl Placement {
     fn pending_attaches(&self, server: ServerId, now: Instant) -> Vec<Attach> {
         let mut owned: Vec<_> = self.owned.get(&server).into_iter().flatten().collect();
         owned.sort_by_key(|&(_, &weight)| Reverse(weight));
-        let order = |(name, _): (&TenantName, _)| {
-            let call = self.next_call(name, now)?;
-            let Action::Attach { session, purpose, force } = call.action else { return None };
-            let receipts = self.tenants[name].receipts();
-            let generation = call.generation;
-            Some(Attach { tenant: name.clone(), generation, session, purpose, receipts, force })
-        };
+        let order = |(name, _)| self.attach_order(name, &self.next_call(name, now)?);
         owned.into_iter().filter_map(order).collect()
+    }
+
+    /// What the call would send now, if it is an attach.
+    pub(crate) fn attach_order(&self, name: &TenantName, call: &Call) -> Option<Attach> {
+        let Action::Attach { session, purpose, force } = call.action.clone() else { return None };
+        let (tenant, receipts) = (name.clone(), self.tenant(name)?.receipts());
+        Some(Attach { tenant, generation: call.generation, session, purpose, receipts, force })
+    }
+
+    pub(crate) fn note_starting(&mut self, run: &Starting) {
+        if run.cluster == self.policy.cluster_id {
+            self.roster.note_starting(run);
+        }
     }
 
     /// Notes that a server is alive and what it reports, and renews its leases.
@@ -112,6 +119,7 @@ impl Placement {
         if !self.roster.hear(heartbeat, now) {
             return HeartbeatReply::Unregistered;
         }
+        self.end_suspicion(server);
         self.take_receipts(&heartbeat.receipts, now);
         for ended in &heartbeat.ended {
             let owner = Owner { server, generation: ended.generation };

@@ -12,6 +12,7 @@ mod receipts;
 mod room;
 mod sessions;
 mod survey;
+mod suspicion;
 mod transitions;
 
 use std::sync::Arc;
@@ -34,7 +35,7 @@ const SILENCE: Duration = Duration::from_secs(3);
 const HOUR: Duration = Duration::from_secs(3600);
 const TIMING: Timing = Timing {
     silence: SILENCE,
-    failover: Duration::from_millis(4500),
+    failover: Some(Duration::from_millis(4500)),
     hold: HOUR,
     handover: HOUR,
     operation: HOUR,

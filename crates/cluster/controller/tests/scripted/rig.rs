@@ -9,7 +9,8 @@ use async_trait::async_trait;
 use serde_json::{Value, json};
 use tidewell_auth::serving::ServerKeys;
 use tidewell_controller::{
-    Policy, Records, RevocationReader, RunError, Standing, Storage, StorageError, Timing, serve,
+    Policy, Port, Records, RevocationReader, RunError, Standing, Storage, StorageError, Timing,
+    serve,
 };
 use tidewell_net::Network;
 use tidewell_protocol::control::{
@@ -31,7 +32,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// Nothing happens by the clock, unless a test shortens one of these.
 pub const TIMELESS: Timing = Timing {
     silence: HOUR,
-    failover: HOUR,
+    failover: Some(HOUR),
     hold: HOUR,
     handover: HOUR,
     operation: HOUR,
@@ -151,8 +152,7 @@ impl Rig {
             storage,
             Network::default(),
             ServerKeys::default(),
-            listener,
-            url,
+            Port { listener, url, clients: tokio::runtime::Handle::current() },
             Policy {
                 timing: self.timing,
                 store: None,

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_auth::Credentials;
 use tidewell_net::{Http, HttpError};
+use tidewell_protocol::control::{STARTING_PATH, Starting};
 use tidewell_protocol::peers::Peers;
 use tokio::time::Instant;
 
@@ -14,7 +15,9 @@ use super::hedge::hedged;
 
 /// A request that the leader has not answered by then is also sent to every other controller.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
+const ANNOUNCEMENT_LIMIT: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub struct Controllers {
     pub peers: Peers,
     pub http: Http,
@@ -42,6 +45,15 @@ impl Controllers {
         let deadline = Instant::now() + limit;
         let send = |controller| self.ask_leader_at(controller, path, body, deadline);
         hedged(&self.peers, HEDGE_DELAY, send).await
+    }
+
+    /// Tells the leader that this run is starting. It is only a hint, so few attempts are made.
+    pub async fn announce(&self, run: Starting) {
+        for _ in self.peers.urls() {
+            if self.ask_leader_hedged::<()>(STARTING_PATH, &run, ANNOUNCEMENT_LIMIT).await.is_ok() {
+                return;
+            }
+        }
     }
 
     /// Asks all of them at once, and returns the first answer.

@@ -6,14 +6,16 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tidewell_protocol::control::{
-    Attach, Commit, Detach, HandOver, Obstacle, Outcome, PublishHeat, Purge, Stop, WARM_LIMIT, Warm,
+    Attach, BATCH_LIMIT, Commit, Detach, HandOver, Obstacle, Outcome, PublishHeat, Purge, Stop,
+    WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, parse_body};
 use tidewell_types::{Error, RevocationId, TenantName};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::server::Server;
 
@@ -37,6 +39,18 @@ pub async fn attach(State(server): Shared, body: Body) -> Answer<Outcome> {
     let order: Attach = receive(&server, body).await?;
     let attached = server.lock_session(order.session).await.map(|_locked| server.attach(order))?;
     Ok(Json(attached.await?))
+}
+
+pub async fn attach_batch(State(server): Shared, body: Body) -> Answer<Vec<Option<Outcome>>> {
+    let orders: Vec<Attach> = receive(&server, body).await?;
+    let deadline = Instant::now() + BATCH_LIMIT;
+    let mut attaches = Vec::new();
+    for order in orders {
+        let attached =
+            server.lock_session(order.session).await.map(|_locked| server.attach(order))?;
+        attaches.push(async move { timeout_at(deadline, attached).await.ok()?.ok() });
+    }
+    Ok(Json(join_all(attaches).await))
 }
 
 pub async fn commit(State(server): Shared, body: Body) -> Answer<Outcome> {

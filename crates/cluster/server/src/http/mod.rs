@@ -21,8 +21,8 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_engine::Tenant;
 use tidewell_protocol::control::{
-    ATTACH_PATH, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH, HAND_OVER_PATH,
-    INSPECT_PATH, LIST_REVOCATIONS_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
+    ATTACH_BATCH_PATH, ATTACH_PATH, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH,
+    HAND_OVER_PATH, INSPECT_PATH, LIST_REVOCATIONS_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
     REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
@@ -58,6 +58,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/v1/tenants/{tenant}/unpin", post(tenants::unpin))
         .layer(from_fn_with_state(server.clone(), redirect_moved))
         .route(ATTACH_PATH, post(control::attach))
+        .route(ATTACH_BATCH_PATH, post(control::attach_batch))
         .route(DETACH_PATH, post(control::detach))
         .route(STOP_PATH, post(control::stop))
         .route(COMMIT_PATH, post(control::commit))

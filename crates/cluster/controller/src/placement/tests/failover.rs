@@ -192,12 +192,9 @@ fn the_busiest_go_first_and_are_spread_by_load() {
     world.report_reads(0, &[("0-999", 150_000), ("0-998", 1000)]);
     world.pass(4, &[Dead, Well, Well]);
     world.now += Duration::from_millis(500);
-    assert_eq!(world.placement.fail_over(world.now), 1024);
+    assert_eq!(world.placement.fail_over(world.now), 1500);
     assert_eq!((world.owner("0-999"), world.owner("0-998")), (1, 2));
-    assert_eq!(world.counts(), [476, 1, 1023]);
-
-    world.pass(10, &[Well; 3]);
-    assert_eq!(world.counts(), [476, 1, 1023]);
+    assert_eq!(world.counts(), [0, 1, 1499]);
 }
 
 #[test]

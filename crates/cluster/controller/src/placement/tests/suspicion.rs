@@ -1,0 +1,252 @@
+//! Early verdicts, with heartbeats and probes at their real periods.
+
+use tidewell_protocol::control::Starting;
+use tidewell_types::SERVING_LEASE_WAIT;
+
+use self::Is::{Busy, Crashed, Frozen, Shielded, Up};
+use super::*;
+use crate::health::Probed;
+use crate::probe::WATCH_PERIOD;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Is {
+    Up,
+    Crashed,
+    Frozen,
+    /// It sends no heartbeats, but answers probes.
+    Busy,
+    /// It sends heartbeats, but something refuses the probes.
+    Shielded,
+}
+
+/// A leader with the default timing, and the revocations that it has made.
+struct Watched {
+    world: World,
+    ticks: u32,
+    is_store_up: bool,
+    made: Vec<(Instant, Revocation)>,
+}
+
+impl Watched {
+    /// Servers with two tenants each, which have run for a while.
+    fn new(servers: usize) -> Watched {
+        let mut world = World::with_tenants(&vec![2; servers], false);
+        world.placement.policy.timing.failover = None;
+        let mut watched = Watched { world, ticks: 0, is_store_up: true, made: Vec::new() };
+        watched.change_leader(0..servers as u32);
+        watched.pass(5000, &vec![Up; servers]);
+        watched
+    }
+
+    /// Begins a term, in which these servers register at once.
+    fn change_leader(&mut self, servers: std::ops::Range<u32>) {
+        let world = &mut self.world;
+        world.restore(world.records());
+        for server in servers {
+            let run = world.registration(server, world.boots[&server]);
+            world.admit(&Register { uptime_ms: Some(60_000), ..run.clone() }).unwrap();
+            let checked = run.holding.into_iter().map(|it| (it.tenant, it.generation)).collect();
+            world.send(Heartbeat { checked, ..world.plain_heartbeat(server) });
+        }
+    }
+
+    fn pass(&mut self, ms: u32, servers: &[Is]) {
+        for _ in 0..ms / WATCH_PERIOD.as_millis() as u32 {
+            self.ticks += 1;
+            self.world.now += WATCH_PERIOD;
+            (0..).zip(servers).for_each(|(server, &is)| self.appear(server, is));
+            let World { placement, now, .. } = &mut self.world;
+            self.made.extend(placement.revoke_suspects(*now).into_iter().map(|it| (*now, it)));
+            for (made, revocation) in self.made.iter().filter(|_| self.is_store_up) {
+                placement.note_in_bucket(revocation.id);
+                if *now - *made == SERVING_LEASE_WAIT {
+                    placement.make_effective(revocation.id, *now);
+                }
+            }
+            placement.fail_over_suspects(*now);
+            placement.fail_over(*now);
+        }
+    }
+
+    fn appear(&mut self, server: u32, is: Is) {
+        let world = &mut self.world;
+        if matches!(is, Up | Shielded) && self.ticks.is_multiple_of(4) {
+            world.heartbeat(server);
+        }
+        let roster = &mut world.placement.roster;
+        let run = roster.run(ServerId(server)).unwrap();
+        if self.ticks.is_multiple_of(40) || roster.runs_unaccounted_for(world.now).contains(&run) {
+            match is {
+                Up | Busy => roster.probed(&run, Probed::Answered, world.now),
+                Crashed | Shielded => roster.probed(&run, Probed::Refused, world.now),
+                Frozen => {}
+            }
+        }
+    }
+
+    fn relies_on_any(&self) -> bool {
+        self.made.iter().any(|(_, it)| self.world.placement.has_revocation(it.id))
+    }
+
+    fn tenants_of_first(&self) -> u64 {
+        self.world.counts()[0]
+    }
+}
+
+#[test]
+fn a_crash_and_a_freeze_are_revoked_ahead_of_their_verdicts_and_need_no_second_wait() {
+    for (fault, revoked_ms, moved_ms) in [(Crashed, 150, 450), (Frozen, 750, 1250)] {
+        let mut it = Watched::new(3);
+        it.pass(revoked_ms - 25, &[fault, Up, Up]);
+        assert!(it.made.is_empty());
+        it.pass(25, &[fault, Up, Up]);
+        assert!(it.relies_on_any());
+        it.pass(moved_ms - revoked_ms - 25, &[fault, Up, Up]);
+        assert_eq!(it.world.counts(), [2, 2, 2]);
+        it.pass(25, &[fault, Up, Up]);
+        assert_eq!(it.world.counts(), [0, 3, 3]);
+
+        let tenant = name("0-0");
+        it.world.obey(&tenant);
+        assert_eq!(it.world.revoke(&tenant), None);
+        it.pass(revoked_ms + 850 - moved_ms - 25, &[fault, Up, Up]);
+        assert_eq!(it.world.placement.tenants[&tenant].lease_holder(), None);
+        it.pass(25, &[fault, Up, Up]);
+        assert!(it.world.placement.tenants[&tenant].lease_holder().is_some());
+    }
+}
+
+#[test]
+fn a_suspect_is_renewed_only_once_its_revocation_is_withdrawn() {
+    let mut it = Watched::new(3);
+    it.pass(1000, &[Frozen, Up, Up]);
+    assert!(it.relies_on_any());
+    assert!(it.world.heartbeat(0));
+    assert!(!it.relies_on_any());
+    it.pass(10_000, &[Up; 3]);
+    assert_eq!(it.world.counts(), [2, 2, 2]);
+}
+
+#[test]
+fn a_server_that_returns_after_its_verdict_costs_its_successors_no_second_wait() {
+    let mut it = Watched::new(3);
+    it.pass(1250, &[Frozen, Up, Up]);
+    let renewal = it.world.send(it.world.plain_heartbeat(0)).unwrap();
+    assert_eq!(renewal.changes, [(name("0-0"), None), (name("0-1"), None)]);
+    assert!(it.relies_on_any());
+}
+
+#[test]
+fn an_owner_that_old_records_did_not_know_is_not_renewed_under_anothers_revocation() {
+    let mut it = Watched::new(3);
+    it.change_leader(1..3);
+    it.pass(200, &[Crashed, Up, Up]);
+    assert!(it.relies_on_any());
+    let (tenant, World { placement, now, .. }) = (name("0-0"), &mut it.world);
+    let owner = crate::tenant::Owner { server: ServerId(1), generation: Generation(1) };
+    placement.apply(&tenant, Event::Held { owner, incarnation: Incarnation(1) }, *now);
+    placement.apply(&tenant, Event::Checked(owner), *now);
+    assert_eq!(placement.tenants[&tenant].lease_holder(), Some(owner));
+    assert!(!it.relies_on_any());
+}
+
+#[test]
+fn nothing_moves_early_before_the_store_has_the_revocation() {
+    let mut it = Watched::new(3);
+    it.is_store_up = false;
+    it.pass(4000, &[Crashed, Up, Up]);
+    assert_eq!(it.tenants_of_first(), 2);
+    it.is_store_up = true;
+    it.pass(25, &[Crashed, Up, Up]);
+    assert_eq!(it.tenants_of_first(), 0);
+}
+
+#[test]
+fn a_server_that_answers_probes_or_has_faltered_lately_is_not_suspected() {
+    let mut it = Watched::new(3);
+    it.pass(4000, &[Busy, Up, Up]);
+    for _ in 0..10 {
+        it.pass(2000, &[Up; 3]);
+        it.pass(2000, &[Frozen, Up, Up]);
+    }
+    assert_eq!((it.made.len(), it.tenants_of_first()), (0, 2));
+}
+
+#[test]
+fn a_proxy_that_refuses_only_the_leader_is_no_sign_of_a_crash() {
+    let mut it = Watched::new(3);
+    it.pass(4000, &[Shielded, Up, Up]);
+    it.pass(600, &[Crashed, Up, Up]);
+    assert_eq!((it.made.len(), it.tenants_of_first()), (0, 2));
+}
+
+#[test]
+fn a_leader_that_was_held_up_or_hears_no_majority_suspects_nobody() {
+    let mut it = Watched::new(3);
+    it.pass(2000, &[Frozen; 3]);
+    it.pass(2000, &[Frozen, Up, Up]);
+    it.pass(5000, &[Up; 3]);
+    it.pass(4000, &[Frozen, Frozen, Up]);
+    assert_eq!((it.made.len(), it.world.counts()), (0, vec![2, 2, 2]));
+}
+
+#[test]
+fn silence_gets_one_early_verdict_a_minute_and_two_suspicions_in_ten_seconds() {
+    let mut it = Watched::new(5);
+    for silent in 0..3 {
+        let mut servers = [Up; 5];
+        servers[silent] = Frozen;
+        it.pass(900, &servers);
+        it.pass(100, &[Up; 5]);
+    }
+    assert_eq!(it.made.len(), 2);
+
+    it.pass(10_000, &[Up; 5]);
+    it.pass(10_000, &[Frozen, Up, Up, Up, Up]);
+    it.pass(4400, &[Frozen, Frozen, Up, Up, Up]);
+    assert_eq!((it.made.len(), it.world.counts()[1] > 0), (3, true));
+    it.pass(100, &[Frozen, Frozen, Up, Up, Up]);
+    assert_eq!(it.world.counts()[..2], [0, 0]);
+}
+
+#[test]
+fn a_run_that_says_that_it_is_starting_keeps_its_tenants_and_has_its_wait_begun() {
+    let mut it = Watched::new(3);
+    it.pass(300, &[Crashed, Up, Up]);
+    let cluster = it.world.placement.policy.cluster_id;
+    it.world.placement.note_starting(&Starting { cluster, server: ServerId(0), boot: 7 });
+    it.pass(3000, &[Frozen, Up, Up]);
+    assert_eq!(it.world.register(0, 7).unwrap().len(), 2);
+    it.pass(100, &[Up; 3]);
+    it.world.obey(&name("0-0"));
+    let holder = it.world.placement.tenants[&name("0-0")].lease_holder().unwrap();
+    assert_eq!((holder.server, holder.generation, it.made.len()), (ServerId(0), Generation(2), 1));
+}
+
+#[test]
+fn a_server_that_died_with_the_last_leader_is_failed_over_as_soon_as_any_other() {
+    for (fault, moved_ms) in [(Crashed, 450), (Frozen, 1250)] {
+        let mut it = Watched::new(3);
+        it.change_leader(1..3);
+        it.pass(moved_ms, &[fault, Up, Up]);
+        assert_eq!(it.world.counts(), [0, 3, 3]);
+    }
+}
+
+#[test]
+fn a_cluster_that_starts_unevenly_keeps_its_tenants() {
+    let mut it = Watched::new(3);
+    it.change_leader(0..0);
+    (1..3).for_each(|server| _ = it.world.register(server, 7).unwrap());
+    it.pass(4000, &[Crashed, Up, Up]);
+    assert_eq!(it.world.counts(), [2, 2, 2]);
+}
+
+#[test]
+fn a_failover_time_that_is_given_replaces_the_early_verdicts() {
+    let mut it = Watched::new(3);
+    it.world.placement.policy.timing = TIMING;
+    it.change_leader(0..3);
+    it.pass(4400, &[Crashed, Up, Up]);
+    assert_eq!((it.made.len(), it.tenants_of_first()), (0, 2));
+}
