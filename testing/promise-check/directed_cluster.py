@@ -47,7 +47,7 @@ def control_plane():
         )
         run.set_faults("faults", {}), time.sleep(8)
         promise(owners() == before, "an outage of the store for everybody moves nothing")
-        run.servers[0].kill(), time.sleep(1.5), run.servers[0].start(), time.sleep(7)
+        run.servers[0].kill(), run.servers[0].start(), time.sleep(7)
         promise(tenants[0].owner()[0] == 0, "a quick restart keeps its tenants")
         for kind in "frozen", "storeless", "clientless":
             number = tenants[0].owner()[0]

@@ -27,7 +27,7 @@ pub struct LeaderLock {
     /// The controllers' --etcd-prefix
     #[arg(long, env = "TIDEWELL_ETCD_PREFIX", default_value = "/tidewell")]
     etcd_prefix: String,
-    /// The controllers' --lease-seconds
+    /// At least the controllers' --lease-seconds
     #[arg(long, env = "TIDEWELL_LEASE_SECONDS", default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     lease_seconds: u32,

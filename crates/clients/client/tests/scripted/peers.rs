@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::RawQuery;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
@@ -192,6 +193,8 @@ pub struct Directory {
     pub routes: HashMap<TenantName, Route>,
     pub is_down: bool,
     pub lookups: usize,
+    /// The query of the last lookup.
+    pub query: String,
 }
 
 pub struct Controller {
@@ -205,8 +208,11 @@ impl Controller {
     pub async fn start(more: Router) -> Controller {
         let directory = Arc::new(watch::Sender::new(Directory::default()));
         let shared = directory.clone();
-        let look_up = async move |Json(names): Json<Vec<TenantName>>| {
-            shared.send_modify(|directory| directory.lookups += 1);
+        let look_up = async move |RawQuery(query), Json(names): Json<Vec<TenantName>>| {
+            shared.send_modify(|directory| {
+                directory.lookups += 1;
+                directory.query = query.unwrap_or_default();
+            });
             let directory = shared.borrow();
             let routes = names.iter().filter_map(|name| directory.routes.get(name).cloned());
             let routes = Json(routes.collect::<Vec<_>>());

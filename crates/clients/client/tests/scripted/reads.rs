@@ -87,12 +87,26 @@ async fn a_read_leaves_a_frozen_server_for_the_new_owner() {
 }
 
 #[tokio::test]
+async fn a_read_of_a_lost_server_asks_for_its_lookup_to_be_held_and_backs_off_if_it_is_not() {
+    let mut scene = Scene::new().await;
+    warm(&mut scene).await;
+    let mut directory = scene.controller.directory.subscribe();
+    let (before, began) = (directory.borrow().lookups, tokio::time::Instant::now());
+    drop(scene.server);
+    let _stuck = read(&scene.tenant);
+    let last = soon(directory.wait_for(|directory| directory.lookups >= before + 8)).await.unwrap();
+    assert!(last.query.ends_with("known_generation=1"), "{}", last.query);
+    assert!(began.elapsed().as_millis() >= 1400, "{:?}", began.elapsed());
+}
+
+#[tokio::test]
 async fn a_server_that_thaws_is_used_again() {
     let mut scene = Scene::new().await;
     scene.server.freeze(true);
     let stuck = read(&scene.tenant);
     let mut directory = scene.controller.directory.subscribe();
-    soon(directory.wait_for(|directory| directory.lookups >= 4)).await.unwrap();
+    // The client has given its connection up by then.
+    soon(directory.wait_for(|directory| directory.query.contains("unreachable=0"))).await.unwrap();
     scene.server.freeze(false);
     tokio::spawn(async move {
         loop {
