@@ -12,7 +12,7 @@ use std::{fs, io};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::poll;
-use tidewell_cache::{EXTENT_BYTES, FileSystem, OpenFile, Staged};
+use tidewell_cache::{EXTENT_BYTES, FileSystem, OpenFile, Staged, size_class};
 use tidewell_layer::{Layer, checksum};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
@@ -230,27 +230,46 @@ async fn a_full_disk_writes_over_what_it_evicts_and_leaves_no_spare_behind() {
 
 #[tokio::test(start_paused = true)]
 async fn a_spare_that_cannot_be_removed_for_a_while_goes_once_it_can() {
-    let rig = Rig::with(|config| (config.disk_bytes, config.cache_bytes) = (170 << 20, 1 << 20));
-    let is_spare =
-        |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("spare-");
-    let (mut layers, mut numbers) = (Vec::new(), 0..=u8::MAX);
-    let spare = loop {
-        // A write takes a spare that it covers. So large files nearly fill the disk, and those that
-        // evict them are shorter than a spare is even once it has been shortened.
-        let number = numbers.next().unwrap();
-        let pages = if number < 160 { 130 } else { 40 };
-        layers.push(rig.stage(number, pages, false).await.layer().clone());
-        sleep(LATENCY).await;
-        if let Some(spare) = rig.files().into_iter().find(is_spare) {
-            break spare;
-        }
-    };
+    let rig = Rig::new();
+    rig.cache.recycle(&*rig.local(1, SMALL).await).await;
+    let spare = rig.files().remove(0);
     // Not even root can unlink a directory.
     fs::remove_file(&spare).and_then(|()| fs::create_dir(&spare)).unwrap();
-    sleep(Duration::from_secs(12)).await;
+    settle().await;
+    assert!(rig.cache.disk_bytes() > 0);
     fs::remove_dir(&spare).and_then(|()| fs::write(&spare, "old bytes")).unwrap();
-    sleep(Duration::from_secs(12)).await;
-    assert!(!spare.exists());
+    rig.assert_accounted_for(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_counts_the_spares_and_removes_them_later() {
+    let mut rig = Rig::new();
+    let layer = rig.local(1, SMALL).await;
+    rig.cache.recycle(&layer).await;
+    let (spare, used_bytes) = (rig.files().remove(0), rig.cache.disk_bytes());
+    let bytes = fs::read(&spare).unwrap();
+    settle().await;
+    fs::write(&spare, bytes).unwrap();
+    rig.restart().await;
+    assert_eq!((rig.cache.disk_bytes(), rig.cache.local_bytes(&layer)), (used_bytes, 0));
+    rig.assert_accounted_for(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_superseded_layers_go_before_any_of_many_live_ones() {
+    let mut rig = Rig::new();
+    let mut live = join_all((0..240).map(|number| rig.local(number, TINY))).await;
+    let superseded = join_all((240..248).map(|number| rig.local(number, SMALL))).await;
+    rig.config.disk_bytes = rig.cache.disk_bytes();
+    rig.restart().await;
+    let all = live.iter().chain(&superseded).map(|layer| &**layer);
+    rig.cache.reconcile(&live[0].object.namespace.tenant, all);
+    superseded.iter().for_each(|layer| rig.cache.demote(layer));
+    // Half of them suit the files that are there.
+    for number in 248..=255 {
+        live.push(rig.local(number, SMALL - u64::from(number % 2) * 20).await);
+    }
+    assert!(live.iter().all(|layer| rig.cache.local_bytes(layer) == layer.bytes));
 }
 
 /// The real disk, but while the flag is set nothing can be renamed or removed.
@@ -264,10 +283,6 @@ impl Vanishing {
 }
 
 impl FileSystem for Vanishing {
-    fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        self.0.sync_directory(path)
-    }
-
     fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
         self.0.run(runtime, work)
     }
@@ -314,66 +329,65 @@ async fn the_file_of_a_write_that_was_cut_short_goes_without_another_write() {
     assert_eq!(rig.files(), [] as [PathBuf; 0]);
 }
 
-/// The real disk, but no directory can be synced.
-#[derive(Debug)]
-struct Unsyncable(Arc<dyn FileSystem>);
-
-impl FileSystem for Unsyncable {
-    fn sync_directory(&self, _: &Path) -> io::Result<()> {
-        Err(io::Error::other("too many open files"))
-    }
-
-    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
-        self.0.run(runtime, work)
-    }
-
-    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
-        self.0.list(directories)
-    }
-
-    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.open(path)
-    }
-
-    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.create(path)
-    }
-
-    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.open_to_write(path)
-    }
-
-    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.0.link(from, to)
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        self.0.remove(path)
-    }
-}
-
 /// A power cut could give it back its old name, which says how much room it takes.
 #[tokio::test(start_paused = true)]
-async fn an_evicted_file_is_not_written_over_while_the_loss_of_its_name_is_unsynced() {
-    let rig = Rig::with(|config| {
-        (config.disk_bytes, config.files) = (170 << 20, Arc::new(Unsyncable(config.files.clone())));
-    });
+async fn a_file_that_is_written_over_stays_within_its_size_class() {
+    let rig = Rig::with(|config| config.disk_bytes = 170 << 20);
     let (mut layers, mut first_files) = (Vec::new(), Vec::new());
     for number in 0..190 {
-        layers.push(rig.stage(number, 130, false).await.layer().clone());
-        if number == 150 {
-            let open = |path: PathBuf| (fs::File::open(&path).unwrap(), path);
+        let pages = 120 + u64::from(number % 40);
+        layers.push(rig.stage(number, pages, false).await.layer().clone());
+        if number == 120 {
+            let open = |path| (fs::metadata(&path).unwrap().len(), fs::File::open(&path).unwrap());
             first_files.extend(rig.files().into_iter().map(open));
         }
     }
-    settle().await;
-    let evicted = Vec::from_iter(first_files.iter().filter(|(_, path)| !path.exists()));
-    assert!(evicted.len() > 5 && rig.cache.local_bytes(&layers[189]) > 0);
-    assert!(evicted.iter().all(|(file, _)| file.metadata().unwrap().nlink() == 0));
+    assert!(
+        first_files
+            .iter()
+            .all(|(bytes, file)| file.metadata().unwrap().len() <= size_class(*bytes))
+    );
+    rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_layers_take_the_files_of_those_that_were_replaced() {
+    let rig = Rig::new();
+    let mut replaced = Vec::new();
+    for number in 0..20 {
+        replaced.push(rig.local(number, SMALL + 2).await);
+    }
+    let files = Vec::from_iter(rig.files().iter().map(|path| fs::File::open(path).unwrap()));
+    for layer in &replaced {
+        rig.cache.recycle(layer).await;
+    }
+    let mut layers = Vec::new();
+    for number in 20..40 {
+        layers.push(rig.stage(number, SMALL, false).await.layer().clone());
+        rig.read(layers.last().unwrap(), SMALL - 1).await.unwrap();
+    }
+    assert_eq!(rig.files().len(), files.len());
+    assert!(files.iter().all(|file| file.metadata().unwrap().nlink() == 1));
+    rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn spares_give_their_room_to_files_of_other_sizes() {
+    const BUDGET: u64 = 170 << 20;
+    let rig = Rig::with(|config| config.disk_bytes = BUDGET);
+    let (mut replaced, mut layers) = (Vec::new(), Vec::new());
+    for number in 0..120 {
+        replaced.push(rig.stage(number, 130, false).await.layer().clone());
+    }
+    for layer in &replaced {
+        rig.cache.recycle(layer).await;
+    }
+    assert!(rig.file_bytes() > BUDGET / 2);
+    for number in 120..180 {
+        layers.push(rig.stage(number, 300, false).await.layer().clone());
+        assert!(rig.file_bytes() <= BUDGET);
+    }
+    assert!(layers.iter().all(|layer| rig.cache.local_bytes(layer) == layer.bytes));
     rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
 }
 
