@@ -326,8 +326,7 @@ impl Memtable {
 
     /// Every page in order, once nothing more is inserted.
     pub async fn pages(&self) -> SortedPages {
-        let count = self.writer.lock().pages;
-        SortedPages::of(self.directory.load_full(), count).await
+        SortedPages::of(self.directory.load_full()).await
     }
 
     /// The runs that hold the versions of one of its [pages](Memtable::pages), newest first.

@@ -5,10 +5,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::quality::FixedState;
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::PageNo;
 use tokio::task::yield_now;
@@ -18,8 +16,6 @@ use super::page_index::{ENTRIES_PER_SLICE, PageIndex};
 
 /// A piece has this many entries, of which at most two thirds are used on average.
 const PIECE_ENTRIES: usize = ENTRIES_PER_SLICE / 2 * 3;
-/// A sample has all the pages, or from about this many to twice as many.
-const SAMPLE_PAGES: usize = 512;
 
 pub struct SortedPages {
     directory: Arc<PageIndex>,
@@ -27,16 +23,12 @@ pub struct SortedPages {
     pieces: Vec<std::vec::IntoIter<u16>>,
     /// The next page of each piece, with that piece's number and the page's word.
     heads: BinaryHeap<Reverse<(PageNo, usize, u64)>>,
-    /// Some of the pages, in order. The choice does not depend on the directory's random hash.
-    pub sample: Vec<PageNo>,
 }
 
 impl SortedPages {
-    /// Sorts the `count` pages of `directory`, which must not change any more.
-    pub async fn of(directory: Arc<PageIndex>, count: usize) -> SortedPages {
-        let highest_sampled = u64::MAX / (count / SAMPLE_PAGES).max(1) as u64;
-        let is_sampled = |page: &PageNo| FixedState::default().hash_one(page) <= highest_sampled;
-        let (mut pieces, mut sample) = (Vec::new(), Vec::new());
+    /// Sorts the pages of `directory`, which must not change any more.
+    pub async fn of(directory: Arc<PageIndex>) -> SortedPages {
+        let mut pieces = Vec::new();
         for entries in directory.entries().chunks(PIECE_ENTRIES) {
             if !pieces.is_empty() {
                 yield_now().await;
@@ -45,12 +37,9 @@ impl SortedPages {
             let used = entries.iter().zip(0..).filter_map(|(it, at)| Some((it.get()?.0, at)));
             let mut used: Vec<(PageNo, u16)> = used.collect();
             used.sort_unstable_by_key(|&(page, _)| page);
-            let room = 4 * SAMPLE_PAGES - sample.len();
-            sample.extend(used.iter().map(|&(page, _)| page).filter(is_sampled).take(room));
             pieces.push(Vec::from_iter(used.iter().map(|&(_, at)| at)).into_iter());
         }
-        sample.sort_unstable();
-        let mut sorted = SortedPages { directory, pieces, heads: BinaryHeap::new(), sample };
+        let mut sorted = SortedPages { directory, pieces, heads: BinaryHeap::new() };
         (0..sorted.pieces.len()).for_each(|piece| sorted.advance(piece));
         sorted
     }
