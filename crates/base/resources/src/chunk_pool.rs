@@ -20,7 +20,6 @@ use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
 use crate::account::PROCESS_MEMORY;
-use crate::sync::AtomicU64;
 
 /// The size of a chunk from the pool. It is a whole number of the system's pages.
 pub const CHUNK_BYTES: usize = 64 << 10;
@@ -52,14 +51,6 @@ pub struct ChunkPool(Arc<Mutex<Free>>);
 pub struct Chunk {
     address: usize,
     pool: ChunkPool,
-}
-
-/// Memory that several threads may use at once.
-pub struct Words(Backing);
-
-enum Backing {
-    Pooled(Chunk),
-    Small(Box<[AtomicU64]>),
 }
 
 impl ChunkPool {
@@ -183,46 +174,6 @@ impl DerefMut for Chunk {
         let start = with_exposed_provenance_mut(self.address);
         // SAFETY: the bytes are mapped, initialised, and belong to this chunk alone.
         unsafe { std::slice::from_raw_parts_mut(start, CHUNK_BYTES) }
-    }
-}
-
-impl Words {
-    /// So many from the allocator, for a user that would waste most of a chunk.
-    pub fn small(count: usize) -> Words {
-        Words(Backing::Small((0..count).map(|_| AtomicU64::new(0)).collect()))
-    }
-}
-
-impl From<Chunk> for Words {
-    fn from(chunk: Chunk) -> Words {
-        // The model checker's atomics are not plain words, so they cannot lie in a chunk.
-        if cfg!(feature = "loom") {
-            return Words::small(CHUNK_BYTES / size_of::<u64>());
-        }
-        Words(Backing::Pooled(chunk))
-    }
-}
-
-impl Deref for Words {
-    type Target = [AtomicU64];
-
-    #[inline]
-    #[expect(
-        unsafe_code,
-        reason = "the pool's memory is bytes for the cache and words for the log"
-    )]
-    fn deref(&self) -> &[AtomicU64] {
-        match &self.0 {
-            // SAFETY: a chunk is initialised, aligned to a page, and does not move with its handle.
-            // Nothing else uses its bytes until the drop.
-            Backing::Pooled(chunk) => unsafe {
-                std::slice::from_raw_parts(
-                    with_exposed_provenance_mut(chunk.address),
-                    CHUNK_BYTES / size_of::<AtomicU64>(),
-                )
-            },
-            Backing::Small(words) => words,
-        }
     }
 }
 

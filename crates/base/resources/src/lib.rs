@@ -11,6 +11,6 @@ mod meter;
 pub mod sync;
 
 pub use account::{MemoryAccount, PROCESS_MEMORY};
-pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool, Words};
+pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool};
 pub use cpu_prefetch::{prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};

@@ -203,7 +203,7 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
             let only_batch = Some((batch, times));
             return Ok(Survey { reached: scanner.mark(), need, pages: 0, only_batch });
         }
-        batch.iter().for_each(|it| counter.get_or_insert_with(&mut start_counter).add(it.page));
+        batch.pages().for_each(|page| counter.get_or_insert_with(&mut start_counter).add(page));
     }
     let mut counter = counter.unwrap_or_else(start_counter);
     while scanner.bytes_left() > 0 {

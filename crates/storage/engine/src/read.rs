@@ -59,8 +59,8 @@ const CHECKED: &str = "ingest checked these records";
 
 /// What one layer contributes.
 enum Step<'a> {
-    Open(&'a Memtable, MemtableChain),
-    LongOpen(&'a Memtable, LongChain),
+    Open(&'a Memtable, MemtableChain<'a>),
+    LongOpen(&'a Memtable, LongChain<'a>),
     /// The records of a tail above the start of this stretch, and up to its end.
     Tail(Tail<'a>, Range<Lsn>),
     File(FileStep<'a>),

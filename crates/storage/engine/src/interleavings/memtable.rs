@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo};
 
 use super::{empty_layer, explore, increments, page_after, spawn};
-use crate::memtable::Memtable;
+use crate::memtable::{CarryOver, LONG_CHAIN, Memtable};
 use crate::sync::AtomicU64;
 
 const PAGE: PageNo = PageNo(7);
@@ -24,15 +24,20 @@ fn insert(layer: &Memtable, lsns: impl IntoIterator<Item = u64>) {
     layer.insert(&increments(lsns.into_iter().map(|lsn| (PAGE, lsn))));
 }
 
-/// Replaces the version at `lsn` by an image. The page has an increment at every position.
+fn layer_after_a_chain_of(page: PageNo, records: u8) -> Arc<Memtable> {
+    let carry_over = CarryOver::of_chain(page, records);
+    Arc::new(Memtable::new(Lsn(0), carry_over, &Default::default(), &Default::default()))
+}
+
+/// Adds an image at `lsn`. The page has an increment at every position.
 fn cut(layer: &Memtable, lsn: u64) {
     layer.cut(PAGE, Lsn(lsn), &SyntheticRedo.base_of(&page_after(1..=lsn)));
 }
 
 #[test]
 fn a_read_is_exact_while_later_versions_of_its_page_are_inserted() {
-    // The next version begins a page's history, begins a new run, or goes into a run that has room.
-    for earlier in 0..3 {
+    // The next version begins a page's history, begins a new segment, or goes into one that has room.
+    for earlier in 0..4 {
         explore(move || {
             let (layer, ingested) = (empty_layer(0), Arc::new(AtomicU64::new(earlier)));
             insert(&layer, 1..=earlier);
@@ -70,18 +75,20 @@ fn a_read_is_exact_while_other_pages_are_inserted_and_the_directory_grows() {
 
 #[test]
 fn a_read_is_exact_while_its_chain_is_cut_and_extended() {
-    for read_at in 1..=3 {
+    // The cut has its place already, or gets it from the next insertion, or makes it itself.
+    for (inserted, read_at) in [(3, 1), (3, 2), (3, 3), (2, 2)] {
         explore(move || {
-            let layer = empty_layer(0);
-            insert(&layer, 1..=3);
+            let layer = layer_after_a_chain_of(PAGE, LONG_CHAIN - 2);
+            insert(&layer, 1..=inserted);
             let [read, extended] = [layer.clone(), layer.clone()];
             let others = [
                 spawn(move || check(&read, PAGE, read_at, 1..=read_at)),
-                spawn(move || insert(&extended, [4])),
+                spawn(move || insert(&extended, [inserted + 1])),
             ];
             cut(&layer, 2);
             others.into_iter().for_each(|thread| thread.join().unwrap());
-            check(&layer, PAGE, 4, 1..=4);
+            check(&layer, PAGE, 4, 1..=inserted + 1);
+            assert!(layer.chain(PAGE, Lsn(0), Lsn(4)).unwrap().has_base);
         });
     }
 }

@@ -1,122 +1,69 @@
-//! Words that one thread adds to while others read them, with no lock.
+//! The memory of one memtable. Nothing in it moves or is freed before the whole is.
 //!
-//! Nothing is ever moved or freed before the whole is. A reader may look at any word whose address it
-//! has been given. Words that hold a record's bytes are written once, before their address is shown to
-//! anybody, so they are copied and read as plain bytes. Only the model checker goes word by word.
+//! It deals in addresses, so that a reader gets from one part to the next without a table of chunks.
+//! Such a table would double the cache misses of a read. Only [`segment`](super::segment) follows them.
 
-use tidewell_resources::{CHUNK_BYTES, ChunkPool, Words};
+use std::ops::Range;
 
-use self::as_bytes::{read_bytes, write_bytes};
-use crate::sync::AtomicU64;
+use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool};
 
+/// Every address and size that it gives out is a multiple of this.
 pub const WORD_BYTES: usize = 8;
-/// The most that can be allotted at once.
-const CHUNK_WORDS: usize = CHUNK_BYTES / WORD_BYTES;
-const SMALLEST_CHUNK_WORDS: usize = 64;
-
-/// Where some words begin. There are enough for 32 GiB.
-pub type Address = u32;
+/// An address fits this many bits. Linux maps nothing higher unless it is asked to.
+pub const ADDRESS_BITS: u32 = 48;
+const SMALLEST_CHUNK_BYTES: usize = 512;
+/// Thousands of tenants trickle, so an arena grows by this share of its size until that is half a chunk.
+const GROWTH_SHARE: usize = 8;
 
 pub struct Arena {
     pool: ChunkPool,
-    chunks: boxcar::Vec<Words>,
-}
-
-/// How far an arena is filled. Only its writer has one.
-#[derive(Default)]
-pub struct Fill {
-    next: usize,
-    end: usize,
-    pub memory_bytes: usize,
+    pooled: Vec<Chunk>,
+    /// Only the capacity of these is used.
+    small: Vec<Vec<u64>>,
+    /// What is left of an earlier chunk, and of the newest.
+    free: [Range<usize>; 2],
+    memory_bytes: usize,
 }
 
 impl Arena {
     pub fn new(pool: ChunkPool) -> Arena {
-        Arena { pool, chunks: boxcar::Vec::new() }
+        Arena { pool, pooled: Vec::new(), small: Vec::new(), free: [0..0, 0..0], memory_bytes: 0 }
     }
 
-    /// Words with no defined contents.
-    pub fn allot(&self, fill: &mut Fill, count: usize) -> Address {
-        if fill.next + count.max(1) > fill.end {
-            // Thousands of tenants trickle, so chunks start small and grow.
-            let wanted = (fill.memory_bytes / WORD_BYTES / 2).max(count).max(SMALLEST_CHUNK_WORDS);
-            let chunk = if wanted < CHUNK_WORDS / 8 {
-                Words::small(wanted)
-            } else {
-                self.pool.take().into()
-            };
-            let length = chunk.len();
-            fill.memory_bytes += length * WORD_BYTES;
-            fill.next = self.chunks.push(chunk) * CHUNK_WORDS;
-            fill.end = fill.next + length;
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// Addresses with no defined contents that nobody else has: `wanted_bytes` of them, or the end of
+    /// a chunk if that has `least_bytes`.
+    #[inline]
+    pub fn allot(&mut self, least_bytes: usize, wanted_bytes: usize) -> Range<usize> {
+        let wanted_bytes = wanted_bytes.max(least_bytes).next_multiple_of(WORD_BYTES);
+        if self.free.iter().all(|free| free.len() < least_bytes) {
+            self.grow(wanted_bytes);
         }
-        fill.next += count;
-        Address::try_from(fill.next - count).expect("a layer is frozen long before that")
+        let free = &mut self.free[usize::from(self.free[0].len() < least_bytes)];
+        let allotted = free.start..free.end.min(free.start + wanted_bytes);
+        free.start = allotted.end;
+        allotted
     }
 
-    /// Allots words for `bytes`, which nothing may change afterwards.
-    #[inline]
-    pub fn store(&self, fill: &mut Fill, bytes: &[u8]) -> Address {
-        let count = bytes.len().div_ceil(WORD_BYTES);
-        let address = self.allot(fill, count);
-        write_bytes(self.words(address, count), bytes);
-        address
-    }
-
-    /// Shows `look` the `length` bytes for which [`Arena::store`] returned `address`.
-    #[inline]
-    pub fn with_bytes<T>(
-        &self,
-        address: Address,
-        length: usize,
-        look: impl FnOnce(&[u8]) -> T,
-    ) -> T {
-        look(&read_bytes(self.words(address, length.div_ceil(WORD_BYTES)))[..length])
-    }
-
-    #[inline]
-    pub fn words(&self, address: Address, count: usize) -> &[AtomicU64] {
-        let (chunk, offset) = (address as usize / CHUNK_WORDS, address as usize % CHUNK_WORDS);
-        &self.chunks[chunk][offset..offset + count]
-    }
-}
-
-#[cfg(not(feature = "loom"))]
-#[expect(
-    unsafe_code,
-    reason = "copying word by word was a twentieth of the cost of a small record"
-)]
-mod as_bytes {
-    use super::AtomicU64;
-
-    #[inline]
-    pub fn write_bytes(words: &[AtomicU64], bytes: &[u8]) {
-        assert!(bytes.len() <= size_of_val(words));
-        // SAFETY: atomics may be written through a shared reference, and these have just been
-        // allotted, so no other thread has their address.
-        unsafe { words.as_ptr().cast::<u8>().cast_mut().copy_from(bytes.as_ptr(), bytes.len()) }
-    }
-
-    #[inline]
-    pub fn read_bytes(words: &[AtomicU64]) -> &[u8] {
-        // SAFETY: the words are initialised, and were last written before their address was published.
-        unsafe { std::slice::from_raw_parts(words.as_ptr().cast(), size_of_val(words)) }
-    }
-}
-
-#[cfg(feature = "loom")]
-mod as_bytes {
-    use std::sync::atomic::Ordering::Relaxed;
-
-    use super::{AtomicU64, WORD_BYTES};
-
-    pub fn write_bytes(words: &[AtomicU64], bytes: &[u8]) {
-        for (word, piece) in words.iter().zip(bytes.chunks(WORD_BYTES)) {
-            word.store(piece.iter().rev().fold(0, |all, &it| all << 8 | u64::from(it)), Relaxed);
+    #[cold]
+    fn grow(&mut self, least_bytes: usize) {
+        let bytes = least_bytes.max(self.memory_bytes / GROWTH_SHARE).max(SMALLEST_CHUNK_BYTES);
+        let (start, bytes) = if bytes >= CHUNK_BYTES / 2 && least_bytes <= CHUNK_BYTES {
+            (self.pooled.push_mut(self.pool.take()).as_mut_ptr().expose_provenance(), CHUNK_BYTES)
+        } else {
+            // The allocator has four sizes for each power of two, and would waste the difference.
+            let bytes = bytes.next_multiple_of(bytes.next_power_of_two() / 8);
+            let words = self.small.push_mut(Vec::with_capacity(bytes / WORD_BYTES));
+            (words.as_mut_ptr().expose_provenance(), bytes)
+        };
+        assert!((start + bytes) as u64 >> ADDRESS_BITS == 0, "the address {start:#x} is too high");
+        self.memory_bytes += bytes;
+        let rest = std::mem::replace(&mut self.free[1], start..start + bytes);
+        if rest.len() > self.free[0].len() {
+            self.free[0] = rest;
         }
-    }
-
-    pub fn read_bytes(words: &[AtomicU64]) -> Vec<u8> {
-        words.iter().flat_map(|word| word.load(Relaxed).to_le_bytes()).collect()
     }
 }

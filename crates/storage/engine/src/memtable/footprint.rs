@@ -5,15 +5,15 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use tidewell_types::PageNo;
 
-use super::records::Place;
+use super::segment::most_arena_bytes;
 
-/// The most that a version takes on average, beside its record. A page's first takes 24 bytes of the
-/// directory and a run of 16, and its second a run of 40. Later ones take less.
-const VERSION_BYTES: usize = 40;
+/// The most that a version takes on average, beside its item: a page's first takes this much of the
+/// directory. Later ones take less, for the headers of their segments.
+const VERSION_BYTES: usize = 36;
 
 /// The most that a memtable needs for a record of this length. It needs less if the record compresses.
 pub fn most_bytes_for_record(length: usize) -> u64 {
-    (VERSION_BYTES + Place::most_arena_bytes(length)) as u64
+    (VERSION_BYTES + most_arena_bytes(length)) as u64
 }
 
 /// Estimates how many different pages an append changes, by linear counting (Whang and others).

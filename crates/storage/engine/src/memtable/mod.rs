@@ -1,55 +1,50 @@
 //! A memtable: recent log in memory, arranged by page.
 //!
 //! **Readers take no lock,** so a writer that the system stops for a few milliseconds stops nobody else.
-//! A page's versions are only added at the end, or replaced by a base with the same effect. Each is
+//! A page's versions are only added at the end, or as a base that changes no answer. Each is
 //! written in full before the one word that leads to it.
 //!
 //! An append's records become findable one at a time. That is safe because no read is let in
 //! above the ingested position, which rises only when all of them are there.
 
 mod arena;
+mod chain;
 mod footprint;
 mod page_index;
 mod records;
+mod segment;
 mod sorted_pages;
 #[cfg(test)]
 mod tests;
 mod times;
-mod versions;
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use smallvec::SmallVec;
-use tidewell_layer::Version;
 use tidewell_resources::{Charge, ChunkPool, Meter};
-use tidewell_types::{Lsn, Page, PageNo, Redo, TimeRun};
+use tidewell_types::{Lsn, PageNo, TimeRun, pack};
 
-use self::arena::{Arena, Fill};
+use self::arena::Arena;
+pub use self::chain::{ChainTooLong, LongChain, MemtableChain, PrefetchStep};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
-pub use self::records::ParsedBatch;
-use self::records::{ParsedRecord, Place};
+use self::records::Label;
+pub use self::records::{ParsedBatch, Slot};
+use self::segment::Tip;
+pub use self::segment::VersionList;
 use self::sorted_pages::SortedPages;
 pub use self::times::WriterTimes;
-pub use self::versions::{Slot, VersionList};
-use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::sync::{ArcSwap, Mutex};
 
 /// A chain of this many records is due to be cut by a base.
 pub const LONG_CHAIN: u8 = 112;
-/// A longer chain is not collected or applied in one step. There is such a chain only while its
-/// cuts are waiting, for the store or for the end of a very large entry.
-const MAX_SHORT_CHAIN: usize = RECORDS_PER_SLICE / 4;
 /// A layer is frozen and opened under the log's lock, so it leaves the next at most this many pages.
 const MAX_INHERITED_PAGES: usize = 1 << 18;
 /// Shorter chains are forgotten at a flush, because most pages have one.
 const REMEMBERED_CHAIN: u8 = 4;
 /// Waiting for memory would be most of the work, so it is asked for this far ahead.
 const RECORDS_AHEAD: usize = 8;
-const PAGES_AHEAD: usize = 2;
 
 /// What a memtable leaves to the next.
 #[derive(Default)]
@@ -61,6 +56,11 @@ pub struct CarryOver {
 }
 
 impl CarryOver {
+    #[cfg(all(test, feature = "loom"))]
+    pub fn of_chain(page: PageNo, records: u8) -> CarryOver {
+        CarryOver { chains: HashMap::from_iter([(page, records)]), ..CarryOver::default() }
+    }
+
     /// Whether it is so small that an idle tenant may keep it.
     pub fn is_small(&self) -> bool {
         self.pages <= 32
@@ -85,15 +85,18 @@ pub struct Memtable {
     /// Whether its memory is lent by the [overdraft](crate::shared::overdraft).
     pub is_lent: bool,
     directory: ArcSwap<PageIndex>,
-    arena: Arena,
     /// Apart from the rest, since every append writes here.
     writer: Box<Mutex<Writer>>,
 }
 
 struct Writer {
-    fill: Fill,
+    arena: Arena,
     pages: usize,
     inherited: HashMap<PageNo, u8>,
+    /// The pages whose chains have grown long in the newest entry, which is at `due_lsn`. Each gets
+    /// a place for its cut once that entry has ended.
+    due: Vec<PageNo>,
+    due_lsn: Lsn,
     /// The versions at which long chains have yet to be cut, oldest first.
     cuts: VecDeque<(PageNo, Lsn)>,
     /// The part of `memory` that the bases of cuts take.
@@ -103,59 +106,26 @@ struct Writer {
     memory: Charge,
 }
 
-/// Some versions of one page, oldest first.
-pub type Versions = SmallVec<[Slot; 8]>;
-
-/// The versions of one page that a read needs from one memtable.
-pub struct MemtableChain {
-    pub versions: Versions,
-    pub has_base: bool,
-}
-
-/// A chain has more than [`MAX_SHORT_CHAIN`] versions in one layer.
-pub struct ChainTooLong;
-
-/// A chain of any length, which is applied one run of at most 256 versions at a time.
-pub struct LongChain {
-    /// Newest first. The oldest may begin before the base, which does no harm.
-    pub runs: Vec<VersionList>,
-    pub has_base: bool,
-}
-
-impl LongChain {
-    pub fn records(&self) -> u32 {
-        self.runs.iter().map(|run| run.run_length() as u32).sum()
-    }
-}
-
-/// The steps of [`Memtable::prefetch`], in order.
-#[derive(Clone, Copy)]
-pub enum PrefetchStep {
-    Entry,
-    Versions,
-    Records,
-}
-
 impl Memtable {
     pub fn new(start: Lsn, carry_over: CarryOver, chunks: &ChunkPool, meter: &Meter) -> Memtable {
         let (directory, inherited) =
             (PageIndex::with_room_for(carry_over.pages), carry_over.chains);
         let bytes = directory.memory_bytes() + inherited.capacity() * size_of::<(PageNo, u8)>();
-        let (fill, cuts, memory) = (Fill::default(), VecDeque::new(), meter.charge(bytes as u64));
         Memtable {
             start,
             end: OnceLock::new(),
             is_lent: false,
             directory: ArcSwap::from_pointee(directory),
-            arena: Arena::new(chunks.clone()),
             writer: Box::new(Mutex::new(Writer {
-                fill,
+                arena: Arena::new(chunks.clone()),
                 pages: 0,
                 inherited,
-                cuts,
+                due: Vec::new(),
+                due_lsn: start,
+                cuts: VecDeque::new(),
                 cut_bytes: 0,
                 times: Vec::new(),
-                memory,
+                memory: meter.charge(bytes as u64),
             })),
         }
     }
@@ -199,19 +169,26 @@ impl Memtable {
     /// Adds records, and returns where chains have grown long, each page's in order.
     pub fn insert(&self, batch: &ParsedBatch) -> Vec<(PageNo, Lsn)> {
         let (writer, mut cuts) = (&mut *self.writer.lock(), Vec::new());
-        let (filled_bytes, mut unadded) = (writer.fill.memory_bytes, batch.iter());
+        let (labels, arena_bytes) = (batch.labels(), writer.arena.memory_bytes());
         let mut directory = self.directory.load_full();
-        for step in 0..batch.len() + 2 * RECORDS_AHEAD {
-            batch.page(step).inspect(|&page| directory.prefetch(page));
-            if let Some(page) = step.checked_sub(RECORDS_AHEAD).and_then(|at| batch.page(at)) {
-                VersionList::from_word(directory.find(page).1).prefetch_push(&self.arena);
+        labels.iter().take(2 * RECORDS_AHEAD).for_each(|label| directory.prefetch(label.page));
+        let prefetch_push = |directory: &PageIndex, label: &Label| {
+            self.history_at(directory.find(label.page).1).prefetch_push(label.length.into());
+        };
+        labels.iter().take(RECORDS_AHEAD).for_each(|label| prefetch_push(&directory, label));
+        for (at, label) in labels.iter().enumerate() {
+            labels.get(at + 2 * RECORDS_AHEAD).inspect(|label| directory.prefetch(label.page));
+            labels.get(at + RECORDS_AHEAD).inspect(|label| prefetch_push(&directory, label));
+            let slot = batch.slot(label);
+            if !writer.due.is_empty() && slot.lsn > writer.due_lsn {
+                self.place_cuts(writer, &directory);
             }
-            if step >= 2 * RECORDS_AHEAD {
-                self.make_room(writer, &mut directory);
-                cuts.extend(unadded.next().and_then(|it| self.add(writer, &directory, it)));
+            self.make_room(writer, &mut directory);
+            if self.add(writer, &directory, label.page, slot) {
+                cuts.push((label.page, slot.lsn));
             }
         }
-        writer.memory.add((writer.fill.memory_bytes - filled_bytes) as u64);
+        writer.charge_arena_since(arena_bytes);
         cuts.dedup();
         cuts
     }
@@ -229,141 +206,10 @@ impl Memtable {
         }
     }
 
-    /// What this layer has of `page` above `after` and up to `lsn`, from its last base on.
-    #[cfg(test)]
-    pub fn chain(&self, page: PageNo, after: Lsn, lsn: Lsn) -> Option<MemtableChain> {
-        self.chain_of_at_most(usize::MAX, self.history(page), after, lsn).ok()?
-    }
-
-    /// As [`Memtable::chain`], but gives up on a chain that needs [`Memtable::long_chain`].
-    #[inline]
-    pub fn short_chain(
-        &self,
-        page: PageNo,
-        after: Lsn,
-        lsn: Lsn,
-    ) -> Result<Option<MemtableChain>, ChainTooLong> {
-        self.short_chain_in(self.history(page), after, lsn)
-    }
-
-    /// The same for one of its [pages](Memtable::pages).
-    #[inline]
-    pub fn short_chain_in(
-        &self,
-        history: VersionList,
-        after: Lsn,
-        lsn: Lsn,
-    ) -> Result<Option<MemtableChain>, ChainTooLong> {
-        self.chain_of_at_most(MAX_SHORT_CHAIN, history, after, lsn)
-    }
-
-    /// What this layer has of `page` up to `lsn`, from its last base on, however much that is.
-    pub async fn long_chain(&self, page: PageNo, lsn: Lsn, slice: &TimeSlice) -> LongChain {
-        let mut chain = LongChain { runs: Vec::new(), has_base: false };
-        let mut run = self.history(page).up_to(&self.arena, lsn);
-        while !chain.has_base && !run.is_empty() {
-            chain.has_base = run.newest_run(&self.arena).any(|slot| slot.place.is_base());
-            chain.runs.push(run);
-            // Looking at a version costs far less than applying it.
-            slice.spend(run.run_length() / 16).await;
-            run = run.older(&self.arena);
-        }
-        chain
-    }
-
-    #[inline]
-    fn chain_of_at_most(
-        &self,
-        most_versions: usize,
-        history: VersionList,
-        after: Lsn,
-        lsn: Lsn,
-    ) -> Result<Option<MemtableChain>, ChainTooLong> {
-        let mut chain = MemtableChain { versions: Versions::new(), has_base: false };
-        let mut slots = history.down_from(&self.arena, lsn);
-        while !chain.has_base
-            && let Some(slot) = slots.next().filter(|slot| slot.lsn > after)
-        {
-            if chain.versions.len() == most_versions {
-                return Err(ChainTooLong);
-            }
-            chain.has_base = slot.place.is_base();
-            chain.versions.push(slot);
-        }
-        chain.versions.reverse();
-        Ok((!chain.versions.is_empty()).then_some(chain))
-    }
-
-    /// Applies some versions of `page` to `out`, and returns the position of the last.
-    pub fn apply(&self, redo: &dyn Redo, page: PageNo, versions: &[Slot], out: &mut Page) -> Lsn {
-        let applied = self.visit(page, versions, |version| version.record.apply(redo, out));
-        applied.expect("ingest checked these records");
-        versions.last().expect("a chain is not empty").lsn
-    }
-
-    /// Shows `visit` some versions of `page`.
-    pub fn for_each(&self, page: PageNo, versions: &[Slot], mut visit: impl FnMut(Version)) {
-        let Ok(()) = self.visit::<Infallible>(page, versions, |version| {
-            visit(version);
-            Ok(())
-        });
-    }
-
-    /// The same, until `visit` fails.
-    pub fn visit<E>(
-        &self,
-        page: PageNo,
-        versions: &[Slot],
-        mut visit: impl FnMut(Version) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let mut ahead = versions.iter().map(|slot| slot.place.prefetch(&self.arena));
-        ahead.by_ref().take(RECORDS_AHEAD).for_each(drop);
-        versions.iter().try_for_each(|&Slot { lsn, place }| {
-            ahead.next();
-            place.with(&self.arena, |record| visit(Version { page, lsn, record }))
-        })
-    }
-
     /// Every page in order, once nothing more is inserted.
-    pub async fn pages(&self) -> SortedPages {
+    pub async fn pages(&self) -> SortedPages<'_> {
         let count = self.writer.lock().pages;
-        SortedPages::of(self.directory.load_full(), count).await
-    }
-
-    /// The runs that hold the versions of one of its [pages](Memtable::pages), newest first.
-    pub fn runs(&self, history: VersionList) -> SmallVec<[VersionList; 8]> {
-        let runs = std::iter::successors(Some(history), |run| Some(run.older(&self.arena)));
-        runs.take_while(|run| !run.is_empty()).collect()
-    }
-
-    /// The position of the newest version of one of its [pages](Memtable::pages).
-    pub fn last_change(&self, history: VersionList) -> Lsn {
-        history.down_from(&self.arena, Lsn(u64::MAX)).next().expect("the page has a version").lsn
-    }
-
-    /// The versions of one run.
-    pub fn versions(&self, run: VersionList) -> Versions {
-        run.newest_run(&self.arena).collect()
-    }
-
-    /// Hints at the records of the [pages](Memtable::pages) that follow the one that is about to be
-    /// visited, which is the first of these. Each gets a step nearer at each call.
-    pub fn prefetch_after(&self, pages: &[(PageNo, VersionList)]) {
-        let (arena, ahead) = (&self.arena, |steps: usize| pages.get(steps * PAGES_AHEAD));
-        ahead(4).inspect(|(_, history)| history.prefetch(arena));
-        for steps in 1..4 {
-            let Some(&(_, history)) = ahead(4 - steps) else { continue };
-            (1..steps).fold(history, |it, _| it.older(arena)).prefetch_records(arena);
-        }
-    }
-
-    /// Hints that `page` will be read soon. Each step needs what the one before has asked for.
-    pub fn prefetch(&self, page: PageNo, step: PrefetchStep) {
-        match step {
-            PrefetchStep::Entry => self.directory.load().prefetch(page),
-            PrefetchStep::Versions => self.history(page).prefetch(&self.arena),
-            PrefetchStep::Records => self.history(page).prefetch_records(&self.arena),
-        }
+        SortedPages::of(self, count).await
     }
 
     pub fn carry_over(&self) -> CarryOver {
@@ -371,7 +217,7 @@ impl Memtable {
         let chains = directory
             .iter()
             .take(MAX_INHERITED_PAGES)
-            .map(|(page, word)| (page, VersionList::from_word(word).chain));
+            .map(|(page, [_, state])| (page, Tip::chain_in(state)));
         let chains: Vec<_> = chains.filter(|&(_, chain)| chain >= REMEMBERED_CHAIN).collect();
         CarryOver {
             chains: chains.into_iter().collect(),
@@ -390,24 +236,35 @@ impl Memtable {
         self.writer.lock().cuts.pop_front()
     }
 
-    /// Replaces the last version of `page` at `lsn` by `base`, which must be the page as of `lsn`.
+    /// Adds `base` after the last version of `page` at `lsn`, where [`Memtable::insert`] has asked for
+    /// a cut. It must be the page as of `lsn`, and all of that entry must have been inserted.
     pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
-        let mut batch = ParsedBatch::default();
-        batch.push(page, lsn, base, true);
-        let Writer { fill, cut_bytes, memory, .. } = &mut *self.writer.lock();
-        let filled_bytes = fill.memory_bytes;
-        let place = Place::store(&self.arena, fill, batch.iter().next().expect("one was pushed"));
-        let added_bytes = (fill.memory_bytes - filled_bytes) as u64;
-        memory.add(added_bytes);
-        *cut_bytes += added_bytes;
-        self.history(page).replace(&self.arena, lsn, place);
+        let mut packed = Vec::with_capacity(base.len() + 16);
+        pack(base, &mut packed);
+        let writer = &mut *self.writer.lock();
+        let arena_bytes = writer.arena.memory_bytes();
+        if lsn == writer.due_lsn {
+            self.place_cuts(writer, &self.directory.load());
+        }
+        self.history(page).complete_cut(&mut writer.arena, self.start, lsn, &packed);
+        writer.cut_bytes += writer.charge_arena_since(arena_bytes);
     }
 
-    fn history(&self, page: PageNo) -> VersionList {
-        VersionList::from_word(self.directory.load().find(page).1)
+    #[inline]
+    fn history(&self, page: PageNo) -> VersionList<'_> {
+        self.history_at(self.directory.load().find(page).1)
+    }
+
+    /// The list for a word from its directory.
+    #[inline]
+    #[expect(unsafe_code, reason = "the directory holds addresses in the arena")]
+    fn history_at(&self, word: u64) -> VersionList<'_> {
+        // SAFETY: `extend` has published the word, and the arena lives as long as the memtable.
+        unsafe { VersionList::from_word(word) }
     }
 
     /// Makes sure that the directory has room for another page.
+    #[inline]
     fn make_room(&self, writer: &mut Writer, directory: &mut Arc<PageIndex>) {
         if !directory.has_room_for(writer.pages + 1) {
             let larger = Arc::new(directory.copy_with_room_for(writer.pages / 2 * 3 + 8));
@@ -417,23 +274,62 @@ impl Memtable {
         }
     }
 
-    /// Says where to cut, if this record makes its chain long.
-    fn add(
-        &self,
-        writer: &mut Writer,
-        directory: &PageIndex,
-        parsed: ParsedRecord,
-    ) -> Option<(PageNo, Lsn)> {
-        let (ParsedRecord { page, lsn, .. }, (entry, word)) = (parsed, directory.find(parsed.page));
-        let mut history = VersionList::from_word(word);
-        if history.is_empty() {
-            writer.pages += 1;
-            history.chain = writer.inherited.get(&page).copied().unwrap_or(0);
+    /// Adds a version, and tells whether it makes its chain long.
+    #[inline]
+    fn add(&self, writer: &mut Writer, directory: &PageIndex, page: PageNo, slot: Slot) -> bool {
+        let is_long = writer.extend(directory, page, |writer, tip| {
+            if tip.is_empty() {
+                writer.pages += 1;
+                tip.chain = writer.inherited.get(&page).copied().unwrap_or(0);
+            }
+            tip.push(&mut writer.arena, self.start, slot);
+            tip.chain =
+                if slot.is_base() || tip.chain + 1 == LONG_CHAIN { 0 } else { tip.chain + 1 };
+            tip.chain == 0 && !slot.is_base()
+        });
+        if is_long {
+            writer.due.push(page);
+            writer.due_lsn = slot.lsn;
         }
-        let place = Place::store(&self.arena, &mut writer.fill, parsed);
-        history.chain = if place.is_base() { 0 } else { (history.chain + 1) % LONG_CHAIN };
-        history.push(&self.arena, &mut writer.fill, Slot { lsn, place });
-        entry.set(page, history.to_word());
-        (history.chain == 0 && !place.is_base()).then_some((page, lsn))
+        is_long
+    }
+
+    /// Gives the cuts that are due their places. Their entry must have ended.
+    #[cold]
+    fn place_cuts(&self, writer: &mut Writer, directory: &PageIndex) {
+        for page in std::mem::take(&mut writer.due) {
+            writer.extend(directory, page, |writer, tip| {
+                tip.push_cut(&mut writer.arena, self.start, writer.due_lsn);
+            });
+        }
+    }
+}
+
+impl Writer {
+    /// Lets `extend` add to a page's versions, and then publishes them. `directory` must be the
+    /// memtable's current one.
+    #[inline]
+    #[expect(unsafe_code, reason = "the directory holds addresses in the arena")]
+    fn extend<T>(
+        &mut self,
+        directory: &PageIndex,
+        page: PageNo,
+        extend: impl FnOnce(&mut Writer, &mut Tip) -> T,
+    ) -> T {
+        let (entry, word) = directory.find(page);
+        // SAFETY: only this function changes an entry, under the lock that guards the arena.
+        let mut tip = unsafe { Tip::from_words([word, entry.state()]) };
+        let result = extend(self, &mut tip);
+        entry.set(page, tip.to_words());
+        result
+    }
+
+    /// Charges and returns what the arena has grown by since it had `earlier_bytes`.
+    fn charge_arena_since(&mut self, earlier_bytes: usize) -> u64 {
+        let added_bytes = (self.arena.memory_bytes() - earlier_bytes) as u64;
+        if added_bytes > 0 {
+            self.memory.add(added_bytes);
+        }
+        added_bytes
     }
 }

@@ -1,6 +1,7 @@
-//! A hash table from pages to words, which one thread changes while others read it, with no lock.
+//! A hash table from pages to two words, which one thread changes while others read it, with no lock.
 //!
-//! An entry is never removed, and its value is never 0. A table that fills is copied to a larger one,
+//! An entry has a *value* for readers, which is never 0, and a *state* for the writer.
+//! An entry is never removed. A table that fills is copied to a larger one,
 //! and a reader that still has the old one sees all that was there when it took it.
 
 use std::hash::BuildHasher;
@@ -21,10 +22,10 @@ pub struct PageIndex {
 }
 
 #[derive(Default)]
-#[repr(align(16))]
 pub struct Entry {
     page: AtomicU64,
     value: AtomicU64,
+    state: AtomicU64,
 }
 
 impl PageIndex {
@@ -43,7 +44,7 @@ impl PageIndex {
 
     pub fn copy_with_room_for(&self, pages: usize) -> PageIndex {
         let copy = PageIndex::with_room_for(pages);
-        self.iter().for_each(|(page, value)| copy.find(page).0.set(page, value));
+        self.iter().for_each(|(page, words)| copy.find(page).0.set(page, words));
         copy
     }
 
@@ -61,8 +62,8 @@ impl PageIndex {
             yield_now().await;
         }
         let copy = PageIndex { entries: entries.into(), hasher: RandomState::default() };
-        for (copied, (page, value)) in self.iter().enumerate() {
-            copy.find(page).0.set(page, value);
+        for (copied, (page, words)) in self.iter().enumerate() {
+            copy.find(page).0.set(page, words);
             if (copied + 1).is_multiple_of(ENTRIES_PER_SLICE) {
                 yield_now().await;
             }
@@ -90,7 +91,7 @@ impl PageIndex {
     }
 
     /// In no order.
-    pub fn iter(&self) -> impl Iterator<Item = (PageNo, u64)> {
+    pub fn iter(&self) -> impl Iterator<Item = (PageNo, [u64; 2])> {
         self.entries.iter().filter_map(Entry::get)
     }
 
@@ -109,15 +110,20 @@ fn entries_for(pages: usize) -> usize {
 }
 
 impl Entry {
-    /// Its page and value, if it is used.
-    pub fn get(&self) -> Option<(PageNo, u64)> {
+    /// Its page, value and state, if it is used.
+    pub fn get(&self) -> Option<(PageNo, [u64; 2])> {
         let value = self.value.load(Acquire);
-        (value != 0).then(|| (PageNo(self.page.load(Relaxed)), value))
+        (value != 0).then(|| (PageNo(self.page.load(Relaxed)), [value, self.state()]))
+    }
+
+    pub fn state(&self) -> u64 {
+        self.state.load(Relaxed)
     }
 
     /// A reader that sees `value` also sees everything that this thread wrote before.
-    pub fn set(&self, page: PageNo, value: u64) {
+    pub fn set(&self, page: PageNo, [value, state]: [u64; 2]) {
         self.page.store(page.0, Relaxed);
+        self.state.store(state, Relaxed);
         self.value.store(value, Release);
     }
 }

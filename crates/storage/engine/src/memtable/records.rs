@@ -1,54 +1,90 @@
-//! The bytes of a memtable's records, in its arena, with the long ones compressed.
+//! The form in which a memtable stores records, with the long ones compressed.
 //!
 //! Images are a few of a log's records and most of its bytes. Whatever the log does not take, the
-//! cache gets. The shortest records lie in the word that would otherwise say where they are.
+//! cache gets.
 
-use tidewell_resources::prefetch_memory;
 use tidewell_types::{Lsn, PACKABLE_BYTES, PageNo, Record, pack, with_unpacked};
 
-use super::arena::{Address, Arena, Fill, WORD_BYTES};
+/// Whether a record is a base, and whether it is packed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Plain,
+    Packed,
+    PlainBase,
+    PackedBase,
+}
 
-/// The processor fetches the rest of a long record by itself.
-const HINTED_WORDS: usize = 32;
-const IS_BASE: u8 = 1;
-const IS_PACKED: u8 = 2;
-const IS_INLINE: u8 = 4;
-/// The flags of an inline record have its length from this bit on.
-const INLINE_LENGTH_SHIFT: u8 = 3;
-const MOST_INLINE_BYTES: usize = WORD_BYTES - 1;
+impl Kind {
+    /// The kind in the two lowest bits.
+    pub fn from_bits(bits: u16) -> Kind {
+        [Kind::Plain, Kind::Packed, Kind::PlainBase, Kind::PackedBase][usize::from(bits % 4)]
+    }
 
-/// A record as it will be stored.
+    pub fn is_base(self) -> bool {
+        matches!(self, Kind::PlainBase | Kind::PackedBase)
+    }
+}
+
+/// One version of a page.
 #[derive(Clone, Copy)]
-pub struct ParsedRecord<'a> {
-    pub page: PageNo,
+pub struct Slot<'a> {
     pub lsn: Lsn,
-    bytes: &'a [u8],
-    flags: u8,
+    pub(super) stored: &'a [u8],
+    pub(super) kind: Kind,
+}
+
+impl Slot<'_> {
+    pub fn is_base(self) -> bool {
+        self.kind.is_base()
+    }
+
+    /// Shows `look` the record. A base stays packed, since layers and the page cache take it so.
+    #[inline]
+    pub fn with<T>(self, look: impl FnOnce(Record) -> T) -> T {
+        match self.kind {
+            Kind::Plain | Kind::PlainBase => look(Record::Plain(self.stored)),
+            Kind::PackedBase => look(Record::PackedBase(self.stored)),
+            Kind::Packed => with_unpacked(self.stored, |plain| look(Record::Plain(plain)))
+                .expect("it has never left memory"),
+        }
+    }
 }
 
 /// Records that are being made ready, which needs no lock.
 #[derive(Default)]
 pub struct ParsedBatch {
     bytes: Vec<u8>,
-    labels: Vec<(PageNo, Lsn, u16, u8)>,
+    labels: Vec<Label>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Label {
+    pub page: PageNo,
+    lsn: Lsn,
+    offset: u32,
+    pub length: u16,
+    kind: Kind,
 }
 
 impl ParsedBatch {
     /// With room for this much encoded log.
     pub fn for_log(bytes: usize) -> ParsedBatch {
-        ParsedBatch { bytes: Vec::with_capacity(bytes), labels: Vec::with_capacity(bytes / 128) }
+        let labels = Vec::with_capacity((bytes / 32).min(1024));
+        ParsedBatch { bytes: Vec::with_capacity(bytes), labels }
     }
 
     /// The length of `record` must fit 16 bits, as it does in the log.
+    #[inline]
     pub fn push(&mut self, page: PageNo, lsn: Lsn, record: &[u8], is_base: bool) {
-        let (start, mut flags) = (self.bytes.len(), if is_base { IS_BASE } else { 0 });
-        if PACKABLE_BYTES.contains(&record.len()) {
+        let (start, is_packed) = (self.bytes.len(), PACKABLE_BYTES.contains(&record.len()));
+        if is_packed {
             pack(record, &mut self.bytes);
-            flags |= IS_PACKED;
         } else {
             self.bytes.extend_from_slice(record);
         }
-        self.labels.push((page, lsn, (self.bytes.len() - start) as u16, flags));
+        let kind = Kind::from_bits(u16::from(is_base) << 1 | u16::from(is_packed));
+        let (offset, length) = (start as u32, (self.bytes.len() - start) as u16);
+        self.labels.push(Label { page, lsn, offset, length, kind });
     }
 
     pub fn len(&self) -> usize {
@@ -61,92 +97,17 @@ impl ParsedBatch {
         self.labels.clear();
     }
 
-    pub fn page(&self, number: usize) -> Option<PageNo> {
-        self.labels.get(number).map(|label| label.0)
+    /// The page of each record.
+    pub fn pages(&self) -> impl Iterator<Item = PageNo> {
+        self.labels.iter().map(|label| label.page)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = ParsedRecord<'_>> {
-        self.labels.iter().scan(&self.bytes[..], |rest, &(page, lsn, length, flags)| {
-            Some(ParsedRecord { page, lsn, bytes: rest.split_off(..usize::from(length))?, flags })
-        })
-    }
-}
-
-/// Where a record is stored. It is a word, whose last byte has the flags. The others have the record
-/// itself if that fits, and otherwise `address:u32 length:u16`.
-#[derive(Clone, Copy)]
-pub struct Place(u64);
-
-impl Place {
-    /// The most that a record of this length takes of an arena. Up to an eighth of a chunk is left
-    /// over when the next record does not fit.
-    pub fn most_arena_bytes(length: usize) -> usize {
-        if length <= MOST_INLINE_BYTES {
-            0
-        } else {
-            length.next_multiple_of(WORD_BYTES) + length / 7
-        }
-    }
-
-    pub fn store(
-        arena: &Arena,
-        fill: &mut Fill,
-        ParsedRecord { bytes, mut flags, .. }: ParsedRecord,
-    ) -> Place {
-        let body = if bytes.len() <= MOST_INLINE_BYTES {
-            flags |= IS_INLINE | (bytes.len() as u8) << INLINE_LENGTH_SHIFT;
-            bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
-        } else {
-            u64::from(arena.store(fill, bytes)) | (bytes.len() as u64) << 32
-        };
-        Place(body | u64::from(flags) << 56)
-    }
-
-    pub fn from_word(word: u64) -> Place {
-        Place(word)
-    }
-
-    pub fn to_word(self) -> u64 {
-        self.0
-    }
-
-    pub fn is_base(self) -> bool {
-        self.flags() & IS_BASE != 0
-    }
-
-    /// Hints that it will be looked at soon.
-    pub fn prefetch(self, arena: &Arena) {
-        if let Some((address, length)) = self.in_arena() {
-            prefetch_memory(arena.words(address, length.div_ceil(WORD_BYTES).min(HINTED_WORDS)));
-        }
-    }
-
-    /// Shows `look` the record. A base stays packed, since layers and the page cache take it so.
-    pub fn with<T>(self, arena: &Arena, look: impl FnOnce(Record) -> T) -> T {
-        let Some((address, length)) = self.in_arena() else {
-            let length = usize::from(self.flags() >> INLINE_LENGTH_SHIFT);
-            return self.show(&self.0.to_le_bytes()[..length], look);
-        };
-        arena.with_bytes(address, length, |stored| self.show(stored, look))
+    pub(super) fn labels(&self) -> &[Label] {
+        &self.labels
     }
 
     #[inline]
-    fn show<T>(self, stored: &[u8], look: impl FnOnce(Record) -> T) -> T {
-        match (self.flags() & IS_PACKED != 0, self.is_base()) {
-            (false, _) => look(Record::Plain(stored)),
-            (true, true) => look(Record::PackedBase(stored)),
-            (true, false) => with_unpacked(stored, |plain| look(Record::Plain(plain)))
-                .expect("it has never left memory"),
-        }
-    }
-
-    fn flags(self) -> u8 {
-        (self.0 >> 56) as u8
-    }
-
-    /// The record's address and length, unless it is inline.
-    fn in_arena(self) -> Option<(Address, usize)> {
-        (self.flags() & IS_INLINE == 0)
-            .then_some((self.0 as Address, (self.0 >> 32) as u16 as usize))
+    pub(super) fn slot(&self, &Label { lsn, offset, length, kind, .. }: &Label) -> Slot<'_> {
+        Slot { lsn, stored: &self.bytes[offset as usize..][..length.into()], kind }
     }
 }

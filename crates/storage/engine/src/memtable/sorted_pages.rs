@@ -9,19 +9,22 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use tidewell_resources::PROCESS_MEMORY;
+use tidewell_resources::{PROCESS_MEMORY, prefetch_memory};
 use tidewell_types::PageNo;
 use tokio::task::yield_now;
 
-use super::VersionList;
 use super::page_index::{ENTRIES_PER_SLICE, PageIndex};
+use super::{Memtable, VersionList};
 
 /// A piece has this many entries, of which at most two thirds are used on average.
 const PIECE_ENTRIES: usize = ENTRIES_PER_SLICE / 2 * 3;
+/// How far ahead the entries of a piece are asked for.
+const ENTRIES_AHEAD: usize = 4;
 /// A sample has all the pages, or from about this many to twice as many.
 const SAMPLE_PAGES: usize = 512;
 
-pub struct SortedPages {
+pub struct SortedPages<'a> {
+    memtable: &'a Memtable,
     directory: Arc<PageIndex>,
     /// For each piece, the offsets of the entries that are not in `heads` yet, by page.
     pieces: Vec<std::vec::IntoIter<u16>>,
@@ -31,9 +34,10 @@ pub struct SortedPages {
     pub sample: Vec<PageNo>,
 }
 
-impl SortedPages {
-    /// Sorts the `count` pages of `directory`, which must not change any more.
-    pub async fn of(directory: Arc<PageIndex>, count: usize) -> SortedPages {
+impl<'a> SortedPages<'a> {
+    /// Sorts the `count` pages of `memtable`, which must get no further ones.
+    pub async fn of(memtable: &'a Memtable, count: usize) -> SortedPages<'a> {
+        let directory = memtable.directory.load_full();
         let highest_sampled = u64::MAX / (count / SAMPLE_PAGES).max(1) as u64;
         let is_sampled = |page: &PageNo| FixedState::default().hash_one(page) <= highest_sampled;
         let (mut pieces, mut sample) = (Vec::new(), Vec::new());
@@ -50,18 +54,19 @@ impl SortedPages {
             pieces.push(Vec::from_iter(used.iter().map(|&(_, at)| at)).into_iter());
         }
         sample.sort_unstable();
-        let mut sorted = SortedPages { directory, pieces, heads: BinaryHeap::new(), sample };
+        let mut sorted =
+            SortedPages { memtable, directory, pieces, heads: BinaryHeap::new(), sample };
         (0..sorted.pieces.len()).for_each(|piece| sorted.advance(piece));
         sorted
     }
 
     /// The next pages.
-    pub fn next_batch(&mut self) -> Option<Vec<(PageNo, VersionList)>> {
-        let mut batch: Vec<(PageNo, VersionList)> = Vec::new();
+    pub fn next_batch(&mut self) -> Option<Vec<(PageNo, VersionList<'a>)>> {
+        let mut batch = Vec::new();
         while batch.len() < ENTRIES_PER_SLICE
             && let Some(Reverse((page, piece, word))) = self.heads.pop()
         {
-            batch.push((page, VersionList::from_word(word)));
+            batch.push((page, self.memtable.history_at(word)));
             self.advance(piece);
         }
         (!batch.is_empty()).then_some(batch)
@@ -69,8 +74,11 @@ impl SortedPages {
 
     fn advance(&mut self, piece: usize) {
         if let Some(offset) = self.pieces[piece].next() {
-            let entry = &self.directory.entries()[piece * PIECE_ENTRIES + usize::from(offset)];
-            let (page, word) = entry.get().expect("an entry is never removed");
+            let entries = &self.directory.entries()[piece * PIECE_ENTRIES..];
+            let later = self.pieces[piece].as_slice().get(ENTRIES_AHEAD);
+            later.inspect(|&&later| prefetch_memory(&entries[usize::from(later)]));
+            let (page, [word, _]) =
+                entries[usize::from(offset)].get().expect("an entry is never removed");
             self.heads.push(Reverse((page, piece, word)));
         }
     }

@@ -1,5 +1,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
+use tidewell_layer::Version;
+
 use super::*;
 
 fn layer() -> Memtable {
@@ -30,6 +32,11 @@ fn insert(layer: &Memtable, lsns: std::ops::RangeInclusive<u64>) {
     let mut batch = ParsedBatch::default();
     lsns.for_each(|lsn| batch.push(page_at(lsn), Lsn(lsn), &record_at(lsn), is_base_at(lsn)));
     layer.insert(&batch);
+}
+
+fn segments_of(history: VersionList) -> Vec<VersionList> {
+    let lists = std::iter::successors(Some(history), |list| Some(list.older()));
+    lists.take_while(|list| !list.is_empty()).collect()
 }
 
 #[test]
@@ -78,20 +85,23 @@ fn a_reader_beside_the_writer_finds_exactly_the_chain_that_was_published() {
     assert_eq!(layer.page_count(), by_page.len() as u64);
     let mut sorted = futures::executor::block_on(layer.pages());
     for (page, history) in std::iter::from_fn(|| sorted.next_batch()).flatten() {
-        let versions = layer.runs(history).into_iter().rev().flat_map(|run| layer.versions(run));
-        assert!(versions.map(|it| it.lsn.0).eq(by_page[&page].iter().copied()));
+        let mut lsns = Vec::new();
+        for list in segments_of(history).into_iter().rev() {
+            layer.visit_segment(page, list, |version, _| lsns.push(version.lsn.0));
+        }
+        assert_eq!(lsns, by_page[&page]);
     }
 }
 
 #[test]
-fn a_cut_replaces_the_last_version_at_its_position_and_no_other() {
+fn a_cut_stands_for_every_version_up_to_its_position_and_no_other() {
     let (layer, mut batch) = (layer(), ParsedBatch::default());
     (0..230).for_each(|at| batch.push(PageNo(0), Lsn(1 + at / 3), &[at as u8], false));
     assert_eq!(layer.insert(&batch), [(PageNo(0), Lsn(38)), (PageNo(0), Lsn(75))]);
     layer.cut(PageNo(0), Lsn(38), &[255]);
     let records = |after, lsn| {
         let (chain, mut all) = (layer.chain(PageNo(0), Lsn(after), Lsn(lsn)).unwrap(), Vec::new());
-        let add = |version: Version| std::io::Write::write_all(&mut all, version.record.stored());
+        let add = |version: Version| version.record.with_plain(|it| all.extend_from_slice(it));
         layer.visit(PageNo(0), &chain.versions, add).unwrap();
         all
     };
@@ -104,11 +114,46 @@ fn finding_a_position_among_a_million_versions_of_a_page_takes_under_a_hundred_s
     let (layer, mut batch) = (layer(), ParsedBatch::default());
     (1..=LAST).for_each(|lsn| batch.push(PageNo(0), Lsn(lsn), &[], false));
     layer.insert(&batch);
-    let (arena, history) = (&layer.arena, layer.history(PageNo(0)));
+    let history = layer.history(PageNo(0));
     for lsn in (0..=LAST).step_by(251).chain(0..1000).map(Lsn) {
-        let steps = std::iter::successors(Some(history), |it| it.step_toward(arena, lsn)).count();
+        let steps = std::iter::successors(Some(history), |it| it.step_toward(Lsn(0), lsn)).count();
         assert!(steps < 100, "{steps} steps to {lsn}");
-        let found = history.down_from(arena, lsn).next().map_or(Lsn(0), |slot| slot.lsn);
-        assert_eq!(found, lsn);
+        let found = layer.chain(PageNo(0), Lsn(lsn.0.saturating_sub(1)), lsn);
+        assert_eq!(found.map_or(Lsn(0), |chain| chain.versions[0].lsn), lsn);
+    }
+}
+
+#[test]
+fn positions_far_above_the_start_come_back() {
+    let lsns = [1, u32::MAX.into(), 1 << 32, 1 << 48, u64::MAX - 1, u64::MAX].map(Lsn);
+    for length in [0, 30, 3000] {
+        let (layer, mut batch) = (layer(), ParsedBatch::default());
+        lsns.iter().for_each(|&lsn| batch.push(PageNo(0), lsn, &vec![7; length], false));
+        layer.insert(&batch);
+        let chain = layer.chain(PageNo(0), Lsn(0), Lsn(u64::MAX)).unwrap();
+        assert!(chain.versions.iter().map(|slot| slot.lsn).eq(lsns));
+        let is_right = |slot: &Slot| slot.with(|record| record.stored() == vec![7; length]);
+        assert!(chain.versions.iter().all(is_right));
+    }
+}
+
+#[test]
+fn records_take_no_more_than_was_reserved_for_them() {
+    const RECORDS: u64 = 20_000;
+    let mut noise = [0; 9000];
+    fastrand::Rng::with_seed(1).fill(&mut noise);
+    for length in [0, 3, 11, 62, 130, 700, 1023, 1024, 8193] {
+        for per_page in [1, 2, 3, 5, 9, 17, 33, 1000] {
+            let (layer, mut batch) = (layer(), ParsedBatch::default());
+            let records = RECORDS / (1 + length as u64 / 500);
+            futures::executor::block_on(layer.reserve_pages((records / per_page) as usize));
+            (1..=records).for_each(|lsn| {
+                batch.push(PageNo(lsn % (records / per_page)), Lsn(lsn), &noise[..length], false)
+            });
+            layer.insert(&batch);
+            let (taken, reserved) = (layer.memory_bytes(), records * most_bytes_for_record(length));
+            // The newest chunk is not full.
+            assert!(taken <= reserved + (64 << 10), "{length}, {per_page}: {taken} > {reserved}");
+        }
     }
 }

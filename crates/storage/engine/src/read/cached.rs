@@ -162,7 +162,7 @@ fn recent_chains(
     view: &View,
     page: PageNo,
     stretch: Range<Lsn>,
-) -> Option<SmallVec<[(&Memtable, MemtableChain); 2]>> {
+) -> Option<SmallVec<[(&Memtable, MemtableChain<'_>); 2]>> {
     let mut chains = SmallVec::new();
     let mut records = 0;
     for layer in view.recent_below(stretch.end) {

@@ -51,10 +51,10 @@ struct PageRange {
 }
 
 /// Tails that have taken in a memtable.
-pub struct Extended {
+pub struct Extended<'a> {
     pub tails: Tails,
     /// The pages whose cached bases should be replaced, because of a new anchor or a long tail.
-    pub to_rebase: Vec<(PageNo, VersionList)>,
+    pub to_rebase: Vec<(PageNo, VersionList<'a>)>,
 }
 
 impl Tails {
@@ -109,12 +109,12 @@ impl Tails {
 
     /// With the changes of a frozen memtable. `None` if that does not continue them, or once the tails
     /// of all tenants take more than `limit_bytes`.
-    pub async fn extended<Pause: Future<Output = ()>>(
+    pub async fn extended<'a, Pause: Future<Output = ()>>(
         &self,
-        layer: &Memtable,
+        layer: &'a Memtable,
         limit_bytes: u64,
         give_way: impl Fn() -> Pause,
-    ) -> Option<Extended> {
+    ) -> Option<Extended<'a>> {
         let end = layer
             .end()
             .filter(|_| layer.start() == self.end() && self.meter.bytes() < limit_bytes)?;

@@ -11,6 +11,7 @@
 //! A memtable that is larger than all the memory for log leaves no room for its layers beside it.
 //! Those are uploaded as they are written, and the memtable is kept until the last is in the store.
 
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,8 +41,6 @@ const CONCURRENT_UPLOADS: usize = 64;
 const CARRY_OVER_LIFE: Duration = Duration::from_secs(5);
 /// All of them together may take this share of the memory for log.
 const CARRY_OVER_SHARE: u64 = 16;
-/// How many versions are copied before the output is drained.
-const VERSIONS_PER_STEP: usize = 64;
 /// Flushes that are asked for wait while this many are unfinished, and then go together. While the
 /// memory for log is full, they wait for any unfinished one.
 const MAX_UNSAVED: usize = 8;
@@ -286,15 +285,21 @@ async fn write(
     for runs in layer.times() {
         output.add_times(&runs).await;
     }
+    let mut segments = Vec::new();
     while let Some(pages) = sorted.next_batch() {
         for (at, &(page, history)) in pages.iter().enumerate() {
             layer.prefetch_after(&pages[at..]);
             output.reach(page).await;
-            for run in layer.runs(history).into_iter().rev() {
-                for step in layer.versions(run).chunks(VERSIONS_PER_STEP) {
-                    output.add_from(layer, page, step);
-                    output.drain().await;
+            segments.extend(successors(Some(history), |it| {
+                Some(it.older()).filter(|it| !it.is_empty())
+            }));
+            while let Some(segment) = segments.pop() {
+                if let [.., later, next] = segments[..] {
+                    later.prefetch();
+                    next.prefetch_long();
                 }
+                output.add_from(layer, page, segment);
+                output.drain().await;
             }
         }
     }

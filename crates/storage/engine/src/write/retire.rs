@@ -219,7 +219,12 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
     }
 
     /// Caches the base that `layer` has at each page's new anchor, or else the whole page.
-    async fn pages_of(&mut self, layer: &Memtable, pages: &[(PageNo, VersionList)], tails: &Tails) {
+    async fn pages_of(
+        &mut self,
+        layer: &Memtable,
+        pages: &[(PageNo, VersionList<'_>)],
+        tails: &Tails,
+    ) {
         for &(page, history) in pages {
             let anchor = tails.of(page).map_or(Lsn(0), |tail| tail.anchor);
             if self.bases().changed_at(page).is_none() {

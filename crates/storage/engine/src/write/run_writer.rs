@@ -12,7 +12,7 @@ use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Lsn, PageNo, TimeRun};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::memtable::{Memtable, Slot};
+use crate::memtable::{Memtable, VersionList};
 use crate::shared::context::Context;
 use crate::shared::stride::Stride;
 use crate::state::attachment::Attachment;
@@ -182,9 +182,13 @@ impl<'a> RunWriter<'a> {
         self.bytes_this_turn += version.record.stored().len();
     }
 
-    /// Adds some versions of that page from a memtable.
-    pub fn add_from(&mut self, memtable: &Memtable, page: PageNo, versions: &[Slot]) {
-        memtable.for_each(page, versions, |version| self.add(version));
+    /// Adds the newest segment of `list`, which has versions of that page in a memtable.
+    pub fn add_from(&mut self, memtable: &Memtable, page: PageNo, list: VersionList) {
+        let writer = &mut self.current.as_mut().expect("its page was reached").writer;
+        memtable.visit_segment(page, list, |version, is_base| {
+            writer.add(version, is_base);
+            self.bytes_this_turn += version.record.stored().len();
+        });
     }
 
     /// Passes on whole extents, and lets other tasks run now and then.

@@ -1,0 +1,213 @@
+//! Finds and shows the versions of a page in a memtable. Nothing here takes a lock.
+
+use smallvec::SmallVec;
+use tidewell_layer::Version;
+use tidewell_types::{Lsn, Page, PageNo, Redo};
+
+use super::segment::Segment;
+use super::{LONG_CHAIN, Memtable, Slot, VersionList};
+use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
+
+/// A longer chain is not collected or applied in one step. There is such a chain only while its
+/// cuts are waiting, for the store or for the end of a very large entry.
+const MAX_SHORT_CHAIN: usize = RECORDS_PER_SLICE / 4;
+/// Waiting for memory would be most of the work, so each step of it is asked for this far ahead.
+const PAGES_AHEAD: usize = 3;
+/// Looking at a segment costs about as much as applying this many records.
+const SEGMENT_WORK: usize = 4;
+
+/// Some versions of one page, oldest first.
+pub type Versions<'a> = SmallVec<[Slot<'a>; 8]>;
+
+/// The versions of one page that a read needs from one memtable.
+pub struct MemtableChain<'a> {
+    pub versions: Versions<'a>,
+    pub has_base: bool,
+}
+
+/// A chain has more than [`MAX_SHORT_CHAIN`] versions in one memtable.
+pub struct ChainTooLong;
+
+/// A chain of any length, which is applied one run of a few hundred versions at a time.
+pub struct LongChain<'a> {
+    /// Newest first.
+    pub runs: Vec<Run<'a>>,
+    pub has_base: bool,
+}
+
+/// The versions of one segment up to a position.
+#[derive(Clone, Copy)]
+pub struct Run<'a>(Segment<'a>, Lsn);
+
+impl<'a> Run<'a> {
+    fn slots(self) -> impl Iterator<Item = Slot<'a>> {
+        self.0.slots().take_while(move |slot| slot.lsn <= self.1)
+    }
+}
+
+impl LongChain<'_> {
+    pub fn records(&self) -> u32 {
+        self.runs.iter().map(|run| run.slots().count() as u32).sum()
+    }
+}
+
+/// The steps of [`Memtable::prefetch`], in order.
+#[derive(Clone, Copy)]
+pub enum PrefetchStep {
+    Entry,
+    Versions,
+    Records,
+}
+
+impl Memtable {
+    /// What it has of `page` above `after` and up to `lsn`, from its last base on.
+    #[cfg(test)]
+    pub fn chain(&self, page: PageNo, after: Lsn, lsn: Lsn) -> Option<MemtableChain<'_>> {
+        self.chain_of_at_most(usize::MAX, self.history(page), after, lsn).ok()?
+    }
+
+    /// What it has of `page` above `after` and up to `lsn`, from its last base on. It gives up on a
+    /// chain that needs [`Memtable::long_chain`].
+    #[inline]
+    pub fn short_chain(
+        &self,
+        page: PageNo,
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Option<MemtableChain<'_>>, ChainTooLong> {
+        self.short_chain_in(self.history(page), after, lsn)
+    }
+
+    /// The same for one of its [pages](Memtable::pages).
+    #[inline]
+    pub fn short_chain_in<'a>(
+        &self,
+        history: VersionList<'a>,
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Option<MemtableChain<'a>>, ChainTooLong> {
+        if history.is_empty() {
+            return Ok(None);
+        }
+        self.chain_of_at_most(MAX_SHORT_CHAIN, history, after, lsn)
+    }
+
+    /// What it has of `page` up to `lsn`, from its last base on, however much that is.
+    pub async fn long_chain(&self, page: PageNo, lsn: Lsn, slice: &TimeSlice) -> LongChain<'_> {
+        let mut chain = LongChain { runs: Vec::new(), has_base: false };
+        let mut list = self.history(page).up_to(self.start, lsn);
+        while let Some(segment) = list.newest(self.start).filter(|_| !chain.has_base) {
+            chain.has_base = segment.begins_with_base();
+            chain.runs.push(Run(segment, lsn));
+            slice.spend(SEGMENT_WORK).await;
+            list = list.older();
+        }
+        chain
+    }
+
+    fn chain_of_at_most<'a>(
+        &self,
+        most_versions: usize,
+        history: VersionList<'a>,
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Option<MemtableChain<'a>>, ChainTooLong> {
+        let mut chain = MemtableChain { versions: Versions::new(), has_base: false };
+        let mut segments = SmallVec::<[Segment; 8]>::new();
+        let mut list = history.up_to(self.start, lsn);
+        while let Some(segment) = list.newest(self.start) {
+            segments.push(segment);
+            if segment.first_lsn() <= after {
+                break;
+            } else if segment.begins_with_base() {
+                list.prefetch_long();
+                chain.has_base = true;
+                break;
+            } else if segments.len() > most_versions / 2 {
+                return Err(ChainTooLong);
+            }
+            list = list.older();
+            list.prefetch();
+        }
+        for &segment in segments.iter().rev() {
+            for slot in Run(segment, lsn).slots().filter(|slot| slot.lsn > after) {
+                if chain.versions.len() == chain.versions.capacity() {
+                    chain.versions.reserve(LONG_CHAIN.into());
+                }
+                chain.versions.push(slot);
+            }
+            if chain.versions.len() > most_versions {
+                return Err(ChainTooLong);
+            }
+        }
+        Ok((!chain.versions.is_empty()).then_some(chain))
+    }
+
+    /// Applies some versions of `page` to `out`, and returns the position of the last.
+    pub fn apply(&self, redo: &dyn Redo, page: PageNo, versions: &[Slot], out: &mut Page) -> Lsn {
+        let applied = self.visit(page, versions, |version| version.record.apply(redo, out));
+        applied.expect("ingest checked these records");
+        versions.last().expect("a chain is not empty").lsn
+    }
+
+    /// Shows `visit` some versions of `page`, until it fails.
+    #[inline]
+    pub fn visit<E>(
+        &self,
+        page: PageNo,
+        versions: &[Slot],
+        mut visit: impl FnMut(Version) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let show = |slot: &Slot| slot.with(|record| visit(Version { page, lsn: slot.lsn, record }));
+        versions.iter().try_for_each(show)
+    }
+
+    /// The versions of one run.
+    pub fn versions<'a>(&self, run: Run<'a>) -> Versions<'a> {
+        run.slots().collect()
+    }
+
+    /// Shows `visit` each version in the newest segment of `list`, and whether that version is a base.
+    #[inline]
+    pub fn visit_segment(
+        &self,
+        page: PageNo,
+        list: VersionList,
+        mut visit: impl FnMut(Version, bool),
+    ) {
+        for slot in list.newest(self.start).into_iter().flat_map(Segment::slots) {
+            slot.with(|record| visit(Version { page, lsn: slot.lsn, record }, slot.is_base()));
+        }
+    }
+
+    /// The position of the newest version of one of its [pages](Memtable::pages).
+    pub fn last_change(&self, history: VersionList) -> Lsn {
+        history.newest(self.start).expect("the page has a version").last_lsn()
+    }
+
+    /// Hints at the records of the [pages](Memtable::pages) that follow the one that is about to be
+    /// visited, which is the first of these. Each gets a segment nearer at each call.
+    pub fn prefetch_after(&self, pages: &[(PageNo, VersionList)]) {
+        const STEPS: usize = 4;
+        for step in 0..STEPS {
+            let Some(&(_, history)) = pages.get((STEPS - step) * PAGES_AHEAD) else { continue };
+            (0..step).fold(history, |list, _| list.older()).prefetch();
+        }
+    }
+
+    /// Hints that `page` will be read soon. Each step needs what the one before has asked for.
+    pub fn prefetch(&self, page: PageNo, step: PrefetchStep) {
+        match step {
+            PrefetchStep::Entry => self.directory.load().prefetch(page),
+            PrefetchStep::Versions => self.history(page).prefetch(),
+            PrefetchStep::Records => {
+                let history = self.history(page);
+                if history.newest(self.start).is_some_and(Segment::begins_with_base) {
+                    history.prefetch_long();
+                } else {
+                    history.older().prefetch();
+                }
+            }
+        }
+    }
+}
