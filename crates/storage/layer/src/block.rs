@@ -86,6 +86,7 @@ impl<'a> Versions<'a> {
 }
 
 /// Appends `version` to a block whose last version, if it has one, was at `previous`.
+#[inline]
 pub(crate) fn put_version(block: &mut Vec<u8>, previous: Option<(PageNo, Lsn)>, version: Version) {
     let (page, lsn) = previous.unwrap_or_default();
     put_varint(block, version.page.0 - page.0);

@@ -15,38 +15,69 @@ const LZ4: u8 = 1;
 const PACKED_BASE: u8 = 2;
 /// LZ4 cannot expand its input further, which bounds what a forged length can make us allocate.
 const MAX_EXPANSION: usize = 255;
+/// Fewer bytes than this gain less from LZ4 than clearing its table costs.
+const LEAST_COMPRESSED_BYTES: usize = 128;
+/// At most this many frames in a row are left plain without a trial.
+const MOST_UNTRIED: u32 = 16;
 
-/// Appends to `out` the frame that holds `plain` at `offset` in a layer.
-pub fn put(out: &mut Vec<u8>, layer: LayerId, offset: u64, plain: &[u8]) {
-    let start = out.len();
-    out.resize(start + lz4_flex::block::get_maximum_output_size(plain.len()), 0);
-    let codec = match lz4_flex::compress_into(plain, &mut out[start..]) {
-        // A smaller gain is not worth decompressing at every read.
-        Ok(length) if length < plain.len() - plain.len() / 16 => {
-            out.truncate(start + length);
-            LZ4
-        }
-        _ => {
-            out.truncate(start);
-            out.extend_from_slice(plain);
-            PLAIN
-        }
-    };
-    seal(out, start, layer, offset, plain.len(), codec);
+/// Compresses the frames of one layer. After a frame that has not shrunk it leaves the next one plain
+/// without trying, after another the next two, and so on. So noise costs next to nothing.
+#[derive(Default)]
+pub struct Compressor {
+    scratch: Vec<u8>,
+    /// How many frames it leaves plain after the next failure, and how many before the next trial.
+    backoff: u32,
+    untried: u32,
 }
 
-/// As [`put`], with no compression.
+impl Compressor {
+    /// Makes a frame at `offset` in a layer out of the bytes of `out` from `start` on.
+    pub fn seal(&mut self, out: &mut Vec<u8>, start: usize, layer: LayerId, offset: u64) {
+        let length = out.len() - start;
+        let mut codec = PLAIN;
+        if let Some(compressed) = self.compress(&out[start..]) {
+            out.truncate(start);
+            out.extend_from_slice(compressed);
+            codec = LZ4;
+        }
+        seal(out, start, layer, offset, length, codec);
+    }
+
+    fn compress(&mut self, plain: &[u8]) -> Option<&[u8]> {
+        if plain.len() < LEAST_COMPRESSED_BYTES {
+            return None;
+        }
+        if self.untried > 0 {
+            self.untried -= 1;
+            return None;
+        }
+        let room = lz4_flex::block::get_maximum_output_size(plain.len());
+        self.scratch.resize(room.max(self.scratch.len()), 0);
+        let length = lz4_flex::compress_into(plain, &mut self.scratch).ok()?;
+        // A smaller gain is not worth decompressing at every read.
+        if length < plain.len() - plain.len() / 16 {
+            self.backoff = 0;
+            return Some(&self.scratch[..length]);
+        }
+        // A short block between two bases says little about the others.
+        if plain.len() >= 8 * LEAST_COMPRESSED_BYTES {
+            self.backoff = (2 * self.backoff).clamp(1, MOST_UNTRIED);
+            self.untried = self.backoff;
+        }
+        None
+    }
+}
+
+/// Appends to `out` the frame that holds `plain` at `offset` in a layer, with no compression.
 pub fn put_plain(out: &mut Vec<u8>, layer: LayerId, offset: u64, plain: &[u8]) {
     let start = out.len();
     out.extend_from_slice(plain);
     seal(out, start, layer, offset, plain.len(), PLAIN);
 }
 
-/// As [`put`], for a block whose first record is a packed base.
-pub fn put_with_packed_base(out: &mut Vec<u8>, layer: LayerId, offset: u64, block: &[u8]) {
-    let start = out.len();
-    out.extend_from_slice(block);
-    seal(out, start, layer, offset, block.len(), PACKED_BASE);
+/// As [`Compressor::seal`], for a block whose first record is a packed base.
+pub fn seal_with_packed_base(out: &mut Vec<u8>, start: usize, layer: LayerId, offset: u64) {
+    seal(out, start, layer, offset, out.len() - start, PACKED_BASE);
 }
 
 /// Adds the trailer to the payload that begins at `start`.
@@ -57,7 +88,7 @@ fn seal(out: &mut Vec<u8>, start: usize, layer: LayerId, offset: u64, length: us
     out.extend_from_slice(&checksum.to_le_bytes());
 }
 
-/// Whether a checked frame was made by [`put_with_packed_base`].
+/// Whether a checked frame was made by [`seal_with_packed_base`].
 pub fn has_packed_base(frame: &[u8]) -> bool {
     frame.last_chunk::<5>().is_some_and(|&[codec, ..]| codec == PACKED_BASE)
 }

@@ -236,6 +236,7 @@ impl TableBuilder {
     }
 
     /// Notes a version that was added to the block being built.
+    #[inline]
     pub fn note_version(&mut self, page: PageNo, lsn: Lsn, is_base: bool) {
         match &mut self.open_run {
             Some(run) if !is_base && run.page == page => run.records += 1,
@@ -272,10 +273,8 @@ impl TableBuilder {
         for count in [self.blocks_start, 0, 0, self.blocks().into(), self.runs() as u64] {
             put_varint(&mut counts, count);
         }
-        let plain = [counts, self.stored_block_lengths, self.stored_runs].concat();
-
-        let mut tail = Vec::new();
-        frame::put(&mut tail, id, self.last_block_end, &plain);
+        let mut tail = [counts, self.stored_block_lengths, self.stored_runs].concat();
+        frame::Compressor::default().seal(&mut tail, 0, id, self.last_block_end);
         let tail_bytes = (tail.len() + Footer::BYTES) as u32;
         for field in [&id.0[..], &tail_bytes.to_le_bytes(), &VERSION.to_le_bytes(), MAGIC] {
             tail.extend_from_slice(field);

@@ -1,4 +1,7 @@
 //! Builds a layer file front to back, handing its bytes over as they are ready.
+//!
+//! A block is built where it will lie, so a record that is not compressed is copied once. The layer's
+//! checksum follows closely, while the bytes are still in the processor's cache.
 
 use std::mem;
 
@@ -15,6 +18,8 @@ use crate::{Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
 const BLOCK_BYTES: usize = PAGE_BYTES + 256;
 /// Bytes are taken now and then, and not as soon as they are ready.
 const SPARE_BYTES: usize = 512 << 10;
+/// The layer's checksum takes in this many bytes at a time.
+const CHECKSUM_STEP_BYTES: usize = 32 << 10;
 
 /// Takes versions in order of page and then of position.
 pub struct LayerWriter {
@@ -24,12 +29,15 @@ pub struct LayerWriter {
     table: TableBuilder,
     mask: PageMask,
     last: Option<(PageNo, Lsn)>,
-    /// The block being built.
-    block: Vec<u8>,
-    /// Whether that block begins with a packed base. It then holds only versions of that page.
+    /// Finished blocks that have not been taken, and then the block being built.
+    buffer: Vec<u8>,
+    /// Where the finished blocks end in `buffer`.
+    ready_bytes: usize,
+    /// How much of `buffer` the checksum covers.
+    checked_bytes: usize,
+    /// Whether the block being built begins with a packed base. It then holds only versions of that page.
     has_packed_base: bool,
-    /// Finished blocks that have not been taken.
-    ready: Vec<u8>,
+    compressor: frame::Compressor,
     taken_bytes: u64,
     checksum: Digest,
 }
@@ -54,9 +62,11 @@ impl LayerWriter {
             table: TableBuilder::default(),
             mask: PageMask::default(),
             last: None,
-            block: Vec::new(),
+            buffer: Vec::new(),
+            ready_bytes: 0,
+            checked_bytes: 0,
             has_packed_base: false,
-            ready: Vec::new(),
+            compressor: frame::Compressor::default(),
             taken_bytes: 0,
             checksum: Digest::new(CrcAlgorithm::Crc32Iscsi),
         }
@@ -64,7 +74,7 @@ impl LayerWriter {
 
     /// Makes room for this many bytes to be ready at once, which saves copying them as they grow.
     pub fn reserve(&mut self, bytes: usize) {
-        self.ready.reserve_exact(bytes + SPARE_BYTES);
+        self.buffer.reserve_exact(bytes + SPARE_BYTES.min(bytes));
     }
 
     /// Adds a run to the time list.
@@ -74,8 +84,7 @@ impl LayerWriter {
     pub fn add_time(&mut self, run: TimeRun) {
         assert!(self.last.is_none(), "times must be added before versions");
         if self.times.is_block_full() {
-            let offset = self.bytes();
-            self.times.end_block(&mut self.ready, self.id, offset, false);
+            self.end_time_block(false);
         }
         self.times.add(run);
     }
@@ -85,6 +94,7 @@ impl LayerWriter {
     ///
     /// # Panics
     /// If it belongs before the last one.
+    #[inline]
     pub fn add(&mut self, version: Version, is_base: bool) {
         let Version { page, lsn, record } = version;
         assert!(self.last <= Some((page, lsn)), "versions must be added in order");
@@ -92,9 +102,7 @@ impl LayerWriter {
             && is_base
             && PACKABLE_BYTES.contains(&plain.len())
         {
-            let mut packed = Vec::with_capacity(BLOCK_BYTES);
-            pack(plain, &mut packed);
-            return self.add(Version { record: Record::PackedBase(&packed), ..version }, true);
+            return self.pack_and_add(version, plain);
         }
         if self.last.is_none() {
             self.end_times();
@@ -102,13 +110,13 @@ impl LayerWriter {
         let is_packed = matches!(record, Record::PackedBase(_));
         if is_packed
             || self.has_packed_base && self.last.is_some_and(|(last, _)| last != page)
-            || self.block.len() + record.stored().len() > BLOCK_BYTES
+            || self.buffer.len() - self.ready_bytes + record.stored().len() > BLOCK_BYTES
         {
             self.end_block();
         }
         self.has_packed_base |= is_packed;
-        let previous = self.last.filter(|_| !self.block.is_empty());
-        put_version(&mut self.block, previous, version);
+        let previous = self.last.filter(|_| self.buffer.len() > self.ready_bytes);
+        put_version(&mut self.buffer, previous, version);
         self.table.note_version(page, lsn, is_base);
         self.mask.insert(page);
         self.last = Some((page, lsn));
@@ -121,7 +129,7 @@ impl LayerWriter {
 
     /// The size of its finished blocks, with those of its time list.
     pub fn bytes(&self) -> u64 {
-        self.taken_bytes + self.ready.len() as u64
+        self.taken_bytes + self.ready_bytes as u64
     }
 
     /// How many runs its table has.
@@ -131,12 +139,16 @@ impl LayerWriter {
 
     /// Takes the next `count` bytes of the file, if that many are ready.
     pub fn take(&mut self, count: usize) -> Option<Bytes> {
-        let beyond = self.ready.get(count..)?;
+        if self.ready_bytes < count {
+            return None;
+        }
+        self.update_checksum();
         let mut next = Vec::with_capacity(count + SPARE_BYTES);
-        next.extend_from_slice(beyond);
-        let mut taken = mem::replace(&mut self.ready, next);
+        next.extend_from_slice(&self.buffer[count..]);
+        let mut taken = mem::replace(&mut self.buffer, next);
         taken.truncate(count);
-        self.checksum.update(&taken);
+        self.ready_bytes -= count;
+        self.checked_bytes -= count;
         self.taken_bytes += count as u64;
         Some(taken.into())
     }
@@ -148,9 +160,11 @@ impl LayerWriter {
         }
         self.end_block();
         let (table, tail) = mem::take(&mut self.table).finish(self.id);
-        self.ready.extend_from_slice(&tail);
-        self.ready.shrink_to_fit();
-        self.checksum.update(&self.ready);
+        self.buffer.reserve_exact(tail.len());
+        self.buffer.extend_from_slice(&tail);
+        self.buffer.shrink_to_fit();
+        self.ready_bytes = self.buffer.len();
+        self.update_checksum();
         let layer = Layer {
             bytes: self.bytes(),
             object: self.object,
@@ -160,23 +174,47 @@ impl LayerWriter {
             checksum: self.checksum.finalize() as u32,
             mask: self.mask,
         };
-        Finished { layer, table, rest: self.ready.into() }
+        Finished { layer, table, rest: self.buffer.into() }
     }
 
+    #[inline(never)]
+    fn pack_and_add(&mut self, version: Version, plain: &[u8]) {
+        let mut packed = Vec::with_capacity(BLOCK_BYTES);
+        pack(plain, &mut packed);
+        self.add(Version { record: Record::PackedBase(&packed), ..version }, true);
+    }
+
+    #[cold]
     fn end_times(&mut self) {
-        let offset = self.bytes();
-        self.times.end_block(&mut self.ready, self.id, offset, true);
+        self.end_time_block(true);
         self.table.note_blocks_start(self.bytes());
     }
 
+    fn end_time_block(&mut self, is_last: bool) {
+        let offset = self.bytes();
+        self.times.end_block(&mut self.buffer, self.id, offset, is_last);
+        self.ready_bytes = self.buffer.len();
+    }
+
     fn end_block(&mut self) {
-        if !self.block.is_empty() {
-            let offset = self.bytes();
-            let has_packed_base = mem::take(&mut self.has_packed_base);
-            let put = if has_packed_base { frame::put_with_packed_base } else { frame::put };
-            put(&mut self.ready, self.id, offset, &self.block);
-            self.table.note_block_end(self.bytes());
-            self.block.clear();
+        let (start, offset) = (self.ready_bytes, self.bytes());
+        if self.buffer.len() == start {
+            return;
         }
+        if mem::take(&mut self.has_packed_base) {
+            frame::seal_with_packed_base(&mut self.buffer, start, self.id, offset);
+        } else {
+            self.compressor.seal(&mut self.buffer, start, self.id, offset);
+        }
+        self.ready_bytes = self.buffer.len();
+        self.table.note_block_end(self.bytes());
+        if self.ready_bytes - self.checked_bytes >= CHECKSUM_STEP_BYTES {
+            self.update_checksum();
+        }
+    }
+
+    fn update_checksum(&mut self) {
+        self.checksum.update(&self.buffer[self.checked_bytes..self.ready_bytes]);
+        self.checked_bytes = self.ready_bytes;
     }
 }

@@ -150,9 +150,7 @@ impl<'a> RunWriter<'a> {
                 staging
             };
             let mut writer = LayerWriter::new(object.name().clone(), object.id());
-            if self.expected_bytes.min(self.layer_bytes) >= EXTENT_BYTES / 2 {
-                writer.reserve(EXTENT_BYTES as usize);
-            }
+            writer.reserve(self.expected_bytes.min(self.layer_bytes).min(EXTENT_BYTES) as usize);
             let sent_bytes = self.memory_bytes.saturating_sub(EXTENT_BYTES);
             Box::new(Current {
                 first_page: page,
