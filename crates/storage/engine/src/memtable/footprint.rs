@@ -7,13 +7,13 @@ use tidewell_types::PageNo;
 
 use super::segment::most_arena_bytes;
 
-/// The most that a version takes on average, beside its item: a page's first takes this much of the
-/// directory. Later ones take less, for the headers of their segments.
-const VERSION_BYTES: usize = 36;
+/// What a page takes of a directory that is two thirds full.
+const DIRECTORY_BYTES: usize = 36;
 
 /// The most that a memtable needs for a record of this length. It needs less if the record compresses.
 pub fn most_bytes_for_record(length: usize) -> u64 {
-    (VERSION_BYTES + most_arena_bytes(length)) as u64
+    let [first_bytes, later_bytes] = most_arena_bytes(length);
+    later_bytes.max(first_bytes + DIRECTORY_BYTES) as u64
 }
 
 /// Estimates how many different pages an append changes, by linear counting (Whang and others).

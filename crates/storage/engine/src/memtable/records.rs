@@ -3,7 +3,7 @@
 //! Images are a few of a log's records and most of its bytes. Whatever the log does not take, the
 //! cache gets.
 
-use tidewell_types::{Lsn, PACKABLE_BYTES, PageNo, Record, pack, with_unpacked};
+use tidewell_types::{Lsn, PACKABLE_BYTES, PageNo, Record, pack, pack_quickly, with_unpacked};
 
 /// Whether a record is a base, and whether it is packed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,8 +77,11 @@ impl ParsedBatch {
     #[inline]
     pub fn push(&mut self, page: PageNo, lsn: Lsn, record: &[u8], is_base: bool) {
         let (start, is_packed) = (self.bytes.len(), PACKABLE_BYTES.contains(&record.len()));
-        if is_packed {
+        if is_packed && is_base {
             pack(record, &mut self.bytes);
+        } else if is_packed {
+            // The flush will compress it with its block.
+            pack_quickly(record, &mut self.bytes);
         } else {
             self.bytes.extend_from_slice(record);
         }

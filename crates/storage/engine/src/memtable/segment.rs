@@ -55,12 +55,11 @@ const FIRST_SKIPPED: u32 = 8;
 /// The processor fetches the rest of a long record by itself.
 const HINTED_BYTES: usize = 256;
 
-/// The most that a record of this length takes of an arena, on average over a page's records. Up to
-/// an eighth of a chunk can be left over beside long ones.
-pub fn most_arena_bytes(length: usize) -> usize {
-    let item_bytes = ITEM_HEAD_BYTES + length;
-    (item_bytes + (item_bytes / 7).max(item_bytes.min(MOST_SPARE_BYTES)))
-        .next_multiple_of(WORD_BYTES)
+/// The most that a record of this length takes of an arena: as its page's first, and on average as a
+/// later one. Up to an eighth of a chunk can be left over beside long records.
+pub fn most_arena_bytes(length: usize) -> [usize; 2] {
+    let bytes = (ITEM_HEAD_BYTES + length + length / 7).next_multiple_of(WORD_BYTES);
+    [bytes, bytes + bytes.min(MOST_SPARE_BYTES) + WORD_BYTES]
 }
 
 /// A page's versions: its newest segment as far as that was written, and through it the older ones.

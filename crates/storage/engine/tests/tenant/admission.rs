@@ -16,7 +16,7 @@ use crate::server::{HOUR, SECOND, Server, Setup, is_layer_read, is_layer_write, 
 
 const MB: u64 = 1 << 20;
 /// An append of this many records takes 4 MB as a memtable.
-const RECORDS: u64 = 100_000;
+const RECORDS: u64 = 77_000;
 
 /// Never flushes by age within a test.
 fn patient() -> Setup {
@@ -56,7 +56,7 @@ async fn peak_log_memory(server: &Server, work: impl Future) -> u64 {
 }
 
 #[test]
-fn tiny_records_take_about_forty_bytes_each_however_they_are_spread_over_pages() {
+fn tiny_records_take_about_fifty_bytes_each_however_they_are_spread_over_pages() {
     for records_a_page in [1, 2, 4, 8, 256, RECORDS] {
         simulate(async {
             let server = Server::new(patient());
@@ -64,7 +64,7 @@ fn tiny_records_take_about_forty_bytes_each_however_they_are_spread_over_pages()
             checked.append(tiny_patches(RECORDS, RECORDS / records_a_page)).await;
             let cut_bytes = server.metric("inline_images_total") * 8192;
             let bytes = server.host.usage().log_memory_bytes.saturating_sub(cut_bytes);
-            assert!(bytes <= 42 * RECORDS, "{bytes} bytes with {records_a_page} records a page");
+            assert!(bytes <= 55 * RECORDS, "{bytes} bytes with {records_a_page} records a page");
             checked.try_check(PageNo(0), checked.tip()).await.unwrap();
         });
     }
@@ -106,7 +106,7 @@ fn a_loan_needs_no_room_for_the_entries_that_have_arrived_already() {
     simulate(async {
         let server = server_with_log_memory(MB);
         let mut checked = Checked::create(&server, "a").await;
-        // That leaves room for 4.7 MB. The memtable takes 4 MB, and the entries 1.4 MB.
+        // That leaves room for 4.7 MB. The memtable takes 4 MB, and the entries 1.1 MB.
         server.host.fit_process(459_600_000, 437_000_000);
         checked.try_append(tiny_patches(RECORDS, RECORDS), SECOND).await.unwrap();
     });

@@ -38,7 +38,8 @@ fn slow_tenants_do_not_keep_the_memory_for_log_while_a_fast_one_is_flushed_ever_
             fast.fill([page]).await;
             sleep(Duration::from_millis(20)).await;
         }
-        assert!(depth(&fast) <= 20, "4 MB took {} flushes", depth(&fast));
+        // By size alone it would be flushed whenever it had a thirty-second of the target: over 60 times.
+        assert!(depth(&fast) <= 40, "4 MB took {} flushes", depth(&fast));
     });
 }
 
