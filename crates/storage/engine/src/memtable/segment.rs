@@ -7,7 +7,7 @@
 //! ```
 //!
 //! A page's short records lie side by side, so a read, a flush and a retirement each wait for memory
-//! once for a segment, and not once for a record. A page's segments double in size up to 2 KiB.
+//! once for a segment, and not once for a record. Each segment adds half to a page's room, up to 2 KiB.
 //!
 //! A base or another long record lies by itself. It begins a new segment, whose `long` word leads to
 //! it and whose first item has only its position and its kind. A *cut* is such a segment whose `long`
@@ -59,7 +59,7 @@ const HINTED_BYTES: usize = 256;
 /// later one. Up to an eighth of a chunk can be left over beside long records.
 pub fn most_arena_bytes(length: usize) -> [usize; 2] {
     let bytes = (ITEM_HEAD_BYTES + length + length / 7).next_multiple_of(WORD_BYTES);
-    [bytes, bytes + bytes.min(MOST_SPARE_BYTES) + WORD_BYTES]
+    [bytes, bytes + bytes.min(MOST_SPARE_BYTES) / 2 + WORD_BYTES]
 }
 
 /// A page's versions: its newest segment as far as that was written, and through it the older ones.
@@ -316,7 +316,7 @@ impl Tip {
         let end = address_of(self.word) + length_of(self.word);
         let mut room = end.next_multiple_of(WORD_BYTES)..end + usize::from(self.room_bytes);
         if room.len() < fixed_bytes + item_bytes {
-            let spare_records = usize::from(self.records.saturating_sub(1));
+            let spare_records = usize::from(self.records / 2);
             let spare_bytes = spare_records * item_bytes.min(MOST_SPARE_BYTES);
             let wanted_bytes = (fixed_bytes + item_bytes + spare_bytes).min(LARGEST_SEGMENT_BYTES);
             room = arena.allot(fixed_bytes + item_bytes, wanted_bytes);
