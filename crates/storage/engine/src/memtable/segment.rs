@@ -59,7 +59,7 @@ const HINTED_BYTES: usize = 256;
 /// later one. Up to an eighth of a chunk can be left over beside long records.
 pub fn most_arena_bytes(length: usize) -> [usize; 2] {
     let bytes = (ITEM_HEAD_BYTES + length + length / 7).next_multiple_of(WORD_BYTES);
-    [bytes, bytes + bytes.min(MOST_SPARE_BYTES) / 2 + WORD_BYTES]
+    [bytes, bytes + bytes.min(MOST_SPARE_BYTES) / 4 * 3 + 2 * WORD_BYTES]
 }
 
 /// A page's versions: its newest segment as far as that was written, and through it the older ones.
@@ -316,7 +316,9 @@ impl Tip {
         let end = address_of(self.word) + length_of(self.word);
         let mut room = end.next_multiple_of(WORD_BYTES)..end + usize::from(self.room_bytes);
         if room.len() < fixed_bytes + item_bytes {
-            let spare_records = usize::from(self.records / 2);
+            // A page whose count is full may have any number of records.
+            let spare_records =
+                if self.records == u8::MAX { 512 } else { self.records as usize / 2 };
             let spare_bytes = spare_records * item_bytes.min(MOST_SPARE_BYTES);
             let wanted_bytes = (fixed_bytes + item_bytes + spare_bytes).min(LARGEST_SEGMENT_BYTES);
             room = arena.allot(fixed_bytes + item_bytes, wanted_bytes);

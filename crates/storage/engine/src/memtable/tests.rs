@@ -143,7 +143,7 @@ fn records_take_no_more_than_was_reserved_for_them() {
     let mut noise = [0; 9000];
     fastrand::Rng::with_seed(1).fill(&mut noise);
     for length in [0, 3, 11, 62, 130, 700, 1023, 1024, 8193] {
-        for per_page in [1, 2, 3, 5, 9, 17, 33, 1000] {
+        for per_page in [1, 2, 3, 5, 8, 12, 18, 27, 290, 1000] {
             let (layer, mut batch) = (layer(), ParsedBatch::default());
             let records = RECORDS / (1 + length as u64 / 500);
             futures::executor::block_on(layer.reserve_pages((records / per_page) as usize));
