@@ -13,9 +13,8 @@
 //! it and whose first item has only its position and its kind. A *cut* is such a segment whose `long`
 //! word is 0 until the base has been built. That is the only word that ever changes.
 //!
-//! A page can have millions of versions, so its later segments form a skip list. Segment `n` of those
-//! points to the one whose number is `n` without its lowest set bit, as in a Fenwick tree. Finding a
-//! position among `n` segments takes O(log² n) steps.
+//! A page can have millions of versions, so its later segments have *skip* words, as in Myers's
+//! applicative random-access stack. Finding a position among `n` segments takes O(log n) steps.
 //!
 //! # Safety
 //!
@@ -159,6 +158,11 @@ impl<'a> VersionList<'a> {
         {
             word.store(store_long(arena, packed), Release);
         }
+    }
+
+    /// Without as many segments as its newest skips, which is at least that one.
+    fn skipped(self) -> Self {
+        self.link(if self.word & HAS_SKIP != 0 { HAS_SKIP } else { HAS_OLDER })
     }
 
     /// The list that the header's word for `flag` leads to, which is empty if there is no such word.
@@ -320,7 +324,8 @@ impl Tip {
             let spare_records =
                 if self.records == u8::MAX { 512 } else { self.records as usize / 2 };
             let spare_bytes = spare_records * item_bytes.min(MOST_SPARE_BYTES);
-            let wanted_bytes = (fixed_bytes + item_bytes + spare_bytes).min(LARGEST_SEGMENT_BYTES);
+            let items = (item_bytes + spare_bytes).min(LARGEST_SEGMENT_BYTES) / item_bytes;
+            let wanted_bytes = fixed_bytes + items * item_bytes;
             room = arena.allot(fixed_bytes + item_bytes, wanted_bytes);
         }
         // SAFETY: the room is aligned, belongs to this page, has never been written, and fits the header.
@@ -340,11 +345,13 @@ impl Tip {
 
     /// The skip word of the next segment, or 0 if that would only repeat its word for the older one.
     fn next_skip(&self) -> u64 {
-        let number = self.segments.saturating_sub(FIRST_SKIPPED);
-        if number == 0 || number % 2 == 1 {
-            return 0;
+        // It skips as many segments as the least term has, when its number is a sum of terms 2ᵏ - 1.
+        let (mut rest, mut term) = (self.segments.saturating_sub(FIRST_SKIPPED), 1);
+        while rest > 0 {
+            term = (1 << (rest + 1).ilog2()) - 1;
+            rest -= term;
         }
-        (1..number.trailing_zeros()).fold(self.list().older(), |list, _| list.link(HAS_SKIP)).word
+        if term == 1 { 0 } else { self.list().skipped().skipped().word }
     }
 
     #[inline]

@@ -109,7 +109,7 @@ fn a_cut_stands_for_every_version_up_to_its_position_and_no_other() {
 }
 
 #[test]
-fn finding_a_position_among_a_million_versions_of_a_page_takes_under_a_hundred_steps() {
+fn finding_a_position_among_a_million_versions_of_a_page_takes_under_fifty_steps() {
     const LAST: u64 = 1 << 20;
     let (layer, mut batch) = (layer(), ParsedBatch::default());
     (1..=LAST).for_each(|lsn| batch.push(PageNo(0), Lsn(lsn), &[], false));
@@ -117,7 +117,7 @@ fn finding_a_position_among_a_million_versions_of_a_page_takes_under_a_hundred_s
     let history = layer.history(PageNo(0));
     for lsn in (0..=LAST).step_by(251).chain(0..1000).map(Lsn) {
         let steps = std::iter::successors(Some(history), |it| it.step_toward(Lsn(0), lsn)).count();
-        assert!(steps < 100, "{steps} steps to {lsn}");
+        assert!(steps < 50, "{steps} steps to {lsn}");
         let found = layer.chain(PageNo(0), Lsn(lsn.0.saturating_sub(1)), lsn);
         assert_eq!(found.map_or(Lsn(0), |chain| chain.versions[0].lsn), lsn);
     }
