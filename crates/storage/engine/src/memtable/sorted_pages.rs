@@ -7,17 +7,20 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use tidewell_resources::PROCESS_MEMORY;
+use tidewell_resources::{PROCESS_MEMORY, prefetch_memory};
 use tidewell_types::PageNo;
 use tokio::task::yield_now;
 
-use super::VersionList;
 use super::page_index::{ENTRIES_PER_SLICE, PageIndex};
+use super::{Memtable, VersionList};
 
 /// A piece has this many entries, of which at most two thirds are used on average.
 const PIECE_ENTRIES: usize = ENTRIES_PER_SLICE / 2 * 3;
+/// How far ahead the entries of a piece are asked for.
+const ENTRIES_AHEAD: usize = 4;
 
-pub struct SortedPages {
+pub struct SortedPages<'a> {
+    memtable: &'a Memtable,
     directory: Arc<PageIndex>,
     /// For each piece, the offsets of the entries that are not in `heads` yet, by page.
     pieces: Vec<std::vec::IntoIter<u16>>,
@@ -25,9 +28,10 @@ pub struct SortedPages {
     heads: BinaryHeap<Reverse<(PageNo, usize, u64)>>,
 }
 
-impl SortedPages {
-    /// Sorts the pages of `directory`, which must not change any more.
-    pub async fn of(directory: Arc<PageIndex>) -> SortedPages {
+impl<'a> SortedPages<'a> {
+    /// Sorts the pages of `memtable`, which must get no further ones.
+    pub async fn of(memtable: &'a Memtable) -> SortedPages<'a> {
+        let directory = memtable.directory.load_full();
         let mut pieces = Vec::new();
         for entries in directory.entries().chunks(PIECE_ENTRIES) {
             if !pieces.is_empty() {
@@ -39,18 +43,18 @@ impl SortedPages {
             used.sort_unstable_by_key(|&(page, _)| page);
             pieces.push(Vec::from_iter(used.iter().map(|&(_, at)| at)).into_iter());
         }
-        let mut sorted = SortedPages { directory, pieces, heads: BinaryHeap::new() };
+        let mut sorted = SortedPages { memtable, directory, pieces, heads: BinaryHeap::new() };
         (0..sorted.pieces.len()).for_each(|piece| sorted.advance(piece));
         sorted
     }
 
     /// The next pages.
-    pub fn next_batch(&mut self) -> Option<Vec<(PageNo, VersionList)>> {
-        let mut batch: Vec<(PageNo, VersionList)> = Vec::new();
+    pub fn next_batch(&mut self) -> Option<Vec<(PageNo, VersionList<'a>)>> {
+        let mut batch = Vec::new();
         while batch.len() < ENTRIES_PER_SLICE
             && let Some(Reverse((page, piece, word))) = self.heads.pop()
         {
-            batch.push((page, VersionList::from_word(word)));
+            batch.push((page, self.memtable.history_at(word)));
             self.advance(piece);
         }
         (!batch.is_empty()).then_some(batch)
@@ -58,8 +62,11 @@ impl SortedPages {
 
     fn advance(&mut self, piece: usize) {
         if let Some(offset) = self.pieces[piece].next() {
-            let entry = &self.directory.entries()[piece * PIECE_ENTRIES + usize::from(offset)];
-            let (page, word) = entry.get().expect("an entry is never removed");
+            let entries = &self.directory.entries()[piece * PIECE_ENTRIES..];
+            let later = self.pieces[piece].as_slice().get(ENTRIES_AHEAD);
+            later.inspect(|&&later| prefetch_memory(&entries[usize::from(later)]));
+            let (page, [word, _]) =
+                entries[usize::from(offset)].get().expect("an entry is never removed");
             self.heads.push(Reverse((page, piece, word)));
         }
     }
