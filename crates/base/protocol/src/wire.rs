@@ -208,6 +208,24 @@ impl Request {
         });
     }
 
+    /// The tenant, the position and the pages of each read that `received` begins with. No checksum
+    /// is verified, so they can only be hints.
+    pub fn peek_reads(
+        received: &[u8],
+    ) -> impl Iterator<Item = (&str, Lsn, impl Iterator<Item = PageNo>)> {
+        let mut frames = Cursor::new(received);
+        std::iter::from_fn(move || {
+            let mut header = Cursor::new(frames.take(Header::BYTES).ok()?);
+            let body = frames.take(header.u32().ok()? as usize).ok();
+            let mut fields = Cursor::new(body.filter(|_| header.u8() == Ok(kind::READ))?);
+            let name_bytes = fields.u8().ok()?.into();
+            let tenant = str::from_utf8(fields.take(name_bytes).ok()?).ok()?;
+            fields.take(size_of::<(Incarnation, Generation)>() + size_of::<u32>()).ok()?;
+            let lsn = Lsn(fields.u64().ok()?);
+            Some((tenant, lsn, std::iter::from_fn(move || fields.u64().ok().map(PageNo))))
+        })
+    }
+
     /// Reads a request. An error concerns this frame alone; the connection can go on.
     pub fn decode(frame: &Frame) -> Result<Self, Malformed> {
         let mut fields = Cursor::new(&frame.body);

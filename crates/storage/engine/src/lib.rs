@@ -24,6 +24,7 @@ mod times;
 mod write;
 
 pub use host::{AttachFailure, Host, Usage};
+pub use read::prefetch::{ExpectedRead, PAGES_AT_ONCE, READS_AT_ONCE};
 pub use read::{Contribution, Trace};
 pub use shared::config::Config;
 pub use shared::memory_split::Fit;

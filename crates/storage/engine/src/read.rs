@@ -5,7 +5,7 @@
 //! 1. Walk down through the tables until a base turns up, noting the chain in each layer. If the
 //!    page has a tail, the walk begins below that, and so usually at the base.
 //! 2. Get the blocks of all those chains at once.
-//! 3. Apply their records, oldest first.
+//! 3. Apply their records, oldest first, or only copy them into a [packed page](packed).
 //!
 //! So a read that finds nothing on this machine waits twice for the store, however many layers it
 //! needs, and a read that finds everything in memory yields only when its [`TimeSlice`] is spent. The
@@ -19,6 +19,8 @@ mod cached;
 mod candidate;
 mod deep;
 mod file_step;
+mod packed;
+pub mod prefetch;
 pub mod stale_view;
 mod trace;
 
@@ -30,10 +32,10 @@ use tidewell_cache::{Error, LayerGuard, Sourced};
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
 
-pub use self::cached::{copy_cached, peek_cached, prefetch_reads, read_cached};
+pub use self::cached::{copy_cached, peek_cached, read_cached};
 use self::candidate::Candidate;
-pub use self::deep::Depth;
 use self::deep::SHALLOW_STEPS;
+pub use self::deep::{Depth, deltas_below};
 use self::file_step::{FileStep, first_blocks};
 pub use self::trace::{Contribution, Trace, trace_page};
 use crate::memtable::{LongChain, Memtable, MemtableChain};
@@ -94,6 +96,18 @@ pub async fn read_from_layers(
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Result<ReadStats, Error> {
+    read_or_copy_from_layers(context, view, (page, lsn), out, None, slice).await
+}
+
+/// The same. If it is given `is_packed`, it may write a packed page instead, and then sets that flag.
+pub async fn read_or_copy_from_layers(
+    context: &Context,
+    view: &View,
+    (page, lsn): (PageNo, Lsn),
+    out: &mut Page,
+    is_packed: Option<&mut bool>,
+    slice: &TimeSlice,
+) -> Result<ReadStats, Error> {
     let turn = match &slice.deep_turns {
         Some(turns) => Box::pin(deep::take_turn(turns, view, page, lsn)).await,
         None => None,
@@ -103,7 +117,16 @@ pub async fn read_from_layers(
     let (files, blocks) = read.files_and_blocks();
     let _reserved = slice.reserve_loads(files, blocks.min(WINDOW_BLOCKS)).await;
     read.load_blocks().await?;
-    let stats = read.apply(out).await?;
+    if let Some(is_packed) = is_packed {
+        slice.yield_if_spent().await;
+        let copied = read.copy(view, lsn, out);
+        // An earlier attempt at this read may have set it.
+        *is_packed = copied.is_some();
+        if let Some(stats) = copied {
+            return Ok(stats);
+        }
+    }
+    let stats = Box::pin(read.apply(out)).await?;
     read.keep(view, lsn, out);
     Ok(stats)
 }

@@ -20,9 +20,9 @@ use crate::compact;
 use crate::gc::{expiry, retention, sweep};
 use crate::heat;
 use crate::ingest;
+use crate::read::prefetch::{PAGES_AT_ONCE, prefetch_pages};
 use crate::read::{
-    Depth, Trace, copy_cached, prefetch_reads, read_cached, read_from_layers, stale_view,
-    trace_page,
+    Depth, Trace, copy_cached, read_cached, read_or_copy_from_layers, stale_view, trace_page,
 };
 use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
@@ -37,8 +37,6 @@ use crate::write::flush;
 use crate::write::inline_image;
 use crate::write::retire;
 
-/// The processor cannot have the memory of more pages on its way.
-const PAGES_AT_ONCE: usize = 4;
 /// A read waits this long for the disk and the store, unless its caller allows longer. Its fetches
 /// go on after that, so a retry joins them or finds their bytes.
 const STORAGE_WAIT: Duration = Duration::from_secs(10);
@@ -212,9 +210,13 @@ impl Tenant {
         if !self.0.reader.has_ingested(lsn) {
             Box::pin(self.wait_for_log(lsn, wait)).await?;
         }
+        {
+            let view = self.0.reader.view.load();
+            prefetch_pages(pages.iter().map(|page| (&**view, lsn, page.0)));
+        }
         match self.begin_read(lsn, pages, &mut [])? {
             None => Ok(()),
-            Some(unfinished) => Box::pin(self.finish_read(unfinished, pages, wait)).await,
+            Some(unfinished) => Box::pin(self.finish_read(unfinished, pages, &mut [], wait)).await,
         }
     }
 
@@ -246,11 +248,12 @@ impl Tenant {
         Ok(Some(UnfinishedRead { view, lsn, tried, missing, records, queued, depth }))
     }
 
-    /// The rest of a read, for the same pages and buffers as it began with.
+    /// The rest of a read, for the same pages, buffers and flags as it began with.
     pub async fn finish_read(
         &self,
         UnfinishedRead { mut view, lsn, mut tried, mut missing, records, queued, depth }: UnfinishedRead,
         pages: &mut [(PageNo, &mut Page, bool)],
+        is_packed: &mut [bool],
         wait: Duration,
     ) -> Result<(), Error> {
         let mut slice = TimeSlice::of_request();
@@ -260,17 +263,19 @@ impl Tenant {
         while tried < pages.len() {
             slice.yield_if_spent().await;
             tried =
-                self.read_cached_pages(&view, lsn, (pages, &mut []), tried, &mut missing, slice);
+                self.read_cached_pages(&view, lsn, (pages, is_packed), tried, &mut missing, slice);
         }
         let (limit, mut waited) = (wait.max(STORAGE_WAIT.saturating_sub(queued)), Duration::ZERO);
         loop {
             let read = async {
                 if let [only] = missing[..] {
-                    return self.read_missing(&view, lsn, &mut pages[only], slice).await;
+                    let is_packed = is_packed.get_mut(only);
+                    return self.read_missing(&view, lsn, &mut pages[only], is_packed, slice).await;
                 }
-                let pages = pages.iter_mut().enumerate();
+                let flags = is_packed.iter_mut().map(Some).chain(std::iter::repeat_with(|| None));
+                let pages = pages.iter_mut().zip(flags).enumerate();
                 let pages = pages.filter(|(at, _)| missing.binary_search(at).is_ok());
-                let reads = pages.map(|(_, page)| self.read_missing(&view, lsn, page, slice));
+                let reads = pages.map(|(_, it)| self.read_missing(&view, lsn, it.0, it.1, slice));
                 try_join_all(Vec::from_iter(reads)).await.map(drop)
             };
             if self.wait_for_storage(&view, slice, limit, &mut waited, pin!(read)).await?.is_some()
@@ -296,12 +301,9 @@ impl Tenant {
             if slice.is_spent() {
                 return at;
             }
-            if (at - first).is_multiple_of(PAGES_AT_ONCE) {
-                prefetch_reads(
-                    view,
-                    lsn,
-                    pages[at..].iter().take(PAGES_AT_ONCE).map(|page| page.0),
-                );
+            // The caller has prefetched the first pages, together with those of other reads.
+            if at > 0 && at.is_multiple_of(PAGES_AT_ONCE) {
+                prefetch_pages(pages[at..].iter().map(|page| (view, lsn, page.0)));
             }
             let (page, out, _) = &mut pages[at];
             let copied = is_packed.get_mut(at).and_then(|is_packed| {
@@ -402,10 +404,12 @@ impl Tenant {
         view: &View,
         lsn: Lsn,
         (page, out, waited_on_store): &mut (PageNo, &mut Page, bool),
+        is_packed: Option<&mut bool>,
         slice: &TimeSlice,
     ) -> Result<(), tidewell_cache::Error> {
-        let (stats, wait) =
-            with_wait(pin!(read_from_layers(&self.0.context, view, *page, lsn, out, slice))).await;
+        let context = &self.0.context;
+        let read = read_or_copy_from_layers(context, view, (*page, lsn), out, is_packed, slice);
+        let (stats, wait) = with_wait(pin!(read)).await;
         let stats = stats?;
         if wait.is_some() {
             self.0.reader.traffic.record_miss();

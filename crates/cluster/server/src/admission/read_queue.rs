@@ -80,6 +80,17 @@ impl<T> ReadQueue<T> {
         queue.push(now, deadline, read);
     }
 
+    /// Roughly the reads that the next calls of [`ReadQueue::pop`] will hand out.
+    pub fn coming(&self, now: Instant) -> impl Iterator<Item = &T> {
+        let turns = (0..).flat_map(|round| self.order.iter().map(move |tenant| (round, tenant)));
+        turns.take(self.length).filter_map(move |(round, tenant)| {
+            let reads = &self.queues[tenant].reads;
+            let is_standing = now >= reads.front()?.arrived + STANDING;
+            let at = if is_standing { reads.len().checked_sub(round + 1)? } else { round };
+            Some(&reads.get(at)?.read)
+        })
+    }
+
     pub fn pop(&mut self, now: Instant) -> Option<Next<T>> {
         let Entry::Occupied(mut entry) = self.queues.entry(self.order.pop_front()?) else {
             unreachable!("a tenant that has a turn has a queue");

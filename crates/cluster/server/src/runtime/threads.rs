@@ -17,9 +17,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
 use crate::runtime::balancer::{BusyShare, ThreadLoad};
 
-/// With fewer connections than this on every thread, they are the pools of a few clients. A pool
-/// spreads its own load, and moving its connections would only keep more threads awake.
-const MANY_CONNECTIONS: u64 = 16;
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
 
@@ -123,10 +120,7 @@ impl Threads {
         connection: &mut BusyShare,
         turn: Range<Instant>,
     ) -> Option<ReadThread> {
-        let candidates = || {
-            let are_many = self.readers.iter().any(|it| it.connections.bytes() >= MANY_CONNECTIONS);
-            self.readers.iter().filter(move |_| are_many).map(|thread| &*thread.load)
-        };
+        let candidates = || self.readers.iter().map(|thread| &*thread.load);
         own.load.record_turn(connection, turn, candidates).map(|at| self.readers[at].clone())
     }
 }

@@ -24,7 +24,7 @@ use futures::future::OptionFuture;
 use tidewell_auth::serving::{ConnectionLimiter, STALL_LIMIT, patience};
 use tidewell_cache::drive_disk_reads;
 use tidewell_net::{Listener, Stream, WriteTimeout};
-use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING};
+use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING, Request};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -39,6 +39,7 @@ use crate::runtime::threads::ReadThread;
 use crate::server::{Server, ServerRef};
 use crate::wire::handler::refusal;
 use crate::wire::inbox::{Arrival, Inbox};
+use crate::wire::prefetch::Prefetched;
 use crate::wire::requests::Requests;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
@@ -203,6 +204,8 @@ impl Connection {
             Some(Turn::UsedUp) => true,
             Some(end) => return Poll::Ready(Ok(end)),
         };
+        // Reads of the disk that have ended are answered in the same write as the arrivals.
+        drive_disk_reads();
         self.requests.work(context, now)?;
         drive_disk_reads();
         let is_used_up = self.requests.is_turn_over();
@@ -231,7 +234,12 @@ impl Connection {
     /// Reads are still queued when the turn is over, so that they can be ordered. Any frame that then
     /// takes more than that is the last, and the rest stay in the inbox.
     fn admit_arrivals(&mut self, now: Instant) -> Option<Turn> {
+        let mut prefetched = Prefetched::default();
         loop {
+            if self.requests.runs_arrivals_at_once() && !self.requests.caller.is_stranger() {
+                let coming = Request::peek_reads(self.inbox.received());
+                prefetched.before_read(&self.requests.server.host, coming);
+            }
             let (was_over, unsent) = (self.requests.is_turn_over(), self.requests.outbox.bytes());
             let mut is_read = false;
             let Requests { server, caller, outbox, .. } = &mut self.requests;

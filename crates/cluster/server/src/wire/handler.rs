@@ -76,7 +76,9 @@ impl Read {
         let mut pages = self.pages_in(&mut begun.buffer);
         let wait = self.wait_until.saturating_duration_since(Instant::now());
         let queued = self.queued_for_disk.map_or(Duration::ZERO, |since| since.elapsed());
-        tenant.finish_read(unfinished.after_waiting(queued), &mut pages, wait).await?;
+        tenant
+            .finish_read(unfinished.after_waiting(queued), &mut pages, &mut begun.is_packed, wait)
+            .await?;
         let waited_on_store = SmallVec::<[_; 16]>::from_iter(pages.into_iter().map(|page| page.2));
         Ok(self.answer(id, tenant, begun, &waited_on_store))
     }

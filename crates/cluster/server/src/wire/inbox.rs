@@ -98,7 +98,12 @@ impl Inbox {
         self.lease.is_some()
     }
 
-    /// How many bytes it has that are not yet handed out.
+    /// The bytes that are not yet handed out.
+    pub fn received(&self) -> &[u8] {
+        &self.received
+    }
+
+    /// How many of those there are.
     pub fn received_bytes(&self) -> usize {
         self.received.len()
     }

@@ -5,4 +5,5 @@ pub mod connection;
 pub mod handler;
 pub mod inbox;
 pub mod outbox;
-pub mod requests;
+pub mod prefetch;
+mod requests;

@@ -46,6 +46,7 @@ use crate::server::ServerRef;
 use crate::wire::buffer::Answer;
 use crate::wire::handler::{Read, answer_log_request, refusal};
 use crate::wire::outbox::{self, Outbox};
+use crate::wire::prefetch::Prefetched;
 
 /// A turn ends after this many steps, or when the outbox is full. Running, resuming or refusing a
 /// request takes one step, and one more for each [`STEP_TIME`] that it lasts.
@@ -164,6 +165,11 @@ impl Requests {
         self.steps.are_used_up() || self.outbox.is_full()
     }
 
+    /// Whether a read that arrives now would skip the queue.
+    pub fn runs_arrivals_at_once(&self) -> bool {
+        self.queue.is_empty() && !self.is_turn_over()
+    }
+
     /// Answers, starts, queues or refuses a request that has just arrived, perhaps under a `lease`.
     /// `now` must have been taken after the frame was received, or a serving lease that has run out
     /// could still cover it.
@@ -196,6 +202,7 @@ impl Requests {
             let (id, response, _reservation) = finished?;
             self.outbox.push(id, response);
         }
+        let mut prefetched = Prefetched::default();
         while !self.is_turn_over() {
             let has_resumed = self.resume_a_read(context, now);
             let disk_turn = self.disk_turns.pop_front();
@@ -203,6 +210,10 @@ impl Requests {
             if let Some(tenant) = disk_turn {
                 self.take_disk_turn(tenant, now);
             }
+            let coming = self.queue.coming(now).map(|(_, Read { target, lsn, pages, .. }, _)| {
+                (target.tenant.as_str(), *lsn, pages.iter().copied())
+            });
+            prefetched.before_read(&self.server.host, coming);
             let Some(next) = self.queue.pop(now) else { if has_worked { continue } else { break } };
             self.run_or_expire(next, false);
         }
@@ -251,7 +262,7 @@ impl Requests {
             reserved,
             may_pack: frame.accepts_packed_pages(),
         };
-        if self.queue.is_empty() && !self.is_turn_over() {
+        if self.runs_arrivals_at_once() {
             return self.run(id, read, false);
         }
         let kind = self.room_in_queue(&read)?;

@@ -13,8 +13,8 @@ use tidewell_layer::{Block, LayerId, Table};
 use tidewell_types::Lsn;
 
 use crate::memory::eviction::CacheGroup;
-use crate::memory::slab::{Place, SlabCache, with_item_buffer};
-use tidewell_resources::ChunkPool;
+use crate::memory::slab::{ItemPart, Place, SlabCache, with_item_buffer};
+use tidewell_resources::{ChunkPool, prefetch_memory};
 
 /// What the cache and the allocator add to each table.
 const OVERHEAD_BYTES: u64 = 240;
@@ -26,6 +26,11 @@ pub struct Owner(Arc<CacheGroup>);
 impl Owner {
     pub fn items(&self) -> u32 {
         self.0.items()
+    }
+
+    /// Hints that one of its items will be looked for soon.
+    pub fn prefetch(&self) {
+        prefetch_memory(&*self.0);
     }
 }
 
@@ -170,12 +175,8 @@ impl MemoryCache {
         self.items.is_safe(&owner.0)
     }
 
-    pub fn prefetch_place(&self, owner: &Owner, number: u64) {
-        self.items.prefetch_place(&owner.0, number);
-    }
-
-    pub fn prefetch_item(&self, owner: &Owner, number: u64) {
-        self.items.prefetch_item(&owner.0, number);
+    pub fn prefetch(&self, owner: &Owner, number: u64, part: ItemPart) {
+        self.items.prefetch(&owner.0, number, part);
     }
 }
 

@@ -10,11 +10,12 @@
 
 use std::sync::Arc;
 
+use tidewell_resources::prefetch_memory;
 use tidewell_resources::sync::RwLock;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::memory::cache::{MemoryCache, Owner};
-use crate::memory::slab::{Place, with_item_buffer};
+use crate::memory::slab::{ItemPart, Place, with_item_buffer};
 
 const LSN_BYTES: usize = size_of::<Lsn>();
 
@@ -79,14 +80,18 @@ impl PageCache {
         self.memory.is_safe(&self.owner)
     }
 
-    /// Hints that a page will be looked for soon.
-    pub fn prefetch(&self, page: PageNo) {
-        self.memory.prefetch_place(&self.owner, page.0);
-    }
-
-    /// Hints that it will be read soon, a while after [`PageCache::prefetch`].
-    pub fn prefetch_contents(&self, page: PageNo) {
-        self.memory.prefetch_item(&self.owner, page.0);
+    /// Hints that a page will be read soon. The steps count from 0, and each needs what the one before
+    /// has asked for. Those after the fifth do nothing.
+    pub fn prefetch(&self, page: PageNo, step: usize) {
+        let part = match step {
+            0 => return prefetch_memory(&*self.owner),
+            1 => return self.owner.prefetch(),
+            2 => ItemPart::Entry,
+            3 => ItemPart::ChunkAddresses,
+            4 => ItemPart::Cells,
+            _ => return,
+        };
+        self.memory.prefetch(&self.owner, page.0, part);
     }
 
     /// The [`CachedBase::changed_at`] of a page, if it is cached.

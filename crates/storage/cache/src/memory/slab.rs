@@ -2,6 +2,7 @@
 //!
 //! An item lies in *cells* of one size, anywhere in its shard's chunks. So any item's room suits any
 //! other, and the cache can hand whole chunks back by moving a few cells.
+//! A short remainder would waste most of a cell, and lies on the heap instead.
 //! Items are copied in and out under their shard's lock, and nothing else ever points to them.
 //!
 //! An item can stay for days, and a cached page can become a durable image. So each item has a
@@ -33,8 +34,8 @@ pub const CELL_BYTES: usize = 512;
 const MAX_CELLS: usize = 18;
 pub const MAX_ITEM_BYTES: usize = MAX_CELLS * CELL_BYTES;
 const CELLS_PER_CHUNK: usize = CHUNK_BYTES / CELL_BYTES;
-/// The entries for a chunk of half-sized pages take about this much.
-const ENTRY_BYTES_PER_CHUNK: usize = 2 << 10;
+/// The entries and the remainders for a chunk of half-sized pages take about this much.
+const ENTRY_BYTES_PER_CHUNK: usize = 3 << 10;
 const SHARD_BYTES: u64 = 8 << 20;
 /// Cells are numbered in 16 bits.
 const MAX_SHARD_CHUNKS: usize = (1 << 16) / CELLS_PER_CHUNK;
@@ -66,11 +67,21 @@ struct Entry {
     /// The CRC-32C of its bytes, XORed with [`Entry::salt`].
     checksum: u32,
     cells: [u16; MAX_CELLS],
+    /// What follows its cells.
+    remainder: Box<[u8]>,
+}
+
+/// The steps in which an item is brought into the processor's cache. Each needs the one before.
+#[derive(Clone, Copy)]
+pub enum ItemPart {
+    Entry,
+    ChunkAddresses,
+    Cells,
 }
 
 impl Entry {
     fn cell_count(&self) -> usize {
-        usize::from(self.bytes).div_ceil(CELL_BYTES)
+        cells_for(self.bytes.into())
     }
 
     /// Makes the checksum cover the position and the item's identity too.
@@ -192,20 +203,24 @@ impl SlabCache {
         Place { cache: self, shard, shard_number, group, number, hash, index }
     }
 
-    /// Hints that the item's place will be taken soon.
-    pub fn prefetch_place(&self, group: &CacheGroup, number: u64) {
+    /// Hints that the item will be copied soon.
+    pub fn prefetch(&self, group: &Arc<CacheGroup>, number: u64, part: ItemPart) {
         let (shard_number, hash) = self.address(group, number);
-        prefetch_memory(&self.shards[shard_number]);
-        self.outlines[shard_number].prefetch::<Entry>(hash);
-    }
-
-    /// Hints that the item will be copied soon, a while after [`SlabCache::prefetch_place`].
-    pub fn prefetch_item(&self, group: &Arc<CacheGroup>, number: u64) {
-        let (shard_number, hash) = self.address(group, number);
-        if let Some(shard) = self.shards[shard_number].0.try_lock()
+        let guarded = &self.shards[shard_number];
+        if let ItemPart::Entry = part {
+            prefetch_memory(guarded);
+            self.outlines[shard_number].prefetch::<Entry>(hash);
+        } else if let Some(shard) = guarded.0.try_lock()
             && let Some(index) = shard.find(group, number, hash)
         {
-            shard.prefetch_cells(&shard.entries[index]);
+            let entry = &shard.entries[index];
+            if let ItemPart::Cells = part {
+                return shard.prefetch_cells(entry);
+            }
+            prefetch_memory(&*entry.remainder);
+            for &cell in &entry.cells[..entry.cell_count()] {
+                prefetch_memory(&shard.chunks[usize::from(cell) / CELLS_PER_CHUNK]);
+            }
         }
     }
 
@@ -262,7 +277,7 @@ impl Place<'_> {
         Some(self.shard.entries[self.index?].lsn)
     }
 
-    /// One byte of the item, which must be there. It is not checked, so it can only be a hint.
+    /// One of the first bytes of the item, which must be there. It is not checked, so it can only be a hint.
     pub fn byte(&self, at: usize) -> u8 {
         let entry = &self.shard.entries[self.index.expect("the item is there")];
         self.shard.cell(entry.cells[at / CELL_BYTES])[at % CELL_BYTES]
@@ -275,7 +290,9 @@ impl Place<'_> {
         let cells = entry.cells[..entry.cell_count()].iter().map(|&cell| self.shard.cell(cell));
         self.shard.prefetch_cells(entry);
         out.as_chunks_mut().0.iter_mut().zip(cells).for_each(|(out, cell)| *out = *cell);
-        let copy = &out[..entry.bytes.into()];
+        let copy = &mut out[..entry.bytes.into()];
+        let in_cells = copy.len() - entry.remainder.len();
+        copy[in_cells..].copy_from_slice(&entry.remainder);
         if crc32_iscsi(copy) ^ entry.salt() == entry.checksum {
             return Some(copy);
         }
@@ -297,16 +314,24 @@ impl Place<'_> {
     pub fn put(mut self, lsn: Lsn, bytes: &[u8]) {
         self.tick();
         let hits = self.index.map(|index| self.shard.remove(index)).unwrap_or_default();
-        if bytes.len() <= MAX_ITEM_BYTES && self.make_room(bytes.len().div_ceil(CELL_BYTES)) {
+        let cell_count = cells_for(bytes.len());
+        if bytes.len() <= MAX_ITEM_BYTES && self.make_room(cell_count) {
             self.group.record_arrival();
-            let group = self.group.clone();
-            let (number, hash, cells) = (self.number, self.hash, [0; MAX_CELLS]);
-            let checksum = crc32_iscsi(bytes);
-            let mut entry = Entry { group, number, hash, hits, lsn, bytes: 0, checksum, cells };
+            let (in_cells, remainder) = bytes.split_at(bytes.len().min(cell_count * CELL_BYTES));
+            let mut entry = Entry {
+                group: self.group.clone(),
+                number: self.number,
+                hash: self.hash,
+                hits,
+                lsn,
+                bytes: bytes.len() as u16,
+                checksum: crc32_iscsi(bytes),
+                cells: self.shard.fill_cells(in_cells),
+                remainder: remainder.into(),
+            };
             entry.checksum ^= entry.salt();
-            let index = self.shard.entries.insert(entry);
+            self.shard.entries.insert(entry);
             self.shard.entries.show(&self.cache.outlines[self.shard_number]);
-            self.shard.extend(index, bytes);
         }
     }
 
@@ -316,7 +341,7 @@ impl Place<'_> {
     /// would wear away the useful items whenever a sample held nothing else. A newcomer's worth is only
     /// a guess, so one that seems worse than the victim still has a chance, which falls steeply.
     pub fn admit(mut self, bytes: usize) -> bool {
-        let (cells, now) = (bytes.div_ceil(CELL_BYTES), self.cache.now());
+        let (cells, now) = (cells_for(bytes), self.cache.now());
         let is_full = !self.cache.may_grow(self.shard.chunks.len());
         if self.index.is_some() || !is_full || self.shard.free.len() >= cells {
             return true;
@@ -360,11 +385,9 @@ impl Shard {
         self.entries.find(hash, |it| it.number == number && Arc::ptr_eq(&it.group, group))
     }
 
-    /// The processor fetches the rest of a cell by itself.
     fn prefetch_cells(&self, entry: &Entry) {
         for &cell in &entry.cells[..entry.cell_count()] {
-            prefetch_memory(&self.cell(cell)[0]);
-            prefetch_memory(&self.cell(cell)[CELL_BYTES / 2]);
+            prefetch_memory(self.cell(cell));
         }
     }
 
@@ -379,20 +402,14 @@ impl Shard {
         self.chunks.push(chunk);
     }
 
-    /// There must be enough free cells.
-    fn extend(&mut self, index: usize, mut more: &[u8]) {
-        let entry = &mut self.entries[index];
-        while !more.is_empty() {
-            let (at, filled) =
-                (entry.bytes as usize / CELL_BYTES, entry.bytes as usize % CELL_BYTES);
-            if filled == 0 {
-                entry.cells[at] = self.free.pop().expect("room was made");
-            }
-            let piece = more.split_off(..more.len().min(CELL_BYTES - filled)).expect("it is there");
-            cell_mut(&mut self.chunks, entry.cells[at])[filled..][..piece.len()]
-                .copy_from_slice(piece);
-            entry.bytes += piece.len() as u16;
+    /// Copies `bytes` to free cells, of which there must be enough.
+    fn fill_cells(&mut self, bytes: &[u8]) -> [u16; MAX_CELLS] {
+        let mut cells = [0; MAX_CELLS];
+        for (cell, piece) in cells.iter_mut().zip(bytes.chunks(CELL_BYTES)) {
+            *cell = self.free.pop().expect("room was made");
+            cell_mut(&mut self.chunks, *cell)[..piece.len()].copy_from_slice(piece);
         }
+        cells
     }
 
     fn remove(&mut self, index: usize) -> Hits {
@@ -454,9 +471,16 @@ struct Victim {
     worth_per_cell: f32,
 }
 
-/// An item's entry takes about a fifth of a cell.
+/// How many cells an item takes. Its remainder is at most an eighth as large as those, which bounds
+/// the memory that eviction frees only piecemeal.
+fn cells_for(bytes: usize) -> usize {
+    let (whole, remainder) = (bytes / CELL_BYTES, bytes % CELL_BYTES);
+    whole + usize::from(remainder > (CELL_BYTES / 2).min(whole * CELL_BYTES / 8))
+}
+
+/// An item's entry and its remainder take about two fifths of a cell.
 fn worth_per_cell(worth: f32, cells: usize) -> f32 {
-    worth / (cells as f32 + 0.2)
+    worth / (cells as f32 + 0.4)
 }
 
 fn cell_mut(chunks: &mut [Chunk], cell: u16) -> &mut [u8; CELL_BYTES] {

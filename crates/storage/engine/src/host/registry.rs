@@ -9,12 +9,15 @@ use std::time::Duration;
 
 use crossbeam_utils::sync::{ShardedLockReadGuard, ShardedLockWriteGuard};
 use foldhash::fast::FixedState;
+use smallvec::SmallVec;
 use tidewell_protocol::control::{Attach, Ended};
+use tidewell_resources::prefetch_memory;
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::timeout;
 
 use super::Host;
 use super::slot::Slot;
+use crate::read::prefetch::{ExpectedRead, READS_AT_ONCE, prefetch_reads};
 use crate::tenant::Tenant;
 
 /// With a fixed hash, the order of tenants is the same in every run of a simulation.
@@ -48,6 +51,17 @@ impl Host {
     /// The tenant of that name, if it is attached already.
     pub fn attached(&self, name: &TenantName) -> Option<Tenant> {
         self.slots().get(name)?.tenant().cloned()
+    }
+
+    /// Hints that these reads are about to begin. It looks at the first [`READS_AT_ONCE`].
+    pub fn prefetch_reads<'a>(&self, reads: impl Iterator<Item = ExpectedRead<'a>>) {
+        let slots = self.slots();
+        let reads: SmallVec<[_; READS_AT_ONCE]> = (reads.take(READS_AT_ONCE))
+            .filter_map(|read| Some((&**slots.get(read.tenant)?, read)))
+            .inspect(|(slot, _)| prefetch_memory(&slot.tenant))
+            .collect();
+        let reads = reads.into_iter().filter_map(|(slot, read)| Some((slot.tenant()?, read)));
+        prefetch_reads(&SmallVec::<[_; READS_AT_ONCE]>::from_iter(reads));
     }
 
     /// Every tenant that is attached, in no order.

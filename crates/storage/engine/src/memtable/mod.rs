@@ -136,6 +136,10 @@ pub enum PrefetchStep {
     Records,
 }
 
+impl PrefetchStep {
+    pub const ALL: [PrefetchStep; 3] = [Self::Entry, Self::Versions, Self::Records];
+}
+
 impl Memtable {
     pub fn new(start: Lsn, carry_over: CarryOver, chunks: &ChunkPool, meter: &Meter) -> Memtable {
         let (directory, inherited) =

@@ -7,10 +7,11 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use tidewell_cache::CachedBase;
 use tidewell_layer::Version;
-use tidewell_types::{Lsn, PackedPageWriter, Page, PageNo, Record, Redo};
+use tidewell_types::{Lsn, Page, PageNo, Record, Redo};
 
+use super::packed::PackedAnswer;
 use super::{MAX_CHAIN, Read};
-use crate::memtable::{Memtable, MemtableChain, PrefetchStep};
+use crate::memtable::{Memtable, MemtableChain};
 use crate::shared::read_metrics::ReadStats;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::state::reader::Reader;
@@ -32,24 +33,6 @@ pub struct Built {
     records: u32,
 }
 
-/// Asks for the memory that [`read_cached`] will need for a few pages, so that their waits overlap.
-pub fn prefetch_reads(view: &View, lsn: Lsn, pages: impl Iterator<Item = PageNo> + Clone) {
-    let (Some(bases), Some(tails)) = (&view.page_cache, &view.tails) else { return };
-    for step in [PrefetchStep::Entry, PrefetchStep::Versions, PrefetchStep::Records] {
-        for page in pages.clone() {
-            // Late reads make a tenant keep many memtables, and a busy page has a base in each.
-            let depth = if matches!(step, PrefetchStep::Entry) { usize::MAX } else { 2 };
-            view.recent_below(lsn).take(depth).for_each(|layer| layer.prefetch(page, step));
-            match step {
-                PrefetchStep::Entry => bases.prefetch(page),
-                PrefetchStep::Versions => bases.prefetch_contents(page),
-                PrefetchStep::Records => {}
-            }
-            tails.prefetch(page, step);
-        }
-    }
-}
-
 /// Builds `page` in `out` as of `lsn`, which `view` must cover, if a base for that is cached. It gives
 /// up on a page whose chain is longer than [`MAX_CHAIN`].
 pub fn read_cached(
@@ -65,12 +48,7 @@ pub fn read_cached(
     Some(count_hit(reader, view, (page, lsn), &built, slice))
 }
 
-/// As [`read_cached`], but it writes a packed page to `out`, for a client that applies the records
-/// itself. It leaves three more cases to `read_cached`:
-///
-/// - The packed page would be longer than the page.
-/// - The base was replaced at or below the horizon. A client could read that version out of the answer.
-/// - Two records share a position. The answer would show the middle of their entry.
+/// As [`read_cached`], but it writes a [packed page](super::packed) to `out`, if that may be sent.
 pub fn copy_cached(
     reader: &Reader,
     view: &View,
@@ -79,17 +57,9 @@ pub fn copy_cached(
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
-    let mut packed = PackedPageWriter::new(out);
-    let mut last_lsn = None;
-    let push = |Version { lsn, record, .. }: Version| {
-        let may_be_sent = match last_lsn.replace(lsn) {
-            None => matches!(record, Record::PackedBase(_)),
-            Some(before) => lsn > view.horizon.max(before),
-        };
-        may_be_sent.then(|| packed.push(record).ok())?
-    };
-    let built = visit_cached(view, (page, lsn), true, slice, push)?;
-    packed.finish();
+    let mut answer = PackedAnswer::new(view, out);
+    let built = visit_cached(view, (page, lsn), true, slice, |version| answer.push(version))?;
+    answer.finish();
     Some(count_hit(reader, view, (page, lsn), &built, slice))
 }
 

@@ -11,7 +11,7 @@ use super::MAX_CHAIN;
 use crate::state::view::View;
 
 /// Watches the versions that a read applies.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Candidate {
     /// Memory has the page's changes above this position.
     known_above: Lsn,
@@ -43,6 +43,19 @@ impl Candidate {
         }
     }
 
+    /// Offers the base of a page that was read at `lsn`. `None` if only the finished page will do.
+    pub fn offer_base(&self, to: &PageCache, page: PageNo, lsn: Lsn) -> Option<()> {
+        let (changed_at, ref packed) = *self.base.as_ref()?;
+        let proven_through = self.replaced_at.map_or(lsn, |next| Lsn(next.0.saturating_sub(1)));
+        if proven_through < changed_at.max(self.known_above) || self.records >= MAX_CHAIN {
+            return None;
+        }
+        if to.admit(page, packed.len()) {
+            to.offer(page, proven_through, CachedBase { packed, changed_at, proven_through });
+        }
+        Some(())
+    }
+
     /// The read has built `contents` at `lsn`. A page that no record has made is not cached.
     pub fn offer(
         self,
@@ -52,20 +65,12 @@ impl Candidate {
         contents: &Page,
     ) {
         let bytes = self.base.as_ref().map_or(0, |(_, packed)| packed.len());
-        let Some(changed_at) = self.changed_at.filter(|_| to.admit(page, bytes)) else { return };
-        let proven_through = self.replaced_at.map_or(lsn, |next| Lsn(next.0.saturating_sub(1)));
-        if let Some((changed_at, ref packed)) = self.base
-            && proven_through >= changed_at.max(self.known_above)
-            && self.records < MAX_CHAIN
+        if self.offer_base(to, page, lsn).is_none()
+            && let Some(changed_at) = self.changed_at.filter(|_| to.admit(page, bytes))
         {
-            return to.offer(
-                page,
-                proven_through,
-                CachedBase { packed, changed_at, proven_through },
-            );
+            let mut packed = Vec::with_capacity(PAGE_BYTES);
+            pack(&redo.base_of(contents), &mut packed);
+            to.offer(page, lsn, CachedBase { packed: &packed, changed_at, proven_through: Lsn(0) });
         }
-        let mut packed = Vec::with_capacity(PAGE_BYTES);
-        pack(&redo.base_of(contents), &mut packed);
-        to.offer(page, lsn, CachedBase { packed: &packed, changed_at, proven_through: Lsn(0) });
     }
 }

@@ -4,6 +4,7 @@
 //! reservation covers a few steps. A request whose position is deeper reserves for the rest, and has
 //! only a few such pages under way at once, so that this never comes to much.
 
+use tidewell_index::Index;
 use tidewell_layer::StratumKind;
 use tidewell_types::{Lsn, PageNo};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -26,8 +27,10 @@ pub struct Depth(usize);
 
 impl Depth {
     pub fn at(view: &View, lsn: Lsn) -> Depth {
-        let saved = view.index.map().downward_from(lsn).take(MOST_COUNTED_STEPS);
-        let deltas = saved.take_while(|stratum| stratum.kind() == StratumKind::Delta).count();
+        let deltas = match lsn >= view.newest_image {
+            true => view.deltas_above_image,
+            false => deltas_below(&view.index, lsn),
+        };
         Depth((view.unsaved.len() + deltas + 1).saturating_sub(SHALLOW_STEPS))
     }
 
@@ -41,6 +44,12 @@ impl Depth {
         let is_needed = self.0 > 0 && pages > DEEP_PAGES_AT_ONCE;
         is_needed.then(|| Box::new(Semaphore::new(DEEP_PAGES_AT_ONCE)))
     }
+}
+
+/// How many saved deltas a read at `lsn` may need, counted up to a limit.
+pub fn deltas_below(index: &Index, lsn: Lsn) -> usize {
+    let saved = index.map().downward_from(lsn).take(MOST_COUNTED_STEPS);
+    saved.take_while(|stratum| stratum.kind() == StratumKind::Delta).count()
 }
 
 /// Waits for one of `turns`, unless the page cannot be deep. A page takes its turn before anything

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
-use tidewell_resources::Charge;
+use tidewell_resources::{Charge, prefetch_memory, prefetch_memory_at};
 use tidewell_types::{Error, Generation, Incarnation, Lsn, Mark};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -98,6 +98,24 @@ impl Attachment {
             ended,
             lost_to: OnceLock::new(),
         }
+    }
+
+    /// Hints at the fields that every read looks at.
+    pub fn prefetch(self: &Arc<Self>) {
+        // The counts of the `Arc` lie one alignment before it.
+        prefetch_memory_at(Arc::as_ptr(self).addr() - align_of::<Self>(), 1);
+        prefetch_memory(&self.context);
+        prefetch_memory(&self.incarnation);
+        prefetch_memory(&self.generation);
+        prefetch_memory(&self.cancel_flag);
+        prefetch_memory(&self.writer.lease);
+        prefetch_memory(&self.reader);
+    }
+
+    /// Hints at what tells whether it may answer, a while after [`Attachment::prefetch`].
+    pub fn prefetch_liveness(&self) {
+        prefetch_memory(&*self.writer.lease);
+        self.cancel_flag.prefetch();
     }
 
     pub fn progress(&self) -> Progress {

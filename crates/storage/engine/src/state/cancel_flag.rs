@@ -33,6 +33,10 @@ impl CancelFlag {
         CancelFlag { flag, _waiting: waiting }
     }
 
+    pub fn prefetch(&self) {
+        tidewell_resources::prefetch_memory(&*self.flag);
+    }
+
     pub fn has_come(&self) -> bool {
         self.flag.0.load(Ordering::Acquire)
     }

@@ -13,6 +13,7 @@ use tidewell_types::{Lsn, PageNo};
 
 use crate::compact::policy::Debt;
 use crate::memtable::Memtable;
+use crate::read::deltas_below;
 use crate::tails::Tails;
 
 /// Each may be a whole copy, and in an outage of the store no commit would free them.
@@ -85,6 +86,8 @@ pub struct View {
     pub index_load: IndexLoad,
     /// The position of that index's newest image stratum, or 0.
     pub newest_image: Lsn,
+    /// How many deltas that index has above it, which every miss needs.
+    pub deltas_above_image: usize,
     /// The saved strata above this position are the [inline run](crate::compact::inline_run), which
     /// begins with an inline layer. The compaction planner sees only the others.
     pub inline_run_start: Lsn,
@@ -109,6 +112,7 @@ impl View {
             durable: index.durable().lsn,
             index_load: IndexLoad::of(&index, index.durable().lsn),
             newest_image: newest_image(&index),
+            deltas_above_image: deltas_below(&index, index.durable().lsn),
             inline_run_start: index.durable().lsn,
             index,
             unsaved: Vec::new(),
@@ -275,6 +279,7 @@ impl View {
             index: index.clone(),
             horizon: index.horizon(),
             newest_image: newest_image(index),
+            deltas_above_image: deltas_below(index, index.durable().lsn),
             durable: index.durable().lsn,
             index_load: IndexLoad::of(index, inline_run_start),
             inline_run_start,

@@ -20,7 +20,7 @@ use tidewell_types::{Cursor, Lsn, Malformed, PageNo, put_varint};
 pub const GROUP_PAGES: usize = 32;
 const HEADER_BYTES: usize = 14;
 /// The processor fetches the rest of a long tail by itself.
-const HINTED_BYTES: usize = 512;
+const HINTED_BYTES: usize = 2048;
 
 /// A tail has failed its checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

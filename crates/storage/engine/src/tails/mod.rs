@@ -21,7 +21,7 @@ use tidewell_types::{Lsn, PageNo, Record};
 
 pub use self::group::{DamagedTail, Tail};
 use self::group::{GROUP_PAGES, Group, TailWriter};
-use crate::memtable::{ChainTooLong, Memtable, PrefetchStep, VersionList};
+use crate::memtable::{ChainTooLong, Memtable, VersionList};
 
 /// A page range has this many groups, and so 1,024 pages.
 const RANGE_GROUPS: u64 = 32;
@@ -85,15 +85,19 @@ impl Tails {
         Tail::check(page, self.group(number).map_or(&[], |group| group.encoded(slot)))
     }
 
-    /// Hints that the tail of `page` will be read soon. Each step needs the one before.
-    pub fn prefetch(&self, page: PageNo, step: PrefetchStep) {
+    /// Hints that the tail of `page` will be read soon. The steps count from 0, and each needs what the
+    /// one before has asked for. Those after the fourth do nothing.
+    pub fn prefetch(&self, page: PageNo, step: usize) {
         let (number, slot) = place_of(page);
-        let Some(range) = self.ranges.get(&(number / RANGE_GROUPS)) else { return };
-        let group = &range.groups[(number % RANGE_GROUPS) as usize];
+        let range = || self.ranges.get(&(number / RANGE_GROUPS));
         match step {
-            PrefetchStep::Entry => prefetch_memory(group),
-            PrefetchStep::Versions => group.iter().for_each(|group| prefetch_memory(&**group)),
-            PrefetchStep::Records => group.iter().for_each(|group| group.prefetch(slot)),
+            0 => prefetch_memory(self),
+            1 => range().iter().for_each(|range| {
+                prefetch_memory(&range.groups[(number % RANGE_GROUPS) as usize]);
+            }),
+            2 => self.group(number).into_iter().for_each(prefetch_memory),
+            3 => self.group(number).into_iter().for_each(|group| group.prefetch(slot)),
+            _ => {}
         }
     }
 

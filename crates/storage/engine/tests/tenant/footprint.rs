@@ -305,7 +305,7 @@ fn pages_under_many_layers_keep_no_more_while_they_wait_than_their_requests_rese
             for pages in pages.chunks_mut(pages_per_read) {
                 let unfinished = tenant.begin_read(lsn, pages, &mut []).unwrap().unwrap();
                 reserved += unfinished.extra_bytes(pages.len());
-                reads.push(tenant.finish_read(unfinished, pages, WAIT));
+                reads.push(tenant.finish_read(unfinished, pages, &mut [], WAIT));
             }
             let mut reads = Box::pin(try_join_all(reads));
             assert!(timeout(SECOND, &mut reads).await.is_err());

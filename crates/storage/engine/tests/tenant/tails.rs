@@ -179,7 +179,7 @@ fn a_read_that_began_before_a_compaction_and_several_retirements_is_exact() {
             }
             settle().await;
         }
-        handle.finish_read(unfinished, &mut pages, WAIT).await.unwrap();
+        handle.finish_read(unfinished, &mut pages, &mut [], WAIT).await.unwrap();
         assert!(contents[..] == tenant.checked.model.page(PageNo(7), lsn));
         assert!(waiting.await.unwrap()[0] == tenant.checked.model.page(PageNo(8), lsn));
         tenant.layers_read_at(tenant.checked.tip()).await;

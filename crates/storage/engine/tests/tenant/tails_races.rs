@@ -58,8 +58,10 @@ fn begin_read(checked: &Checked, random: &mut Rng, reads: &mut JoinSet<()>) {
     reads.spawn(async move {
         if let Some(rest) = rest {
             sleep(delay).await;
-            tenant.finish_read(rest, &mut [(page, &mut contents, false)], WAIT).await.unwrap();
-        } else if is_packed[0] {
+            let pages = &mut [(page, &mut *contents, false)];
+            tenant.finish_read(rest, pages, &mut is_packed, WAIT).await.unwrap();
+        }
+        if is_packed[0] {
             let packed = *contents;
             unpack_page(&mut Cursor::new(&packed), &SyntheticRedo, &mut contents).unwrap();
         }

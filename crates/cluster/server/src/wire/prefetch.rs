@@ -1,0 +1,39 @@
+//! Tells the engine which reads a connection will run next, so that their cache misses overlap.
+
+use smallvec::SmallVec;
+use tidewell_engine::{ExpectedRead, Host, PAGES_AT_ONCE, READS_AT_ONCE};
+use tidewell_types::{Lsn, PageNo};
+
+/// Counts down the reads that have been prefetched and have yet to run.
+#[derive(Default)]
+pub struct Prefetched(usize);
+
+impl Prefetched {
+    /// Precedes each read. Unless that has been prefetched already, this prefetches the first few of
+    /// the `coming` reads, which begin with it.
+    pub fn before_read<'a>(
+        &mut self,
+        host: &Host,
+        coming: impl Iterator<Item = (&'a str, Lsn, impl Iterator<Item = PageNo>)>,
+    ) {
+        if self.0 == 0 {
+            let mut pages = SmallVec::<[PageNo; PAGES_AT_ONCE]>::new();
+            let mut reads = SmallVec::<[_; READS_AT_ONCE]>::new();
+            for (tenant, lsn, own) in coming.take(READS_AT_ONCE) {
+                let first = pages.len();
+                pages.extend(own.take(PAGES_AT_ONCE - first));
+                reads.push((tenant, lsn, first..pages.len()));
+                if pages.len() == PAGES_AT_ONCE {
+                    break;
+                }
+            }
+            self.0 = reads.len();
+            if !reads.is_empty() {
+                let expected =
+                    |(tenant, lsn, own)| ExpectedRead { tenant, lsn, pages: &pages[own] };
+                host.prefetch_reads(reads.into_iter().map(expected));
+            }
+        }
+        self.0 = self.0.saturating_sub(1);
+    }
+}
