@@ -369,7 +369,7 @@ async fn reads_pass_over_a_connection_that_is_held_up() {
             served += 1;
         }
     }
-    assert_eq!((held.len(), served), (6, 24));
+    assert_eq!((held.len(), served), (16, 14));
 }
 
 #[tokio::test]

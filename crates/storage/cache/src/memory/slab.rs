@@ -101,6 +101,7 @@ struct Shard {
     entries: HashTable<Entry>,
     chunks: Vec<Chunk>,
     free: Vec<u16>,
+    remainder_bytes: usize,
     uses: u32,
     /// The mean of its last victims.
     evicted_worth: f32,
@@ -138,6 +139,7 @@ impl SlabCache {
             entries: HashTable::new(),
             chunks: Vec::new(),
             free: Vec::new(),
+            remainder_bytes: 0,
             uses: 0,
             evicted_worth: 0.0,
             random: fastrand::Rng::with_seed(number),
@@ -185,7 +187,8 @@ impl SlabCache {
     pub fn used_bytes(&self) -> u64 {
         let used = |Guarded(shard): &Guarded| {
             let shard = shard.lock();
-            ((shard.chunks.len() * CELLS_PER_CHUNK - shard.free.len()) * CELL_BYTES) as u64
+            let cells = shard.chunks.len() * CELLS_PER_CHUNK - shard.free.len();
+            (cells * CELL_BYTES + shard.remainder_bytes) as u64
         };
         self.shards.iter().map(used).sum()
     }
@@ -330,6 +333,7 @@ impl Place<'_> {
                 remainder: remainder.into(),
             };
             entry.checksum ^= entry.salt();
+            self.shard.remainder_bytes += remainder.len();
             self.shard.entries.insert(entry);
             self.shard.entries.show(&self.cache.outlines[self.shard_number]);
         }
@@ -416,6 +420,7 @@ impl Shard {
         let entry = self.entries.remove(index);
         // Reversed, so that cells that lay in a row are used in a row again.
         self.free.extend(entry.cells[..entry.cell_count()].iter().rev());
+        self.remainder_bytes -= entry.remainder.len();
         entry.group.record_departure();
         entry.hits
     }
