@@ -171,10 +171,6 @@ impl MemoryCache {
         self.items.place(&owner.0, number)
     }
 
-    pub fn is_safe(&self, owner: &Owner) -> bool {
-        self.items.is_safe(&owner.0)
-    }
-
     pub fn prefetch(&self, owner: &Owner, number: u64, part: ItemPart) {
         self.items.prefetch(&owner.0, number, part);
     }

@@ -75,11 +75,6 @@ impl PageCache {
         self.owner.items().into()
     }
 
-    /// Whether its pages are read so often that they will not be evicted.
-    pub fn is_safe(&self) -> bool {
-        self.memory.is_safe(&self.owner)
-    }
-
     /// Hints that a page will be read soon. The steps count from 0, and each needs what the one before
     /// has asked for. Those after the fifth do nothing.
     pub fn prefetch(&self, page: PageNo, step: usize) {

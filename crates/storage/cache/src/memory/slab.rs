@@ -43,12 +43,9 @@ const MAX_SHARD_CHUNKS: usize = (1 << 16) / CELLS_PER_CHUNK;
 const SAMPLE: usize = 12;
 /// A shard tells the clock of this many uses at a time.
 const USES_PER_REPORT: u32 = 16;
-/// Items that are worth this many times what is being evicted would outlast a loss of half the memory.
-const SAFE_WORTH: f32 = 5.0;
 /// Shedding scans all of a shard's entries, so a shard gives up this share of its chunks at once.
 /// That holds its lock for about 0.1 ms.
 const SHED_SHARE: usize = 16;
-const SHARDS_ASKED: usize = 16;
 
 /// Lends the thread's buffer for copies of items.
 pub fn with_item_buffer<T>(work: impl FnOnce(&mut [u8; MAX_ITEM_BYTES]) -> T) -> T {
@@ -103,8 +100,6 @@ struct Shard {
     free: Vec<u16>,
     remainder_bytes: usize,
     uses: u32,
-    /// The mean of its last victims.
-    evicted_worth: f32,
     random: fastrand::Rng,
 }
 
@@ -141,7 +136,6 @@ impl SlabCache {
             free: Vec::new(),
             remainder_bytes: 0,
             uses: 0,
-            evicted_worth: 0.0,
             random: fastrand::Rng::with_seed(number),
         };
         let numbers = 0..most_bytes.div_ceil(SHARD_BYTES).max(1);
@@ -225,13 +219,6 @@ impl SlabCache {
                 prefetch_memory(&shard.chunks[usize::from(cell) / CELLS_PER_CHUNK]);
             }
         }
-    }
-
-    /// Whether the group's items are in far more use than those that are being evicted.
-    pub fn is_safe(&self, group: &CacheGroup) -> bool {
-        let some = &self.shards[..self.shards.len().min(SHARDS_ASKED)];
-        let evicted: f32 = some.iter().map(|Guarded(shard)| shard.lock().evicted_worth).sum();
-        group.usual_worth(self.now()) >= SAFE_WORTH * evicted / some.len() as f32
     }
 
     /// Whether a shard that has `held` chunks is below its share, and the cache below its limit.
@@ -355,7 +342,7 @@ impl Place<'_> {
         let ratio = worth_per_cell(worth, cells) / victim.worth_per_cell;
         let is_admitted = self.shard.random.f32() < ratio.powi(3);
         if is_admitted {
-            self.shard.evict(victim);
+            self.shard.remove(victim.index);
         }
         is_admitted
     }
@@ -427,7 +414,7 @@ impl Shard {
 
     /// False if there is nothing left to evict.
     fn evict_one(&mut self, now: Epoch) -> bool {
-        self.choose_victim(now).map(|victim| self.evict(victim)).is_some()
+        self.choose_victim(now).map(|victim| self.remove(victim.index)).is_some()
     }
 
     fn choose_victim(&mut self, now: Epoch) -> Option<Victim> {
@@ -436,14 +423,9 @@ impl Shard {
             sample.inspect(|(_, it)| prefetch_memory(&*it.group)).collect();
         let candidates = sample.into_iter().map(|(index, entry)| {
             let worth = entry.group.worth(entry.hits, now);
-            Victim { index, worth, worth_per_cell: worth_per_cell(worth, entry.cell_count()) }
+            Victim { index, worth_per_cell: worth_per_cell(worth, entry.cell_count()) }
         });
         candidates.min_by(|a, b| a.worth_per_cell.total_cmp(&b.worth_per_cell))
-    }
-
-    fn evict(&mut self, victim: Victim) {
-        self.evicted_worth += (victim.worth - self.evicted_worth) / 16.0;
-        self.remove(victim.index);
     }
 
     /// Evicts items until as many cells are free as `chunks` have.
@@ -472,7 +454,6 @@ impl Shard {
 
 struct Victim {
     index: usize,
-    worth: f32,
     worth_per_cell: f32,
 }
 
