@@ -36,7 +36,7 @@ async fn start(directory: &std::path::Path) -> (Arc<Host>, Tenant) {
     };
     let runtime = Handle::current();
     let cache = LayerCache::open(&cache, store.clone(), runtime.clone()).unwrap();
-    let config = Config::for_memory(1 << 30, 2, 1);
+    let config = Config { compaction_depth: 6..=6, ..Config::for_memory(1 << 30, 2, 1) };
     let host =
         Host::start(config, store, cache, Arc::new(SyntheticRedo), runtime.clone(), &runtime);
     let create = Some(TenantSettings::default());
