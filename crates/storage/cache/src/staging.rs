@@ -24,7 +24,7 @@ use tidewell_resources::{Charge, Meter};
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -158,7 +158,8 @@ impl Staging {
         self.pinned.push(pinned.clone());
         self.unuploaded.add(bytes);
         let charges = (stage.unwritten.charge(bytes), stage.held.charge(WRITE_OVERHEAD_BYTES));
-        let (tenant, activity) = (self.tenant.clone(), self.activity.clone());
+        let (tenant, activity, since) =
+            (self.tenant.clone(), self.activity.clone(), Instant::now());
         self.writes.push(self.stage.background.spawn(async move {
             let _charges = charges;
             let turn = stage.write_behind.turn(bytes + WRITE_OVERHEAD_BYTES, &activity.uploaded);
@@ -166,7 +167,8 @@ impl Staging {
                 stage.skipped_bytes.inc_by(bytes);
                 return;
             };
-            let mut write = pin!(stage.disk_cache.keep(tenant, key, pinned.data.clone()));
+            let data = pinned.data.clone();
+            let mut write = pin!(stage.disk_cache.keep_waiting_since(tenant, key, data, since));
             if timeout(SLOW_WRITE, &mut write).await.is_err() {
                 let _slow = stage.slow.charge(bytes);
                 write.await;

@@ -28,7 +28,7 @@ use crate::disk::policy::Pattern;
 use crate::disk::watchdog::{TICK, Watchdog};
 use crate::error::Error;
 use crate::extent::{Extent, ExtentFile, ExtentKey, size_class};
-use crate::io::queue::{Class, DiskQueue, Turn};
+use crate::io::queue::{Class, DiskQueue, Request, Turn};
 use crate::io::uring::{Opener, Outcome};
 use crate::metrics::Metrics;
 
@@ -198,7 +198,7 @@ impl DiskCache {
             }
         };
         match class {
-            Some(class) => self.queue.submit(class, tenant, bytes, work),
+            Some(class) => self.queue.submit(Request::new(class, tenant, bytes), work),
             None => self.queue.run_read(&Handle::current(), work),
         }
         let read = self.queue.watchdog().unless(Watchdog::have_reads_stalled, read).await;
@@ -225,9 +225,20 @@ impl DiskCache {
         key: ExtentKey,
         data: Bytes,
     ) -> impl Future<Output = bool> + use<> {
+        self.keep_waiting_since(tenant, key, data, Instant::now())
+    }
+
+    /// As [`DiskCache::keep`], for an extent that has already waited, and so gets more of the disk.
+    pub fn keep_waiting_since(
+        self: &Arc<Self>,
+        tenant: TenantName,
+        key: ExtentKey,
+        data: Bytes,
+        since: Instant,
+    ) -> impl Future<Output = bool> + use<> {
         let disk_cache = self.clone();
         let task = self.background.spawn(async move {
-            let kept = disk_cache.put(&tenant, key, data).await;
+            let kept = disk_cache.put(&tenant, key, data, since).await;
             disk_cache.extent_table().release(key);
             kept
         });
@@ -249,13 +260,19 @@ impl DiskCache {
         }
     }
 
-    async fn put(self: &Arc<Self>, tenant: &TenantName, key: ExtentKey, data: Bytes) -> bool {
+    async fn put(
+        self: &Arc<Self>,
+        tenant: &TenantName,
+        key: ExtentKey,
+        data: Bytes,
+        since: Instant,
+    ) -> bool {
         let bytes = data.len() as u64;
         while let Some(site) =
             self.unless_stalled(self.make_room(tenant, key, bytes)).await.flatten()
         {
             let joins_a_bundle = site.neighbour.is_some();
-            let Some(written) = self.write(site, data.clone()).await else { break };
+            let Some(written) = self.write(site, data.clone(), since).await else { break };
             match written {
                 Ok(()) => return true,
                 // The bundle may have been erased. It is closed now, so the next try goes elsewhere.
@@ -304,9 +321,14 @@ impl DiskCache {
     }
 
     /// `None` if the disk stalls first.
-    async fn write(self: &Arc<Self>, site: Site, data: Bytes) -> Option<io::Result<()>> {
+    async fn write(
+        self: &Arc<Self>,
+        site: Site,
+        data: Bytes,
+        since: Instant,
+    ) -> Option<io::Result<()>> {
         let (key, data) = (site.file.key, Arc::new(Payload::new(data)));
-        let mut write = Box::pin(self.clone().write_payload(site, data.clone()));
+        let mut write = Box::pin(self.clone().write_payload(site, data.clone(), since));
         let written = self.unless_stalled(&mut write).await;
         if written.is_none() {
             data.withdraw();
@@ -321,10 +343,21 @@ impl DiskCache {
         written
     }
 
-    async fn write_payload(self: Arc<Self>, site: Site, data: Arc<Payload>) -> io::Result<()> {
+    async fn write_payload(
+        self: Arc<Self>,
+        site: Site,
+        data: Arc<Payload>,
+        since: Instant,
+    ) -> io::Result<()> {
         let (file, tenant) = (site.file.clone(), site.file.tenant.clone());
         let write = move |disk: &Disk, turn: &mut Turn| disk.write(&site, &data, turn);
-        let written = self.change(tenant.clone(), file.bytes, write).await.flatten();
+        let request = Request {
+            class: Class::of_change(file.bytes),
+            tenant: tenant.clone(),
+            bytes: file.bytes,
+            since,
+        };
+        let written = self.change(request, write).await.flatten();
         match written {
             Ok(()) => self.extent_table().written(file),
             Err(_) => self.extent_table().write_failed(&file),
@@ -339,7 +372,8 @@ impl DiskCache {
     async fn keep_tidying(self: Arc<Self>, tenant: TenantName) {
         loop {
             sleep(RETRY_UNLINK_AFTER).await;
-            _ = self.change(tenant.clone(), 0, |disk, _| disk.remove_leftovers()).await;
+            let request = Request::new(Class::SmallChange, tenant.clone(), 0);
+            _ = self.change(request, |disk, _| disk.remove_leftovers()).await;
             let mut is_tidying = self.is_tidying.lock();
             *is_tidying = self.disk.has_leftovers();
             if !*is_tidying {
@@ -429,12 +463,13 @@ impl DiskCache {
         let is_kept = disposal == Disposal::Recycle && file.is_reusable();
         let spare = is_kept.then(|| self.extent_table().name_spare(&removal));
         // A removal may discard the file's blocks.
-        let (tenant, bytes) = (file.tenant.clone(), if is_kept { 0 } else { file.bytes });
+        let bytes = if is_kept { 0 } else { file.bytes };
+        let request = Request::new(Class::of_change(bytes), file.tenant.clone(), bytes);
         let dispose = move |disk: &Disk, _: &mut Turn| match spare {
             Some(spare) if disk.set_aside(&file, &spare).is_ok() => Ok(Some(spare)),
             _ => disk.remove(&file).map(|()| None),
         };
-        match self.change(tenant, bytes, dispose).await.flatten() {
+        match self.change(request, dispose).await.flatten() {
             Ok(Some(spare)) => {
                 self.extent_table().recycled(removal, spare);
                 self.expire_spares_later();
@@ -448,13 +483,11 @@ impl DiskCache {
     /// Fails only if the runtime is shutting down.
     async fn change<T: Send + 'static>(
         &self,
-        tenant: TenantName,
-        bytes: u64,
+        request: Request,
         work: impl FnOnce(&Disk, &mut Turn) -> T + Send + 'static,
     ) -> io::Result<T> {
         let (disk, (reply, done)) = (self.disk.clone(), oneshot::channel());
-        self.queue
-            .submit(Class::Change, tenant, bytes, move |turn| _ = reply.send(work(&disk, turn)));
+        self.queue.submit(request, move |turn| _ = reply.send(work(&disk, turn)));
         done.await.map_err(|_| Errno::CANCELED.into())
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! A device serves what it has been given roughly in order, so each party's share of the bytes in
 //! flight is its share of the device's time. The queue therefore bounds what each [`Class`] has in
-//! flight, and needs to know neither the device's speed nor the time.
+//! flight, and needs to know nothing of the device's speed.
 //!
-//! - A transfer goes in pieces, one after another on one thread. A read waits for at most four of them.
-//! - Once readers keep the device's queue long, pieces grow with it, so no class can be starved.
+//! - A transfer goes in pieces, one after another on one thread, and a class begins with one piece in
+//!   flight. So it slows down when readers lengthen the device's queue, and its bursts are spread out.
+//! - The longer its work has waited, the more a class puts in flight, up to its share. None can be starved.
 //! - What a class leaves unused goes to the others, and pieces are largest while nobody reads.
 //! - Within a class, tenants take turns.
 
@@ -13,11 +14,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_resources::{Charge, Meter};
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use crate::disk::watchdog::{Call, Lane, Watchdog};
 use crate::io::aligned::ALIGNMENT;
@@ -26,7 +29,10 @@ use crate::io::file_system::FileSystem;
 
 /// Two of these in flight take most of a device's bandwidth, and delay a read by about 0.1 ms.
 const PIECE_BYTES: usize = 128 << 10;
-pub const LARGEST_PIECE_BYTES: usize = 8 * PIECE_BYTES;
+const LARGEST_PIECE_BYTES: usize = 8 * PIECE_BYTES;
+/// What a class has in flight doubles each time that its work has waited this long. That is about as
+/// long as an upload keeps a new layer in memory anyway.
+const DOUBLING_TIME: Duration = Duration::from_millis(200);
 /// A small read takes a device about as long as transferring this much.
 const READ_WORTH_BYTES: usize = 24 << 10;
 /// Readers are absent once so many pieces have gone by without a read.
@@ -35,8 +41,10 @@ const IDLE_PIECES: u32 = 256;
 /// Who a call is for. If all are busy, readers get half of the device and writes a quarter.
 #[derive(Clone, Copy)]
 pub enum Class {
-    /// Writes, renames and removals.
+    /// Large writes and removals.
     Change,
+    /// Small ones, and renames. They make room for the large, and should not wait for those.
+    SmallChange,
     /// Large reads of background work.
     Scan,
     /// Small reads of background work, which should not wait for whole scans.
@@ -46,27 +54,56 @@ pub enum Class {
 }
 
 impl Class {
+    pub fn of_change(bytes: u64) -> Class {
+        if bytes < PIECE_BYTES as u64 { Class::SmallChange } else { Class::Change }
+    }
+
     pub fn of_background_read(bytes: u64) -> Class {
         if bytes <= READ_WORTH_BYTES as u64 { Class::Lookup } else { Class::Scan }
     }
 
-    fn pieces_in_flight(self) -> usize {
-        if matches!(self, Class::Change) { 2 } else { 1 }
+    /// What it may have in flight for work that has `waited`, beside so many `reads` of readers.
+    fn allowance_bytes(self, waited: Duration, reads: usize) -> usize {
+        let part_of_reads = if matches!(self, Class::Change) { 2 } else { 4 };
+        let share_bytes = (reads * READ_WORTH_BYTES / part_of_reads).max(2 * PIECE_BYTES);
+        let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
+        share_bytes.min(wanted_bytes as usize)
     }
 }
 
-type Work = Box<dyn FnOnce(&mut Turn) + Send>;
+/// What is asked of the disk.
+pub struct Request {
+    pub class: Class,
+    pub tenant: TenantName,
+    /// About how much it transfers.
+    pub bytes: u64,
+    /// When it began to wait, here or elsewhere.
+    pub since: Instant,
+}
 
-/// The calls of one class. Each has a weight, which is what it has in flight at a time.
+impl Request {
+    pub fn new(class: Class, tenant: TenantName, bytes: u64) -> Request {
+        Request { class, tenant, bytes, since: Instant::now() }
+    }
+}
+
+struct Job {
+    /// What it has in flight at a time, before its pieces grow.
+    weight_bytes: usize,
+    since: Instant,
+    work: Box<dyn FnOnce(&mut Turn) + Send>,
+}
+
+/// The jobs of one class.
 #[derive(Default)]
 struct Share {
-    waiting: FairQueue<(usize, Work)>,
+    waiting: FairQueue<Job>,
     running_bytes: usize,
 }
 
 pub struct DiskQueue {
     files: Arc<dyn FileSystem>,
-    shares: [Mutex<Share>; 4],
+    shares: [Mutex<Share>; 5],
     /// Counts the readers' small reads that are in flight, and not bytes.
     reads: Meter,
     pieces_since_a_read: AtomicU32,
@@ -78,6 +115,8 @@ pub struct DiskQueue {
 pub struct Turn {
     queue: Arc<DiskQueue>,
     call: Call,
+    /// Its class, and since when it has waited. A reader's small read has none.
+    queued: Option<(Class, Instant)>,
 }
 
 /// How many small changes run at once. Each takes a thread, and with tiny files those are busy in the
@@ -120,35 +159,34 @@ impl DiskQueue {
         self.files.run_read(runtime, Box::new(read));
     }
 
-    /// Runs `work`, which transfers about `bytes` for `tenant`, when its turn has come.
+    /// Runs `work` when its turn has come.
     pub fn submit(
         self: &Arc<Self>,
-        class: Class,
-        tenant: TenantName,
-        bytes: u64,
+        request: Request,
         work: impl FnOnce(&mut Turn) + Send + 'static,
     ) {
+        let Request { class, tenant, bytes, since } = request;
         let least_bytes = match class {
-            Class::Change => 2 * PIECE_BYTES / concurrent_changes(&self.background),
+            Class::Change | Class::SmallChange => {
+                2 * PIECE_BYTES / concurrent_changes(&self.background)
+            }
             Class::Scan | Class::Lookup | Class::Deep => READ_WORTH_BYTES,
         };
-        let weight = (bytes as usize).clamp(least_bytes, PIECE_BYTES);
-        self.shares[class as usize].lock().waiting.push(tenant, (weight, Box::new(work)));
+        let weight_bytes = (bytes as usize).clamp(least_bytes, PIECE_BYTES);
+        let job = Job { weight_bytes, since, work: Box::new(work) };
+        self.shares[class as usize].lock().waiting.push(tenant, job);
         self.dispatch(class);
     }
 
-    /// The thread that ends a call starts the next, so the device never waits for a busy runtime.
+    /// The thread that ends a job starts the next, so the device never waits for a busy runtime.
     fn dispatch(self: &Arc<Self>, class: Class) {
-        while let Some((weight, work)) = self.take_next(class) {
-            let lane = if matches!(class, Class::Change) { Lane::Changes } else { Lane::Reads };
-            let mut turn = self.turn(lane);
-            let run = Box::new(move || {
-                work(&mut turn);
-                let Turn { queue, call } = turn;
-                drop(call);
-                queue.shares[class as usize].lock().running_bytes -= weight;
-                queue.dispatch(class);
-            });
+        while let Some(job) = self.take_next(class) {
+            let lane = match class {
+                Class::Change | Class::SmallChange => Lane::Changes,
+                Class::Scan | Class::Lookup | Class::Deep => Lane::Reads,
+            };
+            let turn = self.turn(lane);
+            let run = Box::new(move || turn.run(class, job));
             match lane {
                 Lane::Reads => self.files.run_read(&self.background, run),
                 Lane::Changes => self.files.run(&self.background, run),
@@ -156,25 +194,32 @@ impl DiskQueue {
         }
     }
 
-    fn take_next(&self, class: Class) -> Option<(usize, Work)> {
-        let share = &mut *self.shares[class as usize].lock();
-        let room_bytes = class.pieces_in_flight() * PIECE_BYTES - share.running_bytes;
-        let (weight, work) = share.waiting.pop_if(|&(weight, _)| weight <= room_bytes)?;
-        share.running_bytes += weight;
-        Some((weight, work))
+    /// At most two large jobs of a class run at once. Beyond that, their pieces grow.
+    fn take_next(&self, class: Class) -> Option<Job> {
+        let Share { waiting, running_bytes } = &mut *self.shares[class as usize].lock();
+        let room_bytes = |job: &Job| self.allowance_bytes(class, job.since).min(2 * PIECE_BYTES);
+        let job = waiting.pop_if(|job| *running_bytes + job.weight_bytes <= room_bytes(job))?;
+        *running_bytes += job.weight_bytes;
+        Some(job)
     }
 
     pub(crate) fn turn(self: &Arc<Self>, lane: Lane) -> Turn {
-        Turn { queue: self.clone(), call: self.watchdog.begin(lane) }
+        Turn { queue: self.clone(), call: self.watchdog.begin(lane), queued: None }
     }
 
-    fn next_piece_bytes(&self) -> usize {
-        if self.pieces_since_a_read.load(Relaxed) >= IDLE_PIECES {
-            return LARGEST_PIECE_BYTES;
+    fn allowance_bytes(&self, class: Class, since: Instant) -> usize {
+        match self.pieces_since_a_read.load(Relaxed) >= IDLE_PIECES {
+            true => 2 * LARGEST_PIECE_BYTES,
+            false => class.allowance_bytes(since.elapsed(), self.reads.bytes() as usize),
         }
-        self.pieces_since_a_read.fetch_add(1, Relaxed);
-        let share_bytes = self.reads.bytes() as usize * READ_WORTH_BYTES / 4;
-        share_bytes.next_multiple_of(ALIGNMENT).clamp(PIECE_BYTES, LARGEST_PIECE_BYTES)
+    }
+
+    fn next_piece_bytes(&self, class: Class, since: Instant) -> usize {
+        let count = |pieces: u32| pieces.checked_add(1);
+        let _ = self.pieces_since_a_read.fetch_update(Relaxed, Relaxed, count);
+        let running = self.shares[class as usize].lock().running_bytes.div_ceil(PIECE_BYTES);
+        let bytes = self.allowance_bytes(class, since) / running.max(1);
+        (bytes - bytes % ALIGNMENT).clamp(PIECE_BYTES, LARGEST_PIECE_BYTES)
     }
 }
 
@@ -187,12 +232,27 @@ impl Turn {
     ) -> io::Result<()> {
         let mut start = 0;
         while start < bytes {
-            let end = bytes.min(start + self.queue.next_piece_bytes());
+            let piece = |(class, since)| self.queue.next_piece_bytes(class, since);
+            let end = bytes.min(start + self.queued.map_or(bytes, piece));
             transfer(start..end)?;
             self.call.renew();
             start = end;
         }
         Ok(())
+    }
+
+    /// A lookup costs less than waking a thread does, so one thread goes on with those that wait.
+    fn run(mut self, class: Class, first: Job) {
+        let mut next = Some(first);
+        while let Some(Job { weight_bytes, since, work }) = next {
+            self.queued = Some((class, since));
+            work(&mut self);
+            self.queue.shares[class as usize].lock().running_bytes -= weight_bytes;
+            next = matches!(class, Class::Lookup).then(|| self.queue.take_next(class)).flatten();
+        }
+        let Turn { queue, call, .. } = self;
+        drop(call);
+        queue.dispatch(class);
     }
 }
 
@@ -209,35 +269,39 @@ mod tests {
         DiskQueue::new(files, watchdog, Handle::current())
     }
 
-    #[tokio::test]
-    async fn pieces_are_small_beside_a_few_reads_and_large_beside_many_or_none() {
+    #[tokio::test(start_paused = true)]
+    async fn pieces_grow_as_work_waits_up_to_its_share_and_are_largest_while_nobody_reads() {
         let queue = queue();
-        let piece_kib = |bytes| {
-            let mut pieces = Vec::new();
+        let piece_kib = |waited_ms, bytes| {
+            let (mut turn, mut pieces) = (queue.turn(Lane::Changes), Vec::new());
+            turn.queued = Some((Class::Change, Instant::now() - Duration::from_millis(waited_ms)));
             let note = |piece: Range<usize>| {
                 pieces.push(piece.len() >> 10);
                 Ok(())
             };
-            queue.turn(Lane::Changes).in_pieces(bytes, note).unwrap();
+            turn.in_pieces(bytes, note).unwrap();
             pieces
         };
         let reads = |count| Vec::from_iter((0..count).map(|_| queue.count_read()));
         let few = reads(10);
-        assert_eq!(piece_kib(300 << 10), [128, 128, 44]);
-        let many = reads(90);
-        assert_eq!(piece_kib(1 << 20), [600, 424]);
+        assert_eq!(piece_kib(0, 300 << 10), [128, 128, 44]);
+        assert_eq!(piece_kib(1000, 300 << 10), [256, 44]);
+        let many = reads(40);
+        assert_eq!(piece_kib(0, 300 << 10), [128, 128, 44]);
+        assert_eq!(piece_kib(400, 1 << 20), [512, 512]);
+        assert_eq!(piece_kib(1_000_000, 1 << 20), [600, 424]);
         drop((few, many));
-        assert_eq!(piece_kib(64 << 20).into_iter().max(), Some(1024));
+        assert_eq!(piece_kib(0, 64 << 20).into_iter().max(), Some(1024));
         drop(reads(1));
-        assert_eq!(piece_kib(200 << 10), [128, 72]);
+        assert_eq!(piece_kib(0, 200 << 10), [128, 72]);
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_class_that_is_full_holds_up_no_other_and_its_tenants_take_turns() {
         let (queue, (started, starts)) = (queue(), mpsc::channel());
         let submit = |class, tenant: &str, name: &'static str| {
             let (started, (end, ended)) = (started.clone(), mpsc::channel::<()>());
-            queue.submit(class, tenant.parse().unwrap(), 8 << 20, move |_| {
+            queue.submit(Request::new(class, tenant.parse().unwrap(), 8 << 20), move |_| {
                 started.send(name).unwrap();
                 let _ = ended.recv();
             });
