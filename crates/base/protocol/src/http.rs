@@ -1,5 +1,6 @@
 //! The JSON bodies and query strings of the public HTTP API.
 
+mod branches;
 mod changes;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use tidewell_types::{
 };
 use utoipa::{IntoParams, ToSchema};
 
+pub use self::branches::*;
 pub use self::changes::*;
 
 /// How long a read waits for its position unless the request says otherwise.
@@ -91,6 +93,9 @@ pub struct TenantState {
     pub layer_bytes: u64,
     /// Its settings.
     pub settings: TenantSettings,
+    /// What it was branched from, if it is a branch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<Box<BranchSource>>,
 }
 
 /// The optional body of `PUT /v1/tenants/T`.

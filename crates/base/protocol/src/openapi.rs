@@ -14,7 +14,7 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
-    AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, DeletedTenant, ErrorBody,
+    AppendLog, Branch, BranchInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant, DeleteQuery, Deleted, DeletedTenant, ErrorBody,
     Explanation, Flush, LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore,
     MarkBeforeQuery, Migrate, NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon,
     Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
@@ -65,8 +65,12 @@ fn tenants(api: &mut Api) {
         .answers::<NameVersion>();
     api.add(Post, "/v1/tenants/{tenant}/undelete", "undelete", "Brings a deleted tenant back")
         .query::<VersionQuery>().may_take::<Undelete>().answers::<TenantState>();
-    api.add(Post, "/v1/tenants/{tenant}/restore", "restore", "Replaces it with a backup's copy")
+    api.add(Post, "/v1/tenants/{tenant}/restore", "restore", "Takes it back, or to a backup")
         .query::<Precondition>().takes::<Restore>().answers::<TenantState>();
+    api.add(Post, "/v1/tenants/{tenant}/branch", "branch", "Makes it, as a branch of another")
+        .takes::<Branch>().answers::<TenantState>();
+    api.add(Get, "/v1/branches", "listBranches", "Every branch, with its parent")
+        .lists::<BranchInfo>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")
         .answers::<RouteAnswer>();
     let name = api.refer::<TenantName>();
@@ -95,6 +99,8 @@ fn history(api: &mut Api) {
         .takes::<RaiseHorizon>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}/lsn-at", "lsnAt", "The last entry at or before a time")
         .query::<LsnAtQuery>().answers::<LsnAt>();
+    api.add(Get, "/v1/tenants/{tenant}/commits", "commits", "Its newest entries, with their times")
+        .query::<CommitsQuery>().lists::<CommitInfo>();
     api.add(Get, "/v1/tenants/{tenant}/mark-before", "markBefore", "Where a recent append ended")
         .query::<MarkBeforeQuery>().answers::<MarkBefore>();
     api.add(Post, "/v1/tenants/{tenant}/compact", "compact", "Flushes, makes images, and collects")

@@ -1,4 +1,4 @@
-//! Deletes, undeletes and restores tenants.
+//! Branches, deletes, undeletes and restores tenants.
 //!
 //! A call sends its request again after a retryable error. All of its requests name the same
 //! incarnation or version, so that none can act on what has become of the name since.
@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use reqwest::Method;
 use serde::Serialize;
 use tidewell_protocol::http::{
-    Deleted, DeletedTenant, NameVersion, Precondition, Restore, TenantState, Undelete,
+    Branch, BranchInfo, Deleted, DeletedTenant, Point, NameVersion, Precondition, Restore, TenantState, Undelete,
 };
-use tidewell_types::{Error, ErrorCode, TenantName};
+use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 use tokio::time::Instant;
 
 use crate::client::Client;
@@ -28,6 +28,45 @@ pub struct DeleteOptions {
 }
 
 impl Client {
+    /// Makes `child` a tenant that has the history of `parent` up to `point`, and copies no data.
+    /// It succeeds too if `child` is such a branch already. With a `server`, it is pinned there.
+    pub async fn branch_tenant(
+        &self,
+        parent: &TenantName,
+        child: &TenantName,
+        point: Point,
+        server: Option<ServerId>,
+    ) -> Result<TenantState, Error> {
+        let (lsn, unix_ms) = point.fields();
+        let mut branch = Branch { parent: parent.clone(), incarnation: None, lsn, unix_ms, server };
+        // Every attempt must name the same position, or a repeat would meet a `conflict`.
+        if point == Point::Newest {
+            let flushed = self.tenant(parent).flush().await?;
+            (branch.incarnation, branch.lsn) = (Some(flushed.incarnation), Some(flushed.durable_lsn));
+        }
+        let call = Call::new(Method::POST, format!("/v1/tenants/{child}/branch")).with_body(&branch);
+        let state = self.ask_controller(call).await;
+        state.inspect(|_| self.context.router.whereabouts(child).forget_owner())
+    }
+
+    /// Every branch whose server answers, with its parent.
+    pub async fn branches(&self) -> Result<Vec<BranchInfo>, Error> {
+        self.ask_controller(Call::new(Method::GET, "/v1/branches")).await
+    }
+
+    /// Takes a tenant back to a position or a time, and copies no data. The result is a new
+    /// incarnation, so earlier handles do not reach it.
+    pub async fn restore_tenant_to(&self, name: &TenantName, point: Point) -> Result<TenantState, Error> {
+        let (lsn, unix_ms) = point.fields();
+        self.replace(name, "restore", &Restore { lsn, unix_ms, ..Restore::default() }).await
+    }
+
+    /// Brings back the state that a tenant's last restore replaced, within the grace period. That is
+    /// a restore too, so a second call undoes the first.
+    pub async fn undo_restore(&self, name: &TenantName) -> Result<TenantState, Error> {
+        self.replace(name, "restore", &Restore { undo: true, ..Restore::default() }).await
+    }
+
     /// Deletes a tenant. Its data stays for the controller's grace period, within which
     /// [`Client::undelete_tenant`] brings it back.
     ///
@@ -130,7 +169,8 @@ impl Client {
         from: &str,
         force: bool,
     ) -> Result<TenantState, Error> {
-        self.replace(name, "restore", &Restore { from: from.into(), force }).await
+        let restore = Restore { from: Some(from.into()), force, ..Restore::default() };
+        self.replace(name, "restore", &restore).await
     }
 
     async fn replace(

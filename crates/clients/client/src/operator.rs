@@ -8,7 +8,7 @@ use std::sync::Arc;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
-    Explanation, LayerInfo, LsnAt, MarkBefore, PinnedIndex, RaiseHorizon, TenantState,
+    CommitInfo, Explanation, LayerInfo, LsnAt, MarkBefore, PinnedIndex, RaiseHorizon, TenantState,
 };
 use tidewell_types::{
     Error, ErrorCode, Generation, Lsn, Mark, PageNo, TenantSettings, end_of_second_ms,
@@ -118,6 +118,13 @@ impl Tenant {
     /// The position that [`Tenant::lsn_at_ms`] finds for the end of a Unix second.
     pub async fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
         Ok(self.lsn_at_ms(end_of_second_ms(unix_seconds)).await?.lsn)
+    }
+
+    /// Up to `limit` of the newest entries below `before`, with their times, newest first.
+    pub async fn commits(&self, before: Option<Lsn>, limit: usize) -> Result<Vec<CommitInfo>, Error> {
+        let before = before.map_or(String::new(), |lsn| format!("&before={lsn}"));
+        let call = self.call(Method::GET, &format!("/commits?limit={limit}{before}"));
+        self.ask_owner(call, |_| None).await
     }
 
     /// The last end of an append below `lsn` that the owner remembers, or else the empty log.

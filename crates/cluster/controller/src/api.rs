@@ -61,6 +61,8 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/tenants/{tenant}/version", get(changes::version))
         .route("/v1/tenants/{tenant}/undelete", post(changes::undelete))
         .route("/v1/tenants/{tenant}/restore", post(changes::restore))
+        .route("/v1/tenants/{tenant}/branch", post(changes::branch))
+        .route("/v1/branches", get(changes::branches))
         .route("/v1/tenants/{tenant}/{*rest}", any(redirect))
         .merge(console::router(api.lifecycle.clone()))
         .method_not_allowed_fallback(unknown)

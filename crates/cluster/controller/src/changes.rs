@@ -112,7 +112,7 @@ impl Lifecycle {
                 let present = Expected::Version(head.as_ref().map_or(0, |head| head.version));
                 let expected = named.unwrap_or(&present);
                 let unix_ms = placement.unix_ms();
-                request.plan(name, expected, head.as_ref(), self.timing.grace, unix_ms)?;
+                request.plan(name, expected, head.as_ref(), None, self.timing.grace, unix_ms)?;
                 present
             }
         };

@@ -20,6 +20,7 @@
 //! | `console` | the page at `/`, and what it asks |
 
 mod api;
+mod branches;
 mod candidate;
 mod changes;
 mod config;

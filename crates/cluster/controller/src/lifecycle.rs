@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_protocol::http::{CreateTenant, TenantState};
-use tidewell_types::{Error, ErrorCode, TenantName};
+use tidewell_protocol::http::{CreateTenant, Route, TenantState};
+use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::config::Timing;
@@ -15,7 +15,7 @@ use crate::ledger::Ledger;
 use crate::lookup::Lookups;
 use crate::metrics::Metrics;
 use crate::servers::Servers;
-use crate::tenant::{JobId, Retirement};
+use crate::tenant::{JobId, Request, Retirement};
 
 const STATE_RETRY: Duration = Duration::from_millis(50);
 
@@ -30,12 +30,12 @@ pub(crate) struct Lifecycle {
 impl Lifecycle {
     /// Answers once the tenant's index is in the store and its owner serves it.
     pub(crate) async fn create(
-        &self,
+        self: &Arc<Self>,
         name: &TenantName,
         request: &CreateTenant,
     ) -> Result<TenantState, Error> {
         let deadline = Instant::now() + self.timing.operation;
-        self.ensure_exists(name, request, deadline).await?;
+        self.ensure_exists(name, Request::Create(request.settings), request.server, deadline).await?;
         match self.state_once_served(name, deadline).await {
             Err(why) if why.code == ErrorCode::NoSuchTenant => Err(Error::conflict(format!(
                 "tenant {name} was deleted while it was being created"
@@ -50,15 +50,21 @@ impl Lifecycle {
         }
     }
 
-    async fn ensure_exists(
-        &self,
+    /// Carries out a creation or a branch, unless the name has a tenant.
+    pub(crate) async fn ensure_exists(
+        self: &Arc<Self>,
         name: &TenantName,
-        request: &CreateTenant,
+        request: Request,
+        server: Option<ServerId>,
         deadline: Instant,
     ) -> Result<(), Error> {
         loop {
             let creation = self.ledger.wait_for(name, deadline, |placement| {
-                let creation = placement.create(name, request, Instant::now())?;
+                let was_vacant = placement.seems_vacant(name);
+                let creation = placement.create_with(name, &request, server, Instant::now())?;
+                if let (true, Some(job), Request::Branch(source)) = (was_vacant, creation, &request) {
+                    self.arrange_loans(name.clone(), job, source.clone());
+                }
                 let exists = placement.settled_route(name).is_some();
                 Ok((exists || creation.is_some()).then_some(creation))
             });
@@ -81,6 +87,32 @@ impl Lifecycle {
         self.ledger.wait_for(name, deadline, |placement| Ok(placement.job_result(name, job))).await
     }
 
+    /// The route to a tenant, once this leader has checked its owner and is not moving it.
+    pub(crate) async fn wait_for_settled_route(
+        &self,
+        name: &TenantName,
+        deadline: Instant,
+    ) -> Result<Route, Error> {
+        let route = self.wait_for_tenant(name, deadline, |placement| {
+            placement.check_sound(name)?;
+            Ok(placement.settled_route(name))
+        });
+        route.await
+    }
+
+    /// Returns once `route` is no longer the tenant's settled route.
+    pub(crate) async fn wait_for_other_route(
+        &self,
+        route: &Route,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let name = &route.tenant;
+        let rerouted = self.ledger.wait_for(name, deadline, |placement| {
+            Ok((placement.settled_route(name).as_ref() != Some(route)).then_some(()))
+        });
+        rerouted.await
+    }
+
     /// Asks the owner once this leader has checked it, and asks again if the tenant moves meanwhile.
     pub(crate) async fn state_once_served(
         &self,
@@ -88,14 +120,8 @@ impl Lifecycle {
         deadline: Instant,
     ) -> Result<TenantState, Error> {
         loop {
-            let route = self.wait_for_tenant(name, deadline, |placement| {
-                placement.check_sound(name)?;
-                Ok(placement.settled_route(name))
-            });
-            let route = route.await?;
-            let rerouted = self.ledger.wait_for(name, deadline, |placement| {
-                Ok((placement.settled_route(name).as_ref() != Some(&route)).then_some(()))
-            });
+            let route = self.wait_for_settled_route(name, deadline).await?;
+            let rerouted = self.wait_for_other_route(&route, deadline);
             let state = tokio::select! {
                 biased;
                 state = timeout_at(deadline, self.servers.state(&route)) => state,

@@ -210,6 +210,24 @@ impl Servers {
         self.send(route.server, self.http.get(url).timeout(CALL_LIMIT).query(&target(route))).await
     }
 
+    pub(crate) async fn ask_owner<T: DeserializeOwned>(
+        &self,
+        owner: &Route,
+        path: &str,
+        order: &impl serde::Serialize,
+    ) -> Result<T, Error> {
+        let request = self.post(format!("{}{path}", owner.url)).json(order);
+        self.send(owner.server, request).await.map_err(|why| match why.code {
+            // It is the controller's token that was refused, and not the user's.
+            tidewell_types::ErrorCode::Unauthorized => Error::unavailable(why),
+            _ => why,
+        })
+    }
+
+    pub(crate) async fn ask_run<T: DeserializeOwned>(&self, run: &Run, path: &str) -> Result<T, Error> {
+        self.send(run.server, self.post_to(run, path)).await
+    }
+
     pub(crate) async fn portrait(&self, route: &Route) -> Result<Portrait, Error> {
         let list = |path| {
             let url = format!("{}/v1/tenants/{}/{path}", route.url, route.tenant);

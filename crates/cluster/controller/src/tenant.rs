@@ -89,6 +89,8 @@ pub(crate) struct Takeover {
     refused_by: Option<ServerId>,
     /// Whether the report of the attachment's end has overtaken the answer to its attach.
     has_ended: bool,
+    /// The parent's index that lists this attachment as a borrower, if it is to make a branch.
+    loan: Option<Receipt>,
 }
 
 /// What an attach is for.
@@ -131,6 +133,7 @@ impl Takeover {
             obstacle: None,
             refused_by: None,
             has_ended: false,
+            loan: None,
         })
     }
 
@@ -291,6 +294,12 @@ impl Tenant {
             (_, Some(Goal::Change(job))) => Some(job),
             _ => None,
         }
+    }
+
+    /// Whether its attach for a branch is confirmed, and the parent has yet to lend (rule B2).
+    pub(crate) fn awaits_loan(&self) -> bool {
+        matches!(&self.state, TenantState::Fencing { takeover, .. } if takeover.loan.is_none())
+            && self.job().is_some_and(|job| matches!(job.request, Request::Branch(_)))
     }
 
     pub(crate) fn finished_job(&self) -> Option<&FinishedJob> {

@@ -1,4 +1,4 @@
-//! Creates, deletes, undeletes and restores tenants (rule 11).
+//! Creates, branches, deletes, undeletes and restores tenants (rule 11).
 //!
 //! Each is the first commit of a new attachment. So any later attach either finds the change, or
 //! takes its number and thereby cancels it for ever.
@@ -8,17 +8,18 @@ use std::time::Duration;
 
 use tidewell_layer::Namespace;
 use tidewell_store::ReadError;
-use tidewell_types::{Error, Generation, Incarnation, IndexState, TenantSettings};
+use tidewell_types::{Error, Generation, Incarnation, IndexState, Lsn, Receipt, TenantName, TenantSettings};
 
 use crate::attach::{AttachError, Attached, reserve};
+use crate::borrowers::prune;
 use crate::clock::Tenure;
 use crate::commit::{CommitError, Committer, encode_checked, settle};
-use crate::errors::{Corruption, IndexError, MARKED_DAMAGED, Required};
+use crate::cut::Rewind;
+use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
 use crate::index::{
     Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, RetiredFor, Timeline,
     TooManyRetired,
 };
-use crate::keys;
 
 /// How long a deleted or replaced tenant is kept, unless the request says otherwise.
 pub const DEFAULT_GRACE: Duration = Duration::from_hours(7 * 24);
@@ -28,6 +29,22 @@ pub const DEFAULT_GRACE: Duration = Duration::from_hours(7 * 24);
 pub enum TenantChange {
     /// Makes an empty tenant, in a new namespace, where there is a tombstone.
     Create(TenantSettings),
+    /// Makes a tenant, in a new namespace, that names another's layers, where there is a tombstone.
+    Branch {
+        /// The other tenant.
+        parent: TenantName,
+        /// An index of the parent that lists this attachment as a borrower.
+        loan: Receipt,
+        /// The branch point.
+        lsn: Lsn,
+    },
+    /// Makes an earlier state of a live tenant its new incarnation, and copies nothing.
+    Rewind {
+        /// Which state.
+        to: Rewind,
+        /// For how long the present state is kept.
+        grace: Option<Duration>,
+    },
     /// Writes a released tombstone.
     Delete {
         /// For how long the tenant can be undeleted. `None` purges it, together with the retired
@@ -48,7 +65,7 @@ pub enum TenantChange {
         grace: Option<Duration>,
     },
     /// Sets the flag `released` on a tombstone, which its attach cleared (rule S7).
-    /// It leaves the version as it is.
+    /// It leaves the version as it is, and drops the borrowers that borrow nothing any more.
     Release {
         /// As [`Edit::expire_by_seconds`](crate::Edit::expire_by_seconds).
         expire_by_seconds: Option<u64>,
@@ -124,6 +141,12 @@ impl TenantChange {
             {
                 Err(Error::conflict(TooManyRetired))
             }
+            (Self::Rewind { to: Rewind::To(_), grace: Some(_) }, IndexState::Live)
+                if header.retired.len() >= MOST_RETIRED =>
+            {
+                Err(Error::conflict(TooManyRetired))
+            }
+            (Self::Rewind { to, .. }, IndexState::Live | IndexState::Tombstone) => to.check(header),
             (Self::Restore { index, .. }, _) => check_has_tenant(index.header()),
             (Self::Undelete(wanted), IndexState::Tombstone)
                 if header.undeletable(*wanted).is_none() =>
@@ -185,8 +208,14 @@ impl Attached {
         budget: Option<IndexBudget<'_>>,
     ) -> Result<Committer, ChangeError> {
         let mut names_used = 0;
-        let (header, map) = match change {
+        let (mut header, map) = match change {
             TenantChange::Create(settings) => (self.created(settings), LayerMap::default()),
+            TenantChange::Branch { parent, loan, lsn } => {
+                self.branched(&parent, loan, lsn, budget, &mut names_used).await?
+            }
+            TenantChange::Rewind { to, grace } => {
+                self.rewound(to, grace, budget, &mut names_used).await?
+            }
             TenantChange::Delete { grace } => (self.deleted(grace)?, LayerMap::default()),
             TenantChange::Undelete(number) => self.undeleted(number, budget).await?,
             TenantChange::Restore { store, index, grace } => {
@@ -198,9 +227,14 @@ impl Attached {
             TenantChange::Release { expire_by_seconds } => {
                 let mut next = Header { is_released: true, ..self.header().next() };
                 next.expire(expire_by_seconds, Tenure::begin(&next.timeline).now(&self.store));
+                prune(&self.store, &mut next).await;
                 (next, LayerMap::default())
             }
         };
+        if self.header().state == IndexState::Damaged {
+            // The lost indexes may have listed borrowers (rule B7).
+            header.add_borrowers(self.store.retry_forever(|| self.indexes().list_borrowers()).await);
+        }
         let key = header.key();
         let index = Index::new(header, map).map_err(|why| Corruption { key, why })?;
         let root = encode_checked(&index).map_err(CommitError::Rejected)?;
@@ -215,7 +249,7 @@ impl Attached {
         Ok(Committer::new(self.store, index, version, names_used, self.memory))
     }
 
-    fn reserve_instead(
+    pub(crate) fn reserve_instead(
         &mut self,
         budget: Option<IndexBudget<'_>>,
         bytes: u64,
@@ -244,7 +278,6 @@ impl Attached {
             next.version = next.version.max(previous.generation.0);
             // The lost indexes may have expired these, and deleted their objects.
             next.retired.clear();
-            next.has_unknown_lists = previous.may_have_borrowers();
         }
         next
     }
@@ -301,10 +334,7 @@ impl Attached {
     ) -> Result<(Header, LayerMap), ChangeError> {
         let retired = self.header().undeletable(number);
         let number = retired.ok_or_else(|| nothing_to_undelete(self.header()))?.number;
-        let found = self.store.retry_forever(|| self.indexes().read(number)).await;
-        let (_, root) = found.required(|| keys::index(self.header().tenant(), number))?;
-        self.reserve_instead(budget, root.memory_bytes())?;
-        let deleted = self.load_root(&root).await?;
+        let deleted = self.load_retired(number, budget).await?;
         let mut next = self.changed(IndexState::Live, deleted.header());
         next.namespace = deleted.namespace().clone();
         next.restored_from = Some(deleted.header().as_restore_source());

@@ -12,13 +12,13 @@ use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_resources::Charge;
 use tidewell_store::{Found, MOST_INDEX_BYTES, Payload, Store, Tries, Version};
-use tidewell_types::{Generation, Lsn, Malformed, Mark, TenantSettings};
+use tidewell_types::{Generation, Lsn, Malformed, Mark, TenantSettings, TimeRun};
 
 use crate::clock::Tenure;
 use crate::dropped::{Dropped, SpentIndexes};
 use crate::errors::Corruption;
 use crate::index::{
-    Change, Header, ImageUses, Index, Plan, Rejection, decode_root, encode_root, plan,
+    Borrower, Change, Header, ImageUses, Index, Plan, Rejection, decode_root, encode_root, plan,
 };
 use crate::ledger::{Ledger, Names, NewObject};
 use crate::ownership::HeadChecker;
@@ -51,6 +51,11 @@ pub struct Edit {
     /// The leader's time, in Unix seconds. Retired indexes expire if their time is over by this, by
     /// the server's clock and by the store's. The next sweep deletes what only they named.
     pub expire_by_seconds: Option<u64>,
+    /// Lists a branch as a borrower (rule B2).
+    pub lend: Option<Box<Borrower>>,
+    /// The time of the entry at the horizon, if the edit collects the stratum that ends with it.
+    /// Without it that entry counts as being as late as any in the stratum.
+    pub horizon_entry: Option<TimeRun>,
 }
 
 /// Why a commit was not confirmed.
@@ -193,6 +198,7 @@ impl Committer {
             return Err(Rejection::NotUploaded(foreign.object.name().clone()));
         }
         self.place_inline_layer(&edit.uploaded)?;
+        let returned = self.ledger.returned();
         let change = Change {
             uploaded: edit.uploaded.iter().map(Uploaded::layer).collect(),
             remove: &edit.remove,
@@ -203,6 +209,9 @@ impl Committer {
             retire_for: edit.retire_for,
             unpin: edit.unpin,
             expire_by_seconds: edit.expire_by_seconds,
+            lend: edit.lend.as_deref(),
+            returned: &returned,
+            horizon_entry: edit.horizon_entry,
             now: self.tenure.now(&self.store),
         };
         let names = self.names();

@@ -7,6 +7,8 @@ use tidewell_types::{Generation, RevocationId, TenantName};
 
 pub use tidewell_layer::index_key as index;
 
+use crate::index::Borrower;
+
 /// What the key of every index starts with.
 pub const INDEXES: &str = "index/";
 /// What every name key starts with. Before indexes had numbers, these keys held the roots.
@@ -50,6 +52,11 @@ pub fn objects_of(tenant: &TenantName) -> String {
     format!("{OBJECTS}{tenant}/")
 }
 
+/// What the keys of all layers that a name has written start with. Inline layers lie in its indexes.
+pub fn layer_prefixes_of(tenant: &TenantName) -> [String; 2] {
+    [objects_of(tenant), indexes_of(tenant)]
+}
+
 /// The key of a chunk of an index.
 pub fn chunk(name: &ObjectName) -> String {
     format!("{name}{CHUNK_SUFFIX}")
@@ -68,6 +75,31 @@ pub fn parse_object(key: &str) -> Option<ObjectName> {
         counter: counter.parse().ok()?,
     };
     (name.to_string() == plain).then_some(name)
+}
+
+/// What the keys of the borrowers of all namespaces of a name start with.
+pub fn borrowers_of(tenant: &TenantName) -> String {
+    format!("{OBJECTS}{tenant}/borrowers/")
+}
+
+/// The key of the empty object that records a borrower.
+pub fn borrower(Borrower { lender, child }: &Borrower) -> String {
+    format!("{}{}/{}/{}", borrowers_of(&lender.tenant), lender.created, child.tenant, child.created)
+}
+
+/// The borrower that a key records. `None` for any other key.
+pub fn parse_borrower(key: &str) -> Option<Borrower> {
+    let (lender, rest) = key.strip_prefix(OBJECTS)?.split_once("/borrowers/")?;
+    let (lender_created, child) = rest.split_once('/')?;
+    let (child, child_created) = child.split_once('/')?;
+    let namespace = |tenant: &str, created: &str| {
+        Some(Arc::new(Namespace { tenant: tenant.parse().ok()?, created: created.parse().ok()? }))
+    };
+    let parsed = Borrower {
+        lender: namespace(lender, lender_created)?,
+        child: namespace(child, child_created)?,
+    };
+    (borrower(&parsed) == key).then_some(parsed)
 }
 
 /// What the keys of the heat maps of all namespaces of a name start with.

@@ -16,7 +16,7 @@ use tidewell_store::Version;
 use tidewell_types::{Generation, Nonce, Receipt};
 use tokio::time::Instant;
 
-use crate::index::Index;
+use crate::index::{Borrower, Index};
 
 pub(crate) struct Ledger {
     namespace: Arc<Namespace>,
@@ -36,6 +36,8 @@ struct State {
     /// An index that was confirmed at least `deletion_delay` ago, or 0.
     long_confirmed: u64,
     deletion_delay: Duration,
+    /// The borrowers that the next commit is to drop.
+    returned: Vec<Borrower>,
 }
 
 impl State {
@@ -94,6 +96,7 @@ impl Ledger {
             recently_confirmed: VecDeque::new(),
             long_confirmed: 0,
             deletion_delay,
+            returned: Vec::new(),
         };
         state.note_confirmation();
         Arc::new(Ledger {
@@ -131,6 +134,18 @@ impl Ledger {
     pub(crate) fn last_confirmed(&self) -> (Receipt, Version) {
         let state = self.state.lock();
         (state.confirmed.header().receipt(), state.version.clone())
+    }
+
+    /// Notes the borrowers below which a sweep has found nothing borrowed. That stays true for ever.
+    pub(crate) fn note_returned(&self, borrowers: Vec<Borrower>) {
+        self.state.lock().returned = borrowers;
+    }
+
+    /// Those of them that the last confirmed index still lists.
+    pub(crate) fn returned(&self) -> Vec<Borrower> {
+        let State { confirmed, returned, .. } = &mut *self.state.lock();
+        returned.retain(|borrower| confirmed.header().borrowers.contains(borrower));
+        returned.clone()
     }
 
     pub(crate) fn needs(&self) -> Needs {

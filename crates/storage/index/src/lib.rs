@@ -16,9 +16,11 @@
 mod ancestry;
 mod attach;
 mod backup;
+mod borrowers;
 mod change;
 mod clock;
 mod commit;
+mod cut;
 mod deleter;
 mod dropped;
 mod errors;
@@ -45,14 +47,16 @@ pub use attach::{AttachError, AttachOptions, Attached, Force, attach};
 pub use backup::{
     Backup, BackupError, BackupProgress, BackupReport, Pinner, adopt, find_in_backup,
 };
+pub use borrowers::write_borrower_key;
 pub use change::{ChangeError, DEFAULT_GRACE, TenantChange};
 pub use commit::{CommitError, Committed, Committer, Edit};
+pub use cut::Rewind;
 pub use deleter::{Deleter, Deletion};
 pub use dropped::Dropped;
 pub use errors::{Corruption, IndexError};
 pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};
 pub use index::{
-    Ancestor, Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NamedObject, NoRoom, Rejection,
+    Ancestor, Borrower, Header, MOST_BORROWERS, Source, Index, IndexBudget, LayerMap, MOST_RETIRED, NamedObject, NoRoom, Rejection,
     RestoredFrom, Retired, RetiredFor, RootSummary, TooManyRetired, TopDeltas, summarize_chunk,
     summarize_root,
 };

@@ -3,6 +3,7 @@
 //! No deletion that is still on its way can reach the new keys. A restore that fails or is dropped
 //! leaves the old tenant as it was, and its copies are orphans for the next sweep.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +12,12 @@ use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt};
 use tidewell_layer::{Layer, ObjectName, Stratum, Tile};
 use tidewell_store::{Found, Store, Tries};
-use tidewell_types::{Digest, Error, IndexState, Lsn, Malformed, Mark, TenantName};
+use tidewell_types::{Error, IndexState, Malformed, TenantName};
 
 use crate::attach::Attached;
 use crate::change::{ChangeError, check_has_tenant};
 use crate::commit::CommitError;
-use crate::errors::{Corruption, IndexError, MISSING};
+use crate::errors::{Corruption, IndexError, MISSING, Required};
 use crate::index::{Header, Index, LayerMap, Rejection, RetiredFor, lay_out};
 use crate::keys;
 use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer};
@@ -73,8 +74,14 @@ pub async fn check_restorable(
 async fn check_objects(indexes: Indexes<'_>, number: u64) -> Result<(), IndexError> {
     let Indexes { store, tenant, .. } = indexes;
     let hash = |key: &str| xxhash_rust::xxh3::xxh3_64(key.as_bytes());
+    let mut names = BTreeSet::from([tenant.clone()]);
+    let (_, root) = indexes.read(number).await?.required(|| keys::index(tenant, number))?;
+    if root.header.source.is_some() {
+        let note_lender = |layer: &Layer| _ = names.insert(layer.object.namespace.tenant.clone());
+        indexes.visit_layers(root, note_lender).await?;
+    }
     let mut listed = HashSet::default();
-    for prefix in [keys::objects_of(tenant), keys::indexes_of(tenant)] {
+    for prefix in Vec::from_iter(names.iter().flat_map(keys::layer_prefixes_of)) {
         let mut pages = pin!(store.list_pages(tenant, &prefix));
         while let Some(page) = pages.try_next().await? {
             listed.extend(page.iter().map(|object| hash(&object.key)));
@@ -102,11 +109,7 @@ impl Attached {
         if self.header().state != IndexState::Live {
             next.namespace = self.new_namespace();
         }
-        // With a fresh digest, no writer of the source's later history can continue here.
-        let lsn = source.durable().lsn;
-        let digest =
-            if lsn == Lsn(0) { Digest::default() } else { Digest(self.store.nonce() as u64) };
-        next.marks = vec![Mark { lsn, digest }];
+        next.marks = vec![self.fresh_mark(source.durable().lsn)];
         next.source = None;
         next.restored_from = Some(source.as_restore_source());
         Ok(next)

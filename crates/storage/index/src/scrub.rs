@@ -207,6 +207,7 @@ impl Audit<'_> {
             let objects = objects.map_err(|why| ReadError::unavailable(&prefix, why))?;
             listed.extend(objects.into_iter().map(|object| (object.key, object.bytes)));
         }
+        listed.retain(|key, _| keys::parse_borrower(key).is_none());
         Ok(listed)
     }
 

@@ -4,7 +4,8 @@
 //! The sweep judges by the owner's ledger, never by an object's age. Every later index descends from
 //! the ledger's confirmed one or from its open proposal, and adds only objects of higher generations
 //! and objects of retired indexes. So what the ledger calls garbage is garbage for ever, even if this
-//! owner has been fenced, and a deletion is safe however late it lands.
+//! owner has been fenced, and a deletion is safe however late it lands. Only branches can still name
+//! it, so the sweep reads their indexes *after* it has chosen its candidates (rule B4).
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -14,15 +15,17 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use foldhash::quality::FixedState;
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use serde::Serialize;
-use tidewell_layer::Stratum;
+use tidewell_layer::{Layer, Stratum};
 use tidewell_store::{Failure, Found, Listed, ReadError, Store, Tries, UnfinishedUpload};
 use tidewell_types::{Generation, IndexState};
 use tokio::task::coop::consume_budget;
 
+use crate::borrowers::{Doubt, walk};
 use crate::dropped::is_among_newest_two;
 use crate::errors::{Corruption, IndexError, MISSING, Required};
-use crate::index::{Header, Index};
+use crate::index::{Borrower, Header, Index, Root};
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::ownership::Ownership;
@@ -47,7 +50,7 @@ pub struct Swept {
     /// Superseded indexes.
     pub indexes: u64,
     /// The garbage that is still there: indexes that rule 9 keeps for now, layers that local readers
-    /// hold, and whatever the store refused to remove or failed to list.
+    /// hold, what a tombstone has lent, and whatever the store refused to remove or failed to list.
     pub left: u64,
 }
 
@@ -76,18 +79,21 @@ impl Sweeper {
     /// needed. It costs five listings even when there is nothing to remove.
     pub async fn sweep(&self) -> Result<Swept, SweepError> {
         let header = self.ledger.index().header().clone();
-        // Neither what a branch borrows nor what a lost index names can be known here.
-        if header.may_have_borrowers() || header.state == IndexState::Damaged {
+        // What a lost index names cannot be known here.
+        if header.state == IndexState::Damaged {
             return Ok(Swept::default());
         }
         let mut swept = Swept::default();
-        if header.state == IndexState::Tombstone && header.retired.is_empty() {
+        let is_purge = header.state == IndexState::Tombstone;
+        if is_purge && header.retired.is_empty() && !header.may_have_borrowers() {
             Box::pin(self.remove_objects_as_listed(&mut swept)).await?;
         }
         let (candidates, uploads) = tokio::join!(biased; self.list_unnamed(), self.list_uploads());
         let (mut candidates, missing) = candidates?;
         let needs = self.ledger.needs();
+        let borrowers = borrowers_to_walk(needs.index.header(), &candidates);
         let spared = Box::pin(self.spare_needed(&needs, &mut candidates)).await;
+        let lent = Box::pin(self.spare_borrowed(borrowers, &mut candidates)).await;
         // Objects are also missing when a successor has deleted them.
         self.check_owner().await?;
         spared?;
@@ -96,6 +102,15 @@ impl Sweeper {
         }
 
         swept.left = uploads.is_none().into();
+        match lent {
+            // The purge is repeated until the branches have given these back.
+            Ok(lent) if is_purge => swept.left += lent,
+            Ok(_) => {}
+            Err(doubt) => {
+                tracing::warn!(tenant = %header.tenant(), %doubt, "a sweep cannot tell what is lent");
+                return Ok(Swept { left: 1 + candidates.len() as u64, ..swept });
+            }
+        }
         let must_wait = |key: &String, _: &mut u64| {
             keys::parse_index(key).is_some_and(|(_, number)| number >= needs.deletable_below)
                 || self.store.pins().is_held(key)
@@ -129,6 +144,11 @@ impl Sweeper {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Whether the last sweep has found borrowers that the next commit will drop (rule B5).
+    pub fn has_borrowers_to_drop(&self) -> bool {
+        !self.ledger.returned().is_empty()
     }
 
     fn indexes(&self) -> Indexes<'_> {
@@ -234,6 +254,23 @@ impl Sweeper {
         Ok(self.spare_attach_indexes(header, candidates).await?)
     }
 
+    /// Takes out of `candidates` what the borrowers name, and returns how many objects that is.
+    /// It adds the keys of the borrowers that name nothing.
+    async fn spare_borrowed(
+        &self,
+        borrowers: Vec<Borrower>,
+        candidates: &mut Candidates,
+    ) -> Result<u64, Doubt> {
+        let count = candidates.len();
+        let shared = Mutex::new(&mut *candidates);
+        let spare = |layer: &Layer| _ = shared.lock().remove(&layer.key());
+        let returned = walk(&self.store, borrowers, &spare).await?;
+        let lent = count - candidates.len();
+        candidates.extend(returned.iter().map(|borrower| (keys::borrower(borrower), 0)));
+        self.ledger.note_returned(returned);
+        Ok(lent as u64)
+    }
+
     async fn spare_attach_indexes(
         &self,
         header: &Header,
@@ -288,6 +325,13 @@ impl Sweeper {
     }
 }
 
+/// The borrowers in the index, and those that only have a key among `listed`.
+fn borrowers_to_walk(header: &Header, listed: &Candidates) -> Vec<Borrower> {
+    let by_key = listed.keys().filter_map(|key| keys::parse_borrower(key));
+    let unlisted = by_key.filter(|borrower| !header.borrowers.contains(borrower));
+    header.borrowers.iter().cloned().chain(unlisted).collect()
+}
+
 fn sizes(page: Vec<Listed>) -> Candidates {
     page.into_iter().map(|object| (object.key, object.bytes)).collect()
 }
@@ -332,13 +376,22 @@ impl Indexes<'_> {
         let (_, root) = self.read(number).await?.required(|| key.clone())?;
         visit(key);
         root.chunks.iter().for_each(|chunk| visit(chunk.key()));
-        let mut visit_layers = |strata: &[Stratum]| {
-            strata.iter().flat_map(Stratum::tiles).for_each(|tile| visit(tile.layer.key()));
+        self.visit_layers(root, |layer| visit(layer.key())).await
+    }
+
+    /// Gives `visit` every layer that `root` names, likewise.
+    pub(crate) async fn visit_layers(
+        self,
+        root: Root,
+        mut visit: impl FnMut(&Layer),
+    ) -> Result<(), IndexError> {
+        let mut visit_strata = |strata: &[Stratum]| {
+            strata.iter().flat_map(Stratum::tiles).for_each(|tile| visit(&tile.layer));
         };
-        visit_layers(&root.top);
+        visit_strata(&root.top);
         let mut chunks = pin!(self.read_chunks(root.chunks));
         while let Some(chunk) = chunks.try_next().await? {
-            visit_layers(&chunk.strata);
+            visit_strata(&chunk.strata);
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! `tidewell tenant`: one tenant's life. What is a single call is made here.
 
+mod branches;
 mod changes;
 mod layers;
 mod list;
@@ -51,7 +52,13 @@ enum Action {
     Delete(changes::DeleteArgs),
     /// Brings a deleted tenant back, within its grace period
     Undelete(changes::UndeleteArgs),
-    /// Replaces a tenant with its copy in a backup
+    /// Makes a new tenant from another's history, and copies no data
+    Branch(branches::BranchArgs),
+    /// Lists the branches, each below its parent
+    Branches,
+    /// Lists a tenant's newest commits with their times
+    Commits(branches::CommitsArgs),
+    /// Takes a tenant back to a position or a time, or replaces it with its copy in a backup
     Restore(changes::RestoreArgs),
     /// Makes everything that its server holds durable
     Flush(Name),
@@ -102,6 +109,9 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::Layers(name) => return layers::run(&name.at(&client), format).await,
         Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
         Action::Delete(args) => return changes::delete(&client, args, format).await,
+        Action::Branches => return branches::list(&client, format).await,
+        Action::Commits(args) => return branches::commits(&client, args, format).await,
+        Action::Branch(args) => branches::branch(&client, args).await?,
         Action::Undelete(args) => changes::undelete(&client, args).await?,
         Action::Restore(args) => changes::restore(&client, args).await?,
         Action::Create { tenant, server, keep } => {

@@ -12,6 +12,7 @@ use tidewell_types::{
 };
 
 use super::Session;
+use crate::http::Point;
 
 /// Takes [`Attach`], and answers [`Outcome`].
 pub const ATTACH_PATH: &str = "/v1/internal/attach";
@@ -27,6 +28,12 @@ pub const PURGE_PATH: &str = "/v1/internal/purge";
 pub const INSPECT_PATH: &str = "/v1/internal/inspect";
 /// Takes [`CheckRestore`], and answers `null` or [`Outcome::Refused`].
 pub const CHECK_RESTORE_PATH: &str = "/v1/internal/check-restore";
+/// Takes [`Locate`], and answers the position, which is then durable.
+pub const LOCATE_PATH: &str = "/v1/internal/locate";
+/// Takes [`Lend`], and answers the [`Receipt`] of an index that lists the borrower.
+pub const LEND_PATH: &str = "/v1/internal/lend";
+/// Takes nothing, and answers a [`BranchInfo`](crate::http::BranchInfo) for each attached branch.
+pub const LIST_BRANCHES_PATH: &str = "/v1/internal/list-branches";
 /// Takes nothing, lists the bucket's name keys, and answers an array of [`TenantName`].
 pub const SCAN_PATH: &str = "/v1/internal/scan";
 /// By GET: answers at once, to show that the server takes the leader's calls.
@@ -134,6 +141,15 @@ pub struct Commit {
 pub enum Change {
     /// Replaces a tombstone with an empty tenant.
     Create(TenantSettings),
+    /// Replaces a tombstone with a tenant that names another's layers (rule B3).
+    Branch {
+        /// The other tenant.
+        parent: TenantName,
+        /// The answer to a [`Lend`] for this attachment.
+        loan: Receipt,
+        /// The branch point.
+        lsn: Lsn,
+    },
     /// Commits a released tombstone (R1).
     Delete {
         /// For how long the replaced index is retired. With `None` nothing is retired, and the
@@ -145,9 +161,10 @@ pub enum Change {
         /// The [`RetiredIndex::index`].
         index: u64,
     },
-    /// Replaces the head with a new incarnation, whose layers are copied to new keys (R6).
+    /// Replaces the head with a new incarnation. Layers are copied to new keys, unless the source
+    /// is the tenant's own history.
     Restore {
-        /// What to copy.
+        /// What to restore.
         source: RestoreSource,
         /// For how long the replaced index is retired, if it is live.
         grace_ms: u64,
@@ -166,6 +183,34 @@ pub enum RestoreSource {
     Index(u64),
     /// In the name's newest index that can be read and is not damaged, in the live bucket.
     Newest,
+    /// In the live tenant's own history, up to this position.
+    Position(Lsn),
+    /// In the retired index that the live tenant's last restore replaced.
+    Undo,
+}
+
+/// Tells an owner to find the position that `point` means, and to make it durable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locate {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
+    /// What to find.
+    pub point: Point,
+}
+
+/// Tells an owner to list a branch as a borrower (rule B2). The branch's attach must be confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lend {
+    /// The parent.
+    pub tenant: TenantName,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
+    /// The branch.
+    pub child: TenantName,
+    /// The generation of the attachment that is to make the branch.
+    pub child_generation: Generation,
 }
 
 /// Tells the attachment that has committed a tombstone to sweep the name once (A9).

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_types::{Error, Incarnation, Lsn, TenantName};
 use utoipa::{IntoParams, ToSchema};
 
+use super::Point;
 use crate::control::{RestoreSource, RetiredIndex};
 
 /// The query of `POST /v1/tenants/T/settings` and `POST /v1/tenants/T/undelete`.
@@ -103,22 +104,48 @@ pub struct PinnedIndex {
     pub index: u64,
 }
 
-/// The body of `POST /v1/tenants/T/restore`.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+/// The body of `POST /v1/tenants/T/restore`. It has one of `lsn`, `unix_ms`, `undo` and `from`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
 pub struct Restore {
+    /// Takes the tenant back to this position of its own history.
+    pub lsn: Option<Lsn>,
+    /// Takes it back to the last entry that is dated at or before this time, in milliseconds since 1970.
+    pub unix_ms: Option<u64>,
+    /// Brings back the state that the tenant's last restore replaced.
+    pub undo: bool,
     /// A backup's `s3://BUCKET[/PREFIX]`. With `force` it may be one of the name's indexes in the
     /// live bucket: `index:NUMBER`, or `index:newest` for the newest that can be read.
-    pub from: String,
-    /// Restores the tenant even if its index is `corrupt`, and allows a source in the live bucket.
-    #[serde(default)]
+    pub from: Option<String>,
+    /// With `from`: restores the tenant even if its index is `corrupt`, and allows a source in the
+    /// live bucket.
     pub force: bool,
 }
 
+/// What a [`Restore`] asks for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RestoreTarget {
+    /// A point in the tenant's own history, which its owner has yet to locate.
+    Point(Point),
+    /// Any other source.
+    Source(RestoreSource),
+}
+
 impl Restore {
-    /// Parses `from`.
-    pub fn source(&self) -> Result<RestoreSource, Error> {
-        let from = &self.from;
+    /// Checks the fields, and parses `from`.
+    pub fn target(&self) -> Result<RestoreTarget, Error> {
+        match (Point::of(self.lsn, self.unix_ms)?, self.undo, &self.from) {
+            (_, _, None) if self.force => Err(Error::invalid("force goes only with from")),
+            (Point::Newest, false, Some(from)) => self.parse(from).map(RestoreTarget::Source),
+            (Point::Newest, true, None) => Ok(RestoreTarget::Source(RestoreSource::Undo)),
+            (point @ (Point::Lsn(_) | Point::UnixMs(_)), false, None) => {
+                Ok(RestoreTarget::Point(point))
+            }
+            _ => Err(Error::invalid("give exactly one of lsn, unix_ms, undo and from")),
+        }
+    }
+
+    fn parse(&self, from: &str) -> Result<RestoreSource, Error> {
         if from.strip_prefix("s3://").is_some_and(|rest| !rest.is_empty()) {
             return Ok(RestoreSource::Backup(from.trim_end_matches('/').to_owned()));
         }

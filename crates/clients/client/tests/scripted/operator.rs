@@ -40,6 +40,7 @@ fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
         layers: 0,
         layer_bytes: 0,
         settings: Default::default(),
+        source: None,
     })
 }
 

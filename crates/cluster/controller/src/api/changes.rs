@@ -1,4 +1,4 @@
-//! The paths that delete, undelete and restore a tenant.
+//! The paths that branch, delete, undelete and restore a tenant.
 //!
 //! A request that names no version may have been delayed past the tenant that its sender meant. It
 //! is redirected to one that names the present version, so it acts only if its sender is still waiting.
@@ -9,8 +9,9 @@ use axum::extract::Query;
 use axum::http::header::HOST;
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
+use tidewell_protocol::control::RestoreSource;
 use tidewell_protocol::http::{
-    DeleteQuery, Deleted, DeletedTenant, NameVersion, Precondition, Restore, Undelete, VersionQuery,
+    BranchInfo, RestoreTarget, TenantState, DeleteQuery, Deleted, DeletedTenant, NameVersion, Precondition, Restore, Undelete, VersionQuery,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
@@ -22,6 +23,14 @@ use crate::tenant::{Expected, Request};
 
 pub(super) async fn deleted_tenants(api: Shared) -> Answer<Vec<DeletedTenant>> {
     Ok(Json(api.lifecycle.ledger.with(|placement| placement.deleted_tenants()).await?))
+}
+
+pub(super) async fn branch(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
+    Ok(Json(api.lifecycle.branch(&name, &parse_body(body, SMALL_BODY_BYTES).await?).await?))
+}
+
+pub(super) async fn branches(api: Shared) -> Answer<Vec<BranchInfo>> {
+    Ok(Json(api.lifecycle.branches().await?))
 }
 
 pub(super) async fn version(api: Shared, Named(name): Named) -> Answer<NameVersion> {
@@ -73,7 +82,15 @@ pub(super) async fn restore(
     let restore: Restore = parse_body(body, SMALL_BODY_BYTES).await?;
     let Query(Precondition { version, etag }) =
         Query::try_from_uri(&uri).map_err(Error::invalid)?;
-    let request = Request::Restore { source: restore.source()?, force: restore.force };
+    let source = match restore.target()? {
+        RestoreTarget::Source(source) => source,
+        // The version in the request is older than this answer, so both are of one incarnation.
+        RestoreTarget::Point(point) => {
+            let deadline = Instant::now() + api.lifecycle.timing.operation;
+            RestoreSource::Position(api.lifecycle.locate(&name, None, point, deadline).await?.lsn)
+        }
+    };
+    let request = Request::Restore { source, force: restore.force };
     change(&api, name, &request, expected(version, etag), &uri, &headers).await
 }
 

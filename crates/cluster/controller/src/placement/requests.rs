@@ -1,29 +1,35 @@
 //! Begins what users ask for: changes to a name, and moves.
 
-use tidewell_protocol::http::{CreateTenant, Migrate, Route};
-use tidewell_types::{Error, TenantName};
+use tidewell_protocol::http::{Migrate, Route};
+use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
 use crate::tenant::{Event, Expected, Job, JobId, Request, Retirement, Tenant};
 
 impl Placement {
-    /// Begins a creation if the name seems vacant, and returns the creation that is under way.
-    pub(crate) fn create(
+    /// Begins a creation or a branch if the name seems vacant. It returns the job that is under way,
+    /// if that does what is asked, or if both create an empty tenant.
+    pub(crate) fn create_with(
         &mut self,
         name: &TenantName,
-        request: &CreateTenant,
+        request: &Request,
+        server: Option<ServerId>,
         now: Instant,
     ) -> Result<Option<JobId>, Error> {
-        request.server.map(|server| self.roster.check_registered(server)).transpose()?;
+        server.map(|server| self.roster.check_registered(server)).transpose()?;
         self.check_sound(name)?;
         if self.seems_vacant(name) {
-            request.server.map(|server| self.roster.check_open(server)).transpose()?;
+            server.map(|server| self.roster.check_open(server)).transpose()?;
             self.first_server(None, now).ok_or_else(no_open_server)?;
-            self.set_pin(name, request.server);
-            self.begin_job(name, Request::Create(request.settings), Expected::Any, now)?;
+            self.set_pin(name, server);
+            self.begin_job(name, request.clone(), Expected::Any, now)?;
         }
-        Ok(self.tenants[name].job().filter(|job| job.is_creation()).map(|job| job.id))
+        let is_shared = |job: &&Job| match (&job.request, request) {
+            (Request::Create(_), Request::Create(_)) => true,
+            (running, asked) => running == asked,
+        };
+        Ok(self.tenants[name].job().filter(is_shared).map(|job| job.id))
     }
 
     /// Begins a change to a name that is ready for one.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewell_protocol::control::{Change, Head, Purpose, RestoreSource, RetiredIndex};
-use tidewell_types::{Error, Incarnation, Lsn, TenantName, TenantSettings};
+use tidewell_protocol::http::BranchSource;
+use tidewell_types::{Error, Incarnation, Lsn, Receipt, TenantName, TenantSettings};
 
 /// The most retired indexes that an index lists. Knowing it here spares a needless stop of the owner.
 const MOST_RETIRED_INDEXES: usize = 64;
@@ -23,6 +24,7 @@ pub(crate) struct Job {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Request {
     Create(TenantSettings),
+    Branch(BranchSource),
     Delete { incarnation: Option<Incarnation>, purge: bool, force: bool },
     Undelete { index: Option<u64> },
     Restore { source: RestoreSource, force: bool },
@@ -31,7 +33,7 @@ pub(crate) enum Request {
 /// The head that a request is meant for (rule 16).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Expected {
-    /// Any head. Only a creation has this, since it replaces no tenant.
+    /// Any head. Only a creation or a branch has this, since it replaces no tenant.
     Any,
     Version(u64),
     /// A corrupt head with this ETag, which is to be replaced by force (rule 15).
@@ -76,7 +78,7 @@ impl Job {
     }
 
     pub(crate) fn is_creation(&self) -> bool {
-        matches!(self.request, Request::Create(_))
+        matches!(self.request, Request::Create(_) | Request::Branch(_))
     }
 }
 
@@ -89,6 +91,7 @@ impl Request {
     pub(crate) fn activity(&self) -> &'static str {
         match self {
             Request::Create(_) => "creating",
+            Request::Branch(_) => "branching",
             Request::Delete { .. } => "deleting",
             Request::Undelete { .. } => "undeleting",
             Request::Restore { .. } => "restoring",
@@ -98,12 +101,13 @@ impl Request {
     /// The change that carries the request out, or the reason to refuse it.
     ///
     /// It is asked twice: of a head that was only read, so that a bad request disturbs no owner,
-    /// and then of the attach index, which decides.
+    /// and then of the attach index, which decides. Only a branch needs a `loan`.
     pub(crate) fn plan(
         &self,
         name: &TenantName,
         expected: &Expected,
         head: Option<&Head>,
+        loan: Option<Receipt>,
         grace: Duration,
         unix_ms: u64,
     ) -> Result<Change, Error> {
@@ -112,10 +116,14 @@ impl Request {
         let retired = head.iter().flat_map(|head| &head.retired);
         let kept = Vec::from_iter(retired.filter(|it| it.expires_unix_ms > unix_ms));
         let change = match (self, live) {
-            (Request::Create(_) | Request::Undelete { .. }, Some(_)) => {
+            (Request::Create(_) | Request::Branch(_) | Request::Undelete { .. }, Some(_)) => {
                 return Err(Error::conflict(format!("tenant {name} exists")));
             }
             (&Request::Create(settings), None) => Change::Create(settings),
+            (Request::Branch(BranchSource { tenant, lsn, .. }), None) => {
+                let loan = loan.ok_or_else(|| Error::unavailable(format!("{tenant} has not lent")))?;
+                Change::Branch { parent: tenant.clone(), loan, lsn: *lsn }
+            }
             (&Request::Undelete { index }, None) => {
                 let fitting = kept
                     .iter()
@@ -140,6 +148,9 @@ impl Request {
                 }
                 Change::Delete { grace_ms: (!purge && grace_ms > 0).then_some(grace_ms) }
             }
+            (Request::Restore { source: RestoreSource::Position(_) | RestoreSource::Undo, .. }, None) => {
+                return Err(Error::no_such_tenant(format!("there is no tenant {name}")));
+            }
             (Request::Restore { source, .. }, _) => {
                 Change::Restore { source: source.clone(), grace_ms }
             }
@@ -151,7 +162,9 @@ impl Request {
             return Err(Error::conflict(format!("{name} has version {version}, not {expected}")));
         }
         let retires = live.is_some() && change != Change::Delete { grace_ms: None };
-        if retires && kept.len() >= MOST_RETIRED_INDEXES {
+        // An undo takes one state out of the list for the one that it puts in.
+        let is_undo = matches!(self, Request::Restore { source: RestoreSource::Undo, .. });
+        if retires && !is_undo && kept.len() >= MOST_RETIRED_INDEXES {
             return Err(Error::conflict(format!(
                 "{name} already keeps {MOST_RETIRED_INDEXES} earlier states; \
                  wait until one expires, or delete it with purge"

@@ -40,6 +40,8 @@ pub(crate) enum Event<'a> {
     Receipt(Receipt),
     /// A server has answered a call, which carried these receipts.
     Answered { call: &'a Call, tested: &'a [Receipt], outcome: &'a Outcome },
+    /// The parent of a branch has listed this generation as a borrower, or has failed to.
+    Lent { generation: Generation, loan: Result<Receipt, Error> },
     /// A call has settled nothing.
     Failed(Error),
     /// A read on behalf of a user has found this head, or failed for an obstacle.
@@ -86,6 +88,14 @@ impl Tenant {
             Event::Answered { call, tested, outcome } => {
                 self.answered(call, tested, outcome, context);
             }
+            Event::Lent { generation, loan } if generation == self.generation && self.awaits_loan() => {
+                match (loan, &mut self.state) {
+                    (Ok(loan), Fencing { takeover, .. }) => takeover.loan = Some(loan),
+                    (Ok(_), _) => {}
+                    (Err(why), _) => self.refuse_job(why),
+                }
+            }
+            Event::Lent { .. } => {}
             Event::Failed(why) => {
                 self.set_obstacle(None);
                 self.last_failure = Some(why);
@@ -152,7 +162,7 @@ impl Tenant {
                 let expects_no_owner =
                     takeover.expects_no_owner && matches!(self.state, Attaching(_));
                 let earlier = Takeover::clone(takeover);
-                Box::new(Takeover { expects_no_owner, obstacle: None, has_ended: false, ..earlier })
+                Box::new(Takeover { expects_no_owner, obstacle: None, has_ended: false, loan: None, ..earlier })
             }
             Stopping { job, .. } => Takeover::new(Goal::Change(Job::clone(job))),
             // The next attach either finds the change or takes its number (rule 11). A forced
@@ -401,14 +411,15 @@ impl Tenant {
         let previous = Some(self.previous());
         let is_fenced =
             takeover.expects_no_owner || self.ended == previous || context.revoked >= previous;
-        if !is_fenced || self.has_receipts_to_test() {
+        let needs_loan = self.awaits_loan() && head.incarnation.is_none();
+        if !is_fenced || self.has_receipts_to_test() || needs_loan {
             return;
         }
-        let head = head.clone();
+        let (head, loan) = (head.clone(), takeover.loan);
         if let Some(job) = self.job().cloned() {
             let Context { name, timing, unix_ms, .. } = *context;
-            let may_serve = matches!(job.request, Request::Create(_) | Request::Undelete { .. });
-            match job.request.plan(name, &job.expected, Some(&head), timing.grace, unix_ms) {
+            let may_serve = job.is_creation() || matches!(job.request, Request::Undelete { .. });
+            match job.request.plan(name, &job.expected, Some(&head), loan, timing.grace, unix_ms) {
                 Ok(change) => {
                     self.state = Committing { change, head, job: Some(Box::new(job)) };
                     return;

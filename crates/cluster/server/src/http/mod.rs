@@ -3,6 +3,7 @@
 //! Connections and reads of pages run on threads of their own, so that a read never queues behind
 //! another tenant's downloads or flushes. Every other request is handed to the background threads.
 
+mod branches;
 mod control;
 mod insight;
 mod offload;
@@ -22,7 +23,7 @@ use axum::{Json, Router};
 use tidewell_engine::Tenant;
 use tidewell_protocol::control::{
     ATTACH_PATH, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH, HAND_OVER_PATH,
-    INSPECT_PATH, LIST_REVOCATIONS_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
+    INSPECT_PATH, LEND_PATH, LIST_BRANCHES_PATH, LIST_REVOCATIONS_PATH, LOCATE_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
     REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
@@ -46,6 +47,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/v1/tenants/{tenant}/layers", get(insight::layers))
         .route("/v1/tenants/{tenant}/layers/deleting", get(insight::deleting))
         .route("/v1/tenants/{tenant}/lsn-at", get(tenants::lsn_at))
+        .route("/v1/tenants/{tenant}/commits", get(branches::commits))
         .route("/v1/tenants/{tenant}/mark-before", get(tenants::mark_before))
         .route("/v1/tenants/{tenant}/log", post(tenants::append))
         .route("/v1/tenants/{tenant}/flush", post(tenants::flush))
@@ -68,6 +70,9 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(PROBE_PATH, get("ok\n"))
         .route(INSPECT_PATH, post(control::inspect))
         .route(CHECK_RESTORE_PATH, post(control::check_restore))
+        .route(LOCATE_PATH, post(branches::locate))
+        .route(LEND_PATH, post(branches::lend))
+        .route(LIST_BRANCHES_PATH, post(branches::list))
         .route(SCAN_PATH, post(control::scan))
         .route(WRITE_REVOCATION_PATH, post(control::write_revocation))
         .route(LIST_REVOCATIONS_PATH, post(control::list_revocations))

@@ -112,6 +112,7 @@ impl Asked {
             layers: index.map().layer_count() as u64,
             layer_bytes: index.map().bytes(),
             settings: index.settings(),
+            source: tenant.source().map(Box::new),
         }
     }
 }

@@ -1,13 +1,14 @@
 //! Decides when to look for a tenant's orphans. Listing costs money, so it is done only after
 //! something has happened that can leave one: an earlier attachment, writing in this one, or the
-//! [expiry](super::expiry) of a retired index.
+//! [expiry](super::expiry) of a retired index. A branch can give layers back at any time, so a tenant
+//! that has borrowers is swept every hour.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_index::{SweepError, Swept};
+use tidewell_index::{Edit, SweepError, Swept};
 use tidewell_types::Error;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::state::attachment::Attachment;
 
@@ -16,8 +17,8 @@ use crate::state::attachment::Attachment;
 const AFTER_ATTACH: Duration = Duration::from_secs(15 * 60);
 const AFTER_FAILURE: Duration = AFTER_ATTACH;
 const AFTER_WRITING: Duration = Duration::from_secs(12 * 60 * 60);
-/// A commit leaves to the sweep whatever a retired index might name, which can be much.
-const AFTER_WRITING_WITH_RETIRED_INDEXES: Duration = Duration::from_secs(30 * 60);
+/// A commit leaves to the sweep whatever a retired index or a branch might name, which can be much.
+const WHILE_SHARED: Duration = Duration::from_secs(30 * 60);
 
 /// A standing job.
 pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -27,12 +28,17 @@ pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error
         Box::pin(sweep_until_done(&attachment)).await;
     }
     loop {
-        attachment.wake.sweeper.notified().await;
-        let wait = match has_retired_indexes(&attachment) {
-            true => AFTER_WRITING_WITH_RETIRED_INDEXES,
-            false => AFTER_WRITING,
-        };
-        sleep(stretched(&attachment, wait)).await;
+        if !has_borrowers(&attachment) {
+            attachment.wake.sweeper.notified().await;
+        }
+        let stretch = 1.0 + attachment.context.jitter();
+        let due = Instant::now() + AFTER_WRITING.mul_f64(stretch);
+        loop {
+            sleep_until(due.min(Instant::now() + WHILE_SHARED.mul_f64(stretch))).await;
+            if Instant::now() >= due || has_borrowers(&attachment) || has_retired_indexes(&attachment) {
+                break;
+            }
+        }
         Box::pin(sweep_until_done(&attachment)).await;
     }
 }
@@ -50,11 +56,18 @@ pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
         // This ends the attachment if the head has gone back, so that it saves no more log there.
         Box::pin(attachment.check_owner()).await?;
     }
+    if attachment.writer.sweeper.has_borrowers_to_drop() {
+        Box::pin(attachment.commit(Edit::default())).await?;
+    }
     swept.map_err(|error| match error {
         SweepError::Fenced { stored } => attachment.fenced(stored),
         SweepError::Unavailable(_) => Error::unavailable(error),
         SweepError::Corrupt(_) => Error::corrupt(error),
     })
+}
+
+fn has_borrowers(attachment: &Attachment) -> bool {
+    attachment.reader.view.load().index.header().may_have_borrowers()
 }
 
 fn has_retired_indexes(attachment: &Attachment) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_index::{
-    Attached, BackupError, ChangeError, Committer, Header, TenantChange, check_restorable,
+    Attached, BackupError, ChangeError, Committer, Header, Rewind, TenantChange, lookup, check_restorable,
     find_in_backup, find_newest_undamaged, read_index_at,
 };
 use tidewell_protocol::control::{Change, CheckRestore, Commit, Outcome, RestoreSource};
@@ -40,6 +40,12 @@ impl Host {
     async fn prepare(&self, header: &Header, order: &Commit) -> Result<TenantChange, Error> {
         Ok(match &order.change {
             Change::Create(settings) => TenantChange::Create(*settings),
+            Change::Branch { parent, loan, lsn } => {
+                TenantChange::Branch { parent: parent.clone(), loan: *loan, lsn: *lsn }
+            }
+            Change::Restore { source, grace_ms } if let Some(to) = as_rewind(source) => {
+                TenantChange::Rewind { to, grace: Some(Duration::from_millis(*grace_ms)) }
+            }
             Change::Delete { grace_ms } => {
                 TenantChange::Delete { grace: grace_ms.map(Duration::from_millis) }
             }
@@ -60,6 +66,12 @@ impl Host {
     /// Finds out whether a restore could succeed, before the name is disturbed for it (rule 11).
     pub async fn check_restore(&self, order: CheckRestore) -> Result<(), Outcome> {
         let CheckRestore { tenant, source } = order;
+        if let Some(rewind) = as_rewind(&source) {
+            let found = lookup(&self.context.store, &tenant, &[]).await;
+            // The leader reads the head too, and tells of a name that is unused or corrupt.
+            let header = found.map_err(|error| refused(Error::unavailable(error)))?.head;
+            return header.ok().flatten().map_or(Ok(()), |it| rewind.check(&it).map_err(refused));
+        }
         let (store, number) = self.find_restore_source(&tenant, &source).await.map_err(refused)?;
         let Err(error) = check_restorable(&store, &tenant, number).await else { return Ok(()) };
         match self.find_restore_source(&tenant, &source).await {
@@ -85,7 +97,18 @@ impl Host {
             RestoreSource::Newest => {
                 find_newest_undamaged(&store, tenant).await.map_err(|error| error.refusal())?
             }
+            RestoreSource::Position(_) | RestoreSource::Undo => {
+                return Err(Error::invalid("the tenant's own history is not copied"));
+            }
         };
         Ok((store, number))
+    }
+}
+
+fn as_rewind(source: &RestoreSource) -> Option<Rewind> {
+    match *source {
+        RestoreSource::Position(lsn) => Some(Rewind::To(lsn)),
+        RestoreSource::Undo => Some(Rewind::Undo),
+        RestoreSource::Backup(_) | RestoreSource::Index(_) | RestoreSource::Newest => None,
     }
 }

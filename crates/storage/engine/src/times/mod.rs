@@ -4,6 +4,7 @@
 //! the time list of each delta stratum, and its memtables. The index has each stratum's lowest and
 //! highest time, so a search reads one list if the times are in order, and otherwise at most three.
 
+mod commits;
 mod list;
 mod search;
 
@@ -18,7 +19,7 @@ pub use self::list::TimeList;
 use self::search::Search;
 use crate::shared::load_memory::Borrower;
 use crate::state::attachment::Attachment;
-use crate::state::view::Unsaved;
+use crate::state::view::{Unsaved, View};
 
 /// How long the reading of one time list may take.
 const LIST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -34,47 +35,84 @@ pub struct FoundByTime {
 
 pub async fn lsn_at(attachment: &Attachment, unix_ms: u64) -> Result<FoundByTime, Error> {
     let view = attachment.reader.view.load_full();
+    let has_candidate = |it: &&Stratum| it.times().is_some_and(|times| times.lowest_ms <= unix_ms);
+    let last_candidate = view.strata().filter(has_candidate).last();
+    let mut found = search(attachment, &view, unix_ms, last_candidate.map(Stratum::end)).await?;
+    // A stratum that a branch or a restore has shortened may not hold the time that it promises.
+    if last_candidate.is_some_and(|it| it.end() > view.horizon && !found.is_above(it.start())) {
+        found = search(attachment, &view, unix_ms, None).await?;
+    }
+    attachment.check_live()?;
+    let lsn = found.finish()?;
+    let is_early = view.index.early_times().last().is_some_and(|last| lsn <= last.end);
+    Ok(FoundByTime { lsn, is_exact: !(is_early && view.index.has_old_stamps()) })
+}
+
+/// `last_candidate` is the end of a stratum that has an entry dated at or before the time.
+async fn search(
+    attachment: &Attachment,
+    view: &View,
+    unix_ms: u64,
+    last_candidate: Option<Lsn>,
+) -> Result<Search, Error> {
     // A memtable has the times of an append before the append can be read.
     let ingested = attachment.progress().ingested.lsn;
     let mut search = Search::new(unix_ms, view.horizon);
-    let early_times = view.index.early_times();
-    early_times.iter().for_each(|&run| search.visit(run));
+    view.index.early_times().iter().for_each(|&run| search.visit(run));
 
-    let has_candidate = |it: &&Stratum| it.times().is_some_and(|times| times.lowest_ms <= unix_ms);
-    let last_candidate = view.strata().filter(has_candidate).last().map(Stratum::end);
     let needs_list = |search: &mut Search, stratum: &Stratum| {
         !search.pass(stratum.end(), stratum.times(), Some(stratum.end()) < last_candidate)
     };
     for stratum in view.index.map().iter() {
         if needs_list(&mut search, stratum) {
-            search_list(attachment, stratum, &mut search).await?;
+            visit_list(attachment, stratum, |run| search.visit(run)).await?;
         }
     }
     for unsaved in &view.unsaved {
         match unsaved {
-            Unsaved::Flushed(stratum) if needs_list(&mut search, stratum) => {
-                search_list(attachment, stratum, &mut search).await?;
-            }
-            Unsaved::Flushed(_) => {}
-            Unsaved::InMemory(memtable) => {
-                for runs in memtable.times() {
-                    let readable = |run: TimeRun| TimeRun { end: run.end.min(ingested), ..run };
-                    runs.into_iter().for_each(|run| search.visit(readable(run)));
-                    yield_now().await;
-                }
+            Unsaved::Flushed(stratum) if !needs_list(&mut search, stratum) => {}
+            _ => visit_unsaved(attachment, unsaved, ingested, |run| search.visit(run)).await?,
+        }
+    }
+    Ok(search)
+}
+
+/// The exact time of the entry at the horizon, if collecting `strata` takes the list that has it.
+/// The index knows only a stratum's highest time, and its last entry may be dated earlier.
+pub async fn horizon_entry(attachment: &Attachment, strata: &[Stratum]) -> Option<TimeRun> {
+    let last = strata.iter().rfind(|stratum| stratum.times().is_some())?;
+    let is_uncertain = last.times().is_some_and(|times| times.lowest_ms < times.highest_ms);
+    let mut entry = None;
+    if is_uncertain && last.end() == attachment.progress().horizon {
+        // Expired history is collected even if it is damaged.
+        visit_list(attachment, last, |run| entry = Some(run)).await.ok()?;
+    }
+    entry.map(|entry| TimeRun { end: last.end(), ..entry })
+}
+
+async fn visit_unsaved(
+    attachment: &Attachment,
+    unsaved: &Unsaved,
+    ingested: Lsn,
+    mut visit: impl FnMut(TimeRun),
+) -> Result<(), Error> {
+    match unsaved {
+        Unsaved::Flushed(stratum) => visit_list(attachment, stratum, visit).await?,
+        Unsaved::InMemory(memtable) => {
+            for runs in memtable.times() {
+                let readable = |run: TimeRun| TimeRun { end: run.end.min(ingested), ..run };
+                runs.into_iter().map(readable).for_each(&mut visit);
+                yield_now().await;
             }
         }
     }
-    attachment.check_live()?;
-    let lsn = search.finish()?;
-    let is_early = early_times.last().is_some_and(|last| lsn <= last.end);
-    Ok(FoundByTime { lsn, is_exact: !(is_early && view.index.has_old_stamps()) })
+    Ok(())
 }
 
-async fn search_list(
+async fn visit_list(
     attachment: &Attachment,
     stratum: &Stratum,
-    search: &mut Search,
+    mut visit_run: impl FnMut(TimeRun),
 ) -> Result<(), Error> {
     let context = &attachment.context;
     let borrower = (&attachment.namespace.tenant, Borrower::Request);
@@ -86,7 +124,7 @@ async fn search_list(
             let _loan = context.load_memory.borrow(borrower, bytes, || false).await;
             let window = context.cache.time_window(list.layer(), range).await?;
             for runs in list.decode(window) {
-                runs?.into_iter().for_each(|run| search.visit(run));
+                runs?.into_iter().for_each(&mut visit_run);
                 yield_now().await;
             }
         }

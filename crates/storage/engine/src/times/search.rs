@@ -45,6 +45,11 @@ impl Search {
         is_on_one_side || is_irrelevant
     }
 
+    /// Whether an entry above `lsn` is dated at or before the time.
+    pub fn is_above(&self, lsn: Lsn) -> bool {
+        self.found > Some(lsn)
+    }
+
     pub fn finish(self) -> Result<Lsn, Error> {
         match (self.found.filter(|&found| found >= self.horizon), self.before_later) {
             (None, _) => Err(Error::below_horizon("that time is before the history that is kept")),

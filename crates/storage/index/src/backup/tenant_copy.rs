@@ -4,6 +4,7 @@
 //! starts again from the new head, and keeps what it has. After three such attempts it asks the
 //! owner to pin its head.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -212,7 +213,12 @@ impl<'a> TenantCopy<'a> {
     ) -> Result<HashSet<String>, ReadError> {
         let Indexes { store, tenant, .. } = self.to;
         let mut absent = HashMap::from_iter(needs.iter().cloned());
-        for prefix in [keys::objects_of(tenant), keys::indexes_of(tenant)] {
+        let lenders = needs.iter().filter_map(|(_, needed)| match needed {
+            Needed::Layer(layer) => Some(&layer.object.namespace.tenant),
+            _ => None,
+        });
+        let names = BTreeSet::from_iter(lenders.chain([tenant]));
+        for prefix in Vec::from_iter(names.into_iter().flat_map(keys::layer_prefixes_of)) {
             let mut pages = pin!(store.list_pages(tenant, &prefix));
             while absent.keys().any(|key| key.starts_with(&prefix))
                 && let Some(page) = pages.try_next().await?

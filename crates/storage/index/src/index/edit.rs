@@ -9,10 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
-use tidewell_types::{IndexState, Lsn, Malformed, Mark, TenantSettings};
+use tidewell_types::{IndexState, Lsn, Malformed, Mark, TenantSettings, TimeRun};
 
 use super::format::{decode_chunk, encode_chunk};
-use super::header::{Header, RECENT_MARKS, RetiredFor, TooManyRetired};
+use super::header::{Borrower, Header, MOST_BORROWERS, RECENT_MARKS, RetiredFor, TooManyRetired};
 use super::layout::{Run, arrange};
 use super::map::{Chunk, ChunkRef, LayerMap, check_run, place};
 use super::snapshot::Index;
@@ -47,6 +47,9 @@ pub enum Rejection {
     /// It would retire one index too many.
     #[error(transparent)]
     TooManyRetired(#[from] TooManyRetired),
+    /// It would list one borrower too many.
+    #[error("the name already lends to {MOST_BORROWERS} branches")]
+    TooManyBorrowers,
     /// The index is a tombstone, or is damaged.
     #[error("the name has no tenant to edit")]
     NoTenant,
@@ -63,6 +66,10 @@ pub(crate) struct Change<'a> {
     pub(crate) retire_for: Option<Duration>,
     pub(crate) unpin: Option<u64>,
     pub(crate) expire_by_seconds: Option<u64>,
+    pub(crate) lend: Option<&'a Borrower>,
+    /// Borrowers that a sweep has found to borrow nothing any more.
+    pub(crate) returned: &'a [Borrower],
+    pub(crate) horizon_entry: Option<TimeRun>,
     /// When it is proposed.
     pub(crate) now: Moment,
 }
@@ -207,10 +214,17 @@ fn next_header(header: &Header, change: &Change<'_>) -> Result<Header, Rejection
         let expires_seconds = change.now.latest_seconds.saturating_add(time.as_secs());
         next.retire(header, RetiredFor::Backup, expires_seconds)?;
     }
+    next.borrowers.retain(|borrower| !change.returned.contains(borrower));
+    if let Some(borrower) = change.lend.filter(|it| !next.borrowers.contains(it)) {
+        if next.borrowers.len() >= MOST_BORROWERS {
+            return Err(Rejection::TooManyBorrowers);
+        }
+        next.borrowers.push(borrower.clone());
+    }
     next.version = header.version.saturating_add(change.settings.is_some().into());
     next.horizon = header.horizon.max(change.horizon.unwrap_or_default());
     next.settings = change.settings.unwrap_or(header.settings);
-    next.timeline.propose(change.now, next.horizon, change.remove, change.add);
+    next.timeline.propose(change.now, next.horizon, change.remove, change.add, change.horizon_entry);
     Ok(next)
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tidewell_layer::Namespace;
 use tidewell_types::{
     Generation, Incarnation, IndexState, Lsn, Mark, Nonce, Receipt, TenantName, TenantSettings,
@@ -18,7 +18,8 @@ use crate::clock::Moment;
 pub(crate) const RECENT_MARKS: usize = 32;
 /// How many attachments an index lists, including its own.
 pub(crate) const MOST_ANCESTORS: usize = 32;
-pub(crate) const MOST_BORROWERS: usize = 1000;
+/// The most borrowers that an index lists.
+pub const MOST_BORROWERS: usize = 1000;
 /// The most retired indexes that a name can have at one time.
 pub const MOST_RETIRED: usize = 64;
 /// Backups that were killed leave their pins. Those must not fill the list of retired indexes.
@@ -57,11 +58,11 @@ pub struct Header {
     pub retired: Vec<Retired>,
     /// What this incarnation was restored or undeleted from.
     pub restored_from: Option<RestoredFrom>,
-    /// Reserved for branches: the parent.
-    pub(crate) source: Option<Source>,
-    /// Reserved for branches: the children that may name this name's layers.
-    pub(crate) borrowers: Vec<Borrower>,
-    /// Whether `borrowers` may be incomplete, because the index follows a damaged one.
+    /// What the tenant was branched from.
+    pub source: Option<Source>,
+    /// The branches that may name this name's layers.
+    pub borrowers: Vec<Borrower>,
+    /// Whether `borrowers` had no room for all that a forced change or an adoption found.
     pub(crate) has_unknown_lists: bool,
     /// The latest attachments, oldest first. In a stored index the last is its own.
     pub(crate) ancestry: Vec<Ancestor>,
@@ -125,19 +126,32 @@ pub struct RestoredFrom {
 }
 
 /// What a branch was made from.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Source {
-    pub(crate) namespace: Arc<Namespace>,
-    pub(crate) incarnation: Incarnation,
-    pub(crate) branch_point: Lsn,
-    pub(crate) history_from: Lsn,
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Source {
+    /// The parent.
+    #[serde(serialize_with = "serialize_namespace")]
+    pub namespace: Arc<Namespace>,
+    /// The parent's incarnation at the time.
+    pub incarnation: Incarnation,
+    /// The last position that the two had in common.
+    pub branch_point: Lsn,
+    /// The branch's first horizon.
+    pub history_from: Lsn,
 }
 
 /// The tenant `child` may name layers of `lender`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Borrower {
-    pub(crate) lender: Arc<Namespace>,
-    pub(crate) child: Arc<Namespace>,
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Borrower {
+    /// The parent.
+    #[serde(serialize_with = "serialize_namespace")]
+    pub lender: Arc<Namespace>,
+    /// The branch, whose namespace has the generation of the attachment that makes it.
+    #[serde(serialize_with = "serialize_namespace")]
+    pub child: Arc<Namespace>,
+}
+
+fn serialize_namespace<S: Serializer>(it: &Arc<Namespace>, out: S) -> Result<S::Ok, S::Error> {
+    out.collect_str(&format_args!("{}/{}", it.tenant, it.created))
 }
 
 /// The list of retired indexes has no room for another.

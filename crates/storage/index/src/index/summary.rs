@@ -7,7 +7,7 @@ use tidewell_types::{
 };
 
 use super::format::{Root, decode_chunk, decode_root};
-use super::header::{Ancestor, Header, RestoredFrom, Retired};
+use super::header::{Ancestor, Borrower, Header, RestoredFrom, Retired, Source};
 use super::map::ChunkRef;
 use super::snapshot::Index;
 
@@ -103,6 +103,10 @@ pub struct RootSummary {
     pub retired: Vec<Retired>,
     /// What this incarnation was restored or undeleted from.
     pub restored_from: Option<RestoredFrom>,
+    /// What the tenant was branched from.
+    pub source: Option<Source>,
+    /// The branches that may name its layers.
+    pub borrowers: Vec<Borrower>,
     /// The chunks, which name the older layers: see [`summarize_chunk`].
     pub chunks: Vec<NamedObject>,
     /// The layers that the root itself names. A shared image layer may be here more than once.
@@ -140,6 +144,8 @@ impl RootSummary {
             settings: header.settings,
             retired: header.retired.clone(),
             restored_from: header.restored_from,
+            source: header.source.clone(),
+            borrowers: header.borrowers.clone(),
             chunks: chunks.map(chunk).collect(),
             layers: layers(top),
             top_deltas: TopDeltas::of(top),

@@ -101,22 +101,33 @@ impl Timeline {
     }
 
     /// Notes that a commit is proposed, which has this horizon and replaces `removed` by `added`.
+    /// `horizon_entry` has the time of the entry at the horizon, if the owner has looked that up.
     pub(crate) fn propose(
         &mut self,
         now: Moment,
         horizon: Lsn,
         removed: &[Stratum],
         added: &[Stratum],
+        horizon_entry: Option<TimeRun>,
     ) {
         self.measured_ms = now.measured_ms;
         self.limit_to_present(now);
         let expired = self.stamps.partition_point(|stamp| stamp.lsn <= horizon);
         self.stamps.drain(..expired.saturating_sub(1));
         if let Some(collected) = last_collected(removed, added).filter(|run| run.end <= horizon) {
-            self.early_times = vec![collected];
+            let exact = horizon_entry.filter(|entry| entry.end == collected.end);
+            self.early_times = vec![exact.unwrap_or(collected)];
             self.has_old_stamps = false;
         }
         self.early_times.retain(|run| run.end >= horizon);
+    }
+
+    /// Forgets all that lies above `lsn`. Whatever held of a later position by some time holds of `lsn`.
+    pub(crate) fn cut_at(&mut self, lsn: Lsn) {
+        self.stamps.truncate(self.stamps.partition_point(|stamp| stamp.lsn < lsn) + 1);
+        self.stamps.iter_mut().for_each(|stamp| stamp.lsn = stamp.lsn.min(lsn));
+        self.early_times.truncate(self.early_times.partition_point(|run| run.end < lsn) + 1);
+        self.early_times.iter_mut().for_each(|run| run.end = run.end.min(lsn));
     }
 
     /// Notes that an attach index is proposed, and stamps the former owner's last commit.
@@ -259,7 +270,7 @@ mod tests {
         let mut timeline = Timeline::first(at(0));
         let now = 30 * DAY;
         for seconds in (0..=now).step_by(60) {
-            timeline.propose(at(seconds), Lsn(0), &[], &[]);
+            timeline.propose(at(seconds), Lsn(0), &[], &[], None);
             timeline.stamp(at(seconds), Lsn(seconds));
         }
         assert_eq!(timeline.stamps.len(), MOST_STAMPS);

@@ -3,8 +3,9 @@
 use anyhow::Result;
 use tidewell_client::{Client, DeleteOptions};
 use tidewell_protocol::http::{TenantState, Undelete};
-use tidewell_types::TenantName;
+use tidewell_types::{Lsn, TenantName};
 
+use super::branches::point;
 use crate::operator::confirm::Confirm;
 use crate::output::{Format, doing, utc_time};
 
@@ -35,16 +36,26 @@ pub struct UndeleteArgs {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("target").required(true))]
 pub struct RestoreArgs {
     /// The tenant
     tenant: TenantName,
+    /// Take it back to this position
+    #[arg(long, value_name = "POSITION", group = "target")]
+    lsn: Option<Lsn>,
+    /// Take it back to this time: "10m ago", 2030-01-31T12:00:00.250Z, or seconds since 1970
+    #[arg(long, value_name = "TIME", group = "target")]
+    at: Option<String>,
+    /// Bring back what its last restore replaced
+    #[arg(long, group = "target")]
+    undo: bool,
     /// A backup's s3://BUCKET[/PREFIX]; with --force also index:NUMBER or index:newest in the live bucket
-    #[arg(long, value_name = "SOURCE")]
-    from: String,
+    #[arg(long, value_name = "SOURCE", group = "target")]
+    from: Option<String>,
     // This ends `corrupt` without the lost objects. It is off because it gives up whatever they
     // held. Turn it on once they are known to be gone. See journal/controller-state-machine.md.
     /// Restore it even if its index is corrupt, and give up for good what the source lacks
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["lsn", "at", "undo"])]
     force: bool,
     #[command(flatten)]
     confirm: Confirm,
@@ -74,8 +85,19 @@ pub async fn undelete(client: &Client, args: UndeleteArgs) -> Result<TenantState
 }
 
 pub async fn restore(client: &Client, args: RestoreArgs) -> Result<TenantState> {
-    let RestoreArgs { tenant, from, force, confirm } = args;
-    let consequence = format!("This stops the clients of {tenant}, and replaces it from {from}.");
-    confirm.ask(&consequence, tenant.as_str())?;
-    Ok(doing("restoring", client.restore_tenant(&tenant, &from, force)).await?)
+    let RestoreArgs { tenant, lsn, at, undo, from, force, confirm } = args;
+    let ask = |what: &str| {
+        confirm.ask(&format!("This stops the clients of {tenant}, and {what}."), tenant.as_str())
+    };
+    if let Some(from) = from {
+        ask(&format!("replaces it from {from}"))?;
+        return Ok(doing("restoring", client.restore_tenant(&tenant, &from, force)).await?);
+    }
+    if undo {
+        ask("brings back what its last restore replaced")?;
+        return Ok(doing("restoring", client.undo_restore(&tenant)).await?);
+    }
+    let point = point(lsn, at.as_deref())?;
+    ask("sets its later history aside. Within the grace period, --undo brings that back")?;
+    Ok(doing("restoring", client.restore_tenant_to(&tenant, point)).await?)
 }

@@ -6,7 +6,7 @@ use super::retention;
 use crate::output::{fields, size};
 
 pub fn describe(state: &TenantState) -> String {
-    fields([
+    let own = fields([
         ("tenant", format!("{} (incarnation {})", state.tenant, state.incarnation)),
         ("server", format!("{} (generation {})", state.server, state.generation)),
         ("ingested", format!("{} (digest {})", state.ingested_lsn, state.digest)),
@@ -15,5 +15,9 @@ pub fn describe(state: &TenantState) -> String {
         ("horizon", state.horizon_lsn.to_string()),
         ("retention", retention::describe(state.settings.retention)),
         ("layers", format!("{} ({})", state.layers, size(state.layer_bytes))),
-    ])
+    ]);
+    match &state.source {
+        Some(source) => format!("{own}\nbranched from {} at {}", source.tenant, source.lsn),
+        None => own,
+    }
 }

@@ -1,0 +1,194 @@
+//! Branches as a user sees them (rules B1 to B3).
+//!
+//! A branch is a creation with one more step. Between the attach of its name and its first commit,
+//! the parent's owner must list it as a borrower. The records hold nothing of this: if the leader
+//! dies, the next attach of the name cancels the branch, and a sweep then drops the borrower.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_protocol::control::{LEND_PATH, LIST_BRANCHES_PATH, LOCATE_PATH, Lend, Locate};
+use tidewell_protocol::http::{Branch, BranchInfo, BranchSource, Point, Route, TenantState};
+use tidewell_types::{Error, ErrorCode, Generation, Incarnation, Receipt, TenantName};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::lifecycle::Lifecycle;
+use crate::tenant::{Event, JobId, Request};
+
+const RETRY: Duration = Duration::from_millis(50);
+/// A server that takes longer to list its branches is left out.
+const LISTING_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Lifecycle {
+    /// Answers once the branch's index is in the store and its owner serves it. A repeat succeeds if
+    /// the tenant was branched at the same point.
+    pub(crate) async fn branch(
+        self: &Arc<Self>,
+        name: &TenantName,
+        request: &Branch,
+    ) -> Result<TenantState, Error> {
+        let Branch { parent, incarnation, lsn, unix_ms, server } = request;
+        let deadline = Instant::now() + self.timing.operation;
+        let point = Point::of(*lsn, *unix_ms)?;
+        if name == parent {
+            return Err(Error::invalid("a branch needs another name than its parent's"));
+        }
+        let source = match self.locate(parent, *incarnation, point, deadline).await {
+            Ok(source) => source,
+            Err(why) if why.code.is_retryable() => return Err(why),
+            // An earlier try may have made the branch before the parent changed.
+            Err(why) => return self.find_branch(name, request, deadline).await?.ok_or(why),
+        };
+        self.ensure_exists(name, Request::Branch(source.clone()), *server, deadline).await?;
+        match self.state_once_served(name, deadline).await {
+            Err(why) if why.code == ErrorCode::NoSuchTenant => Err(Error::conflict(format!(
+                "tenant {name} was deleted while it was being branched"
+            ))),
+            Ok(state) if state.source.as_deref() != Some(&source) => Err(Error::conflict(format!(
+                "tenant {name} exists, and is not a branch of {parent} at {}",
+                source.lsn
+            ))),
+            state => state,
+        }
+    }
+
+    /// The tenant, if it is the very branch that `request` names by its position.
+    async fn find_branch(
+        &self,
+        name: &TenantName,
+        request: &Branch,
+        deadline: Instant,
+    ) -> Result<Option<TenantState>, Error> {
+        let is_meant = |source: &BranchSource| {
+            source.tenant == request.parent
+                && Some(source.lsn) == request.lsn
+                && request.incarnation.is_none_or(|it| it == source.incarnation)
+        };
+        match self.state_once_served(name, deadline).await {
+            Err(why) if why.code.is_retryable() => Err(why),
+            state => Ok(state.ok().filter(|it| it.source.as_deref().is_some_and(is_meant))),
+        }
+    }
+
+    /// Has a tenant's owner find the position that `point` means, and make it durable.
+    pub(crate) async fn locate(
+        &self,
+        name: &TenantName,
+        incarnation: Option<Incarnation>,
+        point: Point,
+        deadline: Instant,
+    ) -> Result<BranchSource, Error> {
+        let ask = |route: Route| async move {
+            let Route { tenant, incarnation, .. } = route.clone();
+            let order = Locate { tenant: tenant.clone(), incarnation, point };
+            let lsn = self.servers.ask_owner(&route, LOCATE_PATH, &order).await?;
+            Ok(BranchSource { tenant, incarnation, lsn })
+        };
+        self.ask_until_settled(name, incarnation, deadline, ask).await
+    }
+
+    /// Gets a loan for each attachment that the job of a branch orders, until that job has ended.
+    /// It goes on if the user stops waiting.
+    pub(crate) fn arrange_loans(self: &Arc<Self>, name: TenantName, job: JobId, source: BranchSource) {
+        let lifecycle = self.clone();
+        tokio::spawn(async move {
+            let arrange = async {
+                while !matches!(lifecycle.arrange_loan(&name, job, &source).await, Ok(false)) {
+                    sleep(RETRY).await;
+                }
+            };
+            lifecycle.ledger.until_closed(arrange).await
+        });
+    }
+
+    /// Returns whether the job may still be running.
+    async fn arrange_loan(
+        &self,
+        name: &TenantName,
+        job: JobId,
+        source: &BranchSource,
+    ) -> Result<bool, Error> {
+        let deadline = || Instant::now() + self.timing.operation;
+        let waiting = self.ledger.wait_for(name, deadline(), |placement| {
+            Ok(match placement.tenant(name).filter(|it| it.job().is_some_and(|it| it.id == job)) {
+                Some(tenant) => tenant.awaits_loan().then(|| Some(tenant.generation())),
+                None => Some(None),
+            })
+        });
+        let Some(generation) = waiting.await? else { return Ok(false) };
+        let loan = self.borrow(source, name, generation, deadline()).await;
+        let lent = Event::Lent { generation, loan };
+        self.ledger.with(|placement| placement.apply(name, lent, Instant::now())).await?;
+        Ok(true)
+    }
+
+    async fn borrow(
+        &self,
+        source: &BranchSource,
+        child: &TenantName,
+        child_generation: Generation,
+        deadline: Instant,
+    ) -> Result<Receipt, Error> {
+        let BranchSource { tenant, incarnation, .. } = source.clone();
+        let order = &Lend { tenant, incarnation, child: child.clone(), child_generation };
+        let ask = |route| async move { self.servers.ask_owner(&route, LEND_PATH, order).await };
+        self.ask_until_settled(&source.tenant, Some(incarnation), deadline, ask).await
+    }
+
+    /// Asks the owner of a tenant until it answers or refuses for good, wherever the tenant moves.
+    async fn ask_until_settled<T, Asking: Future<Output = Result<T, Error>>>(
+        &self,
+        name: &TenantName,
+        incarnation: Option<Incarnation>,
+        deadline: Instant,
+        ask: impl Fn(Route) -> Asking,
+    ) -> Result<T, Error> {
+        loop {
+            let route = self.wait_for_settled_route(name, deadline).await?;
+            if let Some(meant) = incarnation.filter(|&meant| meant != route.incarnation) {
+                return Err(Error::conflict(format!(
+                    "incarnation {meant} of {name} has been deleted or restored"
+                )));
+            }
+            let answer = tokio::select! {
+                biased;
+                answer = timeout_at(deadline, ask(route.clone())) => answer,
+                rerouted = self.wait_for_other_route(&route, deadline) => {
+                    rerouted?;
+                    continue;
+                }
+            };
+            let late = |_| Error::unavailable(format!("the owner of {name} did not answer in time"));
+            match answer.map_err(late)? {
+                Err(why) if why.code.is_retryable() && Instant::now() < deadline => {
+                    sleep(RETRY).await
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// The branches on every server that answers, in order of name.
+    pub(crate) async fn branches(&self) -> Result<Vec<BranchInfo>, Error> {
+        let runs = self.ledger.with(|placement| placement.roster().runs()).await?;
+        let list = |run| async move {
+            let listing = self.servers.ask_run::<Vec<BranchInfo>>(&run, LIST_BRANCHES_PATH);
+            (run.server, timeout(LISTING_PATIENCE, listing).await.ok().and_then(Result::ok))
+        };
+        let listings = join_all(runs.into_iter().map(list)).await;
+        let mut branches = Vec::new();
+        let gather = self.ledger.with(|placement| {
+            for (server, listing) in listings {
+                // A replaced owner may not have let go yet.
+                let is_owned = |it: &BranchInfo| {
+                    placement.route(&it.tenant).is_some_and(|it| it.route.server == server)
+                };
+                branches.extend(listing.into_iter().flatten().filter(is_owned));
+            }
+        });
+        gather.await?;
+        branches.sort_by(|left, right| left.tenant.cmp(&right.tenant));
+        Ok(branches)
+    }
+}

@@ -1,0 +1,64 @@
+//! Lists a tenant's newest entries with their times, so that a user can choose where to restore it.
+
+use std::collections::VecDeque;
+
+use tidewell_types::{Error, Lsn, TimeRun};
+
+use super::{visit_list, visit_unsaved};
+use crate::tenant::Tenant;
+
+/// Gathers runs from stretches of the log. The stretches come newest first, and the runs of each
+/// oldest first.
+struct Newest {
+    /// Newest first.
+    found: Vec<TimeRun>,
+    stretch: VecDeque<TimeRun>,
+    horizon: Lsn,
+    highest: Lsn,
+    limit: usize,
+}
+
+impl Newest {
+    fn visit(&mut self, run: TimeRun) {
+        let is_new = self.stretch.back().is_none_or(|last| last.end < run.end)
+            && self.found.last().is_none_or(|later| run.end < later.end);
+        if is_new && run.end > Lsn(0) && (self.horizon..=self.highest).contains(&run.end) {
+            self.stretch.push_back(run);
+            if self.found.len() + self.stretch.len() > self.limit {
+                self.stretch.pop_front();
+            }
+        }
+    }
+
+    fn end_stretch(&mut self) {
+        self.found.extend(self.stretch.drain(..).rev());
+    }
+}
+
+impl Tenant {
+    /// Up to `limit` entries from the horizon to below `before`, newest first. Consecutive entries of
+    /// one millisecond may count as the last of them.
+    pub async fn commits(&self, before: Option<Lsn>, limit: usize) -> Result<Vec<TimeRun>, Error> {
+        let attachment = &*self.0;
+        let view = attachment.reader.view.load_full();
+        let ingested = attachment.progress().ingested.lsn;
+        let highest = before.map_or(ingested, |before| Lsn(before.0.saturating_sub(1)));
+        let horizon = view.horizon;
+        let mut newest =
+            Newest { found: Vec::new(), stretch: VecDeque::new(), horizon, highest, limit };
+        for unsaved in view.unsaved.iter().rev() {
+            visit_unsaved(attachment, unsaved, ingested, |run| newest.visit(run)).await?;
+            newest.end_stretch();
+        }
+        for stratum in view.index.map().downward_from(highest) {
+            if newest.found.len() >= limit || stratum.end() < horizon {
+                break;
+            }
+            visit_list(attachment, stratum, |run| newest.visit(run)).await?;
+            newest.end_stretch();
+        }
+        view.index.early_times().iter().for_each(|&run| newest.visit(run));
+        newest.end_stretch();
+        attachment.check_live().map(|()| newest.found)
+    }
+}

@@ -1,0 +1,149 @@
+//! Finds out which of a name's layers its branches still need (rules B4 to B6).
+//!
+//! A lender's index says only *who* may borrow. *What* they borrow is read from their own indexes.
+//! A tenant gains foreign layers only in its first commit, and from an index that lists it. So a
+//! layer that no descendant names, while none is waiting for that commit, can never be named again,
+//! and the verdict stays true however late anybody acts on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_layer::{Layer, Namespace};
+use tidewell_store::{Lane, Operation, ReadError, Store, Tries};
+use tidewell_types::{IndexState, TenantName};
+use tokio::time::timeout;
+
+use crate::errors::{Corruption, IndexError, MARKED_DAMAGED, Required};
+use crate::index::{Borrower, Header, MOST_BORROWERS, Root};
+use crate::keys;
+use crate::stored::Indexes;
+
+const WALKS_IN_FLIGHT: usize = 16;
+/// Requests for a name wait for its release, and a later one can do the pruning as well.
+const PRUNING_LIMIT: Duration = Duration::from_secs(5);
+
+/// Why a walk could not tell what is borrowed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Doubt {
+    #[error("the branch {0} is still being made")]
+    Pending(TenantName),
+    #[error(transparent)]
+    Unreadable(#[from] IndexError),
+}
+
+/// Shows `spare` every layer that `borrowers` and their descendants name, and returns the borrowers
+/// below which nothing is borrowed any more.
+pub(crate) async fn walk(
+    store: &Store,
+    borrowers: Vec<Borrower>,
+    spare: &(dyn Fn(&Layer) + Sync),
+) -> Result<Vec<Borrower>, Doubt> {
+    let walks = stream::iter(borrowers).map(|borrower| async move {
+        let borrows = walk_below(store, &borrower.child, spare).await?;
+        Ok((!borrows).then_some(borrower))
+    });
+    let verdicts: Result<Vec<_>, Doubt> = walks.buffered(WALKS_IN_FLIGHT).try_collect().await;
+    Ok(verdicts?.into_iter().flatten().collect())
+}
+
+/// Returns whether `top` or a descendant names a layer from above `top`.
+async fn walk_below(
+    store: &Store,
+    top: &Arc<Namespace>,
+    spare: &(dyn Fn(&Layer) + Sync),
+) -> Result<bool, Doubt> {
+    let mut borrows = false;
+    let mut paths = vec![vec![top.clone()]];
+    while let Some(path) = paths.pop() {
+        let Some(namespace) = path.last() else { continue };
+        let indexes = Indexes { store, tenant: &namespace.tenant, tries: Tries::Many };
+        let head = read_settled_head(indexes, namespace).await?;
+        let mut below = head.header.borrowers.clone();
+        if head.header.has_unknown_lists {
+            below = indexes.list_borrowers().await.map_err(IndexError::from)?;
+        }
+        let visit = |layer: &Layer| {
+            borrows |= !path.contains(&layer.object.namespace);
+            spare(layer);
+        };
+        visit_namespace(indexes, head, namespace, visit).await?;
+        below.retain(|it| it.lender == *namespace && !path.contains(&it.child));
+        paths.extend(below.into_iter().map(|it| [&path[..], &[it.child]].concat()));
+    }
+    Ok(borrows)
+}
+
+/// Reads the head of a borrower's name, once the borrower has been made or can no longer be.
+async fn read_settled_head(indexes: Indexes<'_>, child: &Namespace) -> Result<Root, Doubt> {
+    let head = Box::pin(indexes.read_head(None)).await.map_err(IndexError::from)?;
+    let head = head.ok_or_else(|| IndexError::Missing(child.tenant.clone()))?;
+    let root = head.root.map_err(IndexError::from)?;
+    let header = &root.header;
+    if header.state == IndexState::Damaged {
+        return Err(IndexError::from(Corruption { key: header.key(), why: MARKED_DAMAGED }).into());
+    }
+    let is_pending = header.generation == child.created && header.is_attach_index();
+    if is_pending || header.generation < child.created {
+        return Err(Doubt::Pending(child.tenant.clone()));
+    }
+    Ok(root)
+}
+
+/// Visits the layers that the head and its retired indexes name for one tenant of their name.
+async fn visit_namespace(
+    indexes: Indexes<'_>,
+    head: Root,
+    namespace: &Namespace,
+    mut visit: impl FnMut(&Layer),
+) -> Result<(), IndexError> {
+    for retired in head.header.retired.iter().filter(|it| it.created == namespace.created) {
+        let key = || keys::index(indexes.tenant, retired.number);
+        let (_, root) = indexes.read(retired.number).await?.required(key)?;
+        indexes.visit_layers(root, &mut visit).await?;
+    }
+    if *head.header.namespace == *namespace {
+        indexes.visit_layers(head, visit).await?;
+    }
+    Ok(())
+}
+
+/// Drops from `header` the borrowers that borrow nothing any more, if that can be found out.
+pub(crate) async fn prune(store: &Store, header: &mut Header) {
+    let walk = walk(store, header.borrowers.clone(), &|_| ());
+    if let Ok(Ok(returned)) = timeout(PRUNING_LIMIT, walk).await {
+        header.borrowers.retain(|borrower| !returned.contains(borrower));
+    }
+}
+
+/// Writes the key from which a forced change learns of a borrower, however long that takes (rule B7).
+pub async fn write_borrower_key(store: &Store, borrower: &Borrower) {
+    let key = keys::borrower(borrower);
+    store.put(Lane::Index, &borrower.lender.tenant, &key, Bytes::new().into()).await;
+}
+
+impl Indexes<'_> {
+    /// The name's borrowers by their keys, which outlast the loss of any index.
+    pub(crate) async fn list_borrowers(self) -> Result<Vec<Borrower>, ReadError> {
+        let prefix = keys::borrowers_of(self.tenant);
+        let listed = self.store.list_as(self.request(Operation::List, &prefix, 0)).await;
+        let listed = listed.map_err(|why| ReadError::unavailable(&prefix, why))?;
+        Ok(listed.iter().filter_map(|object| keys::parse_borrower(&object.key)).collect())
+    }
+}
+
+impl Header {
+    /// Lists these borrowers too. If they do not all fit, their keys must be consulted from then on.
+    pub(crate) fn add_borrowers(&mut self, borrowers: Vec<Borrower>) {
+        for borrower in borrowers {
+            if self.borrowers.contains(&borrower) {
+                continue;
+            }
+            match self.borrowers.len() < MOST_BORROWERS {
+                true => self.borrowers.push(borrower),
+                false => self.has_unknown_lists = true,
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! `tidewell tenant branch`, `branches` and `commits`.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use tidewell_client::Client;
+use tidewell_protocol::http::{BranchInfo, Point, TenantState};
+use tidewell_types::{Lsn, ServerId, TenantName};
+
+use super::lsn_at::parse_time;
+use crate::operator::node;
+use crate::output::{Format, doing, table};
+
+#[derive(clap::Args)]
+pub struct BranchArgs {
+    /// The tenant to branch from
+    parent: TenantName,
+    /// The new tenant
+    child: TenantName,
+    /// Branch at this position [default: the newest]
+    #[arg(long, value_name = "POSITION", conflicts_with = "at")]
+    lsn: Option<Lsn>,
+    /// Branch at this time: "10m ago", 2030-01-31T12:00:00.250Z, or seconds since 1970
+    #[arg(long, value_name = "TIME")]
+    at: Option<String>,
+    /// Place it on this server, and pin it there
+    #[arg(long, value_parser = node::number)]
+    server: Option<ServerId>,
+}
+
+#[derive(clap::Args)]
+pub struct CommitsArgs {
+    /// The tenant
+    tenant: TenantName,
+    /// Only those below this position
+    #[arg(long, value_name = "POSITION")]
+    before: Option<Lsn>,
+    /// How many to list
+    #[arg(long, value_name = "COUNT", default_value_t = 20)]
+    limit: usize,
+}
+
+/// The point that `--lsn` or `--at` names.
+pub fn point(lsn: Option<Lsn>, at: Option<&str>) -> Result<Point> {
+    Ok(Point::of(lsn, at.map(parse_time).transpose()?)?)
+}
+
+pub async fn branch(client: &Client, args: BranchArgs) -> Result<TenantState> {
+    let BranchArgs { parent, child, lsn, at, server } = args;
+    let point = point(lsn, at.as_deref())?;
+    Ok(doing("branching", client.branch_tenant(&parent, &child, point, server)).await?)
+}
+
+pub async fn list(client: &Client, format: Format) -> Result<()> {
+    let branches = client.branches().await?;
+    let rows = in_tree_order(&branches).into_iter().map(|(depth, BranchInfo { tenant, source })| {
+        [format!("{}{tenant}", "  ".repeat(depth)), source.tenant.to_string(), source.lsn.to_string()]
+    });
+    format.print(&branches, table(["BRANCH", "PARENT", "AT"], rows))
+}
+
+/// Each branch after its parent, with its depth. Names that were used again can form a cycle.
+fn in_tree_order(branches: &[BranchInfo]) -> Vec<(usize, &BranchInfo)> {
+    let names = BTreeSet::from_iter(branches.iter().map(|it| &it.tenant));
+    let mut tops = Vec::from_iter(branches);
+    tops.sort_by_key(|it| (names.contains(&it.source.tenant), &it.source.tenant));
+    let mut open = Vec::from_iter(tops.into_iter().rev().map(|it| (0, it)));
+    let (mut seen, mut ordered) = (BTreeSet::new(), Vec::new());
+    while let Some((depth, branch)) = open.pop() {
+        if seen.insert(&branch.tenant) {
+            ordered.push((depth, branch));
+            let children = branches.iter().filter(|it| it.source.tenant == branch.tenant);
+            open.extend(children.rev().map(|child| (depth + 1, child)));
+        }
+    }
+    ordered
+}
+
+pub async fn commits(client: &Client, args: CommitsArgs, format: Format) -> Result<()> {
+    let commits = client.tenant(&args.tenant).commits(args.before, args.limit).await?;
+    let rows = commits.iter().map(|commit| {
+        let time = UNIX_EPOCH + Duration::from_millis(commit.unix_ms);
+        [commit.lsn.to_string(), humantime::format_rfc3339_millis(time).to_string()]
+    });
+    format.print(&commits, table(["POSITION", "TIME"], rows))
+}
