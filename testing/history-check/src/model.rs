@@ -93,6 +93,11 @@ impl Model {
         mark
     }
 
+    /// Makes `start` a name for `history` up to its position, as a branch or a restore does.
+    pub fn fork(&mut self, history: Mark, start: Mark) {
+        self.by_mark.insert(start, self.by_mark[&self.cut(history, start.lsn)]);
+    }
+
     /// Whether this history was written.
     pub fn knows(&self, mark: Mark) -> bool {
         self.by_mark.contains_key(&mark)

@@ -15,6 +15,7 @@ use crate::{etcd, model, store, world};
 /// Part of a message, and what it shows.
 const BRANCHES: &[(&str, &str)] = &[
     ("fenced by a higher generation", "reached: an owner found itself fenced"),
+    ("is still being made", "reached: a sweep met a branch that was being made"),
     ("failing over", "reached: a failover"),
     ("moving without a flush", "reached: a move went on without its flush"),
     (
@@ -81,7 +82,8 @@ fn note_request(line: &str) -> Option<()> {
     let (verb, fields) = before(" on request tenant=").or(before(" by force tenant="))?;
     let tenant = fields.split(' ').next()?.parse().ok()?;
     model::name(&tenant, |name| match verb {
-        "creating" => name.requests.creation_ordered(),
+        "restoring" => {}
+        "creating" | "branching" => name.requests.creation_ordered(),
         "undeleting" => name.requests.undelete_ordered(),
         _ => name.requests.deletion_ordered(name.generation),
     });

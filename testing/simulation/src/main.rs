@@ -75,6 +75,9 @@ enum Command {
         /// Runs only those of the seeds in which a tenant is rewritten until files are reused
         #[arg(long)]
         churning: bool,
+        /// Runs only those of the seeds in which tenants are branched and restored
+        #[arg(long)]
+        branching: bool,
     },
 }
 
@@ -86,11 +89,21 @@ fn range(text: &str) -> anyhow::Result<Range<u64>> {
 fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Seed { seed, trace } => run::run(seed, trace),
-        Command::Seeds { seeds, seconds, jobs, failures, overload, cramped, churning } => {
+        Command::Seeds {
+            seeds,
+            seconds,
+            jobs,
+            failures,
+            overload,
+            cramped,
+            churning,
+            branching,
+        } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
             let seeds = seeds.filter(|&seed| !overload || overload::is_overload_seed(seed));
             let seeds = seeds.filter(|&seed| !cramped || plan::is_cramped_seed(seed));
             let seeds = seeds.filter(|&seed| !churning || plan::is_churning_seed(seed));
+            let seeds = seeds.filter(|&seed| !branching || plan::is_branching_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }
     }

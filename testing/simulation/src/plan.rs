@@ -25,6 +25,11 @@ pub fn is_churning_seed(seed: u64) -> bool {
     seed % 200 == 196
 }
 
+/// Whether its tenants are branched from each other and restored.
+pub fn is_branching_seed(seed: u64) -> bool {
+    (176..196).contains(&(seed % 200))
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub servers: u8,
@@ -61,6 +66,8 @@ pub struct TenantPlan {
     /// Whether it is deleted and created again and again.
     pub is_mortal: bool,
     pub is_deleted_by_force: bool,
+    /// The names that it may be branched from. If there are any, it is also restored now and then.
+    pub relatives: Vec<TenantName>,
     /// The longest pause of its writers and readers.
     pub pace: u64,
 }
@@ -161,6 +168,28 @@ impl Plan {
         Plan { tenants: (0..number(1..5)).map(doomed).collect(), ..Plan::draw() }
     }
 
+    /// Its tenants share their pages and their kind of clock, since each may inherit another's log.
+    pub fn draw_branching() -> Plan {
+        let first = TenantPlan::draw(0, if chance(0.1) { Build::Fragmented } else { Build::Small });
+        let name = |ordinal| format!("t{ordinal}").parse().expect("it is a valid name");
+        let names: Vec<TenantName> = (0..number(3..5)).map(name).collect();
+        let relative = |name: &TenantName| TenantPlan {
+            name: name.clone(),
+            has_rivals: chance(0.5),
+            is_mortal: chance(0.8),
+            relatives: if *name == first.name && chance(0.7) { Vec::new() } else { names.clone() },
+            pace: if first.build == Build::Small { first.pace.min(1000) } else { first.pace },
+            ..first.clone()
+        };
+        let is_alike = |plan: &Plan| plan.tenants[0].build == first.build;
+        let plan = std::iter::repeat_with(Plan::draw).find(is_alike).expect("they never end");
+        Plan {
+            tenants: names.iter().map(relative).collect(),
+            duration: number(30_000..60_000),
+            ..plan
+        }
+    }
+
     /// Whether it has many growing tenants on busy disks, so that their compactions meet.
     pub fn is_herd(&self) -> bool {
         self.tenants.len() == HERD as usize
@@ -224,6 +253,7 @@ impl TenantPlan {
             has_rivals: chance(0.5),
             is_mortal: build == Build::Small && chance(0.2),
             is_deleted_by_force: false,
+            relatives: Vec::new(),
             pace: match build {
                 Build::Small => one_of(&[300, 1000, 1000, 4000]),
                 Build::Growing => one_of(&[100, 300]),

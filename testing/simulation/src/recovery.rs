@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use tidewell_index::keys;
-use tidewell_protocol::http::{Health, LayerInfo};
+use tidewell_protocol::http::{Health, LayerInfo, TenantState};
 use tidewell_types::{ErrorCode, Generation, Lsn};
 use tokio::time::sleep;
 
@@ -67,7 +67,7 @@ pub fn demand_recovery(cluster: &mut Cluster) {
             Box::pin(read_everything(user, plan))
         });
     }
-    if dice::chance(0.2) {
+    if dice::chance(0.2) || plan.tenants.iter().any(|it| !it.relatives.is_empty()) {
         stage(cluster, "deleted tenants to be purged unasked", |user, plan| {
             Box::pin(delete_everything(user, plan))
         });
@@ -168,7 +168,13 @@ async fn grow_shallow(user: User, plan: Plan) {
         above.count() < if imaged.is_some() { MAX_DEPTH } else { DEPTH }
     };
     for tenant in &plan.tenants {
-        while !user.client.tenant(&tenant.name).layers().await.is_ok_and(is_shallow) {
+        let tenant = user.client.tenant(&tenant.name);
+        // A branch is left alone until it has log of its own.
+        let is_unwritten =
+            |it: TenantState| it.source.is_some_and(|from| from.lsn == it.ingested_lsn);
+        while !tenant.layers().await.is_ok_and(is_shallow)
+            && !tenant.state().await.is_ok_and(is_unwritten)
+        {
             sleep(RETRY).await;
         }
     }

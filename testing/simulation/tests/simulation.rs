@@ -90,6 +90,20 @@ fn the_promises_hold_while_evicted_files_are_reused() {
     assert!(counts.contains("an evicted file was written over"), "{counts}");
 }
 
+/// These are 60 seeds.
+#[test]
+fn the_promises_hold_while_tenants_are_branched_and_restored() {
+    let counts = simulate("seeds 0..600 --branching");
+    for rare in [
+        "a branch of a branch",
+        "a branch named the layers of a deleted parent",
+        "done: restores to a position",
+        "done: undoes of a restore",
+    ] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+}
+
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.
 #[test]
 fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {

@@ -14,11 +14,11 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
-    AppendLog, Branch, BranchInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant, DeleteQuery, Deleted, DeletedTenant, ErrorBody,
-    Explanation, Flush, LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore,
-    MarkBeforeQuery, Migrate, NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon,
-    Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
-    Undelete, VersionQuery,
+    AppendLog, Branch, BranchInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant, DeleteQuery,
+    Deleted, DeletedTenant, ErrorBody, Explanation, Flush, LayerInfo, LayersQuery, Leader, Located,
+    LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery, Migrate, NameVersion, PageQuery, PinnedIndex,
+    Precondition, RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo,
+    ServerStatus, TenantState, Undelete, VersionQuery,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 

@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use reqwest::Method;
 use serde::Serialize;
 use tidewell_protocol::http::{
-    Branch, BranchInfo, Deleted, DeletedTenant, Point, NameVersion, Precondition, Restore, TenantState, Undelete,
+    Branch, BranchInfo, Deleted, DeletedTenant, NameVersion, Point, Precondition, Restore,
+    TenantState, Undelete,
 };
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 use tokio::time::Instant;
@@ -42,9 +43,11 @@ impl Client {
         // Every attempt must name the same position, or a repeat would meet a `conflict`.
         if point == Point::Newest {
             let flushed = self.tenant(parent).flush().await?;
-            (branch.incarnation, branch.lsn) = (Some(flushed.incarnation), Some(flushed.durable_lsn));
+            (branch.incarnation, branch.lsn) =
+                (Some(flushed.incarnation), Some(flushed.durable_lsn));
         }
-        let call = Call::new(Method::POST, format!("/v1/tenants/{child}/branch")).with_body(&branch);
+        let call =
+            Call::new(Method::POST, format!("/v1/tenants/{child}/branch")).with_body(&branch);
         let state = self.ask_controller(call).await;
         state.inspect(|_| self.context.router.whereabouts(child).forget_owner())
     }
@@ -56,7 +59,11 @@ impl Client {
 
     /// Takes a tenant back to a position or a time, and copies no data. The result is a new
     /// incarnation, so earlier handles do not reach it.
-    pub async fn restore_tenant_to(&self, name: &TenantName, point: Point) -> Result<TenantState, Error> {
+    pub async fn restore_tenant_to(
+        &self,
+        name: &TenantName,
+        point: Point,
+    ) -> Result<TenantState, Error> {
         let (lsn, unix_ms) = point.fields();
         self.replace(name, "restore", &Restore { lsn, unix_ms, ..Restore::default() }).await
     }

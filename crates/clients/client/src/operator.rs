@@ -121,7 +121,11 @@ impl Tenant {
     }
 
     /// Up to `limit` of the newest entries below `before`, with their times, newest first.
-    pub async fn commits(&self, before: Option<Lsn>, limit: usize) -> Result<Vec<CommitInfo>, Error> {
+    pub async fn commits(
+        &self,
+        before: Option<Lsn>,
+        limit: usize,
+    ) -> Result<Vec<CommitInfo>, Error> {
         let before = before.map_or(String::new(), |lsn| format!("&before={lsn}"));
         let call = self.call(Method::GET, &format!("/commits?limit={limit}{before}"));
         self.ask_owner(call, |_| None).await

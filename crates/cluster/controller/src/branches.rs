@@ -90,7 +90,12 @@ impl Lifecycle {
 
     /// Gets a loan for each attachment that the job of a branch orders, until that job has ended.
     /// It goes on if the user stops waiting.
-    pub(crate) fn arrange_loans(self: &Arc<Self>, name: TenantName, job: JobId, source: BranchSource) {
+    pub(crate) fn arrange_loans(
+        self: &Arc<Self>,
+        name: TenantName,
+        job: JobId,
+        source: BranchSource,
+    ) {
         let lifecycle = self.clone();
         tokio::spawn(async move {
             let arrange = async {
@@ -159,7 +164,8 @@ impl Lifecycle {
                     continue;
                 }
             };
-            let late = |_| Error::unavailable(format!("the owner of {name} did not answer in time"));
+            let late =
+                |_| Error::unavailable(format!("the owner of {name} did not answer in time"));
             match answer.map_err(late)? {
                 Err(why) if why.code.is_retryable() && Instant::now() < deadline => {
                     sleep(RETRY).await

@@ -35,7 +35,8 @@ impl Lifecycle {
         request: &CreateTenant,
     ) -> Result<TenantState, Error> {
         let deadline = Instant::now() + self.timing.operation;
-        self.ensure_exists(name, Request::Create(request.settings), request.server, deadline).await?;
+        self.ensure_exists(name, Request::Create(request.settings), request.server, deadline)
+            .await?;
         match self.state_once_served(name, deadline).await {
             Err(why) if why.code == ErrorCode::NoSuchTenant => Err(Error::conflict(format!(
                 "tenant {name} was deleted while it was being created"
@@ -61,8 +62,9 @@ impl Lifecycle {
         loop {
             let creation = self.ledger.wait_for(name, deadline, |placement| {
                 let was_vacant = placement.seems_vacant(name);
-                let creation = placement.create_with(name, &request, server, Instant::now())?;
-                if let (true, Some(job), Request::Branch(source)) = (was_vacant, creation, &request) {
+                let creation = placement.create(name, &request, server, Instant::now())?;
+                if let (true, Some(job), Request::Branch(source)) = (was_vacant, creation, &request)
+                {
                     self.arrange_loans(name.clone(), job, source.clone());
                 }
                 let exists = placement.settled_route(name).is_some();

@@ -224,7 +224,11 @@ impl Servers {
         })
     }
 
-    pub(crate) async fn ask_run<T: DeserializeOwned>(&self, run: &Run, path: &str) -> Result<T, Error> {
+    pub(crate) async fn ask_run<T: DeserializeOwned>(
+        &self,
+        run: &Run,
+        path: &str,
+    ) -> Result<T, Error> {
         self.send(run.server, self.post_to(run, path)).await
     }
 

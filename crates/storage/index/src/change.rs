@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use tidewell_layer::Namespace;
 use tidewell_store::ReadError;
-use tidewell_types::{Error, Generation, Incarnation, IndexState, Lsn, Receipt, TenantName, TenantSettings};
+use tidewell_types::{
+    Error, Generation, Incarnation, IndexState, Lsn, Receipt, TenantName, TenantSettings,
+};
 
 use crate::attach::{AttachError, Attached, reserve};
 use crate::borrowers::prune;
@@ -233,7 +235,8 @@ impl Attached {
         };
         if self.header().state == IndexState::Damaged {
             // The lost indexes may have listed borrowers (rule B7).
-            header.add_borrowers(self.store.retry_forever(|| self.indexes().list_borrowers()).await);
+            header
+                .add_borrowers(self.store.retry_forever(|| self.indexes().list_borrowers()).await);
         }
         let key = header.key();
         let index = Index::new(header, map).map_err(|why| Corruption { key, why })?;

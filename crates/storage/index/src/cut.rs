@@ -61,8 +61,9 @@ impl Header {
 
     /// What the last restore of this tenant retired. An earlier tenant of the name does not count.
     fn last_replaced(&self) -> Result<&Retired, Error> {
-        let is_own =
-            |it: &&Retired| it.reason == RetiredFor::Restore && it.created == self.namespace.created;
+        let is_own = |it: &&Retired| {
+            it.reason == RetiredFor::Restore && it.created == self.namespace.created
+        };
         self.retired.iter().rfind(is_own).ok_or_else(|| {
             Error::conflict(format!("{} has no restore within its grace period", self.tenant()))
         })
@@ -97,6 +98,7 @@ impl Attached {
         let lent = loop {
             match indexes.load(root.clone()).await {
                 Err(IndexError::Unavailable(_)) => store.pause(u32::MAX).await,
+                Err(IndexError::Corrupt(damage)) => return Err(self.explain(damage).await.into()),
                 loaded => break loaded?,
             }
         };

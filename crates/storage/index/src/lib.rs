@@ -56,9 +56,9 @@ pub use dropped::Dropped;
 pub use errors::{Corruption, IndexError};
 pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};
 pub use index::{
-    Ancestor, Borrower, Header, MOST_BORROWERS, Source, Index, IndexBudget, LayerMap, MOST_RETIRED, NamedObject, NoRoom, Rejection,
-    RestoredFrom, Retired, RetiredFor, RootSummary, TooManyRetired, TopDeltas, summarize_chunk,
-    summarize_root,
+    Ancestor, Borrower, Header, Index, IndexBudget, LayerMap, MOST_BORROWERS, MOST_RETIRED,
+    NamedObject, NoRoom, Rejection, RestoredFrom, Retired, RetiredFor, RootSummary, Source,
+    TooManyRetired, TopDeltas, summarize_chunk, summarize_root,
 };
 pub use label::{
     Label, LabelError, Membership, add_endpoint, adopt_label, check_label, init_label, read_label,

@@ -15,7 +15,7 @@ const LOG: &str = r#"{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [
     {"page": 8, "kind": "add", "offset": 0, "value": 1}]}]}"#;
 
 /// Every operation, in an order in which each has the status shown.
-const TOUR: [(&str, &str, u16); 46] = [
+const TOUR: [(&str, &str, u16); 52] = [
     ("put /v1/tenants/{tenant}", r#"{"server": 0}"#, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 409),
@@ -44,6 +44,12 @@ const TOUR: [(&str, &str, u16); 46] = [
     ("get /v1/tenants/{tenant}/version", "", 200),
     ("post /v1/tenants/{tenant}/restore?version=1", r#"{"from": "s3://vault"}"#, 409),
     ("post /v1/tenants/{tenant}/restore", r#"{"from": "index:newest", "force": true}"#, 200),
+    ("post /v1/tenants/{tenant}/restore", r#"{"lsn": 10, "undo": true}"#, 400),
+    ("post /v1/tenants/{tenant}/restore", r#"{"lsn": 10}"#, 200),
+    ("post /v1/tenants/{tenant}/restore", r#"{"undo": true}"#, 200),
+    ("get /v1/tenants/{tenant}/commits?before=11&limit=5", "", 200),
+    ("post /v1/tenants/{tenant}/branch", r#"{"parent": "nobody", "lsn": 10}"#, 404),
+    ("get /v1/branches", "", 200),
     ("get /v1/leader", "", 200),
     ("get /v1/servers", "", 200),
     ("post /v1/servers/{server}/drain", "", 200),

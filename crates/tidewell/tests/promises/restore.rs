@@ -8,10 +8,12 @@ use tidewell_client::{Tenant, WriterOptions};
 use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_index::{Retired, keys, summarize_root};
 use tidewell_local::{Node, Options, Store};
+use tidewell_protocol::http::Point;
 use tidewell_types::{ErrorCode, Lsn, Retention, TenantSettings};
 use tokio::process::Command;
 use tokio::time::sleep;
 
+use crate::branches::branch;
 use crate::rig::{A_MOMENT, Rig, Subject, TIDEWELL, durable, eventually, refusal};
 
 const VAULT: &str = "s3://tidewell/vault";
@@ -103,6 +105,35 @@ async fn assert_copy(rig: &Rig, original: &Subject, settings: TenantSettings) ->
     let mut copy = Subject { tenant, author: author.clone(), model: model.clone(), tip };
     assert_restored(rig, &mut copy).await;
     tip.lsn
+}
+
+#[tokio::test]
+async fn a_backup_has_the_branches_of_a_purged_parent_and_its_cluster_keeps_their_layers() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save_layered().await;
+    let mut child = branch(&rig, &shop, "child", Point::Lsn(Lsn(shop.tip.lsn.0 - 9)), 0).await;
+    child.save(10).await;
+    let mut grandchild = branch(&rig, &child, "grandchild", Point::Newest, 0).await;
+    rig.client.purge_tenant(child.tenant.name()).await.unwrap();
+    back_up(&rig).await;
+    assert_eq!(back_up(&rig).await["copied_objects"], 0);
+    run(&rig, "scrub --deep").await.unwrap();
+    run(&rig, &format!("scrub --deep --store {VAULT}")).await.unwrap();
+    run(&rig, &format!("tenant restore grandchild --from {VAULT} --yes")).await.unwrap();
+    let Subject { tenant, author, model, tip } = &grandchild;
+    let mut copy =
+        Subject { tenant: tenant.clone(), author: author.clone(), model: model.clone(), tip: *tip };
+    assert_restored(&rig, &mut copy).await;
+
+    let heir = adopt(&rig).await;
+    let parent = heir.client.tenant(shop.tenant.name());
+    parent.compact().await.unwrap();
+    parent.raise_horizon(shop.tip.lsn).await.unwrap();
+    parent.compact().await.unwrap();
+    parent.sweep().await.unwrap();
+    heir.create("child", 0).await.tenant.sweep().await.unwrap();
+    assert_restored(&heir, &mut grandchild).await;
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! The operator who creates, deletes, purges and undeletes the tenants of one name.
+//! The operator who creates, branches, restores, deletes, purges and undeletes the tenants of one name.
 
 use std::mem;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use tidewell_client::Client;
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::{ErrorCode, TenantName, TenantSettings};
 
-use super::{User, rest};
+use super::{User, branches, rest};
 use crate::dice::{chance, number, scale};
 use crate::model;
 use crate::plan::{TenantPlan, draw_retention};
@@ -32,9 +32,13 @@ pub async fn create_and_delete(
 ) {
     let name = &plan.name;
     let mut settings = plan.settings;
-    create_tenant(&client, name, settings).await;
+    branch_or_create(&client, &plan, settings).await;
     let is_wanted = || model::name(name, |it| it.requests.is_deletion_wanted);
     while plan.is_mortal && pause(number(0..6000) + scale(8000), is_wanted).await {
+        if !plan.relatives.is_empty() && !is_wanted() && chance(0.5) {
+            branches::restore(&client, name, grace_seconds).await;
+            continue;
+        }
         let deletion = match plan.is_deleted_by_force {
             true => Deletion::Forced,
             false if chance(0.3) => Deletion::Purge,
@@ -45,9 +49,20 @@ pub async fn create_and_delete(
         pause(scale(if chance(0.3) { 16_000 } else { 2000 }), || false).await;
         if !(chance(0.4) && undelete_tenant(&client, name).await) {
             settings.retention = draw_retention();
-            create_tenant(&client, name, settings).await;
+            branch_or_create(&client, &plan, settings).await;
         }
     }
+}
+
+async fn branch_or_create(client: &Client, plan: &TenantPlan, settings: TenantSettings) {
+    for _ in &plan.relatives {
+        if pause(scale(4000), || false).await
+            && branches::branch(client, &plan.name, &plan.relatives).await
+        {
+            return;
+        }
+    }
+    create_tenant(client, &plan.name, settings).await;
 }
 
 /// Waits for that long or until `is_over`, and says whether the load goes on.

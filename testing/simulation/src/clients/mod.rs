@@ -1,6 +1,7 @@
 //! The load: writers, readers and operators, who use the real client and tell the model everything.
 
 mod author;
+mod branches;
 mod computes;
 mod lifecycle;
 mod observer;

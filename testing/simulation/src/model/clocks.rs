@@ -48,6 +48,12 @@ impl Landings {
         self.0.push((durable, world::unix_ms()));
     }
 
+    /// Those of a history that is cut at `lsn`.
+    pub fn up_to(&self, lsn: Lsn) -> Landings {
+        let kept = self.0.iter().take(self.0.partition_point(|(durable, _)| *durable < lsn) + 1);
+        Landings(kept.map(|&(durable, landed)| (durable.min(lsn), landed)).collect())
+    }
+
     /// The position that has truly been durable for so many seconds.
     pub fn durable_for(&self, seconds: u64) -> Lsn {
         let is_old_enough = |landed: u64| landed + 1000 * seconds <= world::unix_ms();
@@ -95,6 +101,7 @@ impl Tenant {
     fn times_of(&self, entry: Point) -> RangeInclusive<u64> {
         match self.history.time(entry) {
             EntryTime::Given(unix_ms) => unix_ms..=unix_ms,
+            EntryTime::Any => 0..=u64::MAX,
             EntryTime::Sent(unix_ms) => {
                 let landed = self.landings.landing_of(self.history.mark(entry).lsn);
                 unix_ms - MOST_BEHIND_MS.get()

@@ -24,6 +24,8 @@ pub enum EntryTime {
     Given(u64),
     /// It was first sent at this true time, and a server dates it.
     Sent(u64),
+    /// It is no entry, but the mark at which a branch or a restore begins.
+    Any,
 }
 
 #[derive(Clone)]
@@ -87,6 +89,13 @@ impl History {
             copy.push(Node { parent, children: Vec::new(), ..self.nodes[point.0].clone() })
         });
         (copy, end)
+    }
+
+    /// Gives the log that ends at `end` another mark, from which a new history goes on.
+    pub fn fork(&mut self, end: Point, mark: Mark) -> Point {
+        let (children, pages) = Default::default();
+        let node = Node { mark, time: EntryTime::Any, parent: end, children, pages };
+        self.find(mark).unwrap_or_else(|| self.push(node))
     }
 
     fn push(&mut self, node: Node) -> Point {

@@ -9,13 +9,15 @@ use crate::world::{self, Life};
 
 /// `head` is the index that `root` follows, if the name had one.
 pub fn index_written(by: &Life, head: Option<&RootSummary>, root: &RootSummary) {
+    let branch = super::branches::new_branch(head, root);
     super::name(&root.tenant, |name| {
         match head.filter(|head| head.generation == root.generation) {
             None => name.attached(by, root),
-            Some(head) => name.committed(by, head, root),
+            Some(head) => name.committed(by, head, root, branch),
         }
         name.generation = root.generation;
         name.version = root.version;
+        name.created = root.created;
         name.living = root.incarnation;
     });
 }
@@ -29,7 +31,13 @@ impl Name {
         }
     }
 
-    fn committed(&mut self, by: &Life, head: &RootSummary, root: &RootSummary) {
+    fn committed(
+        &mut self,
+        by: &Life,
+        head: &RootSummary,
+        root: &RootSummary,
+        branch: Option<Tenant>,
+    ) {
         let RootSummary { tenant: name, generation, number, .. } = root;
         demand!(
             self.attacher.as_ref() == Some(by),
@@ -51,9 +59,9 @@ impl Name {
         match (head.incarnation, root.incarnation) {
             (None, None) => {}
             (Some(old), None) => self.tombstone_written(old, head, root),
-            (None, Some(new)) => self.tenant_written(new, root),
-            (Some(old), Some(new)) => {
-                demand!(old == new, "Names", "{name}/{old} is gone, which nobody asked for");
+            (None, Some(new)) => self.tenant_written(new, root, branch),
+            (Some(old), Some(new)) if old != new => self.restore_written(old, head, root),
+            (Some(old), Some(_)) => {
                 self.tenants.get_mut(&old).expect("it has an index").committed(root);
             }
         }
@@ -68,16 +76,27 @@ impl Name {
         match self.requests.kept_until_seconds {
             None => count("done: purges"),
             Some(kept_until_seconds) => {
-                self.retired
-                    .insert(head.number, Retirement { incarnation: old, kept_until_seconds });
+                self.retired.insert(
+                    head.number,
+                    Retirement { incarnation: old, kept_until_seconds, restored_in: None },
+                );
             }
         }
     }
 
-    fn tenant_written(&mut self, incarnation: Incarnation, root: &RootSummary) {
+    fn tenant_written(
+        &mut self,
+        incarnation: Incarnation,
+        root: &RootSummary,
+        branch: Option<Tenant>,
+    ) {
         let name = &root.tenant;
         demand!(!self.has_had(incarnation), "Names", "{name}/{incarnation} is back");
         let mut tenant = match root.restored_from {
+            None if let Some(branch) = branch => {
+                self.requests.branch_written(name);
+                branch
+            }
             None => {
                 self.requests.creation_written(name, root.settings);
                 Tenant { settings: vec![root.settings], ..Tenant::default() }
@@ -136,11 +155,12 @@ impl Tenant {
             settings: Vec::from_iter(self.settings.last().copied()),
             landings: self.landings.clone(),
             is_undeleted: true,
+            source: self.source.clone(),
             ..Tenant::default()
         }
     }
 
-    fn taken_over(&mut self, root: &RootSummary) {
+    pub(super) fn taken_over(&mut self, root: &RootSummary) {
         let (name, durable, horizon) = (&root.tenant, self.durable(), self.horizon);
         demand!(
             root.durable == durable,
@@ -160,6 +180,7 @@ impl Tenant {
         let owner = Owner {
             head: self.durable,
             saved: durable.lsn,
+            first_durable: durable.lsn,
             first_horizon: horizon,
             reported_horizon: horizon,
         };

@@ -5,6 +5,7 @@
 //! the names that `docs/promises.md` gives them.
 
 mod answers;
+mod branches;
 pub mod clocks;
 mod history;
 mod indexes;
@@ -60,9 +61,11 @@ pub struct Name {
     attacher: Option<Life>,
     /// The head's version.
     version: u64,
+    /// The generation that created the head's namespace.
+    created: Generation,
     /// The head's incarnation, unless it is a tombstone.
     living: Option<Incarnation>,
-    /// The deleted tenants that are kept, by the numbers of their retired indexes.
+    /// The deleted and replaced tenants that are kept, by the numbers of their retired indexes.
     retired: BTreeMap<u64, Retirement>,
     /// The one whose creation was confirmed, until somebody asks for its deletion.
     confirmed: Option<Incarnation>,
@@ -80,6 +83,8 @@ struct Retirement {
     incarnation: Incarnation,
     /// The true Unix second before which it must not expire.
     kept_until_seconds: u64,
+    /// The generation that created its namespace, if a restore replaced it.
+    restored_in: Option<Generation>,
 }
 
 #[derive(Default)]
@@ -96,6 +101,8 @@ pub struct Tenant {
     horizon_asked: Lsn,
     may_be_deleted: bool,
     is_undeleted: bool,
+    /// The parent and the branch point.
+    source: Option<(Id, Lsn)>,
     landings: clocks::Landings,
     owners: BTreeMap<Generation, Owner>,
     /// Every route that a client has been given.
@@ -107,6 +114,7 @@ struct Owner {
     /// What it has acknowledged or inherited. It may hold more.
     head: Point,
     saved: Lsn,
+    first_durable: Lsn,
     first_horizon: Lsn,
     reported_horizon: Lsn,
 }

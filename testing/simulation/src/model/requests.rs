@@ -3,7 +3,7 @@
 //! A request can be delayed for any time on its way to a controller, so the clients cannot tell
 //! which are still open. The model therefore goes by the line that a leader logs as it takes one.
 
-use tidewell_types::{Generation, TenantName, TenantSettings};
+use tidewell_types::{Generation, Lsn, TenantName, TenantSettings};
 
 use crate::tally::{count, demand};
 
@@ -17,6 +17,10 @@ pub struct Requests {
     pub(super) kept_until_seconds: Option<u64>,
     /// The settings of every request to create that has been sent. Any of them may arrive late.
     settings_sent: Vec<TenantSettings>,
+    /// The parent and the position, unless that is the newest, of every request to branch.
+    pub branches_sent: Vec<(TenantName, Option<Lsn>)>,
+    /// The position, unless it is an undo, and the end of the grace of every request to restore.
+    pub(super) restores_sent: Vec<(Option<Lsn>, u64)>,
     /// Whether a leader has ordered a deletion, and no route has shown that it was dropped.
     may_delete: bool,
     last_deletion: DeletionOrder,
@@ -70,6 +74,10 @@ impl Requests {
 
     pub(super) fn undelete_written(&self, name: &TenantName) {
         demand!(self.may_undelete, "Names", "{name} was undeleted, and nobody has asked for that");
+    }
+
+    pub(super) fn branch_written(&self, name: &TenantName) {
+        demand!(self.may_create, "Names", "{name} is back, and nobody has asked for that");
     }
 
     pub(super) fn creation_written(&self, name: &TenantName, settings: TenantSettings) {

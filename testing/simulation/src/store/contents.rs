@@ -219,8 +219,11 @@ impl Contents {
         let living = heads().filter(|head| head.incarnation.is_some());
         let heat_maps =
             Vec::from_iter(living.map(|it| format!("heat/{}/{}", it.tenant, it.created)));
-        let unneeded =
-            self.objects.keys().filter(|it| !self.is_needed(it) && !heat_maps.contains(it));
+        let borrowers = Vec::from_iter(heads().flat_map(|it| &it.borrowers).map(keys::borrower));
+        let is_kept = |key: &String| {
+            self.is_needed(key) || heat_maps.contains(key) || borrowers.contains(key)
+        };
+        let unneeded = self.objects.keys().filter(|&key| !is_kept(key));
         let unfinished = self.uploads.keys().map(|upload| &upload.key);
         let expired = heads().flat_map(|head| &head.retired);
         let expired = expired.filter(|retired| retired.expires_seconds <= world::wall_seconds(0));
@@ -235,6 +238,7 @@ impl Contents {
         key.starts_with(keys::NAMES)
             || key.starts_with("label/")
             || sequence.is_some_and(|sequence| sequence.needs(key))
+            || self.sequences.values().any(|borrower| borrower.names(key))
     }
 
     fn check_index(&mut self, by: &Life, key: &str, body: &[u8], version: &Version) {
@@ -278,6 +282,13 @@ impl Contents {
             } else if let Some((name, number)) = parse_index_key(&named.key) {
                 let is_original = self.sequences[name].is_original(number, version);
                 demand!(is_original, "Bucket", "{key} names {named:?}, whose index was replaced");
+            }
+            let lender = named.key.split('/').nth(1).and_then(|name| self.sequences.get(name));
+            if lender
+                .and_then(IndexSequence::head)
+                .is_some_and(|it| it.tenant != root.tenant && it.incarnation.is_none())
+            {
+                count("reached: a branch named the layers of a deleted parent");
             }
             let is_early = self.read_too_early.contains(&named.key);
             demand!(!is_early, "Bucket", "{} was asked for before its upload", named.key);

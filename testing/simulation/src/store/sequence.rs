@@ -90,8 +90,12 @@ impl IndexSequence {
                 || self.index(number).is_attach_index
                 || self.named_keys.contains_key(&number)
         };
-        parse_index_key(key).is_some_and(is_kept)
-            || self.named_keys.values().any(|keys| keys.contains(key))
+        parse_index_key(key).is_some_and(is_kept) || self.names(key)
+    }
+
+    /// Whether the head or a retired index names `key`, which may be another name's.
+    pub fn names(&self, key: &str) -> bool {
+        self.named_keys.values().any(|keys| keys.contains(key))
     }
 
     /// How long ago an index that is not the head was superseded.

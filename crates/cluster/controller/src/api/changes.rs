@@ -11,7 +11,8 @@ use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use tidewell_protocol::control::RestoreSource;
 use tidewell_protocol::http::{
-    BranchInfo, RestoreTarget, TenantState, DeleteQuery, Deleted, DeletedTenant, NameVersion, Precondition, Restore, Undelete, VersionQuery,
+    BranchInfo, DeleteQuery, Deleted, DeletedTenant, NameVersion, Precondition, Restore,
+    RestoreTarget, TenantState, Undelete, VersionQuery,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};

@@ -10,7 +10,7 @@ use crate::tenant::{Event, Expected, Job, JobId, Request, Retirement, Tenant};
 impl Placement {
     /// Begins a creation or a branch if the name seems vacant. It returns the job that is under way,
     /// if that does what is asked, or if both create an empty tenant.
-    pub(crate) fn create_with(
+    pub(crate) fn create(
         &mut self,
         name: &TenantName,
         request: &Request,

@@ -22,7 +22,7 @@ use tidewell_protocol::control::{
     Admission, Attach, Change, Commit, Ended, HealthReport, Heartbeat, HeartbeatReply, Obstacle,
     Outcome, Register, Renewal, Session,
 };
-use tidewell_protocol::http::{CreateTenant, Migrate};
+use tidewell_protocol::http::Migrate;
 use tidewell_types::{ClusterId, ErrorCode, Generation, Incarnation, Receipt, Revocation};
 
 use self::model::Model;
@@ -191,8 +191,7 @@ impl World {
     }
 
     fn create(&mut self, name: &TenantName, server: Option<u32>) -> Option<JobId> {
-        let request = CreateTenant { server: server.map(ServerId), ..<_>::default() };
-        self.placement.create(name, &request, self.now).unwrap()
+        self.placement.create(name, &creation(), server.map(ServerId), self.now).unwrap()
     }
 
     /// Begins a change to `a` that names its present version.
@@ -320,4 +319,8 @@ fn a() -> TenantName {
 
 fn corrupt() -> Option<Outcome> {
     Some(Outcome::Blocked(Obstacle::Corrupt { why: "it is damaged".into(), etag: "e".into() }))
+}
+
+fn creation() -> Request {
+    Request::Create(Default::default())
 }

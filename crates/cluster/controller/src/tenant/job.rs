@@ -121,7 +121,8 @@ impl Request {
             }
             (&Request::Create(settings), None) => Change::Create(settings),
             (Request::Branch(BranchSource { tenant, lsn, .. }), None) => {
-                let loan = loan.ok_or_else(|| Error::unavailable(format!("{tenant} has not lent")))?;
+                let loan =
+                    loan.ok_or_else(|| Error::unavailable(format!("{tenant} has not lent")))?;
                 Change::Branch { parent: tenant.clone(), loan, lsn: *lsn }
             }
             (&Request::Undelete { index }, None) => {
@@ -148,7 +149,12 @@ impl Request {
                 }
                 Change::Delete { grace_ms: (!purge && grace_ms > 0).then_some(grace_ms) }
             }
-            (Request::Restore { source: RestoreSource::Position(_) | RestoreSource::Undo, .. }, None) => {
+            (
+                Request::Restore {
+                    source: RestoreSource::Position(_) | RestoreSource::Undo, ..
+                },
+                None,
+            ) => {
                 return Err(Error::no_such_tenant(format!("there is no tenant {name}")));
             }
             (Request::Restore { source, .. }, _) => {

@@ -88,7 +88,9 @@ impl Tenant {
             Event::Answered { call, tested, outcome } => {
                 self.answered(call, tested, outcome, context);
             }
-            Event::Lent { generation, loan } if generation == self.generation && self.awaits_loan() => {
+            Event::Lent { generation, loan }
+                if generation == self.generation && self.awaits_loan() =>
+            {
                 match (loan, &mut self.state) {
                     (Ok(loan), Fencing { takeover, .. }) => takeover.loan = Some(loan),
                     (Ok(_), _) => {}
@@ -162,7 +164,13 @@ impl Tenant {
                 let expects_no_owner =
                     takeover.expects_no_owner && matches!(self.state, Attaching(_));
                 let earlier = Takeover::clone(takeover);
-                Box::new(Takeover { expects_no_owner, obstacle: None, has_ended: false, loan: None, ..earlier })
+                Box::new(Takeover {
+                    expects_no_owner,
+                    obstacle: None,
+                    has_ended: false,
+                    loan: None,
+                    ..earlier
+                })
             }
             Stopping { job, .. } => Takeover::new(Goal::Change(Job::clone(job))),
             // The next attach either finds the change or takes its number (rule 11). A forced

@@ -35,7 +35,10 @@ pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error
         let due = Instant::now() + AFTER_WRITING.mul_f64(stretch);
         loop {
             sleep_until(due.min(Instant::now() + WHILE_SHARED.mul_f64(stretch))).await;
-            if Instant::now() >= due || has_borrowers(&attachment) || has_retired_indexes(&attachment) {
+            if Instant::now() >= due
+                || has_borrowers(&attachment)
+                || has_retired_indexes(&attachment)
+            {
                 break;
             }
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_index::{
-    Attached, BackupError, ChangeError, Committer, Header, Rewind, TenantChange, lookup, check_restorable,
-    find_in_backup, find_newest_undamaged, read_index_at,
+    Attached, BackupError, ChangeError, Committer, Header, Rewind, TenantChange, check_restorable,
+    find_in_backup, find_newest_undamaged, lookup, read_index_at,
 };
 use tidewell_protocol::control::{Change, CheckRestore, Commit, Outcome, RestoreSource};
 use tidewell_store::Store;

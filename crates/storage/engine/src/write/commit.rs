@@ -16,7 +16,10 @@ use crate::state::attachment::Attachment;
 use crate::state::layer_report;
 
 impl Attachment {
-    pub async fn commit(&self, edit: Edit) -> Result<(), Error> {
+    pub async fn commit(&self, mut edit: Edit) -> Result<(), Error> {
+        if edit.add.is_empty() && !edit.remove.is_empty() {
+            edit.horizon_entry = Box::pin(crate::times::horizon_entry(self, &edit.remove)).await;
+        }
         self.commit_with(&mut *self.writer.committer.lock().await, edit, || ()).await
     }
 

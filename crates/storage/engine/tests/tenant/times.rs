@@ -91,13 +91,6 @@ impl Dated {
                 error.code == ErrorCode::Conflict && error.message.contains(&both)
             }
             (Expected::Expired, Err(error)) => error.code == ErrorCode::BelowHorizon,
-            // Of a stratum that has been collected, only the highest time is known.
-            (Expected::At(lsn), Err(error)) => {
-                let is_later = |it: &(Lsn, u64)| it.0 < horizon && it.1 > asked;
-                error.code == ErrorCode::BelowHorizon
-                    && *lsn == horizon
-                    && self.entries.iter().any(is_later)
-            }
             _ => false,
         };
         assert!(is_right, "at {asked}, above {horizon}: {answer:?} is not {expected:?}");
@@ -402,5 +395,47 @@ fn a_search_reads_one_list_and_brings_nothing_into_the_caches() {
         assert!((1..=3).contains(&reads.len()), "{reads:?}");
         assert!(reads.iter().all(|read| read.key == reads[0].key), "{reads:?}");
         assert_eq!(cached(), before);
+    });
+}
+
+#[test]
+fn the_entry_at_the_horizon_is_found_although_a_collected_one_was_dated_later() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut dated = Dated::create(&server).await;
+        let now = server.store.unix_ms();
+        dated.append(&server, &[Some(now + 9000), Some(now + 10)], 0).await;
+        dated.checked.compact().await;
+        let horizon = dated.checked.tip();
+        dated.checked.tenant.raise_horizon(horizon, WAIT).await.unwrap();
+        dated.checked.compact().await;
+        assert!(dated.checked.tenant.index().map().iter().all(|it| it.times().is_none()));
+        assert_eq!(dated.check(now + 10).await, Expected::At(horizon));
+        assert_eq!(dated.check(now + 9).await, Expected::Expired);
+    });
+}
+
+#[test]
+fn commits_are_listed_newest_first_from_memory_and_layers_down_to_the_horizon() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut dated = Dated::create(&server).await;
+        let now = server.store.unix_ms();
+        for flush in 0..4 {
+            dated.checked.flush().await;
+            let times = Vec::from_iter((0..5).map(|entry| Some(now + 5 * flush + entry)));
+            dated.append(&server, &times, 0).await;
+        }
+        let tenant = &dated.checked.tenant;
+        tenant.raise_horizon(dated.entries[2].0, WAIT).await.unwrap();
+        for limit in [0, 1, 7, 100] {
+            for before in dated.entries.iter().map(|it| Some(it.0)).chain([None]) {
+                let kept = dated.entries[2..].iter().rev().copied();
+                let wanted = kept.filter(|it| before.is_none_or(|before| it.0 < before));
+                let listed = tenant.commits(before, limit).await.unwrap();
+                let listed = Vec::from_iter(listed.iter().map(|run| (run.end, run.unix_ms)));
+                assert_eq!(listed, Vec::from_iter(wanted.take(limit)));
+            }
+        }
     });
 }

@@ -40,7 +40,11 @@ pub async fn adopt(store: &Store, url: &str, name: Option<&str>) -> Result<Label
         names.extend(borrowers.keys().cloned());
         let adopt_one = |tenant| {
             let borrowers = borrowers.get(tenant).cloned().unwrap_or_default();
-            adopt_name(Indexes { store, tenant, tries: Tries::Many }, entries.get(tenant), borrowers)
+            adopt_name(
+                Indexes { store, tenant, tries: Tries::Many },
+                entries.get(tenant),
+                borrowers,
+            )
         };
         stream::iter(&names).map(Ok).try_for_each_concurrent(NAMES_IN_FLIGHT, adopt_one).await?;
     }
@@ -85,7 +89,11 @@ async fn find_lenders(indexes: Indexes<'_>, entry: &Entry) -> Result<Vec<Borrowe
     Ok(lenders.drain(1..).map(|lender| Borrower { lender, child: child.clone() }).collect())
 }
 
-async fn adopt_name(indexes: Indexes<'_>, entry: Option<&Entry>, borrowers: Vec<Borrower>) -> Result<(), BackupError> {
+async fn adopt_name(
+    indexes: Indexes<'_>,
+    entry: Option<&Entry>,
+    borrowers: Vec<Borrower>,
+) -> Result<(), BackupError> {
     let Indexes { store, tenant, .. } = indexes;
     let (Root { header: copied, chunks, top }, highest, newest_object) = tokio::try_join!(
         biased;

@@ -224,7 +224,13 @@ fn next_header(header: &Header, change: &Change<'_>) -> Result<Header, Rejection
     next.version = header.version.saturating_add(change.settings.is_some().into());
     next.horizon = header.horizon.max(change.horizon.unwrap_or_default());
     next.settings = change.settings.unwrap_or(header.settings);
-    next.timeline.propose(change.now, next.horizon, change.remove, change.add, change.horizon_entry);
+    next.timeline.propose(
+        change.now,
+        next.horizon,
+        change.remove,
+        change.add,
+        change.horizon_entry,
+    );
     Ok(next)
 }
 

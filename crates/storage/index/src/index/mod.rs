@@ -18,7 +18,8 @@ pub use footprint::{IndexBudget, NoRoom};
 pub(crate) use format::{Root, decode_chunk, decode_root, encode_root, marks, settings};
 pub(crate) use header::first_number_after_loss;
 pub use header::{
-    Ancestor, Borrower, Header, MOST_BORROWERS, Source, MOST_RETIRED, RestoredFrom, Retired, RetiredFor, TooManyRetired,
+    Ancestor, Borrower, Header, MOST_BORROWERS, MOST_RETIRED, RestoredFrom, Retired, RetiredFor,
+    Source, TooManyRetired,
 };
 pub use map::LayerMap;
 pub(crate) use map::{Chunk, ChunkRef};

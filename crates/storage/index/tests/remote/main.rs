@@ -3,6 +3,7 @@
 mod answers;
 mod attach;
 mod backup;
+mod branches;
 mod changes;
 mod commit;
 mod deletion;

@@ -54,9 +54,14 @@ pub async fn branch(client: &Client, args: BranchArgs) -> Result<TenantState> {
 
 pub async fn list(client: &Client, format: Format) -> Result<()> {
     let branches = client.branches().await?;
-    let rows = in_tree_order(&branches).into_iter().map(|(depth, BranchInfo { tenant, source })| {
-        [format!("{}{tenant}", "  ".repeat(depth)), source.tenant.to_string(), source.lsn.to_string()]
-    });
+    let rows =
+        in_tree_order(&branches).into_iter().map(|(depth, BranchInfo { tenant, source })| {
+            [
+                format!("{}{tenant}", "  ".repeat(depth)),
+                source.tenant.to_string(),
+                source.lsn.to_string(),
+            ]
+        });
     format.print(&branches, table(["BRANCH", "PARENT", "AT"], rows))
 }
 

@@ -24,7 +24,7 @@ impl World {
         let expected = Expected::Version(version);
         let unix_ms = self.placement.unix_ms();
         request
-            .plan(&a(), &expected, self.model.head(&a()), TIMING.grace, unix_ms)
+            .plan(&a(), &expected, self.model.head(&a()), None, TIMING.grace, unix_ms)
             .map_err(|why| why.code)
     }
 }
@@ -222,7 +222,7 @@ fn a_grace_that_ended_just_before_the_next_deletion_is_purged_within_seconds() {
     let mut world = World::with_a(1);
     world.request(DELETE);
     world.converge(&a());
-    world.placement.create(&a(), &CreateTenant::default(), world.now).unwrap();
+    world.placement.create(&a(), &creation(), None, world.now).unwrap();
     world.converge(&a());
     world.wait(TIMING.grace);
     world.request(DELETE);

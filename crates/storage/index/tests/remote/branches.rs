@@ -1,0 +1,327 @@
+//! Branches and rewinds. The bucket checks after every write that no index names a missing object.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use tidewell_index::testing::{Kind, TestBucket, take_over};
+use tidewell_index::{
+    AttachOptions, Attached, Borrower, ChangeError, Committer, DEFAULT_GRACE, Edit, Rewind,
+    ScrubOptions, TenantChange, attach, check_restorable, keys, scrub, write_borrower_key,
+};
+use tidewell_layer::Namespace;
+use tidewell_types::{ErrorCode, Generation, Lsn, TenantName};
+use tokio::time::sleep;
+
+use crate::owner::{Owner, PAST_THE_DELAY, force, start_deleter, tenant, until_caught};
+
+const PURGE: TenantChange = TenantChange::Delete { grace: None };
+const DELETE: TenantChange = TenantChange::Delete { grace: Some(DEFAULT_GRACE) };
+const RELEASE: TenantChange = TenantChange::Release { expire_by_seconds: None };
+
+fn name(name: &str) -> TenantName {
+    name.parse().unwrap()
+}
+
+fn rewind(to: Rewind) -> TenantChange {
+    TenantChange::Rewind { to, grace: Some(DEFAULT_GRACE) }
+}
+
+/// The tenant `t`, which has a chunk, images, and inline layers at both ends. It ends at 3020.
+async fn parent(bucket: &Arc<TestBucket>) -> Owner {
+    bucket.audit_every_write();
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    owner.flush_inline().await;
+    owner.flush(300).await;
+    owner.image(20).await;
+    owner.flush_inline().await;
+    owner
+}
+
+async fn attach_next(bucket: &Arc<TestBucket>, tenant: &str) -> Attached {
+    let tenant = name(tenant);
+    let is_used = !bucket.index_numbers(&tenant).is_empty();
+    let last = if is_used { bucket.head_of(&tenant).generation.0 } else { 0 };
+    attach(&bucket.store(), &tenant, Generation(last + 1), AttachOptions::default()).await.unwrap()
+}
+
+async fn try_change(
+    bucket: &Arc<TestBucket>,
+    tenant: &str,
+    change: TenantChange,
+) -> Result<Owner, ChangeError> {
+    let committer = attach_next(bucket, tenant).await.change(change, None).await?;
+    Ok(Owner { store: bucket.store(), committer })
+}
+
+async fn change(bucket: &Arc<TestBucket>, tenant: &str, change: TenantChange) -> Owner {
+    try_change(bucket, tenant, change).await.unwrap()
+}
+
+async fn lend(parent: &mut Owner, child: &Attached, lsn: u64) -> TenantChange {
+    let lender = parent.committer.index().namespace().clone();
+    let (tenant, created) = (child.header().tenant().clone(), child.header().generation);
+    let borrower =
+        Borrower { lender: lender.clone(), child: Arc::new(Namespace { tenant, created }) };
+    write_borrower_key(&parent.store, &borrower).await;
+    parent.commit(Edit { lend: Some(Box::new(borrower)), ..Edit::default() }).await.unwrap();
+    TenantChange::Branch { parent: lender.tenant.clone(), loan: parent.receipt(), lsn: Lsn(lsn) }
+}
+
+async fn branch(bucket: &Arc<TestBucket>, parent: &mut Owner, child: &str, lsn: u64) -> Owner {
+    let attached = attach_next(bucket, child).await;
+    let change = lend(parent, &attached, lsn).await;
+    Owner { store: bucket.store(), committer: attached.change(change, None).await.unwrap() }
+}
+
+/// Replaces all that the tenant names by one layer of its own, and deletes what that allows.
+async fn rewrite(owner: &mut Owner) {
+    let mut edit = Edit { remove: owner.strata(), ..Edit::default() };
+    let layer = owner.upload(&mut edit).await;
+    edit.add.push(crate::owner::stratum(0, owner.durable(), [layer]));
+    let (deleter, _running) = start_deleter(&owner.store);
+    deleter.enqueue(owner.commit(edit).await.unwrap(), |_| ()).done().await;
+    owner.commit(Edit::default()).await.unwrap();
+    sleep(PAST_THE_DELAY).await;
+}
+
+/// Returns how much is left.
+async fn sweep(committer: &Committer) -> u64 {
+    sleep(PAST_THE_DELAY).await;
+    committer.sweeper().sweep().await.unwrap().left
+}
+
+fn objects_of(bucket: &TestBucket, tenant: &str) -> usize {
+    bucket.keys().iter().filter(|key| key.starts_with(&keys::objects_of(&name(tenant)))).count()
+}
+
+#[track_caller]
+fn assert_whole(bucket: &TestBucket) {
+    assert_eq!(bucket.dangling(), Vec::<String>::new());
+}
+
+fn refusal<T>(result: Result<T, ChangeError>) -> ErrorCode {
+    match result.map(drop) {
+        Err(ChangeError::Refused(error)) => error.code,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_ends_inside_its_parents_layer_and_uploads_no_layer() {
+    let bucket = TestBucket::new(1);
+    let mut parent = parent(&bucket).await;
+    for (lsn, strata) in [(0, 0), (5, 1), (10, 1), (20, 3), (25, 4), (3020, 303)] {
+        bucket.take_log();
+        let child = branch(&bucket, &mut parent, &format!("at{lsn}"), lsn).await;
+        assert_eq!((child.durable(), child.strata().len()), (lsn, strata));
+        for (own, lent) in child.strata().iter().zip(parent.strata()) {
+            assert_eq!((own.tiles(), own.end()), (lent.tiles(), lent.end().min(Lsn(lsn))));
+        }
+        let is_layer = |key: &str| keys::parse_object(key).is_some() && !key.ends_with(".chunk");
+        assert!(!bucket.take_log().iter().any(|request| is_layer(&request.key)));
+        let marks = child.committer.index().recent_marks();
+        assert!(lsn == 0 || !parent.committer.index().recent_marks().contains(&marks[0]));
+    }
+    assert_whole(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_needs_an_index_that_lists_it_and_covers_its_position() {
+    let bucket = TestBucket::new(1);
+    let mut parent = parent(&bucket).await;
+    parent.collect(20).await;
+    for (lsn, code) in [(19, ErrorCode::BelowHorizon), (3021, ErrorCode::Invalid)] {
+        let attached = attach_next(&bucket, "child").await;
+        let change = lend(&mut parent, &attached, lsn).await;
+        assert_eq!(refusal(attached.change(change, None).await), code);
+    }
+    let for_an_earlier_attachment =
+        lend(&mut parent, &attach_next(&bucket, "child").await, 30).await;
+    let late = try_change(&bucket, "child", for_an_earlier_attachment).await;
+    assert_eq!(refusal(late), ErrorCode::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_keeps_what_is_borrowed_and_frees_it_once_the_branch_has_let_go() {
+    let bucket = TestBucket::new(1);
+    let mut parent = parent(&bucket).await;
+    let mut child = branch(&bucket, &mut parent, "child", 105).await;
+    rewrite(&mut parent).await;
+    sweep(&parent.committer).await;
+    // Ten deltas, two images, the borrower's key, and the parent's one layer.
+    assert_eq!(objects_of(&bucket, "t"), 14);
+    assert!(!parent.committer.sweeper().has_borrowers_to_drop());
+    let report = scrub(&bucket.store(), &ScrubOptions::default(), |_, _| ()).await.unwrap();
+    assert!(report.is_sound() && report.orphans.is_empty(), "{report:?}");
+    check_restorable(&bucket.store(), &name("child"), child.receipt().number).await.unwrap();
+
+    rewrite(&mut child).await;
+    assert_eq!(objects_of(&bucket, "t"), 14, "a branch must not delete its parent's layers");
+    sweep(&parent.committer).await;
+    assert_eq!(objects_of(&bucket, "t"), 1);
+    parent.commit(Edit::default()).await.unwrap();
+    assert!(!parent.committer.index().header().may_have_borrowers());
+    assert_whole(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_swept_while_a_branch_holds_its_loan_and_a_later_attach_ends_that() {
+    for is_made in [true, false] {
+        let bucket = TestBucket::new(1);
+        let mut parent = parent(&bucket).await;
+        let attached = attach_next(&bucket, "child").await;
+        let branch = lend(&mut parent, &attached, 3020).await;
+        let purged = change(&bucket, "t", PURGE).await;
+        let before = objects_of(&bucket, "t");
+        assert!(sweep(&purged.committer).await > 0);
+        assert_eq!(objects_of(&bucket, "t"), before);
+        if !is_made {
+            change(&bucket, "child", RELEASE).await;
+        }
+        assert_eq!(attached.change(branch, None).await.is_ok(), is_made);
+        assert_eq!(sweep(&purged.committer).await > 0, is_made);
+        assert_eq!(objects_of(&bucket, "t") > 0, is_made);
+        assert_whole(&bucket);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_that_stalls_deletes_nothing_of_a_branch_that_is_made_meanwhile() {
+    let bucket = TestBucket::new(1);
+    let stalled = bucket.client();
+    drop(parent(&bucket).await);
+    let mut parent = Owner::attach(stalled.store(), 2).await;
+    branch(&bucket, &mut parent, "first", 10).await;
+    let hold = stalled.hold(|it| it.kind == Kind::Get && it.key.starts_with("index/first/"));
+    let sweeper = parent.committer.sweeper();
+    let mut sweeping = pin!(sweeper.sweep());
+    until_caught(&hold, &mut sweeping).await;
+    branch(&bucket, &mut parent, "second", 3020).await;
+    let mut edit = Edit { remove: parent.strata(), ..Edit::default() };
+    let layer = parent.upload(&mut edit).await;
+    edit.add.push(crate::owner::stratum(0, 3020, [layer]));
+    parent.commit(edit).await.unwrap();
+    hold.release();
+    sweeping.await.unwrap();
+    assert_whole(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grandchild_outlives_both_ancestors_and_their_names_and_the_last_purge_leaves_nothing() {
+    let bucket = TestBucket::new(1);
+    let mut parent = parent(&bucket).await;
+    let mut child = branch(&bucket, &mut parent, "child", 3015).await;
+    child.flush(2).await;
+    drop(branch(&bucket, &mut child, "grandchild", 3030).await);
+    drop((parent, child));
+    for ancestor in ["child", "t"] {
+        sweep(&change(&bucket, ancestor, PURGE).await.committer).await;
+        change(&bucket, ancestor, RELEASE).await;
+        let namesake = change(&bucket, ancestor, TenantChange::Create(Default::default())).await;
+        sweep(&namesake.committer).await;
+    }
+    // Only a retired index names the layers now.
+    change(&bucket, "grandchild", DELETE).await;
+    for ancestor in ["child", "t"] {
+        assert!(sweep(&change(&bucket, ancestor, PURGE).await.committer).await > 0);
+    }
+    change(&bucket, "grandchild", TenantChange::Undelete(None)).await;
+    assert_whole(&bucket);
+
+    for tenant in ["grandchild", "t", "child"] {
+        assert_eq!(sweep(&change(&bucket, tenant, PURGE).await.committer).await, 0);
+        assert_eq!(objects_of(&bucket, tenant), 0);
+        assert!(
+            !change(&bucket, tenant, RELEASE).await.committer.index().header().may_have_borrowers()
+        );
+    }
+    assert_eq!(bucket.orphans(), Vec::<String>::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_can_be_branched_back_to_its_deleted_parents_name() {
+    let bucket = TestBucket::new(1);
+    let mut child = branch(&bucket, &mut parent(&bucket).await, "child", 3020).await;
+    change(&bucket, "t", PURGE).await;
+    let mut again = branch(&bucket, &mut child, "t", 2000).await;
+    let mut last = branch(&bucket, &mut again, "last", 1000).await;
+    rewrite(&mut child).await;
+    rewrite(&mut again).await;
+    for owner in [&mut again, &mut child] {
+        for _ in 0..2 {
+            sweep(&owner.committer).await;
+            owner.commit(Edit::default()).await.unwrap();
+        }
+    }
+    assert_whole(&bucket);
+    rewrite(&mut last).await;
+    sweep(&again.committer).await;
+    assert_eq!(objects_of(&bucket, "t"), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_whose_head_is_unreadable_stops_its_parents_sweep() {
+    let bucket = TestBucket::new(1);
+    let mut parent = parent(&bucket).await;
+    branch(&bucket, &mut parent, "child", 3020).await;
+    rewrite(&mut parent).await;
+    bucket.plant(&bucket.head_key(&name("child")), vec![7; 100]);
+    let before = bucket.keys();
+    assert!(sweep(&parent.committer).await > 0);
+    assert_eq!(bucket.keys(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_deletion_keeps_the_branches_that_only_the_lost_index_listed() {
+    for is_unreadable in [true, false] {
+        let bucket = TestBucket::new(1);
+        let mut parent = parent(&bucket).await;
+        branch(&bucket, &mut parent, "child", 3020).await;
+        match is_unreadable {
+            true => bucket.plant(&bucket.head_key(&tenant()), vec![7; 100]),
+            false => bucket.lose(&bucket.head_key(&tenant())),
+        }
+        let forced = force(&bucket.store(), 1000 * bucket.seconds(), &[parent.receipt()]).await;
+        drop(parent);
+        let tombstone = forced.unwrap().change(PURGE, None).await.unwrap();
+        assert!(sweep(&tombstone).await > 0);
+        assert_whole(&bucket);
+        change(&bucket, "child", PURGE).await;
+        sweep(&tombstone).await;
+        assert_eq!(objects_of(&bucket, "t"), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewind_keeps_what_it_replaces_so_that_it_can_be_undone_and_redone() {
+    let bucket = TestBucket::new(1);
+    let original = parent(&bucket).await.strata();
+    assert_eq!(refusal(try_change(&bucket, "t", rewind(Rewind::Undo)).await), ErrorCode::Conflict);
+    let too_late = try_change(&bucket, "t", rewind(Rewind::To(Lsn(3021)))).await;
+    assert_eq!(refusal(too_late), ErrorCode::Invalid);
+
+    let mut rewound = change(&bucket, "t", rewind(Rewind::To(Lsn(15)))).await;
+    rewound.flush(1).await;
+    rewrite(&mut rewound).await;
+    sweep(&rewound.committer).await;
+    let undone = change(&bucket, "t", rewind(Rewind::Undo)).await;
+    assert_eq!(undone.strata(), original);
+    assert!(undone.committer.index().incarnation() > rewound.committer.index().incarnation());
+    sweep(&undone.committer).await;
+    assert_eq!(change(&bucket, "t", rewind(Rewind::Undo)).await.strata(), rewound.strata());
+    let reloaded = take_over(&bucket.store(), &tenant(), Generation(99)).await.unwrap();
+    assert_eq!(reloaded.index().header().retired.len(), 1);
+    assert_whole(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undo_never_reaches_an_earlier_tenant_of_the_name() {
+    let bucket = TestBucket::new(1);
+    parent(&bucket).await;
+    change(&bucket, "t", rewind(Rewind::To(Lsn(15)))).await;
+    change(&bucket, "t", DELETE).await;
+    let undo = || try_change(&bucket, "t", rewind(Rewind::Undo));
+    assert_eq!(refusal(undo().await), ErrorCode::NoSuchTenant);
+    change(&bucket, "t", TenantChange::Create(Default::default())).await;
+    assert_eq!(refusal(undo().await), ErrorCode::Conflict);
+}
