@@ -5,6 +5,7 @@
 //! others' results for granted.
 
 pub mod ancestry;
+pub mod branches;
 pub mod index;
 pub mod race;
 pub mod renumbering;

@@ -82,6 +82,9 @@ pub struct TenantState {
     pub durable_digest: Digest,
     /// The lowest position that can be read.
     pub horizon_lsn: Lsn,
+    /// The end of the log that this incarnation began with, by a branch, a restore or an undelete.
+    #[serde(default)]
+    pub inherited_lsn: Lsn,
     /// The size of the log between `durable_lsn` and `ingested_lsn`.
     pub undurable_bytes: u64,
     /// Why its appends are being delayed or held, if they are.

@@ -50,6 +50,8 @@ pub struct Database {
     /// The end of the snapshot's saved history, and who reported it, while there is no pen.
     seen: (Generation, Mark),
     pen: Option<Pen>,
+    /// The end of the log that the tenant began with, once a lock has made that matter.
+    inherited: Option<Lsn>,
     /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
     confirmed: Option<Lsn>,
     in_doubt: Option<Lsn>,
@@ -77,6 +79,7 @@ impl Database {
             is_past: address.past.is_some(),
             seen: (marks.generation, marks.durable),
             pen: None,
+            inherited: None,
             confirmed: None,
             in_doubt: None,
             cookie_shift: 0,
@@ -328,7 +331,9 @@ impl Database {
                 read => read?.pages.pop(),
             };
             let stamp = page.and_then(|page| Stamp::decode(&page.bytes));
-            if stamp.ok_or(Failure::NotADatabase)?.is_locked(now_unix_ms()) {
+            if stamp.ok_or(Failure::NotADatabase)?.is_locked(now_unix_ms())
+                && !self.is_inherited(ingested.lsn).await
+            {
                 return Err(Failure::Locked);
             }
         }
@@ -337,6 +342,15 @@ impl Database {
             Err(error) if error.code != ErrorCode::Conflict => Err(error.into()),
             _ => Err(Failure::Overtaken),
         }
+    }
+
+    /// Whether the entry at `lsn` came with a branch or a restore. Its writer holds no lock here.
+    async fn is_inherited(&mut self, lsn: Lsn) -> bool {
+        if self.inherited.is_none() {
+            let state = timeout(STAMP_WAIT, self.link.tenant.state()).await;
+            self.inherited = state.ok().and_then(Result::ok).map(|state| state.inherited_lsn);
+        }
+        Some(lsn) <= self.inherited
     }
 
     /// The failure to report for an entry that changed no page, or that the writer never took.

@@ -1,6 +1,7 @@
 // The console. It only reads: every part asks the controller once a second, and shows the answer.
 
 import { token, watch } from "./ask.js";
+import { watchBranches } from "./branches.js";
 import { showEvents } from "./events.js";
 import { showServers } from "./servers.js";
 import { byId, make, show } from "./show.js";
@@ -23,7 +24,7 @@ function onServers(servers) {
   showServers(servers);
   showEvents(servers);
   offerServers(servers);
-  if (isFirst) [askTenants, askTenant].forEach((ask) => ask());
+  if (isFirst) [askTenants, askTenant, askBranches].forEach((ask) => ask());
 }
 
 function onError(error) {
@@ -42,6 +43,7 @@ const awaitsToken = () => !byId("login").hidden && !token.get();
 const askServers = watch(() => (awaitsToken() ? null : "/v1/servers"), onServers, onError);
 const askTenants = watchTenants(() => !main.hidden);
 const askTenant = watchTenant(() => !main.hidden);
+const askBranches = watchBranches(() => !main.hidden);
 
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -36,6 +36,7 @@ const FILES: &[(&str, &str)] = &files![
     "icon.svg",
     "main.js",
     "ask.js",
+    "branches.js",
     "show.js",
     "servers.js",
     "events.js",

@@ -193,6 +193,13 @@ fn strata_up_to(map: &LayerMap, lsn: Lsn) -> Result<Vec<Stratum>, Malformed> {
 }
 
 impl Index {
+    /// The end of the log that this incarnation began with.
+    pub fn inherited_lsn(&self) -> Lsn {
+        let Header { restored_from, source, .. } = self.header();
+        let branch_point = source.as_ref().map(|source| source.branch_point);
+        restored_from.map(|from| from.lsn).or(branch_point).unwrap_or_default()
+    }
+
     /// Whether it is a branch that has saved no log of its own.
     pub fn is_unwritten_branch(&self) -> bool {
         self.header().source.as_ref().is_some_and(|it| it.branch_point == self.durable().lsn)

@@ -232,3 +232,27 @@ async fn with_keys_it_shows_nothing_to_anyone_but_an_administrator() {
     assert!(!has("generation").await);
     browser.assert_no_errors().await;
 }
+
+#[tokio::test]
+async fn branches_are_made_listed_and_restored_by_commands_and_shown_as_a_tree() {
+    let site = Site::new(2).await;
+    let shell = &site.shell;
+    shell.text("tenant create shop").await;
+    write(&site, [0, 10], 0..4).await;
+    write(&site, [10, 20], 0..4).await;
+    assert!(shell.text("tenant branch shop staging").await.contains("branched from shop at 20"));
+    assert_eq!(shell.json("tenant branch staging alice --lsn 10").await["durable_lsn"], 10);
+    assert_eq!(shell.json("tenant branch shop bob --at now").await["durable_lsn"], 20);
+    let tree = shell.text("tenant branches").await;
+    let names = Vec::from_iter(tree.lines().skip(1).map(|line| line[..7].trim_end()));
+    assert_eq!(names, ["bob", "staging", "  alice"]);
+    assert_eq!(shell.json("tenant commits shop --limit 1").await[0]["lsn"], 20);
+    assert_eq!(shell.json("tenant restore bob --lsn 10").await["durable_lsn"], 10);
+    assert_eq!(shell.json("tenant restore bob --undo").await["durable_lsn"], 20);
+
+    let browser = Browser::open(&format!("{}/#alice", site.cluster.url())).await;
+    browser.sees("#family > ul > li > a", "shop").await;
+    browser.sees("#family ul ul ul a[aria-current=true]", "alice").await;
+    browser.photograph("branches").await;
+    browser.assert_no_errors().await;
+}

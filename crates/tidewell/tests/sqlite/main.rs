@@ -2,6 +2,7 @@
 
 mod attached;
 mod bank;
+mod branches;
 mod databases;
 mod endings;
 mod exclusive;

@@ -1,6 +1,7 @@
 //! Each model keeps its promises in every order, and each of its flaws is caught.
 
 mod ancestry;
+mod branches;
 mod index;
 mod race;
 mod renumbering;

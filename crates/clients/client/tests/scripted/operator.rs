@@ -34,6 +34,7 @@ fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
         durable_lsn: Lsn(9),
         durable_digest: Digest(0),
         horizon_lsn,
+        inherited_lsn: Lsn(0),
         undurable_bytes: 0,
         throttled_by: None,
         version: 1,

@@ -107,6 +107,7 @@ impl Asked {
             durable_lsn: durable.lsn,
             durable_digest: durable.digest,
             horizon_lsn: horizon,
+            inherited_lsn: index.inherited_lsn(),
             undurable_bytes: tenant.undurable_bytes(),
             throttled_by: tenant.throttled_by(),
             layers: index.map().layer_count() as u64,

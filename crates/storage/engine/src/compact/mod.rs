@@ -141,6 +141,8 @@ fn next_plan(attachment: &Attachment) -> Option<Plan> {
         None => plan::plan(strata, view.horizon, layer_bytes, demand),
     }
     .or_else(|| uncut::plan(attachment, &view))
+    // A branch copies nothing until it has log of its own. What it inherits never holds its log back.
+    .filter(|plan| matches!(plan, Plan::Collect(_)) || !view.index.is_unwritten_branch())
 }
 
 async fn compact_once(attachment: &Attachment) -> Result<(), Error> {

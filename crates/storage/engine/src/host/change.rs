@@ -70,7 +70,7 @@ impl Host {
             let found = lookup(&self.context.store, &tenant, &[]).await;
             // The leader reads the head too, and tells of a name that is unused or corrupt.
             let header = found.map_err(|error| refused(Error::unavailable(error)))?.head;
-            return header.ok().flatten().map_or(Ok(()), |it| rewind.check(&it).map_err(refused));
+            return header.ok().flatten().map_or(Ok(()), |it| rewind.check(&it)).map_err(refused);
         }
         let (store, number) = self.find_restore_source(&tenant, &source).await.map_err(refused)?;
         let Err(error) = check_restorable(&store, &tenant, number).await else { return Ok(()) };

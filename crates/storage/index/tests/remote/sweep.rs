@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use tidewell_index::testing::{Kind, Logged, TestBucket};
-use tidewell_index::{SweepError, Swept, Upload};
+use tidewell_index::{SweepError, Swept, Upload, attach};
 use tidewell_store::{Store, StoreOptions};
 use tidewell_types::Generation;
 
@@ -166,10 +166,15 @@ async fn rule_8_nothing_is_deleted_while_a_branch_may_borrow_it() {
     const HAS_UNKNOWN_LISTS: u8 = 2;
     let bucket = TestBucket::new(1);
     Owner::attach(bucket.store(), 1).await.flush(2).await;
+    // The list is incomplete, and only a key tells of a branch that is still being made.
     alter_head(&bucket, |root| root[6] |= HAS_UNKNOWN_LISTS);
+    let child = "child".parse().unwrap();
+    attach(&bucket.store(), &child, Generation(1), Default::default()).await.unwrap();
+    bucket.plant("objects/t/borrowers/1/child/1", Vec::new());
     let mut owner = Owner::attach(bucket.store(), 2).await;
     let (deleter, _running) = start_deleter(&owner.store);
     deleter.enqueue(owner.merge(0, 20).await, |_| {}).done().await;
-    delete(&bucket.store(), 3, None).await.sweeper().purge().await.unwrap();
-    assert_eq!(bucket.orphans().len(), 3);
+    let sweeper = delete(&bucket.store(), 3, None).await.sweeper();
+    assert!(hangs(sweeper.purge()).await);
+    assert_eq!(bucket.orphans().len(), 4);
 }

@@ -1,0 +1,34 @@
+//! A branch and a restored tenant are databases like any other.
+
+use tidewell_protocol::http::Point;
+
+use crate::rig::Rig;
+
+#[tokio::test]
+async fn a_branch_and_a_restore_are_writable_at_once_although_the_lock_was_held_there() {
+    let rig = Rig::for_sqlite(1).await;
+    let (name, child) = ("shop".parse().unwrap(), "trial".parse().unwrap());
+    let mut shop = rig.open("shop").await;
+    shop.ok("CREATE TABLE orders AS SELECT 'tea' AS item;").await;
+    shop.ok("BEGIN IMMEDIATE; INSERT INTO orders VALUES ('cake');").await;
+    let locked_at = rig.client.branch_tenant(&name, &child, Point::Newest, None).await.unwrap();
+    assert_ne!(locked_at.inherited_lsn.0 % 100, 0, "the last entry must be a lock");
+
+    let all = "SELECT group_concat(item) FROM orders;";
+    let mut trial = rig.open("trial").await;
+    trial.ok("PRAGMA busy_timeout = 0; BEGIN IMMEDIATE; INSERT INTO orders VALUES ('jam');").await;
+    let mut rival = rig.open("trial").await;
+    rival.ok("PRAGMA busy_timeout = 0;").await;
+    rival.fails("BEGIN IMMEDIATE;", "locked").await;
+    trial.ok("COMMIT;").await;
+    shop.ok("COMMIT;").await;
+    assert_eq!(trial.ok(all).await, "tea,jam");
+    assert_eq!(shop.ok(all).await, "tea,cake");
+
+    rig.client.restore_tenant_to(&name, Point::Lsn(locked_at.inherited_lsn)).await.unwrap();
+    let mut restored = rig.open("shop").await;
+    restored.ok("PRAGMA busy_timeout = 0; INSERT INTO orders VALUES ('milk');").await;
+    assert_eq!(restored.ok(all).await, "tea,milk");
+    rig.client.undo_restore(&name).await.unwrap();
+    assert_eq!(rig.open("shop").await.ok(all).await, "tea,cake");
+}
