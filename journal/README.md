@@ -32,6 +32,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [History as a stack of strata](strata.md)
 - [The layer format](layer-format.md)
 - [Exact times: entries carry them, and layers list them](exact-times.md)
+- [Branches and restores that copy nothing](branches.md)
 - [A compact block index in memory](compact-block-index.md)
 - [Bounded chains](bounded-chains.md)
 - [Compaction: tiered merges, and old images thinned](compaction.md)

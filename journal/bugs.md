@@ -182,6 +182,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 ### Clocks and power cuts
 
 - [A new owner whose clocks were behind dated earlier commits anew](bug-new-owner-dated-earlier-commits-anew.md)
+- [The entry at the horizon lost its time](bug-the-entry-at-the-horizon-lost-its-time.md)
 - [A power cut under `tidewell up` lost durable commits](bug-power-cut-under-up.md)
 - [`tidewell up` took its cluster down once nobody read its reports](bug-up-died-with-its-reader.md)
 - [Unfinished keys stopped every later `tidewell up --secure`](bug-unfinished-keys-stopped-up.md)

@@ -132,6 +132,7 @@ impl Scenario {
             has_rivals: false,
             is_mortal: false,
             is_deleted_by_force: false,
+            relatives: Vec::new(),
             pace: 50,
         };
         let modest = (0..MODEST_TENANTS)
