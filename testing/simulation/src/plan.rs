@@ -190,7 +190,7 @@ impl Plan {
         }
     }
 
-    /// Whether it has many growing tenants on busy disks, so that their compactions meet.
+    /// Whether it has many growing tenants, so that their compactions meet.
     pub fn is_herd(&self) -> bool {
         self.tenants.len() == HERD as usize
     }

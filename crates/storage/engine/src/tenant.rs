@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use smallvec::SmallVec;
 use tidewell_cache::LayerCache;
 use tidewell_index::{Edit, Index, Swept};
-use tidewell_layer::{Namespace, Stratum};
+use tidewell_layer::{Layer, Namespace, Stratum};
 use tidewell_types::{
     Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
 };
@@ -562,17 +562,25 @@ impl Tenant {
     /// Drops every copy of its uploaded layers from memory and from the disk. Only reads bring
     /// them back, here or on a later owner.
     pub async fn evict(&self) {
-        self.drop_copies().await;
+        self.drop_copies_except(|_| false).await;
         heat::forget(&self.0).await;
     }
 
     pub(crate) async fn drop_copies(&self) {
+        let (context, namespace) = (self.0.context.clone(), self.0.namespace.clone());
+        self.drop_copies_except(move |layer| context.is_lent_here(layer, &namespace.tenant)).await;
+    }
+
+    async fn drop_copies_except(&self, is_kept: impl Fn(&Layer) -> bool + Send + Sync + 'static) {
         self.0.heat.stop_prefetch().await;
         self.0.reader.view.rcu(|view| view.without_cached_pages());
         let strata = self.0.reader.view.load().strata().cloned().collect();
         // The eviction goes on even if its caller stops waiting.
         let context = &self.0.context;
-        let _ = context.background.spawn(evict_in_batches(context.cache.clone(), strata)).await;
+        let _ = context
+            .background
+            .spawn(evict_in_batches(context.cache.clone(), strata, is_kept))
+            .await;
     }
 
     /// Its layers, oldest first.
@@ -602,10 +610,17 @@ impl Tenant {
 }
 
 /// A tenant can have hundreds of thousands of layers.
-async fn evict_in_batches(cache: Arc<LayerCache>, strata: Vec<Stratum>) {
+async fn evict_in_batches(
+    cache: Arc<LayerCache>,
+    strata: Vec<Stratum>,
+    is_kept: impl Fn(&Layer) -> bool,
+) {
     let mut evictions = Vec::new();
     for stratum in strata {
         for tile in stratum.tiles() {
+            if is_kept(&tile.layer) {
+                continue;
+            }
             if evictions.len() == EVICTED_AT_ONCE {
                 join_all(evictions.drain(..)).await;
                 yield_now().await;

@@ -8,7 +8,7 @@ use tidewell_local::Node;
 use tidewell_protocol::http::{Point, TenantState};
 use tidewell_types::{ErrorCode, Lsn, ServerId, TenantName};
 
-use crate::rig::{Rig, Subject, delete_indexes_soon, durable, eventually, refusal};
+use crate::rig::{A_MOMENT, Rig, Subject, delete_indexes_soon, durable, eventually, refusal};
 
 fn name(name: &str) -> TenantName {
     name.parse().unwrap()
@@ -107,6 +107,28 @@ async fn a_branch_that_is_not_written_to_copies_nothing() {
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert!(rig.store().list("objects/child/").await.unwrap().is_empty());
     assert!(child.tenant.layers().await.unwrap().iter().all(|it| !it.object.contains("child")));
+}
+
+#[tokio::test]
+async fn a_branch_that_compacts_or_leaves_takes_no_file_from_its_parent() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save_layered().await;
+    rig.finish_writes(Node::Server(0)).await;
+    let local = async || {
+        let layers = shop.tenant.layers().await.unwrap();
+        layers.iter().map(|layer| layer.local_bytes).sum::<u64>()
+    };
+    let before = local().await;
+    let compacted = branch(&rig, &shop, "compacted", Point::Newest, 0).await;
+    compacted.tenant.raise_horizon(compacted.tip.lsn).await.unwrap();
+    compacted.tenant.compact().await.unwrap();
+    let moved = branch(&rig, &shop, "moved", Point::Newest, 0).await;
+    rig.migrate(&moved, 1, false).await;
+    let deleted = branch(&rig, &shop, "deleted", Point::Newest, 0).await;
+    rig.client.purge_tenant(deleted.tenant.name()).await.unwrap();
+    tokio::time::sleep(A_MOMENT).await;
+    assert!(before > 0 && local().await >= before);
 }
 
 #[tokio::test]

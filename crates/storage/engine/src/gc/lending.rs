@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_index::{Borrower, Edit, MOST_BORROWERS, write_borrower_key};
-use tidewell_layer::Namespace;
+use tidewell_layer::{Layer, Namespace};
 use tidewell_protocol::http::{BranchSource, Point};
 use tidewell_types::{Error, Generation, Lsn, Receipt, TenantName};
 use tokio::time::Instant;
 
+use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
 use crate::tenant::Tenant;
 use crate::write::flush::flush_through;
@@ -54,6 +55,15 @@ impl Tenant {
             incarnation: source.incarnation,
             lsn: source.branch_point,
         })
+    }
+}
+
+impl Context {
+    /// Whether `tenant` has borrowed `layer` from a tenant of this server. The two share its cached
+    /// copies, so the end or the compaction of a branch must not make its parent cold.
+    pub fn is_lent_here(&self, layer: &Layer, tenant: &TenantName) -> bool {
+        let writer = &layer.object.namespace.tenant;
+        writer != tenant && self.residents.names.lock().contains(writer)
     }
 }
 

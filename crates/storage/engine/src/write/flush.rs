@@ -11,6 +11,7 @@
 //! A memtable that is larger than all the memory for log leaves no room for its layers beside it.
 //! Those are uploaded as they are written, and the memtable is kept until the last is in the store.
 
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,16 +33,12 @@ use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// Cutting chains may need the disk or the store. A disk that hangs must cost a flush under a second.
 const DEFERRED_IMAGES_LIMIT: Duration = Duration::from_millis(750);
-/// On a busy disk, cuts queue behind readers, and every flush could wait for the whole limit.
-const BUSY_DISK_IMAGES_LIMIT: Duration = Duration::from_millis(100);
 /// How many layers of one flush are uploaded at once. No tenant gets more connections than this.
 const CONCURRENT_UPLOADS: usize = 64;
 /// A large carry-over is dropped if no append has taken it by then.
 const CARRY_OVER_LIFE: Duration = Duration::from_secs(5);
 /// All of them together may take this share of the memory for log.
 const CARRY_OVER_SHARE: u64 = 16;
-/// How many versions are copied before the output is drained.
-const VERSIONS_PER_STEP: usize = 64;
 /// Flushes that are asked for wait while this many are unfinished, and then go together. While the
 /// memory for log is full, they wait for any unfinished one.
 const MAX_UNSAVED: usize = 8;
@@ -187,9 +184,7 @@ async fn flush(
 ) -> Result<(), Error> {
     let (ActiveMemtable { layer, undurable, mut bookkeeping, .. }, context) =
         (stretch, &attachment.context);
-    let is_busy = context.disk_pressure.is_high();
-    let limit = if is_busy { BUSY_DISK_IMAGES_LIMIT } else { DEFERRED_IMAGES_LIMIT };
-    let cuts = Box::pin(timeout(limit, write_deferred_images(&attachment, &layer)));
+    let cuts = Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)));
     // A cut that is made from here on may come too late for the stratum.
     let is_uncut = cuts.await.is_err();
     let is_huge = layer.is_lent && layer.memory_bytes() > context.config.log_memory_bytes;
@@ -280,21 +275,26 @@ async fn write(
     PROCESS_MEMORY.wait_for_room().await;
     let mut sorted = layer.pages().await;
     let mut output = RunWriter::new(attachment, destination, layer.memory_bytes());
-    output.skip_the_disk_if_cached(sorted.sample.iter().copied());
     attachment.reader.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;
     for runs in layer.times() {
         output.add_times(&runs).await;
     }
+    let mut segments = Vec::new();
     while let Some(pages) = sorted.next_batch() {
         for (at, &(page, history)) in pages.iter().enumerate() {
             layer.prefetch_after(&pages[at..]);
             output.reach(page).await;
-            for run in layer.runs(history).into_iter().rev() {
-                for step in layer.versions(run).chunks(VERSIONS_PER_STEP) {
-                    output.add_from(layer, page, step);
-                    output.drain().await;
+            segments.extend(successors(Some(history), |it| {
+                Some(it.older()).filter(|it| !it.is_empty())
+            }));
+            while let Some(segment) = segments.pop() {
+                if let [.., later, next] = segments[..] {
+                    later.prefetch();
+                    next.prefetch_long();
                 }
+                output.add_from(layer, page, segment);
+                output.drain().await;
             }
         }
     }
