@@ -28,6 +28,7 @@ const FOR_READERS: &[&str] = &[
     "GET /v1/tenants/shop/layers",
     "GET /v1/tenants/shop/layers/deleting",
     "GET /v1/tenants/shop/lsn-at",
+    "GET /v1/tenants/shop/commits",
     "GET /v1/tenants/shop/mark-before",
 ];
 const FOR_WRITERS: &[&str] = &["POST /v1/tenants/shop/log", "POST /v1/tenants/shop/flush"];
