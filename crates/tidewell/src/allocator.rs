@@ -4,24 +4,27 @@
 //! size and thread kept 300 MB resident that held nothing: see `journal/charging-memory.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::ptr::null_mut;
+use std::ffi::{CStr, CString};
+use std::ptr::{from_mut, null_mut};
 
 use tidewell_resources::PROCESS_MEMORY;
+use tidewell_server::Heap;
 use tikv_jemallocator::Jemalloc;
 
 #[global_allocator]
 static ALLOCATOR: Charging = Charging;
 
-/// Giving memory back takes the thread that does it milliseconds, and costs page faults later. So
-/// freed memory is kept for 30 s, even that of large blocks. A server calls [`trim_heap`] far sooner,
-/// from a thread that serves no tenant. The heap has no huge pages, which could not be trimmed.
+/// Giving memory back interrupts every core, and costs page faults later. So freed memory is kept for
+/// reuse, on huge pages. A server [trims the heap](HEAP) when it has kept too much for a while, from a
+/// thread that serves no tenant. Other commands leave that to the allocator's own thread.
 ///
-/// By default there are four arenas for each core, and each keeps its own partly used slabs and
-/// free extents. Four in all leave more memory to the cache: see `journal/cost-of-a-request.md`.
+/// Every arena keeps its own free memory, so there are few. Large buffers are short-lived and share one,
+/// where they leave no holes between long-lived blocks. `journal/reusing-the-heap.md` has the numbers.
 #[expect(unsafe_code, reason = "jemalloc reads its options from this symbol")]
 // SAFETY: the symbol is a pointer to a string that ends in a zero, as jemalloc declares it.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &[u8; 62] = b"narenas:4,dirty_decay_ms:30000,oversize_threshold:0,thp:never\0";
+static OPTIONS: &u8 = &b"narenas:4,oversize_threshold:262144,cache_oblivious:false,thp:always,\
+    background_thread:true,max_background_threads:1\0"[0];
 
 /// Charges each allocation before it is made, so that no user of the heap can be overlooked.
 struct Charging;
@@ -57,24 +60,49 @@ unsafe impl GlobalAlloc for Charging {
     }
 }
 
-/// Huge pages in the pool of chunks spare the walks of page tables that otherwise dominate a read.
+/// Huge pages spare the walks of page tables that otherwise dominate a read.
 /// But they round memory up to megabytes, which a small budget cannot afford.
 const HUGE_PAGES_FROM_MB: u32 = 5000;
 
-/// Sets up a server that may use this much memory.
+/// The heap, for a server's reclaimer. The number in these names is `MALLCTL_ARENAS_ALL`.
+pub const HEAP: Heap = Heap { free_bytes, trim: || _ = control::<()>(c"arena.4096.purge", None) };
+
+/// Sets up a server that may use this much memory. From now on only [`HEAP`] gives any back.
 pub fn fit_to(memory_mb: u32) {
     if memory_mb < HUGE_PAGES_FROM_MB {
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
+        do_without_huge_pages();
+    }
+    // The first is for the arenas that do not exist yet.
+    let arenas = control::<u32>(c"arenas.narenas", None);
+    let existing = (0..arenas).map(|arena| format!("arena.{arena}.dirty_decay_ms"));
+    for name in ["arenas.dirty_decay_ms".to_owned()].into_iter().chain(existing) {
+        control::<isize>(&CString::new(name).expect("it has no zero"), Some(-1));
     }
 }
 
-/// Gives the memory that has been freed back to the system now.
+/// For a process that should stay small.
+pub fn do_without_huge_pages() {
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
+fn free_bytes() -> u64 {
+    control(c"epoch", Some(1_u64));
+    (control::<usize>(c"stats.arenas.4096.pdirty", None) * rustix::param::page_size()) as u64
+}
+
+/// Reads one of the allocator's integers, and then sets it to `new`. With `()` it gives a command.
 #[expect(unsafe_code, reason = "the allocator is reached through its C interface")]
-pub fn trim_heap() {
-    // The number is `MALLCTL_ARENAS_ALL`.
-    let command = c"arena.4096.purge".as_ptr();
-    // SAFETY: any thread may give this command at any time, and it takes no arguments.
-    unsafe { tikv_jemalloc_sys::mallctl(command, null_mut(), null_mut(), null_mut(), 0) };
+fn control<T: Default>(name: &CStr, mut new: Option<T>) -> T {
+    let (mut old, mut old_bytes) = (T::default(), size_of::<T>());
+    let (old_at, old_bytes_at) = match old_bytes {
+        0 => (null_mut(), null_mut()),
+        _ => ((&raw mut old).cast(), &raw mut old_bytes),
+    };
+    let (new_at, new_bytes) =
+        new.as_mut().map_or((null_mut(), 0), |new| (from_mut(new).cast(), size_of::<T>()));
+    // SAFETY: the allocator keeps to the lengths that it is given, and any bits are a valid integer.
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), old_at, old_bytes_at, new_at, new_bytes) };
+    old
 }
 
 #[cfg(test)]
@@ -82,12 +110,13 @@ mod tests {
     use super::*;
 
     #[test]
-    #[expect(unsafe_code, reason = "the allocator is reached through its C interface")]
-    fn the_allocator_has_read_its_options() {
-        let (mut decay_ms, mut length) = (0_isize, size_of::<isize>());
-        let (name, value) = (c"opt.dirty_decay_ms".as_ptr(), (&raw mut decay_ms).cast());
-        // SAFETY: the option is an `ssize_t`, and `length` says so.
-        unsafe { tikv_jemalloc_sys::mallctl(name, value, &raw mut length, null_mut(), 0) };
-        assert_eq!(decay_ms, 30_000);
+    fn a_server_keeps_freed_buffers_until_it_trims_the_heap() {
+        const BYTES: u64 = 256 << 20;
+        assert_eq!(control::<u32>(c"opt.narenas", None), 4);
+        fit_to(u32::MAX);
+        drop(std::hint::black_box(Vec::<u8>::with_capacity(BYTES as usize)));
+        assert!((HEAP.free_bytes)() >= BYTES / 2);
+        (HEAP.trim)();
+        assert!((HEAP.free_bytes)() < BYTES / 2);
     }
 }

@@ -13,16 +13,12 @@ use crate::signals::shutdown_token;
 pub fn server(config: tidewell_server::Config) -> Result<()> {
     abort_on_panic();
     crate::allocator::fit_to(config.memory_mb());
-    Ok(tidewell_server::run(
-        config,
-        crate::allocator::trim_heap,
-        announce_ready,
-        shutdown_token()?,
-    )?)
+    Ok(tidewell_server::run(config, crate::allocator::HEAP, announce_ready, shutdown_token()?)?)
 }
 
 pub async fn controller(config: tidewell_controller::Config) -> Result<()> {
     abort_on_panic();
+    crate::allocator::do_without_huge_pages();
     Ok(tidewell_controller::run(config, announce_ready, shutdown_token()?).await?)
 }
 

@@ -35,7 +35,7 @@ use crate::config::Config;
 use crate::http::router;
 use crate::metrics::{Gauges, register_limits, register_refusals};
 use crate::runtime::memory_limit::MEMORY_LIMIT_BYTES;
-use crate::runtime::reclaimer::{Reclaimer, StartReclaimer, resident_bytes};
+use crate::runtime::reclaimer::{Heap, Reclaimer, StartReclaimer, resident_bytes};
 use crate::runtime::threads::Threads;
 use crate::server::Server;
 use crate::wire::connection::accept_connections;
@@ -112,11 +112,10 @@ pub struct Environment {
 
 /// Runs a server until `shutdown`. `on_ready` gets its base URL once it listens.
 ///
-/// The global allocator must charge [`tidewell_resources::PROCESS_MEMORY`], and `trim_heap` must make it give
-/// its free memory back to the system.
+/// The global allocator must charge [`tidewell_resources::PROCESS_MEMORY`], and `heap` must be its own.
 pub fn run(
     config: Config,
-    trim_heap: fn(),
+    heap: Heap,
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
@@ -135,7 +134,7 @@ pub fn run(
     let lock = Lock::default();
     let served = own.block_on(async {
         let files = cache_directory::take(&config, &lock, &threads.disk).await?;
-        let environment = this_machine(&config, threads, files, &lock, open_files, trim_heap)?;
+        let environment = this_machine(&config, threads, files, &lock, open_files, heap)?;
         serve(config, environment, on_ready, shutdown).await
     });
     own.shutdown_background();
@@ -150,7 +149,7 @@ fn this_machine(
     files: Arc<dyn FileSystem>,
     lock: &Lock,
     open_files: u64,
-    trim_heap: fn(),
+    heap: Heap,
 ) -> Result<Environment, StartError> {
     let (keys, network) = ServerKeys::open(
         &config.access,
@@ -195,7 +194,7 @@ fn this_machine(
         open_files,
         resident_bytes,
         start_reclaimer: Box::new(move |host, arriving| {
-            Reclaimer { host, budget_bytes, arriving, trim_heap }.start()
+            Reclaimer { host, budget_bytes, arriving, heap }.start()
         }),
     })
 }

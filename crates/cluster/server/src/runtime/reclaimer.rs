@@ -3,8 +3,8 @@
 //! [`PROCESS_MEMORY`] wakes it when less than the margin is free. If the cache has little left to
 //! give, the reclaimer cuts the budgets of the log, of compaction and of requests too.
 //!
-//! It also trims the heap. Left to itself, the allocator would do that on whichever thread next frees
-//! a block. After one large request that takes tens of milliseconds, in which the thread serves nobody.
+//! It also trims the heap, but only when memory is short or the heap's free memory has gone unused for
+//! seconds. So a steady load takes no page faults, and the cache regains what a burst took.
 
 use std::fs::File;
 use std::io;
@@ -27,19 +27,32 @@ const SHORTAGE_POLL: Duration = Duration::from_millis(10);
 const DEEPEST_CUT_PERCENT: f64 = 75.0;
 /// A cut is lifted at this rate, which is slow beside the time that it takes to have an effect.
 const LIFTED_PERCENT_PER_SECOND: f64 = 10.0;
-/// This must stay well below the time after which the allocator trims the heap by itself.
-const LONGEST_TRIM_PERIOD: Duration = Duration::from_secs(2);
+/// The process is measured at least this often.
+const QUIET_POLL: Duration = Duration::from_millis(500);
+/// The heap is trimmed when this share of the budget has lain free in it for [`UNUSED_TIME`].
+const UNUSED_SHARE: u64 = 64;
+const UNUSED_TIME: Duration = Duration::from_secs(4);
 
 /// The most that the process should ever take. The rest of the budget is for the error of the kernel's
 /// counters and for bursts that no workload has shown, since a kernel's limit forgives nothing.
 fn limit_bytes(budget_bytes: u64) -> u64 {
-    budget_bytes - budget_bytes / 64
+    budget_bytes - (budget_bytes / 64).min(budget_bytes / 256 + 30_000_000)
 }
 
 /// What is kept free below the limit for the time that reclaiming takes. Reads do not wait for it, and
 /// buffers that were charged earlier are still being filled. The kernel also maps memory in huge pages.
+/// How fast a large process can grow depends on its cores more than on its budget.
 fn margin_bytes(budget_bytes: u64) -> u64 {
-    (budget_bytes / 32 + 40_000_000).min(budget_bytes / 8)
+    (budget_bytes / 8).min(budget_bytes / 32 + 40_000_000).min(budget_bytes / 128 + 100_000_000)
+}
+
+/// What the reclaimer needs of the allocator, which must not give memory back by itself.
+#[derive(Clone, Copy)]
+pub struct Heap {
+    /// The free memory that it is keeping.
+    pub free_bytes: fn() -> u64,
+    /// Gives that back to the system.
+    pub trim: fn(),
 }
 
 /// Begins to call [`Host::fit_process`] whenever the memory of the process may have changed. It is
@@ -51,8 +64,7 @@ pub struct Reclaimer {
     pub budget_bytes: u64,
     /// The buffers of requests that are arriving. Their senders decide when those become resident.
     pub arriving: Budget,
-    /// Makes the allocator give back the free memory that it is keeping.
-    pub trim_heap: fn(),
+    pub heap: Heap,
 }
 
 impl Reclaimer {
@@ -69,25 +81,22 @@ impl Reclaimer {
     }
 
     fn run(&self) {
-        // Freed memory that is kept saves page faults. The cache leaves room for the heap's recent
-        // peak anyway, so keeping it costs little. The period is 1 s for each 8 GB of the budget.
-        let trim_period = Duration::from_nanos(self.budget_bytes / 8).min(LONGEST_TRIM_PERIOD);
         let [mut cut_percent, mut shortage] = [0.0; 2];
-        let [mut trimmed_at, mut last_round_at] = [Instant::now(); 2];
-        let mut trim_every = |period| {
-            if trimmed_at.elapsed() >= period {
-                (self.trim_heap)();
-                trimmed_at = Instant::now();
-            }
-        };
+        let [mut looked_at, mut heap_full_at, mut last_round_at] = [Instant::now(); 3];
         loop {
             let was_short = PROCESS_MEMORY.is_short();
-            // Trimming frees memory much faster than evicting does, so under pressure it comes first.
-            if was_short || shortage > 0.0 {
-                trim_every(SHORTAGE_POLL);
+            if looked_at.elapsed() >= SHORTAGE_POLL {
+                if (self.heap.free_bytes)() < self.budget_bytes / UNUSED_SHARE {
+                    heap_full_at = Instant::now();
+                }
+                // Trimming frees memory much faster than evicting does, so under pressure it comes first.
+                if was_short || shortage > 0.0 || heap_full_at.elapsed() >= UNUSED_TIME {
+                    (self.heap.trim)();
+                    heap_full_at = Instant::now();
+                }
+                looked_at = Instant::now();
             }
             let fit = self.fit();
-            trim_every(trim_period);
             shortage = fit.shortage;
             let elapsed = std::mem::replace(&mut last_round_at, Instant::now()).elapsed();
             cut_percent = next_cut(cut_percent, fit.shortage, elapsed);
@@ -101,7 +110,7 @@ impl Reclaimer {
             }
             if !fit.is_shrinking && (is_exhausted || !is_short) {
                 let must_poll = is_short || cut_percent > 0.0;
-                thread::park_timeout(if must_poll { SHORTAGE_POLL } else { trim_period });
+                thread::park_timeout(if must_poll { SHORTAGE_POLL } else { QUIET_POLL });
             }
         }
     }

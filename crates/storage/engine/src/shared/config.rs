@@ -22,7 +22,7 @@ pub struct Config {
     pub cache_memory_bytes: u64,
     /// Ingest is held back while the log takes more memory than this.
     pub log_memory_bytes: u64,
-    /// Flushed memtables that late reads still use may take this much beyond that.
+    /// Flushed memtables that late reads still use may take this much beside that.
     pub retained_memory_bytes: u64,
     /// Ingest is held back while more log than this is not yet durable.
     pub max_undurable_bytes: u64,
@@ -67,7 +67,7 @@ impl Config {
             shared_memory_bytes: divided,
             cache_memory_bytes: divided,
             log_memory_bytes,
-            retained_memory_bytes: 0,
+            retained_memory_bytes: divided / 32,
             max_undurable_bytes: 3_900_000_000,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,

@@ -9,9 +9,10 @@ use tokio::time::Instant;
 use crate::shared::config::Config;
 use crate::shared::context::Context;
 
-/// What the log and the rest of the process have needed stays free for about this long. Flushes
-/// come in waves, and each wave would otherwise evict what the cache had just read from the disk.
-const MEMORY_OF_NEED: Duration = Duration::from_secs(20);
+/// What the log and the rest of the process have needed stays free for one to two of these windows.
+/// Flushes come in waves, and each wave would otherwise evict what the cache had just read from the
+/// disk. A limit that rose gradually would be cut back at every wave, too.
+const NEED_WINDOW: Duration = Duration::from_secs(2);
 /// Free chunks that are kept ready for the log, as a share of the memory.
 const READY_SHARE: u64 = 128;
 /// The cache keeps this share of the memory whatever else is needed. With less, block indexes no
@@ -37,15 +38,15 @@ pub struct MemorySplit {
     /// free chunks. Until the process has been measured, the configuration's estimate is used.
     aim_bytes: u64,
     other_bytes: u64,
-    /// The recent peak of all that is not cache.
-    need_bytes: u64,
-    divided_at: Instant,
+    /// The peak of all that is not cache, in the window before and in the present one.
+    need_bytes: [u64; 2],
+    window_began: Instant,
 }
 
 impl MemorySplit {
     pub fn new(config: &Config) -> MemorySplit {
-        let (aim_bytes, divided_at) = (config.shared_memory_bytes, Instant::now());
-        MemorySplit { aim_bytes, other_bytes: 0, need_bytes: 0, divided_at }
+        let (aim_bytes, window_began) = (config.shared_memory_bytes, Instant::now());
+        MemorySplit { aim_bytes, other_bytes: 0, need_bytes: [0; 2], window_began }
     }
 
     /// Notes that the process takes `resident_bytes`, and should take at most `aim_bytes`.
@@ -67,9 +68,8 @@ impl MemorySplit {
     /// Moves the cache's limit and the number of free chunks one step towards what they should be.
     pub fn divide(&mut self, context: &Context) -> Fit {
         let (Context { config, cache, .. }, log) = (context, context.log_memory_bytes());
-        let elapsed = std::mem::replace(&mut self.divided_at, Instant::now()).elapsed();
         let tails = context.tail_memory.bytes();
-        let limit = self.cache_limit(config, log + tails, elapsed);
+        let limit = self.cache_limit(config, log + tails, Instant::now());
         let for_caches = self.aim_bytes.saturating_sub(self.other_bytes + log);
         context.tail_target_bytes.store(for_caches / TAIL_SHARE, Relaxed);
         let taken = cache.cache_taken_bytes();
@@ -95,11 +95,14 @@ impl MemorySplit {
         }
     }
 
-    fn cache_limit(&mut self, config: &Config, log_bytes: u64, elapsed: Duration) -> u64 {
-        let forgotten = self.need_bytes as f64 * elapsed.div_duration_f64(MEMORY_OF_NEED);
-        let need_now = log_bytes + self.other_bytes;
-        self.need_bytes = self.need_bytes.saturating_sub(forgotten as u64).max(need_now);
-        let left = self.aim_bytes.saturating_sub(self.aim_bytes / READY_SHARE + self.need_bytes);
+    fn cache_limit(&mut self, config: &Config, log_bytes: u64, now: Instant) -> u64 {
+        if now >= self.window_began + NEED_WINDOW {
+            (self.need_bytes, self.window_began) = ([self.need_bytes[1], 0], now);
+        }
+        let [before, present] = &mut self.need_bytes;
+        *present = (log_bytes + self.other_bytes).max(*present);
+        let kept_bytes = self.aim_bytes / READY_SHARE + *before.max(present);
+        let left = self.aim_bytes.saturating_sub(kept_bytes);
         left.max(self.aim_bytes / FLOOR_SHARE).min(config.cache_memory_bytes)
     }
 }
@@ -109,13 +112,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_cache_gives_way_to_the_log_at_once_and_grows_back_slowly() {
+    fn the_cache_gives_way_to_the_log_at_once_and_grows_back_only_when_its_waves_have_ended() {
         let config = Config::for_memory(8_000_000_000, 2, 1);
-        let mut split = MemorySplit::new(&config);
-        let mut limit = |log| split.cache_limit(&config, log, Duration::from_millis(100));
+        let (mut split, mut now) = (MemorySplit::new(&config), Instant::now());
+        let mut limit = |log| {
+            now += Duration::from_millis(100);
+            split.cache_limit(&config, log, now)
+        };
         let alone = limit(0);
-        assert_eq!(limit(2_000_000_000), alone - 2_000_000_000);
-        assert!(limit(0) < alone - 1_900_000_000);
-        assert!((0..2000).map(|_| limit(0)).last() > Some(alone - 1_000_000));
+        for log in [2_000_000_000, 0, 0, 1_000_000_000, 0].repeat(50) {
+            assert_eq!(limit(log), alone - 2_000_000_000);
+        }
+        assert_eq!((0..50).map(|_| limit(0)).last(), Some(alone));
     }
 }
