@@ -30,7 +30,7 @@ const LIFTED_PERCENT_PER_SECOND: f64 = 10.0;
 /// The process is measured at least this often.
 const QUIET_POLL: Duration = Duration::from_millis(500);
 /// The heap is trimmed when this share of the budget has lain free in it for [`UNUSED_TIME`].
-const UNUSED_SHARE: u64 = 64;
+const UNUSED_SHARE: u64 = 24;
 const UNUSED_TIME: Duration = Duration::from_secs(4);
 
 /// The most that the process should ever take. The rest of the budget is for the error of the kernel's
