@@ -18,13 +18,14 @@ static ALLOCATOR: Charging = Charging;
 /// reuse, on huge pages. A server [trims the heap](HEAP) when it has kept too much for a while, from a
 /// thread that serves no tenant. Other commands leave that to the allocator's own thread.
 ///
-/// Every arena keeps its own free memory, so there are few. Large buffers are short-lived and share one,
-/// where they leave no holes between long-lived blocks. `journal/reusing-the-heap.md` has the numbers.
+/// Every arena would keep free memory for its own peak, so there is one, with several locks for each
+/// size of small block. Large buffers are short-lived and have another, where they leave no holes
+/// between long-lived blocks. `journal/reusing-the-heap.md` has the numbers.
 #[expect(unsafe_code, reason = "jemalloc reads its options from this symbol")]
 // SAFETY: the symbol is a pointer to a string that ends in a zero, as jemalloc declares it.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 = &b"narenas:4,oversize_threshold:262144,cache_oblivious:false,thp:always,\
-    background_thread:true,max_background_threads:1\0"[0];
+static OPTIONS: &u8 = &b"narenas:1,bin_shards:1-14336:8,oversize_threshold:262144,\
+    cache_oblivious:false,thp:always,background_thread:true,max_background_threads:1\0"[0];
 
 /// Charges each allocation before it is made, so that no user of the heap can be overlooked.
 struct Charging;
@@ -112,7 +113,7 @@ mod tests {
     #[test]
     fn a_server_keeps_freed_buffers_until_it_trims_the_heap() {
         const BYTES: u64 = 256 << 20;
-        assert_eq!(control::<u32>(c"opt.narenas", None), 4);
+        assert_eq!(control::<usize>(c"opt.max_background_threads", None), 1);
         fit_to(u32::MAX);
         drop(std::hint::black_box(Vec::<u8>::with_capacity(BYTES as usize)));
         assert!((HEAP.free_bytes)() >= BYTES / 2);

@@ -10,15 +10,17 @@ use std::sync::Arc;
 use tidewell_types::Lsn;
 
 use crate::memtable::Memtable;
+use crate::shared::config::Config;
 use crate::state::reader::Reader;
 use crate::state::view::View;
 
 /// Whether `view` keeps a retired memtable that has the overdraft's one loan, or any retired one while
-/// those are half way to holding every append.
+/// those are well beyond their budget.
 pub fn is_in_the_way(reader: &Reader, view: &View) -> bool {
     let context = &reader.context;
-    let is_short = context.limited_log_memory_bytes() + context.retained_memory.bytes()
-        > context.log_limit_bytes() + context.config.compaction_memory_bytes / 2;
+    let Config { retained_memory_bytes, compaction_memory_bytes, .. } = context.config;
+    let is_short =
+        context.retained_memory.bytes() > retained_memory_bytes + compaction_memory_bytes / 2;
     let is_retired =
         |kept| !memtables(&reader.view.load()).any(|current| Arc::ptr_eq(current, kept));
     memtables(view).any(|kept| (is_short || kept.is_lent) && is_retired(kept))

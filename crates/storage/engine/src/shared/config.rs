@@ -9,6 +9,8 @@ use crate::compact::buffers::{FULL_JOB_BYTES, LEAST_JOB_BYTES};
 
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
+/// What the log leaves to the cache, even in an outage of the store.
+const LEAST_CACHE_BYTES: u64 = 100_000_000;
 /// Enough for 2,000 cuts, however small the budget for log.
 const LEAST_CUT_BYTES: u64 = 16 << 20;
 
@@ -22,6 +24,9 @@ pub struct Config {
     pub cache_memory_bytes: u64,
     /// Ingest is held back while the log takes more memory than this.
     pub log_memory_bytes: u64,
+    /// The same without the layers that wait for the store. So a backlog of flushes leaves the cache
+    /// more than an outage does.
+    pub memtable_memory_bytes: u64,
     /// Flushed memtables that late reads still use may take this much beside that.
     pub retained_memory_bytes: u64,
     /// Ingest is held back while more log than this is not yet durable.
@@ -58,7 +63,7 @@ impl Config {
     pub fn for_memory(memory_bytes: u64, threads: usize, seed: u64) -> Config {
         let percent = |share: u64| memory_bytes / 100 * share;
         let divided = percent(88) - FIXED_MEMORY_BYTES.min(percent(58));
-        let log_memory_bytes = divided / 5 * 3;
+        let memtable_memory_bytes = divided / 5 * 3;
         // Two compactions always run, so that a stuck one stops no other. Below about 400 MB they do
         // not fit, and the process cannot keep to its memory anyway.
         let two_jobs_bytes =
@@ -66,7 +71,8 @@ impl Config {
         Config {
             shared_memory_bytes: divided,
             cache_memory_bytes: divided,
-            log_memory_bytes,
+            log_memory_bytes: memtable_memory_bytes.max(divided.saturating_sub(LEAST_CACHE_BYTES)),
+            memtable_memory_bytes,
             retained_memory_bytes: divided / 32,
             max_undurable_bytes: 3_900_000_000,
             max_undurable_age: Duration::from_secs(60),
@@ -90,7 +96,7 @@ impl Config {
     /// Above this much memory in memtables, the largest are flushed. The other half of the limit is
     /// for flushes in progress, and the cache has the use of it while they keep up.
     pub(crate) fn open_memory_target(&self) -> u64 {
-        self.log_memory_bytes / 2
+        self.log_memory_bytes.min(self.memtable_memory_bytes) / 2
     }
 
     /// The same for the log that they hold, as it arrived.
@@ -101,7 +107,7 @@ impl Config {
     /// The memory that cuts may add to one open layer. A record of 13 bytes can cause a cut of 8 KB,
     /// so without this bound one append could take all the log's memory. Merges make the other cuts.
     pub(crate) fn most_cut_bytes(&self) -> u64 {
-        (self.log_memory_bytes / 4).max(LEAST_CUT_BYTES)
+        (self.open_memory_target() / 2).max(LEAST_CUT_BYTES)
     }
 
     /// No cut is made while the log of all tenants takes this much, out of `limit_bytes`. The rest is

@@ -184,12 +184,14 @@ impl Context {
 
     /// The limit on that, which is lower while the process is out of memory, or indexes are large.
     pub fn log_limit_bytes(&self) -> u64 {
-        self.allow_for_log(self.config.log_memory_bytes + self.config.retained_memory_bytes)
+        self.needed_log_limit_bytes() + self.allow_for_log(self.config.retained_memory_bytes)
     }
 
     /// The same for the part that cannot be given up.
     pub fn needed_log_limit_bytes(&self) -> u64 {
-        self.allow_for_log(self.config.log_memory_bytes)
+        let Config { log_memory_bytes, memtable_memory_bytes, .. } = self.config;
+        let with_uploads = memtable_memory_bytes.saturating_add(self.cache.unuploaded_bytes());
+        self.allow_for_log(log_memory_bytes.min(with_uploads))
     }
 
     /// Whether flushes in progress have used up a quarter of the room that is kept for them. This

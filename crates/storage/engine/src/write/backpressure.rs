@@ -3,11 +3,11 @@
 //! Three things can fall behind the log: uploads, flushes and compaction. Each slows the tenants
 //! that cause it gradually before it stops them, and leaves the other tenants alone.
 //!
-//! Undurable log and memory for log are budgets that all tenants share. A tenant may hold up to its
-//! *allowance* of each, which is `free² / limit`. The allowance shrinks as the budget fills, so the
-//! largest holders are stopped first, and early: one bulk writer stops at 38% of the budget, and
-//! forty of them together at 85%. A tenant that holds a ten-thousandth of the budget writes until
-//! 99% is used. So modest tenants are the last to be held in an outage of the store.
+//! Undurable log and memory for log are budgets that all tenants share. A tenant may hold as much of
+//! each as is still free, as in a [`Pool`](tidewell_resources::Pool). That *allowance* shrinks as the
+//! budget fills, so the largest holders are stopped first: one bulk writer stops at half of the budget,
+//! and four together at 80%. Log cannot be taken back in an outage of the store, so the last eighth is
+//! kept for modest tenants. A tenant that holds a ten-thousandth of the budget writes until 99% is used.
 //!
 //! Compaction debt is a tenant's own, and only that tenant is slowed by it.
 
@@ -110,8 +110,11 @@ pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
 
 /// How much of a shared budget one tenant may hold.
 fn allowance_bytes(used_bytes: u64, limit_bytes: u64) -> u64 {
-    let free_bytes = u128::from(limit_bytes.saturating_sub(used_bytes));
-    (free_bytes * free_bytes / u128::from(limit_bytes.max(1))) as u64
+    let free_bytes = limit_bytes.saturating_sub(used_bytes);
+    let of_reserve = u128::from(free_bytes).pow(2) / u128::from(limit_bytes.max(1));
+    let above_reserve = free_bytes.saturating_sub(limit_bytes / 8);
+    // The factor makes the step down to the reserve steep, but gradual enough for delays to precede it.
+    free_bytes.min(above_reserve.saturating_mul(8) + of_reserve as u64)
 }
 
 fn by_share(share: Share, append_bytes: u64, cause: ThrottleCause) -> Decision {
@@ -183,7 +186,7 @@ mod tests {
 
     #[test]
     fn bulk_writers_are_held_early_and_leave_the_rest_of_the_budget_to_modest_tenants() {
-        for (bulk_writers, expected_percent) in [(1, 38), (4, 61), (40, 85)] {
+        for (bulk_writers, expected_percent) in [(1, 50), (4, 80), (40, 87)] {
             let mut used_bytes = 0;
             fill(bulk_writers, &mut used_bytes, 100_000);
             assert_eq!((used_bytes + LIMIT / 200) * 100 / LIMIT, expected_percent);
@@ -194,7 +197,7 @@ mod tests {
 
     #[test]
     fn delays_grow_steadily_before_a_tenant_is_held_for_either_cause() {
-        let by_bytes = (0..=40).map(|step| pressure(step * LIMIT / 100, step * LIMIT / 100, 0.0));
+        let by_bytes = (0..=50).map(|step| pressure(step * LIMIT / 100, step * LIMIT / 100, 0.0));
         let by_debt = (0..=64).map(|depth| pressure(0, 0, depth.into()));
         let cases = [
             (Vec::from_iter(by_bytes), ThrottleCause::UndurableLog),
