@@ -10,7 +10,6 @@ use std::sync::Arc;
 use tidewell_types::Lsn;
 
 use crate::memtable::Memtable;
-use crate::shared::config::Config;
 use crate::state::reader::Reader;
 use crate::state::view::View;
 
@@ -18,9 +17,8 @@ use crate::state::view::View;
 /// those are well beyond their budget.
 pub fn is_in_the_way(reader: &Reader, view: &View) -> bool {
     let context = &reader.context;
-    let Config { retained_memory_bytes, compaction_memory_bytes, .. } = context.config;
-    let is_short =
-        context.retained_memory.bytes() > retained_memory_bytes + compaction_memory_bytes / 2;
+    let is_short = context.retained_memory.bytes()
+        > context.config.retained_memory_bytes() + context.config.compaction_memory_bytes / 2;
     let is_retired =
         |kept| !memtables(&reader.view.load()).any(|current| Arc::ptr_eq(current, kept));
     memtables(view).any(|kept| (is_short || kept.is_lent) && is_retired(kept))

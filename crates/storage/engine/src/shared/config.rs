@@ -27,8 +27,6 @@ pub struct Config {
     /// The same without the layers that wait for the store. So a backlog of flushes leaves the cache
     /// more than an outage does.
     pub memtable_memory_bytes: u64,
-    /// Flushed memtables that late reads still use may take this much beside that.
-    pub retained_memory_bytes: u64,
     /// Ingest is held back while more log than this is not yet durable.
     pub max_undurable_bytes: u64,
     /// Log is flushed early enough to be durable by this age, unless the store is failing.
@@ -73,7 +71,6 @@ impl Config {
             cache_memory_bytes: divided,
             log_memory_bytes: memtable_memory_bytes.max(divided.saturating_sub(LEAST_CACHE_BYTES)),
             memtable_memory_bytes,
-            retained_memory_bytes: divided / 32,
             max_undurable_bytes: 3_900_000_000,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,
@@ -102,6 +99,12 @@ impl Config {
     /// The same for the log that they hold, as it arrived.
     pub(crate) fn open_log_target(&self) -> u64 {
         self.max_undurable_bytes / 2
+    }
+
+    /// Flushed memtables that late reads still use may take this much of the memory for log. They
+    /// displace cached pages, and a late read without them misses only bases that have been replaced.
+    pub(crate) fn retained_memory_bytes(&self) -> u64 {
+        self.open_memory_target() / 5
     }
 
     /// The memory that cuts may add to one open layer. A record of 13 bytes can cause a cut of 8 KB,

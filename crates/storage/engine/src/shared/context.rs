@@ -166,8 +166,9 @@ impl Context {
 
     /// What is left for flushed memtables that late reads still use.
     pub fn free_retained_bytes(&self) -> u64 {
-        let limit_bytes = self.allow_for_log(self.config.retained_memory_bytes);
-        limit_bytes.saturating_sub(self.retained_memory.bytes())
+        let own_bytes = self.config.retained_memory_bytes();
+        let of_log_bytes = self.log_limit_bytes().saturating_sub(self.log_memory_bytes());
+        own_bytes.saturating_sub(self.retained_memory.bytes()).min(of_log_bytes)
     }
 
     /// No tails grow beyond this. The room above the target is for the time that shedding takes.
@@ -182,13 +183,8 @@ impl Context {
         self.cache.limit_write_behind(unused_bytes, self.disk_pressure.is_high());
     }
 
-    /// The limit on that, which is lower while the process is out of memory, or indexes are large.
+    /// The limit on the memory for log. It is lower while the process is out of memory, or indexes are large.
     pub fn log_limit_bytes(&self) -> u64 {
-        self.needed_log_limit_bytes() + self.allow_for_log(self.config.retained_memory_bytes)
-    }
-
-    /// The same for the part that cannot be given up.
-    pub fn needed_log_limit_bytes(&self) -> u64 {
         let Config { log_memory_bytes, memtable_memory_bytes, .. } = self.config;
         let with_uploads = memtable_memory_bytes.saturating_add(self.cache.unuploaded_bytes());
         self.allow_for_log(log_memory_bytes.min(with_uploads))

@@ -86,8 +86,7 @@ pub fn try_write_through(attachment: &Attachment, need: Need, wanted: Wanted) ->
 fn reserve_memory(attachment: &Attachment, need: Need) -> Option<(Charge, Option<Loan>)> {
     let (context, tenant) = (&attachment.context, &attachment.namespace.tenant);
     let Context { reserved_memory, overdraft, .. } = &**context;
-    let free_bytes =
-        context.needed_log_limit_bytes().checked_sub(context.limited_log_memory_bytes())?;
+    let free_bytes = context.log_limit_bytes().checked_sub(context.limited_log_memory_bytes())?;
     let Need { memory_bytes, is_large, .. } = need;
     if !is_large {
         return Some((reserved_memory.try_charge(memory_bytes, free_bytes + memory_bytes)?, None));
@@ -118,7 +117,7 @@ fn borrow(attachment: &Attachment, need: Need, wanted: Wanted) -> Option<(Charge
 /// saved or else fit in the budget. So one tenant's stuck upload need not stop other large appends.
 pub async fn repay(_loan: Loan, attachment: Arc<Attachment>, end: Lsn) -> Result<(), Error> {
     let context = &attachment.context;
-    let fits = || context.needed_log_memory_bytes() <= context.needed_log_limit_bytes() / 2;
+    let fits = || context.needed_log_memory_bytes() <= context.log_limit_bytes() / 2;
     let (began, mut reserve) = (Instant::now(), None);
     while context.overdraft.memory.bytes() > 0 || attachment.progress().durable.lsn < end && !fits()
     {

@@ -96,7 +96,7 @@ pub async fn flush_through(
         }
         let context = &attachment.context;
         let has_room =
-            context.limited_log_memory_bytes() + FLUSH_BYTES <= context.needed_log_limit_bytes();
+            context.limited_log_memory_bytes() + FLUSH_BYTES <= context.log_limit_bytes();
         if attachment.reader.view.load().unsaved.len() <= if has_room { MAX_UNSAVED } else { 1 } {
             request_flush(attachment, lsn);
         }

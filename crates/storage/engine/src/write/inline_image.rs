@@ -176,7 +176,7 @@ async fn wait_until_in_the_way(attachment: &Attachment, view: &View) {
 fn has_room_for_cut(context: &Context, layer: &Memtable) -> bool {
     let log_bytes = context.limited_log_memory_bytes() + context.reserved_memory.bytes();
     layer.cut_bytes() < context.config.most_cut_bytes()
-        && log_bytes < Config::log_memory_that_stops_cuts(context.needed_log_limit_bytes())
+        && log_bytes < Config::log_memory_that_stops_cuts(context.log_limit_bytes())
 }
 
 /// Builds the page from the nearest base.

@@ -13,7 +13,6 @@ const PAGES: u64 = 512;
 fn small_server() -> Server {
     Server::new(Setup::manual().without_cache().without_disk().with(|config| {
         config.log_memory_bytes = PAGES * PAGE_BYTES as u64;
-        config.retained_memory_bytes = 0;
         config.compaction_memory_bytes = config.log_memory_bytes;
     }))
 }

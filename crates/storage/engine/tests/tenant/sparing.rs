@@ -110,7 +110,9 @@ fn while_the_store_is_down_spared_flushes_stay_readable_and_memory_stays_bounded
         for round in 1.. {
             begin_flush(&checked).await;
             assert_eq!((spared(&server), server.local_files().len()), (round, 0));
-            assert!(server.host.usage().log_memory_bytes <= LIMIT_BYTES / 2);
+            // A lone tenant may hold half, and any room admits an append.
+            let most_bytes = LIMIT_BYTES / 2 + PAGES * tidewell_types::PAGE_BYTES as u64;
+            assert!(server.host.usage().log_memory_bytes <= most_bytes);
             let entries = checked.images(0..PAGES);
             if let Err(refusal) = checked.try_append(entries, SECOND).await {
                 assert!(refusal.code == ErrorCode::Overloaded && round > 3, "round {round}");
