@@ -60,7 +60,7 @@ async fn next_append_of(rig: &Rig, tenant: &str, pages: u64, change: Change<Vec<
 pub async fn start_with_a_held_writer() -> (Rig, Wire) {
     let rig = Rig::start_with(1, |options| {
         options.memory_mb = Some(BUDGET_MB);
-        options.servers[0].args.push("--max-undurable-mb=40".into());
+        options.servers[0].args.push("--max-undurable-mb=30".into());
     });
     let rig = rig.await;
     let store = Control::new(&rig.cluster.url_of(Node::Emulator)).unwrap();
