@@ -14,11 +14,11 @@ use crate::state::reader::Reader;
 use crate::state::view::View;
 
 /// Whether `view` keeps a retired memtable that has the overdraft's one loan, or any retired one while
-/// those are well beyond their budget.
+/// those are half way to holding every append.
 pub fn is_in_the_way(reader: &Reader, view: &View) -> bool {
     let context = &reader.context;
-    let is_short = context.retained_memory.bytes()
-        > context.config.retained_memory_bytes() + context.config.compaction_memory_bytes / 2;
+    let is_short = context.limited_log_memory_bytes() + context.retained_memory.bytes()
+        > context.log_limit_bytes() + context.config.compaction_memory_bytes / 2;
     let is_retired =
         |kept| !memtables(&reader.view.load()).any(|current| Arc::ptr_eq(current, kept));
     memtables(view).any(|kept| (is_short || kept.is_lent) && is_retired(kept))

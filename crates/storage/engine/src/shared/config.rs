@@ -106,12 +106,6 @@ impl Config {
         self.max_undurable_bytes / 2
     }
 
-    /// Flushed memtables that late reads still use may take this much of the memory for log. They
-    /// displace cached pages, and a late read without them misses only bases that have been replaced.
-    pub(crate) fn retained_memory_bytes(&self) -> u64 {
-        self.open_memory_target() / 2
-    }
-
     /// The memory that cuts may add to one open layer. A record of 13 bytes can cause a cut of 8 KB,
     /// so without this bound one append could take all the log's memory. Merges make the other cuts.
     pub(crate) fn most_cut_bytes(&self) -> u64 {

@@ -16,7 +16,6 @@ use std::time::Duration;
 use tidewell_types::ThrottleCause;
 
 use crate::compact::depth::{SLOWING_DEPTH, STOPPING_DEPTH, depth_against_ingest};
-use crate::shared::config::Config;
 use crate::state::attachment::Attachment;
 
 /// No append is delayed for longer than this. Past half of its allowance, a tenant is also paced so
@@ -52,13 +51,13 @@ impl WritePressure {
             used_bytes: context.undurable.bytes(),
             limit_bytes: context.config.max_undurable_bytes,
         };
-        // Retained memory is given up as the log grows, so it counts only where that has fallen far
-        // behind. Retiring a memtable takes time, so it may borrow what compaction has.
-        let Config { compaction_memory_bytes, .. } = context.config;
-        let tolerated_bytes = context.config.retained_memory_bytes() + compaction_memory_bytes;
-        let overdue_bytes = context.retained_memory.bytes().saturating_sub(tolerated_bytes);
-        let used_bytes = context.limited_log_memory_bytes() + overdue_bytes;
+        // Retained memory is given up as the log grows, so it holds appends back only if that has
+        // fallen behind. Retiring a memtable takes time, so it may borrow what compaction has.
         let limit_bytes = context.log_limit_bytes();
+        let needed_bytes = context.limited_log_memory_bytes();
+        let all_bytes = needed_bytes + context.retained_memory.bytes();
+        let is_overdrawn = all_bytes > limit_bytes + context.config.compaction_memory_bytes;
+        let used_bytes = if is_overdrawn { all_bytes } else { needed_bytes };
         // A tenant's part of the bytes in memory is taken to be its part of the undurable log.
         let part = undurable.own_bytes as f64 / undurable.used_bytes.max(1) as f64;
         let log_bytes = used_bytes.saturating_sub(context.bookkeeping.bytes());
