@@ -9,9 +9,9 @@ use tokio::time::Instant;
 use crate::shared::config::Config;
 use crate::shared::context::Context;
 
-/// What the log and the rest of the process have needed stays free for one to two of these windows.
-/// Flushes come in waves, and each wave would otherwise evict what the cache had just read from the
-/// disk. A limit that rose gradually would be cut back at every wave, too.
+/// What the log and the rest of the process have needed stays free for a while. Flushes come in waves,
+/// and each wave would otherwise evict what the cache had just read from the disk. So the cache regains
+/// only what a whole window has not needed, and then at most a tenth of that need at a time.
 const NEED_WINDOW: Duration = Duration::from_secs(2);
 /// Free chunks that are kept ready for the log, as a share of the memory.
 const READY_SHARE: u64 = 128;
@@ -38,7 +38,7 @@ pub struct MemorySplit {
     /// free chunks. Until the process has been measured, the configuration's estimate is used.
     aim_bytes: u64,
     other_bytes: u64,
-    /// The peak of all that is not cache, in the window before and in the present one.
+    /// The peak of all that is not cache, before the present window and in it.
     need_bytes: [u64; 2],
     window_began: Instant,
 }
@@ -97,7 +97,10 @@ impl MemorySplit {
 
     fn cache_limit(&mut self, config: &Config, log_bytes: u64, now: Instant) -> u64 {
         if now >= self.window_began + NEED_WINDOW {
-            (self.need_bytes, self.window_began) = ([self.need_bytes[1], 0], now);
+            let [before, ended] = self.need_bytes;
+            let windows = (now - self.window_began).div_duration_f64(NEED_WINDOW);
+            let remembered = (before as f64 * 0.9_f64.powf(windows)) as u64;
+            (self.need_bytes, self.window_began) = ([ended.max(remembered), 0], now);
         }
         let [before, present] = &mut self.need_bytes;
         *present = (log_bytes + self.other_bytes).max(*present);
@@ -123,6 +126,6 @@ mod tests {
         for log in [2_000_000_000, 0, 0, 1_000_000_000, 0].repeat(50) {
             assert_eq!(limit(log), alone - 2_000_000_000);
         }
-        assert_eq!((0..50).map(|_| limit(0)).last(), Some(alone));
+        assert!((0..2000).map(|_| limit(0)).last() > Some(alone - 1_000_000));
     }
 }
