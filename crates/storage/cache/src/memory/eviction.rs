@@ -87,7 +87,7 @@ impl CacheGroup {
     }
 
     /// The same for an item of which nothing is known.
-    pub fn usual_worth(&self, now: Epoch) -> f32 {
+    fn usual_worth(&self, now: Epoch) -> f32 {
         (self.hits().at(now) + 1.0) / (self.items() as f32 + IMAGINED_ITEMS)
     }
 
