@@ -66,7 +66,7 @@ unsafe impl GlobalAlloc for Charging {
 const HUGE_PAGES_FROM_MB: u32 = 5000;
 
 /// The heap, for a server's reclaimer. The number in these names is `MALLCTL_ARENAS_ALL`.
-pub const HEAP: Heap = Heap { free_bytes, trim: || _ = control::<()>(c"arena.4096.purge", None) };
+pub const HEAP: Heap = Heap { free_bytes, trim: || control::<()>(c"arena.4096.purge", None) };
 
 /// Sets up a server that may use this much memory. From now on only [`HEAP`] gives any back.
 pub fn fit_to(memory_mb: u32) {
