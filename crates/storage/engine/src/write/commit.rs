@@ -16,7 +16,10 @@ use crate::state::attachment::Attachment;
 use crate::state::layer_report;
 
 impl Attachment {
-    pub async fn commit(&self, edit: Edit) -> Result<(), Error> {
+    pub async fn commit(&self, mut edit: Edit) -> Result<(), Error> {
+        if edit.add.is_empty() && !edit.remove.is_empty() {
+            edit.horizon_entry = Box::pin(crate::times::horizon_entry(self, &edit.remove)).await;
+        }
         self.commit_with(&mut *self.writer.committer.lock().await, edit, || ()).await
     }
 
@@ -77,8 +80,12 @@ impl Attachment {
         self.writer.lag.record_durable(index.durable().lsn);
         self.reader.publish_durable(&index);
         self.writer.log.lock().trim(index.durable().lsn);
-        let cache = self.context.cache.clone();
-        let drop_copies = move |layer: &_| drop(cache.recycle(layer));
+        let (context, namespace) = (self.context.clone(), self.namespace.clone());
+        let drop_copies = move |layer: &_| {
+            if !context.is_lent_here(layer, &namespace.tenant) {
+                drop(context.cache.recycle(layer));
+            }
+        };
         let dropped = committed.into_dropped();
         let shown = self.leaving.show(removed, &dropped);
         let deletion = self.context.deleter.enqueue(dropped, drop_copies);
