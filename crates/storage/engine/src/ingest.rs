@@ -16,24 +16,24 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use tidewell_resources::{Charge, PROCESS_MEMORY};
-use tidewell_types::{Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, ThrottleCause};
+use tidewell_types::{
+    Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Part, Redo, ThrottleCause,
+};
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::memtable::{Memtable, PageCounter, ParsedBatch, WriterTimes, most_bytes_for_record};
 use crate::shared::context::Context;
-use crate::shared::overdraft::Wanted;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
 use crate::state::log::{ActiveMemtable, Log, MARK_BYTES, MEMTABLE_BYTES};
-use crate::state::pending_append::Waiter;
+use crate::state::pending_append::CheckedPart;
 use crate::state::reader::Progress;
-use crate::write::admission::{
-    Admission, Need, fits_memtable, repay, try_admit, try_write_through,
-};
+use crate::write::admission::{Admission, Need, is_very_large, try_admit};
 use crate::write::backpressure::{Decision, WritePressure, decide};
-use crate::write::{flush, inline_image, write_through};
+use crate::write::write_through::{self, Offer, Waiter};
+use crate::write::{flush, inline_image};
 
 /// A batch ends with this many records, so that the cuts which it causes usually fit a time slice.
 const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
@@ -69,22 +69,13 @@ pub async fn append(
     }
     let Survey { reached, need, pages, mut only_batch } =
         survey(&attachment.context, previous, &entries).await?;
-    if end_digest.is_some_and(|expected| expected != reached.digest) {
-        return Err(Error::unavailable(
-            "the entries do not lead to the digest that came with them",
-        ));
-    }
-    if reached.lsn > highest {
-        let message = format!("this caller's append may reach {highest}, and not {}", reached.lsn);
-        return Err(Error::invalid(message));
-    }
+    check_end(reached, end_digest, highest)?;
     check_continues(attachment, previous, ingested)?;
     if entries.is_empty() {
         return Ok(progress);
     }
     // A large append has been parsed for so long that back-pressure has to be asked again.
-    let is_plain = !need.is_large && log_bytes <= attachment.context.config.max_undurable_bytes;
-    let admission = match is_plain.then(|| try_admit(attachment, need)) {
+    let admission = match (!need.is_large).then(|| try_admit(&attachment.context, need)) {
         Some(Ok(admission)) => admission,
         _ => {
             only_batch = None;
@@ -96,12 +87,12 @@ pub async fn append(
                 }
                 Route::Store(waiter) => {
                     drop(entries);
-                    return Box::pin(waiter.wait(attachment, marks, deadline)).await;
+                    return Box::pin(waiter.wait(attachment, deadline)).await;
                 }
             }
         }
     };
-    let Admission { undurable, mut memory, loan } = admission;
+    let Admission { undurable, mut memory } = admission;
 
     let turn = take_turn(attachment, wait).await?;
     if let Some((batch, times)) = only_batch {
@@ -109,14 +100,14 @@ pub async fn append(
         if let Some(layer) = open {
             layer.reserve_pages(batch.len()).await;
         }
-        let layer = begin_insert(attachment, previous, false)?;
+        let layer = begin_insert(attachment, previous)?;
         let long_chains = layer.insert(&batch);
         layer.add_times(&times, attachment.context.store.unix_ms());
         drop(memory);
         inline_image::cut_within_one_slice(attachment, &layer, long_chains);
         return Ok(finish_insert(attachment, reached, undurable));
     }
-    let layer = begin_insert(attachment, previous, loan.is_some())?;
+    let layer = begin_insert(attachment, previous)?;
     let attachment = attachment.clone();
     let insertion = tokio::spawn(async move {
         let _turn = turn;
@@ -126,11 +117,7 @@ pub async fn append(
         drop((entries, memory));
         inline_image::cut_in_slices(&attachment, &layer, long_chains).await;
         attachment.check_live()?;
-        let progress = finish_insert(&attachment, reached, undurable);
-        if let Some(loan) = loan {
-            drop(attachment.spawn(|attachment| repay(loan, attachment, reached.lsn)));
-        }
-        Ok(progress)
+        Ok(finish_insert(&attachment, reached, undurable))
     });
     match insertion.await {
         Ok(progress) => progress,
@@ -182,10 +169,10 @@ struct Survey {
 async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
     let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
     let (log_bytes, mut records, mut memory_bytes) = (entries.len() as u64, 0, 0);
-    let mut check = |LogRecord { lsn, page, record }: LogRecord| {
-        (records, memory_bytes) = (records + 1, memory_bytes + most_bytes_for_record(record.len()));
-        let invalid = |why| Error::invalid(format!("the change to page {page} at {lsn}: {why}"));
-        redo.check(record).map_err(invalid)
+    let mut check = |change: LogRecord| {
+        records += 1;
+        memory_bytes += most_bytes_for_record(change.record.len());
+        check_record(redo, change)
     };
     PROCESS_MEMORY.wait_for_room().await;
     let mut counter = None;
@@ -240,20 +227,11 @@ fn scan_batch<'a>(
     Ok(times)
 }
 
-/// Returns the layer that the records go to, which stays open until [`finish_insert`]. An append
-/// whose memory `is_lent` has a layer to itself.
-fn begin_insert(
-    attachment: &Arc<Attachment>,
-    previous: Mark,
-    is_lent: bool,
-) -> Result<Arc<Memtable>, Error> {
+/// Returns the layer that the records go to, which stays open until [`finish_insert`].
+fn begin_insert(attachment: &Arc<Attachment>, previous: Mark) -> Result<Arc<Memtable>, Error> {
     let mut log = lock_for_append(attachment, previous)?;
-    if is_lent {
-        flush::freeze(attachment, &mut log);
-        (log.is_freeze_due, log.flushed_for_memory_at) = (true, Some(Instant::now()));
-    }
     log.is_inserting = true;
-    Ok(open_stretch(attachment, &mut log, is_lent).layer.clone())
+    Ok(open_stretch(attachment, &mut log).layer.clone())
 }
 
 /// Inserts records that change about so many `pages`, and releases what is `reserved` for them as the
@@ -311,7 +289,34 @@ fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge)
     attachment.progress()
 }
 
-fn check_continues(attachment: &Attachment, previous: Mark, ingested: Mark) -> Result<(), Error> {
+/// Checks the mark that an append has `reached` against its writer's digest and its caller's rights.
+pub fn check_end(reached: Mark, end_digest: Option<Digest>, highest: Lsn) -> Result<(), Error> {
+    if end_digest.is_some_and(|expected| expected != reached.digest) {
+        return Err(Error::unavailable(
+            "the entries do not lead to the digest that came with them",
+        ));
+    }
+    if reached.lsn > highest {
+        let message = format!("this caller's append may reach {highest}, and not {}", reached.lsn);
+        return Err(Error::invalid(message));
+    }
+    Ok(())
+}
+
+#[inline]
+pub fn check_record(
+    redo: &dyn Redo,
+    LogRecord { lsn, page, record }: LogRecord,
+) -> Result<(), Error> {
+    redo.check(record)
+        .map_err(|why| Error::invalid(format!("the change to page {page} at {lsn}: {why}")))
+}
+
+pub fn check_continues(
+    attachment: &Attachment,
+    previous: Mark,
+    ingested: Mark,
+) -> Result<(), Error> {
     attachment.check_live()?;
     if previous != ingested {
         return Err(Error::conflict(format!("the log ends at {ingested}, not at {previous}")));
@@ -319,19 +324,13 @@ fn check_continues(attachment: &Attachment, previous: Mark, ingested: Mark) -> R
     Ok(())
 }
 
-fn open_stretch<'a>(
-    attachment: &Attachment,
-    log: &'a mut Log,
-    is_lent: bool,
-) -> &'a mut ActiveMemtable {
+fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut ActiveMemtable {
     let Log { open, carry_over, ingested, .. } = log;
     open.get_or_insert_with(|| {
         let context = &attachment.context;
         let (carry_over, chunks) = (std::mem::take(carry_over), context.cache.chunks());
-        let meter = if is_lent { &context.overdraft.memory } else { &context.layer_memory };
-        let mut layer = Memtable::new(ingested.lsn, carry_over, chunks, meter);
-        layer.is_lent = is_lent;
-        let layer = Arc::new(layer);
+        let layer =
+            Arc::new(Memtable::new(ingested.lsn, carry_over, chunks, &context.layer_memory));
         attachment.reader.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
         ActiveMemtable {
@@ -374,43 +373,28 @@ async fn throttle(
 /// Holds an append until it is admitted, or until another copy of it has been, or for `wait`.
 async fn wait_for_admission(
     attachment: &Arc<Attachment>,
-    marks @ [previous, reached]: [Mark; 2],
+    [previous, end]: [Mark; 2],
     entries: &Bytes,
-    need: Need,
+    need @ Need { log_bytes, .. }: Need,
     wait: Duration,
 ) -> Result<Route, Error> {
     let (began, mut is_counted) = (Instant::now(), false);
+    let part = Part { number: 0, after: previous.digest, is_last: true };
+    let only_part = CheckedPart { part, end, pages: [PageNo(0); 2], unix_ms: None, log_bytes };
     loop {
-        check_continues(attachment, previous, attachment.progress().ingested)
-            .inspect_err(|_| attachment.context.overdraft.withdraw(&attachment.namespace.tenant))?;
-        let decision = decide(&WritePressure::on(attachment), need.log_bytes);
-        let fits = !matches!(decision, Decision::Hold(_)) && fits_memtable(attachment, need);
-        let pending =
-            attachment.writer.log.lock().written_through.as_mut().map(|it| it.join(marks, fits));
-        let admitted = match (pending, decision) {
-            (Some(Some(waiter)), _) => return Ok(Route::Store(waiter)),
-            (_, Decision::Hold(cause)) if !may_go_round(attachment, decision, need.log_bytes) => {
-                Err(cause)
-            }
-            // An upload that nobody waits for must end now, since it has the loan.
-            (Some(None), _) if lock_for_append(attachment, previous).is_err() => {
-                Err(ThrottleCause::UndurableLog)
-            }
-            (_, Decision::Hold(cause)) => {
-                try_write_through(attachment, need, Wanted::LaterWriteThrough).ok_or(cause)
-            }
-            _ => try_admit(attachment, need),
+        check_continues(attachment, previous, attachment.progress().ingested)?;
+        let admitted = match decide(&WritePressure::on(attachment), log_bytes) {
+            Decision::Hold(cause) => Err(cause),
+            _ => try_admit(&attachment.context, need),
         };
         let cause = match admitted {
-            Ok(admission) if admission.loan.as_ref().is_some_and(|it| it.is_written_through) => {
-                let _turn = take_turn(attachment, wait.saturating_sub(began.elapsed())).await?;
-                let log = &mut lock_for_append(attachment, previous)?;
-                let waiter =
-                    write_through::begin(attachment, log, reached, entries.clone(), admission);
-                return Ok(Route::Store(waiter));
-            }
             Ok(admission) => return Ok(Route::Memtable(admission)),
-            Err(cause) => cause,
+            Err(cause) if !is_very_large(&attachment.context, need) => cause,
+            Err(_) => match write_through::offer(attachment, previous, only_part, entries)? {
+                Offer::Held(cause) => cause,
+                Offer::Complete(waiter) => return Ok(Route::Store(waiter)),
+                Offer::Taken => unreachable!("the only part is the last"),
+            },
         };
         if !std::mem::replace(&mut is_counted, true) {
             count_throttled(&attachment.context, Decision::Hold(cause));
@@ -435,7 +419,7 @@ fn count_throttled(Context { metrics, .. }: &Context, decision: Decision) {
 
 /// Pauses an append that has been held since `began`, or refuses it if that has lasted for `wait`.
 /// A very large one is also refused once the process runs out of memory, since that frees its entries.
-async fn hold(
+pub async fn hold(
     attachment: &Arc<Attachment>,
     cause: ThrottleCause,
     append_bytes: u64,

@@ -46,8 +46,7 @@ impl Host {
             if self.context.layer_memory.bytes() > memory_target {
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }
-            let wanted_bytes = self.context.wanted_open_log_bytes.swap(u64::MAX, Ordering::Relaxed);
-            let log_target = config.open_log_target().min(wanted_bytes);
+            let log_target = config.open_log_target();
             if self.context.undurable.bytes() > log_target {
                 self.freeze_largest(log_target, |open| open.undurable[0].bytes());
             }

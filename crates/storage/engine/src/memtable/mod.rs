@@ -82,8 +82,6 @@ impl CarryOver {
 pub struct Memtable {
     start: Lsn,
     end: OnceLock<Lsn>,
-    /// Whether its memory is lent by the [overdraft](crate::shared::overdraft).
-    pub is_lent: bool,
     directory: ArcSwap<PageIndex>,
     arena: Arena,
     /// Apart from the rest, since every append writes here.
@@ -145,7 +143,6 @@ impl Memtable {
         Memtable {
             start,
             end: OnceLock::new(),
-            is_lent: false,
             directory: ArcSwap::from_pointee(directory),
             arena: Arena::new(chunks.clone()),
             writer: Box::new(Mutex::new(Writer {
@@ -183,12 +180,10 @@ impl Memtable {
         self.writer.lock().cut_bytes
     }
 
-    /// Counts its memory against `meter` from now on, unless that memory is lent.
+    /// Counts its memory against `meter` from now on.
     pub fn charge_to(&self, meter: &Meter) {
-        if !self.is_lent {
-            let memory = &mut self.writer.lock().memory;
-            *memory = meter.charge(memory.bytes());
-        }
+        let memory = &mut self.writer.lock().memory;
+        *memory = meter.charge(memory.bytes());
     }
 
     /// How many pages it has versions of.

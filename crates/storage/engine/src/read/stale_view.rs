@@ -13,15 +13,14 @@ use crate::memtable::Memtable;
 use crate::state::reader::Reader;
 use crate::state::view::View;
 
-/// Whether `view` keeps a retired memtable that has the overdraft's one loan, or any retired one while
-/// those are half way to holding every append.
+/// Whether `view` keeps a retired memtable while those are half way to holding every append.
 pub fn is_in_the_way(reader: &Reader, view: &View) -> bool {
     let context = &reader.context;
-    let is_short = context.limited_log_memory_bytes() + context.retained_memory.bytes()
+    let is_short = context.needed_log_memory_bytes() + context.retained_memory.bytes()
         > context.log_limit_bytes() + context.config.compaction_memory_bytes / 2;
     let is_retired =
         |kept| !memtables(&reader.view.load()).any(|current| Arc::ptr_eq(current, kept));
-    memtables(view).any(|kept| (is_short || kept.is_lent) && is_retired(kept))
+    is_short && memtables(view).any(is_retired)
 }
 
 /// What a read at `lsn` goes on with in the place of `stale`. If `lsn` was not saved when the read

@@ -24,6 +24,8 @@ pub struct Config {
     pub log_memory_bytes: u64,
     /// Flushed memtables that late reads still use may take this much beyond that.
     pub retained_memory_bytes: u64,
+    /// Memory for appends that are written through. The last that is admitted may pass it.
+    pub write_through_memory_bytes: u64,
     /// Ingest is held back while more log than this is not yet durable.
     pub max_undurable_bytes: u64,
     /// Log is flushed early enough to be durable by this age, unless the store is failing.
@@ -68,6 +70,7 @@ impl Config {
             cache_memory_bytes: divided,
             log_memory_bytes,
             retained_memory_bytes: 0,
+            write_through_memory_bytes: memory_bytes / 16,
             max_undurable_bytes: 3_900_000_000,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,

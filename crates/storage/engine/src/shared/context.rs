@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
 use tidewell_index::Deleter;
-use tidewell_resources::{Meter, PROCESS_MEMORY};
+use tidewell_resources::{Meter, PROCESS_MEMORY, Pool};
 use tidewell_store::Store;
-use tidewell_types::Redo;
+use tidewell_types::{Redo, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::time::Instant;
@@ -21,7 +21,6 @@ use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
 use crate::shared::memory_split::TAIL_SHARE;
 use crate::shared::metrics::Metrics;
-use crate::shared::overdraft::Overdraft;
 use crate::shared::pace::DiskPressure;
 use crate::shared::receipts::Receipts;
 use crate::shared::revocations::RevocationCache;
@@ -47,8 +46,8 @@ pub struct Context {
 
     /// Memory in layers that have not been flushed yet, open or frozen.
     pub layer_memory: Meter,
-    /// The same for one append that does not fit in the budget.
-    pub overdraft: Overdraft,
+    /// Memory in the parts that are being [written through](crate::write::write_through).
+    pub write_through_memory: Pool<TenantName>,
     /// Memory that appends have been admitted for, and have yet to take.
     pub reserved_memory: Meter,
     /// Memory in copies of the log that only save work: flushed memtables that late reads still
@@ -65,8 +64,6 @@ pub struct Context {
     pub tail_target_bytes: AtomicU64,
     /// Log that has been admitted and is not durable.
     pub undurable: Meter,
-    /// An append waits until memtables hold less log than this. The host resets it when it looks.
-    pub wanted_open_log_bytes: AtomicU64,
     pub load_memory: LoadMemory,
     /// Memory in indexes: see [`index_memory`](super::index_memory).
     pub index_memory: Meter,
@@ -111,7 +108,7 @@ impl Context {
             revocations: RevocationCache::default(),
             check_window: CheckWindow::default(),
             layer_memory: Meter::default(),
-            overdraft: Overdraft::default(),
+            write_through_memory: Pool::new(config.write_through_memory_bytes),
             reserved_memory: Meter::default(),
             retained_memory: Meter::default(),
             bookkeeping: Meter::default(),
@@ -119,7 +116,6 @@ impl Context {
             tail_memory: Meter::default(),
             tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
             undurable: Meter::default(),
-            wanted_open_log_bytes: AtomicU64::new(u64::MAX),
             load_memory: LoadMemory::new(config.load_memory_bytes),
             index_memory: Meter::default(),
             residents: Residents::default(),
@@ -141,16 +137,7 @@ impl Context {
     /// Memory for log that cannot be given up: memtables, flushed layers that wait for their upload,
     /// and the bookkeeping of both.
     pub fn needed_log_memory_bytes(&self) -> u64 {
-        self.layer_memory.bytes()
-            + self.overdraft.memory.bytes()
-            + self.cache.unuploaded_bytes()
-            + self.bookkeeping.bytes()
-    }
-
-    /// The part of that which counts against the limit. The overdraft has lent the rest.
-    pub fn limited_log_memory_bytes(&self) -> u64 {
-        let unlent_bytes = self.overdraft.unlent_bytes(self.cache.unuploaded_bytes());
-        self.layer_memory.bytes() + unlent_bytes + self.bookkeeping.bytes()
+        self.layer_memory.bytes() + self.cache.unuploaded_bytes() + self.bookkeeping.bytes()
     }
 
     /// All the memory for log.
@@ -171,7 +158,7 @@ impl Context {
 
     /// Drops the writes of uploaded layers to the disk if the log needs their memory.
     pub fn limit_write_behind(&self) {
-        let used_bytes = self.limited_log_memory_bytes() + self.spare_log_memory_bytes();
+        let used_bytes = self.needed_log_memory_bytes() + self.spare_log_memory_bytes();
         let unused_bytes = self.log_limit_bytes() as i64 - used_bytes as i64;
         self.cache.limit_write_behind(unused_bytes, self.disk_pressure.is_high());
     }

@@ -55,8 +55,6 @@ impl MemorySplit {
             + context.tail_memory.bytes();
         self.other_bytes = resident_bytes.saturating_sub(context.log_memory_bytes() + cache);
         self.aim_bytes = aim_bytes;
-        let kept_bytes = self.other_bytes + context.needed_log_memory_bytes();
-        context.overdraft.record_measurement(kept_bytes, aim_bytes);
     }
 
     /// What the process took at its last measurement beside the log, the cache and the free chunks.
@@ -85,9 +83,7 @@ impl MemorySplit {
         // first, each would cost an interrupt of every core and then page faults.
         let most_spare = room.max(ready);
         cache.chunks().keep_spare(room.min(ready), most_spare);
-        // Clients must not be admitted to memory that a loan is about to take.
-        let promised = context.overdraft.promised.bytes();
-        let left = self.aim_bytes.saturating_sub(self.other_bytes + log + promised);
+        let left = self.aim_bytes.saturating_sub(self.other_bytes + log);
         let floors = left as f64 / (self.aim_bytes / FLOOR_SHARE) as f64;
         Fit {
             is_shrinking: has_more || cache.chunks().spare_bytes() > most_spare,

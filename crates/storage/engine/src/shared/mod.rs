@@ -8,7 +8,6 @@ pub mod index_memory;
 pub mod load_memory;
 pub mod memory_split;
 pub mod metrics;
-pub mod overdraft;
 pub mod pace;
 pub mod read_metrics;
 pub mod receipts;

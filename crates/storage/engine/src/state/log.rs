@@ -1,17 +1,18 @@
 //! The end of a tenant's log that is not durable yet. It lives behind one lock.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use tidewell_cache::{Provisional, Staged};
 use tidewell_index::Uploaded;
 use tidewell_layer::Stratum;
-use tidewell_resources::Charge;
-use tidewell_types::{Error, Lsn, Mark};
+use tidewell_resources::{Charge, Reservation};
+use tidewell_types::{Error, Lsn, Mark, TenantName};
 use tokio::time::Instant;
 
 use crate::memtable::{CarryOver, Memtable};
-use crate::state::pending_append::Pending;
+use crate::state::pending_append::PendingAppend;
 
 /// What an open memtable takes beside its records and its directory.
 pub const MEMTABLE_BYTES: u64 = 1 << 10;
@@ -69,9 +70,9 @@ pub struct Log {
     /// Whether a flush of `open` was asked for, and begins when that last small flush is committed.
     pub is_flush_queued: bool,
     /// The append that is being [written through](crate::write::write_through), until it is ingested.
-    pub written_through: Option<Pending>,
-    /// How many such uploads have had to give their loan back since one was finished.
-    pub loans_given_back: u32,
+    pub written_through: Option<PendingAppend>,
+    /// Its place in the queue for the memory to write one through, with that memory once it is granted.
+    pub write_through_turn: Weak<Mutex<Option<Reservation<TenantName>>>>,
     /// When it was last flushed for want of memory, until the flush timer has taken note.
     pub flushed_for_memory_at: Option<Instant>,
     /// What the next memtable inherits.
@@ -89,7 +90,7 @@ impl Log {
         } else if self
             .written_through
             .as_ref()
-            .is_some_and(|it| it.is_committing && lsn <= it.end.lsn)
+            .is_some_and(|it| it.committing().is_some_and(|end| lsn <= end.lsn))
         {
             Err(Error::unavailable(format!("the store has not confirmed the commit of {lsn} yet")))
         } else {

@@ -1,51 +1,102 @@
 //! The state of an append that is being [written through](crate::write::write_through).
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewell_types::Mark;
+use tidewell_index::Uploaded;
+use tidewell_layer::Stratum;
+use tidewell_types::{Mark, PageNo, Part};
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
 
-/// The store may be down if an append has not begun its commit after this long.
-pub const STALLED_AFTER: Duration = Duration::from_secs(10);
+/// An entry in parts keeps other appends out for this long after each request of its writer.
+const HOLDS_LOG_FOR: Duration = Duration::from_secs(10);
 
-/// An append that is being written through. Dropping it ends the upload.
-pub struct Pending {
-    pub start: Mark,
+/// What is known of a part once its records have been checked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CheckedPart {
+    pub part: Part,
+    /// The mark that it leads to.
     pub end: Mark,
-    /// The request that waits for it has a clone.
-    pub waiter: Arc<()>,
-    pub began: Instant,
+    /// Its lowest page and its highest. They matter only if it is not the only part.
+    pub pages: [PageNo; 2],
+    /// The time that its writer has given it, which matters likewise.
+    pub unix_ms: Option<u64>,
+    pub log_bytes: u64,
+}
+
+/// The layers of one part, as a stratum that has no other changes.
+pub struct UploadedPart {
+    pub stratum: Stratum,
+    pub uploaded: Vec<Uploaded>,
+    pub has_long_chain: bool,
+}
+
+/// A part with its upload, which gives `None` if it has been given up.
+pub type PartUpload = (CheckedPart, AbortOnDropHandle<Option<UploadedPart>>);
+
+/// The parts that have been taken so far, which continue the ingested log. Dropping it ends their uploads.
+pub struct PendingAppend {
+    pub parts: Vec<CheckedPart>,
+    /// Leads to the task that collects the uploads and commits them.
+    pub uploads: UnboundedSender<PartUpload>,
+    /// Each upload that has not ended has a clone.
+    pub uploading: Arc<()>,
+    /// When its writer last made a request.
+    pub heard_at: Instant,
     /// Whether it lacks only a request that waits for it.
     pub is_ready: bool,
-    pub is_committing: bool,
-    /// Cancelled if its upload has given the loan back, once a new one can begin.
-    pub restart: CancellationToken,
-    pub _upload: DropGuard,
+    /// The one request that waits for the commit has a clone. It changes only under the log's lock.
+    pub is_committing: Arc<AtomicBool>,
+    /// Cancelled when this is dropped.
+    pub ended: CancellationToken,
+    pub _guard: DropGuard,
 }
 
-/// The one request that waits for a [`Pending`] append, which cannot be ended meanwhile.
-pub struct Waiter {
-    pub count: Arc<()>,
-    pub restart: CancellationToken,
-}
-
-impl Pending {
-    /// Whether nobody waits for it, and it can still be given up.
-    pub fn is_idle(&self) -> bool {
-        !self.is_committing && Arc::strong_count(&self.waiter) == 1
+impl PendingAppend {
+    pub fn new(uploads: UnboundedSender<PartUpload>) -> PendingAppend {
+        let ended = CancellationToken::new();
+        PendingAppend {
+            parts: Vec::new(),
+            uploads,
+            uploading: Arc::default(),
+            heard_at: Instant::now(),
+            is_ready: false,
+            is_committing: Arc::default(),
+            _guard: ended.clone().drop_guard(),
+            ended,
+        }
     }
 
-    /// Lets a copy of its append, which lies between these `marks`, wait for it, unless it has stalled
-    /// and the copy `fits_memtable`. If it is ready, even a copy that cannot wait begins the commit.
-    pub fn join(&mut self, marks: [Mark; 2], fits_memtable: bool) -> Option<Waiter> {
-        let is_stalled = self.began.elapsed() >= STALLED_AFTER;
-        let is_useless = is_stalled && fits_memtable || self.restart.is_cancelled();
-        if [self.start, self.end] != marks || !self.is_idle() || is_useless {
-            return None;
-        }
-        self.is_committing = self.is_ready;
-        Some(Waiter { count: self.waiter.clone(), restart: self.restart.clone() })
+    /// The mark that it leads to, once its commit has begun.
+    pub fn committing(&self) -> Option<Mark> {
+        self.parts.last().map(|last| last.end).filter(|_| self.is_committing.load(Relaxed))
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        Arc::strong_count(&self.is_committing) > 1
+    }
+
+    /// Whether another append may take its place.
+    pub fn is_idle(&self) -> bool {
+        let is_in_parts = self.parts.first().is_some_and(|first| !first.part.is_last);
+        let is_active = is_in_parts && self.heard_at.elapsed() < HOLDS_LOG_FOR;
+        !(is_active || self.is_awaited() || self.committing().is_some())
+    }
+
+    /// Whether `part` has been taken already.
+    pub fn has(&self, part: &CheckedPart) -> bool {
+        self.parts.get(usize::from(part.part.number)) == Some(part)
+    }
+
+    /// The part that `next` names as the one before it, if that is the last that was taken.
+    pub fn part_before(&self, next: Part) -> Option<&CheckedPart> {
+        let is_next = self.parts.len() == usize::from(next.number);
+        self.parts
+            .last()
+            .filter(|last| is_next && last.end.digest == next.after && !last.part.is_last)
     }
 }

@@ -55,7 +55,7 @@ impl WritePressure {
         // Retained memory is given up as the log grows, so it holds appends back only if that has
         // fallen behind. Retiring a memtable takes time, so it may borrow what compaction has.
         let limit_bytes = context.needed_log_limit_bytes();
-        let needed_bytes = context.limited_log_memory_bytes();
+        let needed_bytes = context.needed_log_memory_bytes();
         let all_bytes = needed_bytes + context.retained_memory.bytes();
         let is_overdrawn =
             all_bytes > context.log_limit_bytes() + context.config.compaction_memory_bytes;

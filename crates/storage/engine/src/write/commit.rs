@@ -100,7 +100,7 @@ impl Attachment {
     /// Lets reads in up to `durable`, if that is the end of an append that was saved first.
     fn ingest_if_written_through(&self, durable: Mark) {
         let mut log = self.writer.log.lock();
-        if log.written_through.take_if(|pending| pending.end == durable).is_some() {
+        if log.written_through.take_if(|pending| pending.committing() == Some(durable)).is_some() {
             log.ingested = durable;
             self.publish_ingested(durable);
         }

@@ -7,9 +7,6 @@
 //! A small flush is not uploaded. Its commit carries it as an *inline layer*, so it is durable after one
 //! request. A commit carries only one such layer. So small flushes that are asked for during another
 //! one share a memtable and the next commit (group commit), and any that still meet are uploaded.
-//!
-//! A memtable that is larger than all the memory for log leaves no room for its layers beside it.
-//! Those are uploaded as they are written, and the memtable is kept until the last is in the store.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -96,7 +93,7 @@ pub async fn flush_through(
         }
         let context = &attachment.context;
         let has_room =
-            context.limited_log_memory_bytes() + FLUSH_BYTES <= context.needed_log_limit_bytes();
+            context.needed_log_memory_bytes() + FLUSH_BYTES <= context.needed_log_limit_bytes();
         if attachment.reader.view.load().unsaved.len() <= if has_room { MAX_UNSAVED } else { 1 } {
             request_flush(attachment, lsn);
         }
@@ -192,14 +189,11 @@ async fn flush(
     let cuts = Box::pin(timeout(limit, write_deferred_images(&attachment, &layer)));
     // A cut that is made from here on may come too late for the stratum.
     let is_uncut = cuts.await.is_err();
-    let is_huge = layer.is_lent && layer.memory_bytes() > context.config.log_memory_bytes;
-    let Written { stratum, uploaded: streamed, waiting, copies } = if is_huge {
-        Box::pin(write_to_store(&attachment, &layer, end)).await?
-    } else {
+    let Written { stratum, waiting, copies, .. } = {
         let _turn = context.flush_turns.acquire().await;
-        Box::pin(write(&attachment, &layer, end, Destination::Pinned)).await
+        Box::pin(write(&attachment, &layer, end)).await
     };
-    let further_layers = (streamed.len() + waiting.len()).saturating_sub(1) as u64;
+    let further_layers = waiting.len().saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
     attachment.reader.view.rcu(|view| view.with_flushed(&stratum));
     if is_uncut {
@@ -212,7 +206,7 @@ async fn flush(
 
     let ready = Ready {
         stratum,
-        uploaded: streamed.into_iter().flatten().collect(),
+        uploaded: Vec::new(),
         pinned: None,
         copies,
         charges: undurable.into_iter().chain(bookkeeping).collect(),
@@ -252,34 +246,10 @@ async fn queue_for_commit(
     Ok(())
 }
 
-/// Returns when every layer is in the store. This takes none of the turns for flushes, which must not
-/// wait for the store. The overdraft allows only one such memtable.
-async fn write_to_store(
-    attachment: &Attachment,
-    layer: &Memtable,
-    end: Lsn,
-) -> Result<Written, Error> {
-    attachment.context.overdraft.cover_no_layers();
-    loop {
-        let written = write(attachment, layer, end, Destination::Store).await;
-        match written.uploaded.iter().find_map(|uploaded| uploaded.as_ref().err()) {
-            None => return Ok(written),
-            // Its bytes are gone, so the stratum is written again. A sweep removes the other layers.
-            Some(UploadError::PartsLost(_)) => {}
-            Some(error) => return Err(attachment.abandon(error)),
-        }
-    }
-}
-
-async fn write(
-    attachment: &Attachment,
-    layer: &Memtable,
-    end: Lsn,
-    destination: Destination,
-) -> Written {
+async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
     PROCESS_MEMORY.wait_for_room().await;
     let mut sorted = layer.pages().await;
-    let mut output = RunWriter::new(attachment, destination, layer.memory_bytes());
+    let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
     output.skip_the_disk_if_cached(sorted.sample.iter().copied());
     attachment.reader.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;

@@ -174,7 +174,7 @@ async fn wait_until_in_the_way(attachment: &Attachment, view: &View) {
 
 /// Nothing has reserved memory for cuts, and they go on after their appends have been answered.
 fn has_room_for_cut(context: &Context, layer: &Memtable) -> bool {
-    let log_bytes = context.limited_log_memory_bytes() + context.reserved_memory.bytes();
+    let log_bytes = context.needed_log_memory_bytes() + context.reserved_memory.bytes();
     layer.cut_bytes() < context.config.most_cut_bytes()
         && log_bytes < Config::log_memory_that_stops_cuts(context.needed_log_limit_bytes())
 }

@@ -7,6 +7,5 @@ pub mod flush;
 pub mod inline_image;
 pub mod retire;
 pub mod run_writer;
-pub mod sorted_log;
 pub mod verify;
 pub mod write_through;

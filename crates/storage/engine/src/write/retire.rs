@@ -90,7 +90,6 @@ fn is_due(attachment: &Attachment, end: Lsn) -> bool {
     let free_bytes = context.log_limit_bytes().saturating_sub(context.log_memory_bytes());
     watermark.get() >= end
         || recent.len() > MAX_RECENT
-        || recent.iter().any(|layer| layer.is_lent)
         || attachment.writer.log.lock().written_through.is_some()
         || frozen.map(|layer| layer.memory_bytes()).sum::<u64>() > free_bytes
 }

@@ -39,7 +39,6 @@ mod slow_reads;
 mod sparing;
 mod stratum_end;
 mod stress;
-mod stuck_loan;
 mod tails;
 mod tails_races;
 mod threads;

@@ -1,0 +1,174 @@
+//! Saves an append before it is ingested, with no memtable. Such an append is *written through*.
+//!
+//! This is how an entry in parts is taken, and also a very large append that finds no room in a
+//! memtable, which counts as a single part. Each part is sorted where it lies and uploaded as layers.
+//! Parts ascend by page, so their layers lie side by side in one ordinary stratum, and nothing else
+//! has to know about parts. One commit makes that stratum durable and ingested together.
+//!
+//! - The first part is taken only when all earlier log is durable.
+//! - A part is taken once it has its memory, and its upload outlasts the request. A copy of a part
+//!   changes nothing, and a copy of the last one waits for the commit.
+//! - The commit begins only while a request waits for it. So `overloaded` means that the log is unchanged.
+//! - Any other append ends a [pending](PendingAppend) one that is idle, and is otherwise held.
+//! - A part that continues no pending append is a `conflict`, and its writer starts again.
+
+mod commit;
+mod parts;
+mod sorted_log;
+mod turn;
+mod upload;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use tidewell_types::{Error, Mark, ThrottleCause};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ingest::check_continues;
+use crate::state::attachment::Attachment;
+use crate::state::log::Log;
+use crate::state::pending_append::{CheckedPart, PendingAppend};
+use crate::state::reader::Progress;
+use crate::write::backpressure::{Decision, WritePressure, decide};
+use crate::write::flush;
+pub use parts::append_part;
+
+/// How many parts of one entry are uploaded at once.
+const CONCURRENT_PARTS: usize = 4;
+
+/// What has become of a part that was offered.
+pub enum Offer {
+    /// It should be offered again after a pause.
+    Held(ThrottleCause),
+    /// It has been taken, and more parts must follow.
+    Taken,
+    /// It has been taken, and completes the append.
+    Complete(Waiter),
+}
+
+/// The one request that waits for the commit of a pending append, which no other can replace meanwhile.
+pub struct Waiter {
+    is_committing: Arc<AtomicBool>,
+    ended: CancellationToken,
+    marks: [Mark; 2],
+}
+
+/// Offers a `part` whose `entries` have been checked, of an append that continues `previous`.
+pub fn offer(
+    attachment: &Arc<Attachment>,
+    previous: Mark,
+    part: CheckedPart,
+    entries: &Bytes,
+) -> Result<Offer, Error> {
+    let decision = decide(&WritePressure::on(attachment), part.log_bytes);
+    let appending = attachment.writer.appending.try_lock();
+    let log = &mut *attachment.writer.log.lock();
+    check_continues(attachment, previous, log.ingested)?;
+    if !log.written_through.as_ref().is_some_and(|pending| pending.has(&part)) {
+        let held = match part.part.number {
+            0 if appending.is_err() => Some(ThrottleCause::UndurableLog),
+            0 => make_way(attachment, log, decision),
+            _ => parts::check_next(log, &part).map(|()| None)?,
+        };
+        if let Some(cause) = held.or_else(|| take(attachment, log, part, entries).err()) {
+            return Ok(Offer::Held(cause));
+        }
+    }
+    let pending = log.written_through.as_mut().expect("it has the part");
+    pending.heard_at = Instant::now();
+    if !part.part.is_last {
+        return Ok(Offer::Taken);
+    }
+    if pending.is_awaited() {
+        return Ok(Offer::Held(ThrottleCause::UndurableLog));
+    }
+    // If it is ready, even a copy that cannot wait begins the commit.
+    pending.is_committing.fetch_or(pending.is_ready, Relaxed);
+    let (is_committing, ended) = (pending.is_committing.clone(), pending.ended.clone());
+    Ok(Offer::Complete(Waiter { is_committing, ended, marks: [previous, part.end] }))
+}
+
+/// Prepares `log` for a first part, and says what that must still wait for. The budgets for log do
+/// not hold it, since it takes nothing of them.
+fn make_way(
+    attachment: &Arc<Attachment>,
+    log: &mut Log,
+    decision: Decision,
+) -> Option<ThrottleCause> {
+    if let Decision::Hold(cause @ (ThrottleCause::Compaction | ThrottleCause::IndexMemory)) =
+        decision
+    {
+        return Some(cause);
+    }
+    log.written_through.take_if(|pending| pending.is_idle());
+    flush::freeze(attachment, log);
+    let is_clear = log.written_through.is_none() && attachment.progress().durable == log.ingested;
+    (!is_clear).then_some(ThrottleCause::UndurableLog)
+}
+
+/// Begins the upload of the next part, if there is memory for it.
+fn take(
+    attachment: &Arc<Attachment>,
+    log: &mut Log,
+    part: CheckedPart,
+    entries: &Bytes,
+) -> Result<(), ThrottleCause> {
+    let bytes = upload::memory_bytes(part.log_bytes);
+    let memory = match log.written_through.as_ref().map(|it| Arc::strong_count(&it.uploading) - 1) {
+        None | Some(0) => turn::reserve_or_queue(attachment, log, bytes),
+        Some(CONCURRENT_PARTS..) => None,
+        // A place in the queue could get its own earlier parts given up as being in the way.
+        Some(_) => {
+            attachment.context.write_through_memory.try_reserve(&attachment.namespace.tenant, bytes)
+        }
+    };
+    let (memory, previous) = (memory.ok_or(ThrottleCause::LogMemory)?, log.ingested);
+    let pending = log.written_through.get_or_insert_with(|| {
+        let (sender, uploads) = mpsc::unbounded_channel();
+        let pending = PendingAppend::new(sender);
+        let ended = pending.ended.clone();
+        drop(attachment.spawn(|attachment| commit::collect_and_commit(attachment, uploads, ended)));
+        attachment.wake.retire.notify_one();
+        pending
+    });
+    let held = (memory, pending.uploading.clone());
+    let upload = upload::upload(attachment.clone(), previous.lsn, part, entries.clone());
+    let upload = attachment.context.background.spawn(async move { (upload.await, held).0 });
+    pending.parts.push(part);
+    // The receiver is gone only if the attachment has ended.
+    _ = pending.uploads.send((part, AbortOnDropHandle::new(upload)));
+    Ok(())
+}
+
+impl Waiter {
+    /// Answers the append by `deadline`.
+    pub async fn wait(self, attachment: &Attachment, deadline: Instant) -> Result<Progress, Error> {
+        let [previous, reached] = self.marks;
+        let committed = || attachment.wait_for_commit(deadline, previous.lsn);
+        self.ended.run_until_cancelled(committed()).await.transpose()?;
+        {
+            let mut log = attachment.writer.log.lock();
+            if !self.is_committing.load(Relaxed) {
+                if let Some(own) =
+                    log.written_through.as_mut().filter(|_| !self.ended.is_cancelled())
+                {
+                    own.heard_at = Instant::now();
+                }
+                // The commit would begin under this lock.
+                drop(self);
+                return Err(Error::overloaded(
+                    "the append must be saved first; send it again to go on",
+                ));
+            }
+        }
+        let Progress { durable, horizon, .. } = committed().await?;
+        if durable.lsn <= previous.lsn {
+            return Err(Error::unavailable("the store has not confirmed the append's commit yet"));
+        }
+        Ok(Progress { ingested: reached, durable: reached, horizon: horizon.min(reached.lsn) })
+    }
+}

@@ -1,0 +1,105 @@
+//! Checks the parts of an entry: each by itself, and each against the one before it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewell_types::{
+    Digest, Error, LogRecord, LogScanner, Lsn, MAX_PARTS, Mark, PageNo, Part, Redo,
+};
+use tokio::task::yield_now;
+use tokio::time::Instant;
+
+use super::sorted_log::BYTES_PER_SLICE;
+use super::{Offer, offer};
+use crate::ingest::{check_end, check_record, hold};
+use crate::shared::time_slice::RECORDS_PER_SLICE;
+use crate::state::attachment::Attachment;
+use crate::state::log::Log;
+use crate::state::pending_append::CheckedPart;
+use crate::state::reader::Progress;
+
+/// Takes one `part` of an entry that continues `previous`, and returns the digest that it leads to. The
+/// last part is answered once the entry is durable. The other arguments are those of an append.
+pub async fn append_part(
+    attachment: &Arc<Attachment>,
+    highest: Lsn,
+    previous: Mark,
+    part: Part,
+    end_digest: Option<Digest>,
+    entry: Bytes,
+    wait: Duration,
+) -> Result<(Progress, Digest), Error> {
+    let began = Instant::now();
+    let checked = check(&*attachment.context.redo, previous, part, &entry).await?;
+    // Later parts must have the position of the first.
+    check_end(checked.end, end_digest, if part.number == 0 { highest } else { Lsn(u64::MAX) })?;
+    let progress = loop {
+        match offer(attachment, previous, checked, &entry)? {
+            Offer::Held(cause) => hold(attachment, cause, checked.log_bytes, began, wait).await?,
+            Offer::Taken => break attachment.progress(),
+            Offer::Complete(waiter) => {
+                drop(entry);
+                break waiter.wait(attachment, began + wait).await?;
+            }
+        }
+    };
+    Ok((progress, checked.end.digest))
+}
+
+async fn check(
+    redo: &dyn Redo,
+    previous: Mark,
+    part: Part,
+    entry: &[u8],
+) -> Result<CheckedPart, Error> {
+    if u32::from(part.number) + u32::from(!part.is_last) >= MAX_PARTS.into() {
+        return Err(Error::invalid(format!("an entry may have at most {MAX_PARTS} parts")));
+    }
+    if part.number == 0 && part.after != previous.digest {
+        return Err(Error::invalid("the first part must continue the digest of the log"));
+    }
+    let mut scanner = LogScanner::new(Mark { digest: part.after, ..previous }, entry);
+    let (mut position, mut pages) = (None, [PageNo(u64::MAX), PageNo(0)]);
+    let (mut turn_records, mut turn_bytes) = (0, 0);
+    while let Some(change @ LogRecord { lsn, page, record }) = scanner.try_next()? {
+        check_record(redo, change)?;
+        if *position.get_or_insert(lsn) != lsn {
+            position = None;
+            break;
+        }
+        pages = [pages[0].min(page), pages[1].max(page)];
+        (turn_records, turn_bytes) = (turn_records + 1, turn_bytes + record.len());
+        if turn_records >= RECORDS_PER_SLICE || turn_bytes >= BYTES_PER_SLICE {
+            (turn_records, turn_bytes) = (0, 0);
+            yield_now().await;
+        }
+    }
+    position.ok_or_else(|| Error::invalid("a part must hold exactly one entry"))?;
+    let (end, unix_ms) = (scanner.mark(), scanner.unix_ms());
+    Ok(CheckedPart { part, end, pages, unix_ms, log_bytes: entry.len() as u64 })
+}
+
+/// Fails unless `next` continues the pending append of `log`.
+pub fn check_next(log: &mut Log, next: &CheckedPart) -> Result<(), Error> {
+    let number = next.part.number;
+    let pending = log.written_through.as_mut();
+    let Some((before, pending)) = pending.and_then(|it| Some((*it.part_before(next.part)?, it)))
+    else {
+        return Err(Error::conflict(format!(
+            "this server does not have the parts before part {number}; send the entry again from part 0"
+        )));
+    };
+    if (next.end.lsn, next.unix_ms) != (before.end.lsn, before.unix_ms) {
+        return Err(Error::invalid("all parts of an entry must have the same position and time"));
+    }
+    let (lowest, highest_before) = (next.pages[0], before.pages[1]);
+    if lowest <= highest_before {
+        return Err(Error::invalid(format!(
+            "parts must ascend by page, but part {number} changes page {lowest} \
+             and the one before it page {highest_before}"
+        )));
+    }
+    pending.heard_at = Instant::now();
+    Ok(())
+}

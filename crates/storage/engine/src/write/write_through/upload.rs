@@ -1,0 +1,118 @@
+//! Turns one part into layers in the store.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewell_cache::EXTENT_BYTES;
+use tidewell_index::UploadError;
+use tidewell_layer::Version;
+use tidewell_types::{LogRecord, Lsn, Mark, PACKABLE_BYTES, PageNo, Record, pack};
+use tokio::time::{Instant, sleep};
+
+use super::sorted_log::{BYTES_PER_SLICE, SortedLog};
+use crate::memtable::LONG_CHAIN;
+use crate::shared::time_slice::RECORDS_PER_SLICE;
+use crate::state::attachment::Attachment;
+use crate::state::pending_append::{CheckedPart, UploadedPart};
+use crate::write::run_writer::{Destination, RunWriter, Written};
+
+/// An upload that has made no progress for this long is given up, if another tenant waits for its memory.
+const STALLED_AFTER: Duration = Duration::from_secs(60);
+const REVIEW_PERIOD: Duration = Duration::from_secs(5);
+
+/// The most that the upload of this much log takes: the log itself, 4 bytes for each 14 to sort its
+/// records, and one layer's table and the extents on their way.
+pub fn memory_bytes(log_bytes: u64) -> u64 {
+    log_bytes + log_bytes / 3 + log_bytes.min(3 * EXTENT_BYTES)
+}
+
+/// Uploads the `entries` of a part whose stratum begins at `start`. Gives `None` if it has stalled in
+/// somebody's way, or has ended the attachment.
+pub async fn upload(
+    attachment: Arc<Attachment>,
+    start: Lsn,
+    part: CheckedPart,
+    entries: Bytes,
+) -> Option<UploadedPart> {
+    let (context, has_advanced) = (&attachment.context, AtomicBool::new(false));
+    let upload = async {
+        let previous = Mark { lsn: start, digest: part.part.after };
+        let sorted = SortedLog::of(context, previous, &entries).await;
+        loop {
+            let (Written { stratum, uploaded, .. }, has_long_chain) =
+                write(&attachment, &sorted, start, &part, &has_advanced).await;
+            match uploaded.into_iter().collect() {
+                Ok(uploaded) => return Some(UploadedPart { stratum, uploaded, has_long_chain }),
+                // Its bytes are gone, so the part is written again. A sweep removes the other layers.
+                Err(UploadError::PartsLost(_)) => {}
+                Err(error) => {
+                    attachment.abandon(&error);
+                    return None;
+                }
+            }
+        }
+    };
+    let in_the_way = async {
+        let mut advanced_at = Instant::now();
+        while advanced_at.elapsed() < STALLED_AFTER || !context.write_through_memory.has_waiters() {
+            sleep(REVIEW_PERIOD).await;
+            if has_advanced.swap(false, Relaxed) {
+                advanced_at = Instant::now();
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        uploaded = upload => uploaded,
+        () = in_the_way => None,
+    }
+}
+
+/// Also tells whether the layers have a long chain.
+async fn write(
+    attachment: &Attachment,
+    sorted: &SortedLog<'_>,
+    start: Lsn,
+    part: &CheckedPart,
+    has_advanced: &AtomicBool,
+) -> (Written, bool) {
+    let (context, mut packed) = (&attachment.context, Vec::new());
+    let mut output = RunWriter::new(attachment, Destination::Store, part.log_bytes);
+    output.reach(PageNo(0)).await;
+    // A stratum's times are in its first layer.
+    for runs in sorted.times().take_while(|_| part.part.number == 0) {
+        output.add_times(&runs).await;
+        context.give_way().await;
+    }
+    let (mut reached, mut turn_records, mut turn_bytes) = (None, 0, 0);
+    let (mut chain, mut has_long_chain) = (0u8, false);
+    for LogRecord { lsn, page, record } in sorted.records() {
+        // The writer counts only what is left of a record once it is packed.
+        (turn_records, turn_bytes) = (turn_records + 1, turn_bytes + record.len());
+        if turn_records >= RECORDS_PER_SLICE || turn_bytes >= BYTES_PER_SLICE {
+            (turn_records, turn_bytes) = (0, 0);
+            has_advanced.store(true, Relaxed);
+            context.give_way().await;
+        }
+        // The first page stays in the first layer, which the commit moves up to it.
+        if reached.replace(page).is_some_and(|before| before != page) {
+            output.reach(page).await;
+            chain = 0;
+        }
+        let is_base = context.redo.is_base(record);
+        chain = if is_base { 0 } else { chain.saturating_add(1) };
+        has_long_chain |= chain >= LONG_CHAIN;
+        let record = if is_base && PACKABLE_BYTES.contains(&record.len()) {
+            packed.clear();
+            pack(record, &mut packed);
+            Record::PackedBase(&packed)
+        } else {
+            Record::Plain(record)
+        };
+        output.add(Version { page, lsn, record });
+        output.drain().await;
+    }
+    (output.finish(start, part.end.lsn).await, has_long_chain)
+}
