@@ -85,6 +85,9 @@ pub struct TenantState {
     /// Why its appends are being delayed or held, if they are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub throttled_by: Option<ThrottleCause>,
+    /// Only in the answer to a part of an entry: the digest that the parts so far lead to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part_digest: Option<Digest>,
     /// How many layers its index names.
     pub layers: u64,
     /// Their total size.
@@ -126,9 +129,26 @@ pub struct AppendLog {
     /// It needs `prev_digest`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub end_digest: Option<Digest>,
+    /// Set if `entries` is one part of a larger entry. It needs `prev_digest`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub part: Option<JsonPart>,
     /// The entries.
     #[serde(deserialize_with = "crate::compact_lists::objects")]
     pub entries: Vec<JsonEntry>,
+}
+
+/// One of the up to 512 parts of an entry. Each is an entry with the same `lsn` and `unix_ms`, and all
+/// its pages are above those of the part before it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JsonPart {
+    /// How many parts come before it.
+    pub number: u16,
+    /// The `part_digest` in the answer to the part before it. The first part has none.
+    pub after: Option<Digest>,
+    /// Whether it completes the entry.
+    #[serde(default)]
+    pub last: bool,
 }
 
 /// An entry of the log, whose changes become visible together.

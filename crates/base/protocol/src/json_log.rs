@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer};
 use tidewell_types::{Digest, EntryHeader, Lsn};
 
 use crate::compact_lists::Object;
-use crate::http::JsonChange;
+use crate::http::{JsonChange, JsonPart};
 use crate::serving::ReceivedBody;
 
 /// An [`AppendLog`](crate::http::AppendLog) whose entries have been encoded.
@@ -22,6 +22,7 @@ pub struct EncodedAppend {
     pub prev_lsn: Lsn,
     pub prev_digest: Option<Digest>,
     pub end_digest: Option<Digest>,
+    pub part: Option<JsonPart>,
     #[serde(deserialize_with = "entries")]
     pub entries: Vec<u8>,
 }

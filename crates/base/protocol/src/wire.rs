@@ -5,7 +5,7 @@
 
 use bytes::{BufMut, Bytes, BytesMut};
 use tidewell_types::{
-    Cursor, Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Malformed, Mark, PageNo,
+    Cursor, Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Malformed, Mark, PageNo, Part,
     TenantName, scan_log,
 };
 
@@ -16,7 +16,7 @@ use crate::token::Token;
 
 /// Opens a connection in each direction: a magic word and the protocol's version.
 pub const GREETING: [u8; 12] = *b"TIDEWELL\x02\0\0\0";
-/// The most encoded log that one append may carry, and so the size of the largest entry.
+/// The most encoded log that one append may carry. A larger entry is sent in [parts](Part).
 pub const MAX_APPEND_BYTES: usize = 64 << 20;
 /// The most pages that one read may ask for.
 pub const MAX_READ_PAGES: usize = 256;
@@ -33,6 +33,7 @@ pub(crate) mod kind {
     pub const FLUSH: u8 = 4;
     pub const WATCH: u8 = 5;
     pub const TOKEN: u8 = 6;
+    pub const APPEND_PART: u8 = 7;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -109,6 +110,8 @@ pub enum Operation {
         /// The digest that the entries must lead to. It also catches damage that they suffered in
         /// the writer's memory, before the frame's CRC was computed.
         end_digest: Digest,
+        /// Set if the entries are one part of a larger entry. Only the last part extends the log.
+        part: Option<Part>,
         /// Entries as [`Entry::encode`](tidewell_types::Entry::encode) writes them.
         entries: Bytes,
     },
@@ -131,7 +134,7 @@ impl Operation {
     pub fn append(previous: Mark, entries: impl Into<Bytes>) -> Result<Operation, Error> {
         let entries = entries.into();
         let end_digest = scan_log(previous, &entries, |_| Ok(()))?.digest;
-        Ok(Operation::Append { previous, end_digest, entries })
+        Ok(Operation::Append { previous, end_digest, part: None, entries })
     }
 }
 
@@ -185,7 +188,8 @@ impl Request {
         let (kind, flags) = match operation {
             Operation::Read { .. } if accepts_packed_pages => (kind::READ, ACCEPTS_PACKED_PAGES),
             Operation::Read { .. } => (kind::READ, 0),
-            Operation::Append { .. } => (kind::APPEND, 0),
+            Operation::Append { part: None, .. } => (kind::APPEND, 0),
+            Operation::Append { .. } => (kind::APPEND_PART, 0),
             Operation::Flush { .. } => (kind::FLUSH, 0),
             Operation::Watch { .. } => (kind::WATCH, 0),
         };
@@ -197,9 +201,10 @@ impl Request {
                     out.put_u64_le(lsn.0);
                     pages.iter().for_each(|page| out.put_u64_le(page.0));
                 }
-                Operation::Append { previous, end_digest, entries } => {
+                Operation::Append { previous, end_digest, part, entries } => {
                     put_mark(out, *previous);
                     out.put_u64_le(end_digest.0);
+                    part.inspect(|&part| put_part(out, part));
                     out.put_slice(entries);
                 }
                 Operation::Flush { through } => put_mark(out, *through),
@@ -227,11 +232,14 @@ impl Request {
             kind::READ => {
                 Operation::Read { lsn: Lsn(fields.u64()?), pages: take_pages(&mut fields)? }
             }
-            kind::APPEND => {
+            kind::APPEND | kind::APPEND_PART => {
                 let previous = take_mark(&mut fields)?;
                 let end_digest = Digest(fields.u64()?);
+                let part = (frame.kind == kind::APPEND_PART)
+                    .then(|| take_part(&mut fields))
+                    .transpose()?;
                 let entries = frame.body.slice_ref(fields.take(fields.rest().len())?);
-                Operation::Append { previous, end_digest, entries }
+                Operation::Append { previous, end_digest, part, entries }
             }
             kind::FLUSH => Operation::Flush { through: take_mark(&mut fields)? },
             kind::WATCH => Operation::Watch { durable_above: Lsn(fields.u64()?) },
@@ -315,6 +323,19 @@ fn put_mark(out: &mut BytesMut, mark: Mark) {
 
 fn take_mark(fields: &mut Cursor) -> Result<Mark, Malformed> {
     Ok(Mark { lsn: Lsn(fields.u64()?), digest: Digest(fields.u64()?) })
+}
+
+fn put_part(out: &mut BytesMut, part: Part) {
+    out.put_u64_le(part.after.0);
+    out.put_u16_le(part.number);
+    out.put_u8(part.is_last.into());
+}
+
+fn take_part(fields: &mut Cursor) -> Result<Part, Malformed> {
+    match (Digest(fields.u64()?), fields.u16()?, fields.u8()?) {
+        (after, number, last @ 0..=1) => Ok(Part { number, after, is_last: last == 1 }),
+        _ => Err(Malformed("a part's `last` must be 0 or 1")),
+    }
 }
 
 fn put_target(out: &mut BytesMut, target: &Target) {

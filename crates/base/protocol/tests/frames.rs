@@ -38,7 +38,7 @@ fn request() -> impl Strategy<Value = Request> {
         (any::<u64>(), vec(any::<u64>().prop_map(PageNo), 1..=MAX_READ_PAGES))
             .prop_map(|(lsn, pages)| Operation::Read { lsn: Lsn(lsn), pages }),
         (mark(), any::<u64>(), any::<Vec<u8>>()).prop_map(|(previous, end, log)| {
-            Operation::Append { previous, end_digest: Digest(end), entries: log.into() }
+            Operation::Append { previous, end_digest: Digest(end), part: None, entries: log.into() }
         }),
         mark().prop_map(|through| Operation::Flush { through }),
         any::<u64>().prop_map(|lsn| Operation::Watch { durable_above: Lsn(lsn) }),

@@ -379,6 +379,7 @@ async fn wait_for_admission(
     wait: Duration,
 ) -> Result<Route, Error> {
     let (began, mut is_counted) = (Instant::now(), false);
+    let entries = &(entries.clone(), attachment.context.store.unix_ms());
     let part = Part { number: 0, after: previous.digest, is_last: true };
     let only_part = CheckedPart { part, end, pages: [PageNo(0); 2], unix_ms: None, log_bytes };
     loop {

@@ -48,6 +48,7 @@ pub async fn large_append(rig: &Rig, bytes: usize) -> Vec<u8> {
     let append = Operation::Append {
         previous: Mark::default(),
         end_digest: Default::default(),
+        part: None,
         entries: vec![0; bytes].into(),
     };
     encoded(&rig.request("shop", append).await).into()

@@ -162,6 +162,7 @@ async fn one_bad_change_or_entry_makes_its_whole_append_invalid() {
         let append = Operation::Append {
             previous: shop.tip,
             end_digest: Digest(0),
+            part: None,
             entries: entries.into(),
         };
         assert_eq!(refusal(owner.ask_for_marks(append).await), ErrorCode::Invalid);
@@ -178,7 +179,7 @@ async fn an_append_that_was_damaged_before_its_crc_is_refused_and_can_be_sent_ag
     let end_digest = shop.tip.digest;
     let append = |entries: &[u8]| {
         let entries = entries.to_vec().into();
-        owner.ask_for_marks(Operation::Append { previous, end_digest, entries })
+        owner.ask_for_marks(Operation::Append { previous, end_digest, part: None, entries })
     };
 
     // The first change's page number follows its entry's position and count. Any number is valid.

@@ -128,6 +128,7 @@ pub async fn rival(job: Job, is_stubborn: bool) {
             (known, is_done) = ask(Operation::Append {
                 previous,
                 end_digest: end.digest,
+                part: None,
                 entries: encoded.into(),
             })
             .await?;

@@ -429,8 +429,12 @@ mod tests {
     fn the_appends_of_many_writers_put_a_ping_off_no_longer_than_one_does() {
         let (tenant, (incarnation, generation)) = ("t".parse().unwrap(), Default::default());
         let entries = vec![0; 64 << 10].into();
-        let operation =
-            Operation::Append { previous: Mark::default(), end_digest: Digest(0), entries };
+        let operation = Operation::Append {
+            previous: Mark::default(),
+            end_digest: Digest(0),
+            part: None,
+            entries,
+        };
         let (of_one, target) =
             (transfer_time(&operation), Target { tenant, incarnation, generation });
         let (request, link) = (Request::Tenant { target, wait_ms: 0, operation }, Link::new("a:1"));

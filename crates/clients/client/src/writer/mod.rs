@@ -5,6 +5,7 @@
 //! `journal/who-keeps-the-log.md` says why this is the client's job.
 
 mod budget;
+mod parts;
 mod resend_buffer;
 mod send_task;
 mod state;
@@ -22,6 +23,7 @@ use crate::read::Position;
 use crate::routes::Owner;
 use crate::tenant::{Retries, Tenant, Timing};
 pub use budget::LogBudget;
+pub use parts::LargeEntry;
 pub use resend_buffer::Progress;
 use resend_buffer::ResendBuffer;
 use send_task::{READ_MARKS, SendTask, ask_for_marks};
@@ -60,6 +62,7 @@ pub use state::{OnProgress, WriterOptions};
 /// # Ok(()) }
 /// ```
 pub struct LogWriter {
+    tenant: Tenant,
     state: Arc<WriterState>,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
@@ -114,7 +117,7 @@ impl Tenant {
         let state = Arc::new(WriterState::new(ResendBuffer::new(marks.generation, start), options));
         let task = || SendTask::new(self.clone(), state.clone());
         let tasks = [tokio::spawn(task().send_log()), tokio::spawn(task().see_to_durability())];
-        Ok(LogWriter { state, _tasks: tasks.map(AbortOnDropHandle::new) })
+        Ok(LogWriter { tenant: self.clone(), state, _tasks: tasks.map(AbortOnDropHandle::new) })
     }
 }
 

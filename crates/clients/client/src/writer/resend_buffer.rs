@@ -76,6 +76,8 @@ pub(super) struct ResendBuffer {
     flush_due: Lsn,
     /// What the flush after that must cover.
     flush_wanted: Lsn,
+    /// The start and the end of the last entry that was sent [in parts](super::parts), which it does not hold.
+    in_parts: Option<[Mark; 2]>,
 }
 
 impl ResendBuffer {
@@ -91,6 +93,7 @@ impl ResendBuffer {
             held_bytes: 0,
             flush_due: durable.lsn,
             flush_wanted: durable.lsn,
+            in_parts: None,
         }
     }
 
@@ -156,7 +159,7 @@ impl ResendBuffer {
             _ => fitting.map(|entries| &entries[..]).collect::<Vec<_>>().concat().into(),
         };
         let end_digest = self.segments[self.ingested_segments + count - 1].end.digest;
-        Some(Operation::Append { previous: self.ingested(), end_digest, entries })
+        Some(Operation::Append { previous: self.ingested(), end_digest, part: None, entries })
     }
 
     /// Segments are held for a long time, so each gets an allocation of exactly its size.
@@ -199,12 +202,36 @@ impl ResendBuffer {
         }
     }
 
+    /// What an entry at `lsn` that is sent in parts continues. If an earlier call has turned out to have
+    /// appended that entry, this is still the mark before it.
+    pub fn start_of_parts(&self, lsn: Lsn) -> Result<Mark, Error> {
+        match self.in_parts {
+            Some([start, end]) if end == self.appended && end.lsn == lsn => Ok(start),
+            _ => check_follows(lsn, self.appended).map(|()| self.appended),
+        }
+    }
+
+    /// From now on, believes a server whose log has gone on to `end` by an entry in parts.
+    pub fn expect_parts(&mut self, end: Mark) {
+        if self.appended.lsn < end.lsn {
+            self.in_parts = Some([self.appended, end]);
+        }
+    }
+
     /// Learns from a server's marks, which may be older than some already seen.
     ///
     /// Fails if the server holds a history other than this one. Whatever part of this one it has
     /// saved is still noted.
     pub fn observe(&mut self, marks: Marks) -> Result<(), Error> {
         if marks.generation < self.generation {
+            return Ok(());
+        }
+        if self.in_parts == Some([self.appended, marks.ingested]) {
+            if marks.durable == marks.ingested {
+                let in_parts = self.in_parts;
+                *self =
+                    ResendBuffer { in_parts, ..ResendBuffer::new(marks.generation, marks.durable) };
+            }
             return Ok(());
         }
         let is_new = marks.generation > self.generation;
@@ -265,14 +292,19 @@ impl ResendBuffer {
 /// Appends the entry's encoding to `out`, and returns the mark that it leads to from `previous`.
 fn encode(entry: &impl LogEntry, previous: Mark, out: &mut Vec<u8>) -> Result<Mark, Error> {
     let (lsn, start) = (entry.lsn(), out.len());
+    check_follows(lsn, previous)?;
+    entry.encode(out)?;
+    if out.len() - start > MAX_APPEND_BYTES {
+        return Err(Error::invalid(format!("entry {lsn} is larger than 64 MiB; send it in parts")));
+    }
+    Ok(Mark { lsn, digest: previous.digest.then(&out[start..]) })
+}
+
+fn check_follows(lsn: Lsn, previous: Mark) -> Result<(), Error> {
     if lsn <= previous.lsn {
         return Err(Error::invalid(format!("entry {lsn} does not follow {}", previous.lsn)));
     }
-    entry.encode(out)?;
-    if out.len() - start > MAX_APPEND_BYTES {
-        return Err(Error::invalid(format!("entry {lsn} is larger than 64 MiB")));
-    }
-    Ok(Mark { lsn, digest: previous.digest.then(&out[start..]) })
+    Ok(())
 }
 
 #[cfg(test)]

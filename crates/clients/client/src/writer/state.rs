@@ -8,11 +8,12 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_protocol::wire::{Marks, Operation};
-use tidewell_types::{Error, LogEntry, Mark};
+use tidewell_types::{Error, LogEntry, Lsn, Mark};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -54,6 +55,8 @@ pub(super) struct WriterState {
     guarded: Mutex<Guarded>,
     capacity_bytes: usize,
     share: Share,
+    /// Whether an entry is being sent in parts, which no other may pass.
+    are_appends_held: AtomicBool,
     /// Locked from before marks are observed until they are reported, to keep reports in order.
     on_progress: Mutex<Option<OnProgress>>,
     /// Wakes the user.
@@ -75,6 +78,16 @@ struct Guarded {
     refusals: u64,
 }
 
+/// See [`WriterState::hold_appends`].
+pub(super) struct HeldAppends<'a>(&'a WriterState);
+
+impl Drop for HeldAppends<'_> {
+    fn drop(&mut self) {
+        self.0.are_appends_held.store(false, SeqCst);
+        self.0.progressed.notify_waiters();
+    }
+}
+
 impl WriterState {
     pub fn new(buffer: ResendBuffer, options: WriterOptions) -> Self {
         WriterState {
@@ -87,6 +100,7 @@ impl WriterState {
             }),
             capacity_bytes: options.capacity_bytes.max(1),
             share: Share::of(options.budget.unwrap_or_else(|| LogBudget::new(usize::MAX))),
+            are_appends_held: AtomicBool::new(false),
             on_progress: Mutex::new(options.on_progress),
             progressed: Notify::new(),
             unsent: Notify::new(),
@@ -133,7 +147,9 @@ impl WriterState {
     /// Takes the entries if there is room, and says whether there was.
     pub fn try_push(&self, entries: &[impl LogEntry]) -> Result<bool, Error> {
         self.change(|buffer| {
-            let has_room = buffer.held_bytes() < self.capacity_bytes && self.share.has_room();
+            let has_room = buffer.held_bytes() < self.capacity_bytes
+                && self.share.has_room()
+                && !self.are_appends_held.load(SeqCst);
             if has_room { buffer.push(entries).map(|()| true) } else { Ok(false) }
         })
     }
@@ -148,6 +164,22 @@ impl WriterState {
             self.go_on_waiting(&self.guarded.lock(), &mut refusals)?;
             tokio::select! { biased; () = own => {} () = shared => {} }
         }
+    }
+
+    /// Makes appends wait until the result is dropped.
+    pub fn hold_appends(&self) -> Result<HeldAppends<'_>, Error> {
+        match self.are_appends_held.swap(true, SeqCst) {
+            false => Ok(HeldAppends(self)),
+            true => Err(Error::invalid("this writer is sending another entry in parts")),
+        }
+    }
+
+    pub fn start_of_parts(&self, lsn: Lsn) -> Result<Mark, Error> {
+        self.change(|buffer| buffer.start_of_parts(lsn))
+    }
+
+    pub fn expect_parts(&self, end: Mark) {
+        self.guarded.lock().buffer.expect_parts(end);
     }
 
     /// Asks for a flush, and returns the mark that it will cover.

@@ -19,6 +19,7 @@ fn call_within(connection: &Connection, bytes: usize, time: Duration) -> Call {
     let operation = Operation::Append {
         previous: Mark::default(),
         end_digest: Default::default(),
+        part: None,
         entries: vec![1; bytes].into(),
     };
     let (connection, request) =

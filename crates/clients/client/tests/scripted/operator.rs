@@ -35,6 +35,7 @@ fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
         durable_digest: Digest(0),
         horizon_lsn,
         undurable_bytes: 0,
+        part_digest: None,
         throttled_by: None,
         version: 1,
         layers: 0,

@@ -33,7 +33,8 @@ impl Asked {
 
     #[track_caller]
     fn appends(self, from: u64, to: u64) -> Asked {
-        let Operation::Append { previous, end_digest, entries } = &self.operation else {
+        let Operation::Append { previous, end_digest, part: None, entries } = &self.operation
+        else {
             panic!("{:?} is not an append", self.operation)
         };
         assert_eq!(

@@ -16,13 +16,13 @@ use serde::de::DeserializeOwned;
 use tidewell_auth::{Scope, highest_lsn_for_writer};
 use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
-    DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery,
-    PageQuery, PinnedIndex, RaiseHorizon, TargetQuery, TenantState, VersionQuery,
+    DEFAULT_WAIT_MS, Flush, JsonPart, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, MarkBefore,
+    MarkBeforeQuery, PageQuery, PinnedIndex, RaiseHorizon, TargetQuery, TenantState, VersionQuery,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
 use tidewell_types::{
-    Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName, end_of_second_ms,
+    Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, Part, TenantName, end_of_second_ms,
 };
 use tokio::time::{Instant, timeout};
 
@@ -109,6 +109,7 @@ impl Asked {
             horizon_lsn: horizon,
             undurable_bytes: tenant.undurable_bytes(),
             throttled_by: tenant.throttled_by(),
+            part_digest: None,
             layers: index.map().layer_count() as u64,
             layer_bytes: index.map().bytes(),
             settings: index.settings(),
@@ -153,7 +154,7 @@ pub async fn read(
 
 pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body) -> Answer {
     let body = read_body(body, MAX_LOG_BODY_BYTES).await?;
-    let EncodedAppend { prev_lsn, prev_digest, end_digest, entries: encoded } =
+    let EncodedAppend { prev_lsn, prev_digest, end_digest, part, entries: encoded } =
         run_json_work(body.bytes(), move || body.parse()).await?;
     // Or a repeat of an append that was applied would pass for garbled, and not for a conflict.
     if end_digest.is_some() && prev_digest.is_none() {
@@ -163,6 +164,22 @@ pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body
         Scope::Admin => Lsn(u64::MAX),
         _ => highest_lsn_for_writer(prev_lsn, encoded.len()),
     };
+    if let Some(JsonPart { number, after, last }) = part {
+        let needs = |what| Error::invalid(format!("part {number} of an entry needs {what}"));
+        let previous =
+            Mark { lsn: prev_lsn, digest: prev_digest.ok_or_else(|| needs("prev_digest"))? };
+        let after = after.or(prev_digest.filter(|_| number == 0)).ok_or_else(|| needs("after"))?;
+        let (part, mut part_digest) = (Part { number, after, is_last: last }, None);
+        let take = async |tenant: Tenant, wait| {
+            let (progress, digest) = tenant
+                .append_part(highest, previous, part, end_digest, encoded.into(), wait)
+                .await?;
+            part_digest = Some(digest);
+            Ok(Some(progress))
+        };
+        let Json(state) = asked.run(take).await?;
+        return Ok(Json(TenantState { part_digest, ..state }));
+    }
     asked
         .run(async |tenant, wait| {
             tenant

@@ -123,7 +123,12 @@ pub async fn answer_log_request(
     let wait = wait.saturating_sub(began.elapsed());
     let progress = match operation {
         Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),
-        Operation::Append { previous, end_digest, entries } => {
+        Operation::Append { previous, end_digest, part: Some(part), entries } => {
+            let taken =
+                tenant.append_part(highest_lsn, previous, part, Some(end_digest), entries, wait);
+            Box::pin(taken).await.map(|(progress, _)| progress)
+        }
+        Operation::Append { previous, end_digest, part: None, entries } => {
             let digest = Some(previous.digest);
             let end_digest = Some(end_digest);
             tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait).await

@@ -1,7 +1,6 @@
 //! Balances a host's memory between the cache and the tenants' memtables.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};

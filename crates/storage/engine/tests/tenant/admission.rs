@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use futures::poll;
-use tidewell_index::testing::{Faults, Kind};
+use tidewell_index::testing::Faults;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 use tokio::time::{advance, sleep};
 
@@ -87,85 +87,36 @@ fn large_appends_that_arrive_together_pass_the_memory_for_log_only_one_at_a_time
 }
 
 #[test]
-fn a_loan_waits_until_clients_have_left_the_process_room_for_it() {
-    simulate(async {
-        let server = server_with_log_memory(MB);
-        let mut checked = Checked::create(&server, "a").await;
-        server.host.fit_process(462_000_000, 437_000_000);
-        let outcome = checked.try_append(tiny_patches(RECORDS, RECORDS), SECOND).await;
-        assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::Overloaded));
-
-        server.host.fit_process(300_000_000, 437_000_000);
-        checked.append(tiny_patches(RECORDS, RECORDS)).await;
-        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
-    });
-}
-
-#[test]
-fn a_loan_needs_no_room_for_the_entries_that_have_arrived_already() {
-    simulate(async {
-        let server = server_with_log_memory(MB);
-        let mut checked = Checked::create(&server, "a").await;
-        // That leaves room for 4.7 MB. The memtable takes 4 MB, and the entries 1.4 MB.
-        server.host.fit_process(459_600_000, 437_000_000);
-        checked.try_append(tiny_patches(RECORDS, RECORDS), SECOND).await.unwrap();
-    });
-}
-
-#[test]
 fn small_appends_go_on_beside_one_that_does_not_fit_in_the_memory_for_log() {
-    // In the outage, the first keeps its memtable and the second only its layers.
-    for limit_bytes in [MB / 2, 5 * MB] {
-        simulate(async {
-            let server = server_with_log_memory(limit_bytes);
-            let [large, small] = &mut create_many(&server, 2).await[..] else { unreachable!() };
-            let outage = server.bucket.hold(is_layer_write);
-            let mut append = Box::pin(large.append(tiny_patches(RECORDS, RECORDS)));
-            let mut append_small = async || {
+    simulate(async {
+        let server = server_with_log_memory(MB / 2);
+        let [large, small] = &mut create_many(&server, 2).await[..] else { unreachable!() };
+        let outage = server.bucket.hold(is_layer_write);
+        let meanwhile = async {
+            for _ in 0..1000 {
                 let entries = small.deltas([0]);
                 small.try_append(entries, Duration::ZERO).await.unwrap();
                 advance(Duration::from_millis(1)).await;
-            };
-            while poll!(&mut append).is_pending() {
-                append_small().await;
             }
-            drop(append);
-            // Now it is flushed, which waits for the store.
-            for _ in 0..1000 {
-                append_small().await;
-            }
-            assert!(server.host.usage().log_memory_bytes > MB / 2);
-            large.try_check(PageNo(0), large.tip()).await.unwrap();
+            outage.caught(1).await;
             outage.release();
-            large.flush().await;
-            small.check_history().await;
-        });
-    }
+        };
+        tokio::join!(large.append(tiny_patches(RECORDS, RECORDS)), meanwhile);
+        large.try_check(PageNo(0), large.tip()).await.unwrap();
+        small.check_history().await;
+    });
 }
 
-#[test]
-fn a_memtable_that_goes_straight_to_the_store_is_written_again_if_the_store_loses_its_parts() {
-    simulate(async {
-        let mut server = server_with_log_memory(MB);
-        let mut checked = Checked::create(&server, "a").await;
-        let replies = server.bucket.hold_replies(is_layer_write);
-        checked.fill(0..3000).await;
-        replies.caught(1).await;
-        server.bucket.lose_uploads();
-        replies.release();
-        checked.flush().await;
-        let begun = server.bucket.take_log().into_iter().filter(|it| it.kind == Kind::BeginUpload);
-        assert_eq!(begun.count(), 2);
-        server.wipe();
-        checked.reattach(&server).await;
-        checked.check_at(checked.tip()).await;
-    });
+/// Writes one large append through at a time, and each for about a quarter of a second.
+fn contended_server() -> Server {
+    let setup = Setup { faults: Faults { latency: SECOND / 4, ..Faults::default() }, ..patient() };
+    Server::new(setup.with(|it| (it.log_memory_bytes, it.write_through_memory_bytes) = (MB / 8, 1)))
 }
 
 #[test]
 fn a_large_append_that_never_waits_is_not_passed_for_ever_by_those_that_do() {
     simulate(async {
-        let server = server_with_log_memory(MB / 8);
+        let server = contended_server();
         let mut tenants = create_many(&server, 4).await;
         let (hasty, patient) = tenants.split_first_mut().unwrap();
         let flood = async |checked: &mut Checked| loop {
@@ -174,10 +125,13 @@ fn a_large_append_that_never_waits_is_not_passed_for_ever_by_those_that_do() {
         let retry = async {
             for _ in 0..20 {
                 sleep(SECOND).await;
-                match hasty.try_append(tiny_patches(5000, 5000), Duration::ZERO).await {
-                    Ok(()) => return,
-                    Err(error) => assert_eq!(error.code, ErrorCode::Overloaded),
+                let entries =
+                    vec![Entry { lsn: Lsn(1), changes: tiny_patches(5000, 5000).remove(0) }];
+                let code = refusal(hasty.try_append_at(entries, Duration::ZERO).await);
+                if hasty.tenant.progress().durable.lsn == Lsn(1) {
+                    return;
                 }
+                assert!(matches!(code, ErrorCode::Overloaded | ErrorCode::Unavailable));
             }
             panic!("it never gets its turn");
         };
@@ -191,10 +145,7 @@ fn a_large_append_that_never_waits_is_not_passed_for_ever_by_those_that_do() {
 #[test]
 fn a_large_append_that_is_slow_to_be_sent_again_is_not_passed_for_ever() {
     simulate(async {
-        // Each loan lasts about as long as its upload.
-        let faults = Faults { latency: SECOND / 4, ..Faults::default() };
-        let setup = Setup { faults, ..patient() };
-        let server = Server::new(setup.with(|config| config.log_memory_bytes = MB / 8));
+        let server = contended_server();
         let mut tenants = create_many(&server, 41).await;
         let (slow, fast) = tenants.split_first_mut().unwrap();
         let flood = async |checked: &mut Checked| loop {
@@ -218,52 +169,21 @@ fn a_large_append_that_is_slow_to_be_sent_again_is_not_passed_for_ever() {
 }
 
 #[test]
-fn a_large_append_that_the_process_has_no_room_for_keeps_no_smaller_one_out() {
-    // The first leaves 2 MB, and the second too little even to write the larger through.
-    for resident_bytes in [462_000_000, 463_500_000] {
-        simulate(async {
-            let server = server_with_log_memory(MB / 8);
-            let [larger, smaller] = &mut create_many(&server, 2).await[..] else { unreachable!() };
-            server.host.fit_process(resident_bytes, 437_000_000);
-            let meanwhile = async {
-                for _ in 0..5 {
-                    sleep(SECOND).await;
-                    smaller.try_append(tiny_patches(5000, 5000), 5 * SECOND).await.unwrap();
-                }
-                server.host.fit_process(300_000_000, 437_000_000);
-            };
-            tokio::join!(larger.append(tiny_patches(RECORDS, RECORDS)), meanwhile);
-        });
-    }
-}
-
-#[test]
 fn a_large_append_that_lacked_room_only_for_a_while_does_not_wait_out_an_outage() {
     simulate(async {
-        let server = server_with_log_memory(MB);
-        let mut checked = Checked::create(&server, "a").await;
+        let server = server_with_log_memory(12 * MB);
+        let [checked, other] = &mut create_many(&server, 2).await[..] else { unreachable!() };
         let _outage = server.bucket.hold(is_layer_write);
         let changes = tiny_patches(RECORDS, RECORDS).remove(0);
         let entries = vec![Entry { lsn: Lsn(1), changes }];
-        server.host.fit_process(462_000_000, 437_000_000);
+        other.append(tiny_patches(RECORDS, RECORDS)).await;
+        other.append(tiny_patches(RECORDS / 4, RECORDS)).await;
         let refused = checked.try_append_at(entries.clone(), 20 * SECOND).await;
         assert_eq!(refusal(refused), ErrorCode::Overloaded);
-        server.host.fit_process(300_000_000, 437_000_000);
+        server.host.detach(&other.tenant.namespace().tenant, other.tenant.generation()).await;
+        *other = checked.reader();
         checked.try_append_at(entries, 2 * SECOND).await.expect("it waits for the store");
         checked.try_check(PageNo(0), checked.tip()).await.unwrap();
-    });
-}
-
-/// A known issue: what other tenants keep does not give way.
-#[test]
-#[should_panic(expected = "a valid append is never taken")]
-fn a_large_append_gets_in_without_room_even_to_write_it_through() {
-    simulate(async {
-        let server = server_with_log_memory(MB);
-        let mut checked = Checked::create(&server, "a").await;
-        server.host.fit_process(463_500_000, 437_000_000);
-        let outcome = checked.try_append(tiny_patches(RECORDS, RECORDS), WAIT).await;
-        outcome.expect("a valid append is never taken");
     });
 }
 
@@ -272,7 +192,7 @@ fn a_large_append_gets_in_although_other_tenants_keep_the_process_nearly_full() 
     simulate(async {
         let server = server_with_log_memory(MB);
         let mut checked = Checked::create(&server, "a").await;
-        server.host.fit_process(462_000_000, 437_000_000);
+        server.host.fit_process(463_500_000, 437_000_000);
         let outcome = checked.try_append(tiny_patches(RECORDS, RECORDS), WAIT).await;
         outcome.expect("a valid append is never taken");
         assert_eq!(server.host.usage().log_memory_bytes, 0);
@@ -294,7 +214,8 @@ fn copies_of_a_large_append_take_the_memory_of_one_and_end_as_conflicts() {
             assert_eq!(Vec::from_iter(codes), [ErrorCode::Conflict; 4]);
         };
         assert!(peak_log_memory(&server, copies).await <= 9 * MB);
-        assert_eq!(server.host.usage().undurable_bytes, encoded.len() as u64);
+        assert_eq!(server.host.usage().undurable_bytes, 0);
+        assert_eq!(tenant.progress().durable.lsn, Lsn(1));
     });
 }
 

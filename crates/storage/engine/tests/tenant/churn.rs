@@ -1,4 +1,4 @@
-//! Writers that are refused, go away or lose their attachment leave no charge, loan or unsaved log behind.
+//! Writers that are refused, go away or lose their attachment leave no charge or unsaved log behind.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::checked::{Checked, read};
 use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
 
 const LOG_MEMORY_BYTES: u64 = 1 << 20;
-/// A small append, a large one that may fit, one that needs a loan, and one above all the memory for log.
+/// A small append, a large one that may fit, one that hardly does, and one above all the memory for log.
 const RECORDS: [u64; 4] = [1, 2000, 15_000, 40_000];
 
 /// Appends one entry, which leaves its own position in page 0.
@@ -75,7 +75,7 @@ fn whatever_writers_and_the_store_have_done_all_log_is_saved_unasked_and_nothing
         simulate(async {
             let setup = Setup::manual().without_disk().with(|config| {
                 config.log_memory_bytes = LOG_MEMORY_BYTES;
-                // With the smaller limit, the two largest kinds of append are written through.
+                // The two largest kinds of append are above the smaller limit.
                 config.max_undurable_bytes =
                     if seed < 6 { LOG_MEMORY_BYTES << (seed % 3) } else { LOG_MEMORY_BYTES / 8 };
             });
@@ -101,8 +101,7 @@ fn whatever_writers_and_the_store_have_done_all_log_is_saved_unasked_and_nothing
             for tenant in &tenants {
                 assert_eq!(tenant.progress().durable, tenant.progress().ingested, "seed {seed}");
                 // To be written through, it must wait for its commit.
-                let wait = if seed < 6 { Duration::ZERO } else { SECOND };
-                append(tenant, RECORDS[3], wait).await.unwrap();
+                append(tenant, RECORDS[3], SECOND).await.unwrap();
                 settle().await;
             }
             server.wipe();

@@ -276,7 +276,7 @@ fn several_tenants_live_at_once(setup: Setup) {
 /// One entry of 20 MB, and small ones after it, through a flush, a compaction and a wipe.
 async fn survives_an_enormous_entry(setup: Setup, assert_layers: impl Fn(&Checked)) {
     // To be written through, it must wait for its commit.
-    let wait = if setup.config.max_undurable_bytes == 1 { SECOND } else { Duration::ZERO };
+    let wait = if setup.config.log_memory_bytes == 1 { SECOND } else { Duration::ZERO };
     let mut server = Server::new(setup);
     let mut checked = Checked::create(&server, "a").await;
     let changes = checked.images(0..2500).concat();

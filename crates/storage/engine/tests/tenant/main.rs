@@ -27,6 +27,7 @@ mod model;
 mod orders;
 mod overload;
 mod packed;
+mod parts;
 mod preemption;
 mod random;
 mod read_churn;

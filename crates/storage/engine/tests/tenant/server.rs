@@ -104,6 +104,7 @@ impl Setup {
         let config = Config {
             cache_memory_bytes: 1,
             log_memory_bytes: 1,
+            write_through_memory_bytes: 1,
             max_undurable_bytes: 1,
             layer_bytes: 1,
             concurrent_flushes: 1,
@@ -123,7 +124,7 @@ impl Setup {
         }
     }
 
-    /// Allows so much undurable log that no append has to be written through.
+    /// Allows so much undurable log that only very large appends are written through.
     pub fn through_memtables(self) -> Setup {
         self.with(|config| config.max_undurable_bytes = 1 << 30)
     }

@@ -69,38 +69,15 @@ fn slow_reads_do_not_keep_so_many_flushed_memtables_that_other_tenants_are_held(
 }
 
 #[test]
-fn a_slow_read_does_not_keep_the_overdraft_from_other_tenants() {
+fn a_cut_that_waits_for_the_store_holds_up_no_other_tenant_and_is_made_afterwards() {
     simulate(async {
         let server = small_server();
         let (mut slow, mut other) =
             (cold_tenant(&server).await, Checked::create(&server, "b").await);
         let store = server.bucket.hold(is_layer_read);
-        // Its upload is held, so that the read begins while the memtable is in use.
-        let upload = server.hold_next_upload();
-        slow.fill(100..100 + 2 * PAGES).await;
-        let read = begin_read(&slow, false).await;
-        upload.release();
-        slow.flush().await;
-        let entries = other.images(0..PAGES);
-        other.try_append(entries, 5 * SECOND).await.expect("the other tenant is held");
-        store.release();
-        read.await.unwrap().unwrap();
-    });
-}
-
-#[test]
-fn a_cut_that_waits_for_the_store_gives_up_the_overdraft_and_is_made_afterwards() {
-    simulate(async {
-        let server = small_server();
-        let (mut slow, mut other) =
-            (cold_tenant(&server).await, Checked::create(&server, "b").await);
-        let store = server.bucket.hold(is_layer_read);
-        // Its upload is held, so that the cut begins while the memtable is in use.
-        let upload = server.hold_next_upload();
-        slow.fill(100..100 + 2 * PAGES).await;
+        slow.fill(100..100 + PAGES / 6).await;
         slow.touch([0; 130]).await;
         store.caught(1).await;
-        upload.release();
         let entries = other.images(0..PAGES);
         other.try_append(entries, 5 * SECOND).await.expect("the other tenant is held");
         assert_eq!(server.metric("inline_images_total"), 0);
@@ -120,15 +97,18 @@ fn a_slow_read_that_begins_again_is_refused_only_if_the_horizon_has_passed_its_u
         let server = small_server();
         let mut slow = cold_tenant(&server).await;
         let (store, durable) = (server.bucket.hold(is_layer_read), slow.reader());
-        let upload = server.hold_next_upload();
-        slow.fill(100..100 + 2 * PAGES).await;
-        let reads = [begin_read(&durable, false).await, begin_read(&slow, false).await];
-        upload.release();
+        let mut reads = vec![begin_read(&durable, false).await];
+        // These reads keep so many memtables that they must begin again.
+        for _ in 0..16 {
+            slow.fill(100..100 + PAGES / 6).await;
+            reads.push(begin_read(&slow, false).await);
+            slow.tenant.raise_horizon(slow.tip(), WAIT).await.unwrap();
+        }
         slow.touch([0]).await;
         slow.tenant.raise_horizon(slow.tip(), WAIT).await.unwrap();
         sleep(2 * SECOND).await;
         store.release();
-        let [saved, unsaved] = reads;
+        let (saved, unsaved) = (reads.remove(0), reads.remove(0));
         saved.await.unwrap().unwrap();
         assert_eq!(unsaved.await.unwrap().unwrap_err().code, ErrorCode::BelowHorizon);
     });

@@ -349,11 +349,6 @@ fn its_long_chains_are_cut_soon_afterwards() {
     });
 }
 
-/// Leaves the process room for a memtable of [`tiny_records`], or only to write them through.
-fn set_room(server: &Server, fits_memtable: bool) {
-    server.host.fit_process(if fits_memtable { 300_000_000 } else { 463_812_500 }, 437_000_000);
-}
-
 /// One entry that writes `value` all over forty pages.
 fn tiny_records(checked: &Checked, value: u8) -> Vec<Entry<Vec<u8>>> {
     let patch = |at: u64| Change::Patch { offset: (at / 40) as u16, data: vec![value] };
@@ -362,23 +357,22 @@ fn tiny_records(checked: &Checked, value: u8) -> Vec<Entry<Vec<u8>>> {
 }
 
 #[test]
-fn a_writer_that_never_waits_gets_it_in_although_the_process_has_no_room_for_a_memtable() {
+fn a_writer_that_never_waits_gets_it_in_although_no_memtable_has_room_for_it() {
     simulate(async {
         let server = Server::new(Setup::manual().with(|it| it.log_memory_bytes = 256 << 10));
         let mut checked = Checked::create(&server, "a").await;
-        set_room(&server, false);
         let (entries, mut codes) = (tiny_records(&checked, 1), Vec::new());
-        for _ in 0..4 {
+        for _ in 0..3 {
             codes.push(refusal(checked.try_append_at(entries.clone(), Duration::ZERO).await));
             sleep(20 * SECOND).await;
         }
         use ErrorCode::{Conflict, Overloaded, Unavailable};
-        assert_eq!(codes, [Overloaded, Overloaded, Unavailable, Conflict]);
+        assert_eq!(codes, [Overloaded, Unavailable, Conflict]);
         assert_eq!(checked.tenant.progress().durable.lsn, entries[0].lsn);
     });
 }
 
-/// Room and the store come and go, sweeps are asked for, and the writer hangs up or turns to another append.
+/// The store comes and goes, sweeps are asked for, and the writer hangs up or turns to another append.
 #[test]
 fn an_append_that_was_only_ever_overloaded_is_never_applied_and_any_other_at_most_once() {
     for seed in 0..8 {
@@ -390,13 +384,11 @@ fn an_append_that_was_only_ever_overloaded_is_never_applied_and_any_other_at_mos
             let mut checked = Checked::create(&server, "a").await;
             let (mut entries, mut is_open) = (tiny_records(&checked, 0), false);
             let mut holds = Vec::new();
-            set_room(&server, false);
             for step in 1..=100 {
                 let is_last = step == 100;
                 match random.u8(..16) {
                     _ if is_last => holds.clear(),
-                    0 => set_room(&server, random.u8(..3) == 0),
-                    1 => holds.push(server.bucket.hold(is_layer_write)),
+                    0..2 => holds.push(server.bucket.hold(is_layer_write)),
                     2 => holds.push(server.bucket.hold_replies(is_commit)),
                     3..6 => holds.clear(),
                     6 => drop(timeout(SECOND, checked.tenant.sweep()).await),
@@ -454,19 +446,28 @@ async fn insist(checked: &mut Checked, wait: Duration) {
     }
 }
 
+/// Writes one append through at a time.
+fn contended_server() -> Server {
+    Server::new(
+        Setup::manual()
+            .with(|it| (it.max_undurable_bytes, it.write_through_memory_bytes) = (LIMIT_BYTES, 1)),
+    )
+}
+
 #[test]
-fn a_stuck_upload_whose_writer_insists_is_in_the_way_once_and_gets_in_afterwards() {
+fn a_stuck_upload_whose_writer_insists_keeps_the_only_memory_for_about_a_minute_and_gets_in_afterwards()
+ {
     for wait in [SECOND, WAIT] {
         simulate(async {
-            let server = server();
+            let server = contended_server();
             let (mut stuck, mut large) =
                 (Checked::create(&server, "stuck").await, Checked::create(&server, "large").await);
             let outage = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("stuck"));
             let meanwhile = async {
-                for wait in [MINUTE, SECOND, SECOND, SECOND] {
-                    sleep(MINUTE).await;
+                for pause in [MINUTE, SECOND, 5 * SECOND, MINUTE] {
+                    sleep(pause).await;
                     let entries = oversize(&mut large);
-                    large.try_append_at(entries, wait).await.unwrap();
+                    large.try_append_at(entries, 70 * SECOND).await.unwrap();
                 }
                 outage.release();
                 Instant::now()
@@ -485,7 +486,7 @@ fn a_stuck_upload_whose_writer_insists_is_in_the_way_once_and_gets_in_afterwards
 #[test]
 fn slow_uploads_do_not_end_each_other_for_ever() {
     simulate(async {
-        let server = server();
+        let server = contended_server();
         let mut tenants =
             [Checked::create(&server, "a").await, Checked::create(&server, "b").await];
         let slow_store = async {

@@ -21,7 +21,8 @@ fn empty() -> ResendBuffer {
 
 /// The next append's start, end and size.
 fn next(buffer: &mut ResendBuffer) -> Option<(Mark, Mark, usize)> {
-    let Operation::Append { previous, end_digest, entries } = buffer.next_append()? else {
+    let Operation::Append { previous, end_digest, part: None, entries } = buffer.next_append()?
+    else {
         unreachable!()
     };
     let end = scan_log(previous, &entries, |_| Ok(())).unwrap();

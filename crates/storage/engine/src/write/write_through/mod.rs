@@ -57,12 +57,13 @@ pub struct Waiter {
     marks: [Mark; 2],
 }
 
-/// Offers a `part` whose `entries` have been checked, of an append that continues `previous`.
+/// Offers a `part` whose `entries` have been checked, of an append that continues `previous`. They
+/// come with the time at which they arrived, which dates those that their writer has not.
 pub fn offer(
     attachment: &Arc<Attachment>,
     previous: Mark,
     part: CheckedPart,
-    entries: &Bytes,
+    entries: &(Bytes, u64),
 ) -> Result<Offer, Error> {
     let decision = decide(&WritePressure::on(attachment), part.log_bytes);
     let appending = attachment.writer.appending.try_lock();
@@ -115,7 +116,7 @@ fn take(
     attachment: &Arc<Attachment>,
     log: &mut Log,
     part: CheckedPart,
-    entries: &Bytes,
+    entries: &(Bytes, u64),
 ) -> Result<(), ThrottleCause> {
     let bytes = upload::memory_bytes(part.log_bytes);
     let memory = match log.written_through.as_ref().map(|it| Arc::strong_count(&it.uploading) - 1) {

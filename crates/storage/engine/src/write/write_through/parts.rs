@@ -34,6 +34,7 @@ pub async fn append_part(
     let checked = check(&*attachment.context.redo, previous, part, &entry).await?;
     // Later parts must have the position of the first.
     check_end(checked.end, end_digest, if part.number == 0 { highest } else { Lsn(u64::MAX) })?;
+    let entry = (entry, attachment.context.store.unix_ms());
     let progress = loop {
         match offer(attachment, previous, checked, &entry)? {
             Offer::Held(cause) => hold(attachment, cause, checked.log_bytes, began, wait).await?,

@@ -23,8 +23,12 @@ pub struct SortedLog<'a> {
 }
 
 impl<'a> SortedLog<'a> {
-    pub async fn of(context: &Context, previous: Mark, entries: &'a [u8]) -> SortedLog<'a> {
-        let received_ms = context.store.unix_ms();
+    pub async fn of(
+        context: &Context,
+        previous: Mark,
+        entries: &'a [u8],
+        received_ms: u64,
+    ) -> SortedLog<'a> {
         let mut sorted =
             SortedLog { entries, entry_starts: Vec::new(), received_ms, runs: Vec::new() };
         let (mut scanner, mut lsn) = (LogScanner::new(previous, entries), previous.lsn);

@@ -34,12 +34,12 @@ pub async fn upload(
     attachment: Arc<Attachment>,
     start: Lsn,
     part: CheckedPart,
-    entries: Bytes,
+    (entries, received_ms): (Bytes, u64),
 ) -> Option<UploadedPart> {
     let (context, has_advanced) = (&attachment.context, AtomicBool::new(false));
     let upload = async {
         let previous = Mark { lsn: start, digest: part.part.after };
-        let sorted = SortedLog::of(context, previous, &entries).await;
+        let sorted = SortedLog::of(context, previous, &entries, received_ms).await;
         loop {
             let (Written { stratum, uploaded, .. }, has_long_chain) =
                 write(&attachment, &sorted, start, &part, &has_advanced).await;

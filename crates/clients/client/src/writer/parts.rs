@@ -1,0 +1,187 @@
+//! Sends an entry of any size in parts, and holds only two of them at a time.
+//!
+//! A server that loses the parts it has taken refuses the next one as a `conflict`. The writer has
+//! no copy of them, so it asks its user for the changes again.
+
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_protocol::wire::{MAX_APPEND_BYTES, Marks, Operation};
+use tidewell_types::{Change, EntryHeader, Error, ErrorCode, Lsn, MAX_PARTS, Mark, PageNo, Part};
+use tokio::time::Instant;
+
+use super::LogWriter;
+use super::send_task::ask_for_marks;
+use crate::connection::transfer_time;
+use crate::read::Position;
+use crate::routes::Owner;
+use crate::tenant::{Retries, Timing};
+
+/// How often an entry is begun before the call gives up.
+const MOST_ATTEMPTS: u32 = 8;
+/// Room for the change that fills a part, so that its buffer commonly need not grow.
+const SPARE_BYTES: usize = 64 << 10;
+
+/// An entry for [`LogWriter::append_in_parts`], without its changes.
+#[derive(Clone, Copy, Debug)]
+pub struct LargeEntry {
+    /// The entry's position.
+    pub lsn: Lsn,
+    /// Its time in milliseconds since 1970. With `None` the server dates it.
+    pub unix_ms: Option<u64>,
+    /// A part ends with the page that brings it to this size. An entry has at most 512 parts of at
+    /// most 64 MiB, and its digest depends on where they end.
+    pub part_bytes: usize,
+}
+
+impl LargeEntry {
+    /// An undated entry in parts of 16 MiB, which can hold 8 GiB.
+    pub fn new(lsn: Lsn) -> LargeEntry {
+        LargeEntry { lsn, unix_ms: None, part_bytes: 16 << 20 }
+    }
+}
+
+impl LogWriter {
+    /// Appends one entry of up to 32 GiB, which becomes readable and durable at once, as this returns.
+    /// Earlier log is saved first, and other appends of this writer wait meanwhile.
+    ///
+    /// `changes` must give the entry's changes in ascending order of pages, and the same ones each time.
+    /// It is called again if the server has lost the parts, as in a crash or a move.
+    ///
+    /// Each part is retried for the tenant's [deadline](crate::Tenant::with_deadline). After `invalid` the
+    /// entry is not in the log. After a retryable error, or if the future is dropped, it may be: repeat
+    /// the call to settle that. Any other entry would stop the writer with `conflict` if this one is there.
+    pub async fn append_in_parts<D, Changes>(
+        &self,
+        entry: LargeEntry,
+        mut changes: impl FnMut() -> Changes,
+    ) -> Result<Position, Error>
+    where
+        D: AsRef<[u8]>,
+        Changes: IntoIterator<Item = Result<(PageNo, Change<D>), Error>>,
+    {
+        let _alone = self.state.hold_appends()?;
+        self.flush().await?;
+        let previous = self.state.start_of_parts(entry.lsn)?;
+        for _ in 0..MOST_ATTEMPTS {
+            let changes = changes().into_iter().peekable();
+            let mut parts = Parts { entry, changes, previous, count: 0, end: previous };
+            let marks = match self.send_parts(&mut parts).await {
+                Err(error) if error.code == ErrorCode::Conflict => self.tenant.marks().await?,
+                marks => marks?,
+            };
+            if marks.ingested == previous {
+                continue;
+            }
+            // An earlier attempt may have succeeded, which only the digest of the whole entry shows.
+            while marks.ingested.lsn == entry.lsn && parts.next_append()?.is_some() {}
+            if marks.ingested != parts.end || !parts.is_complete() {
+                let error = Error::conflict(format!(
+                    "the server's log reaches {}, which this writer did not write: \
+                     the tenant has a second writer",
+                    marks.ingested
+                ));
+                self.state.fail(error.clone());
+                return Err(error);
+            }
+            let is_saved = marks.durable == parts.end;
+            let marks = if is_saved { marks } else { self.tenant.save(parts.end).await? };
+            self.state.expect_parts(parts.end);
+            self.state.observe(marks)?;
+            return Ok(Position { lsn: entry.lsn, generation: marks.generation });
+        }
+        Err(Error::unavailable(format!("the parts of entry {} were lost each time", entry.lsn)))
+    }
+
+    /// Builds each part while the one before it is on its way, and returns the answer to the last.
+    async fn send_parts<D, Changes>(&self, parts: &mut Parts<Changes>) -> Result<Marks, Error>
+    where
+        D: AsRef<[u8]>,
+        Changes: Iterator<Item = Result<(PageNo, Change<D>), Error>>,
+    {
+        let mut next = parts.next_append()?;
+        loop {
+            let append =
+                next.ok_or_else(|| Error::invalid("an entry must have at least one change"))?;
+            if parts.is_complete() {
+                self.state.expect_parts(parts.end);
+                return self.send_part(append).await;
+            }
+            let (sent, built) =
+                tokio::join!(biased; self.send_part(append), async { parts.next_append() });
+            next = sent.and(built)?;
+        }
+    }
+
+    async fn send_part(&self, append: Operation) -> Result<Marks, Error> {
+        let (tenant, append) = (&self.tenant, &append);
+        let deadline = Instant::now() + tenant.context.deadline;
+        let send = |owner: Arc<Owner>, timing: Timing| async move {
+            let timing = Timing { deadline: timing.deadline + transfer_time(append), ..timing };
+            ask_for_marks(tenant, &owner, append.clone(), timing).await
+        };
+        tenant.persist(Retries::Unbudgeted, deadline, send).await.0
+    }
+}
+
+/// Cuts changes into the parts of an entry that continues `previous`.
+struct Parts<Changes: Iterator> {
+    entry: LargeEntry,
+    changes: Peekable<Changes>,
+    previous: Mark,
+    /// How many parts it has made, and the mark that they lead to.
+    count: u16,
+    end: Mark,
+}
+
+impl<D: AsRef<[u8]>, Changes: Iterator<Item = Result<(PageNo, Change<D>), Error>>> Parts<Changes> {
+    fn is_complete(&mut self) -> bool {
+        self.changes.peek().is_none()
+    }
+
+    fn next_append(&mut self) -> Result<Option<Operation>, Error> {
+        if self.is_complete() {
+            return Ok(None);
+        }
+        let LargeEntry { lsn, unix_ms, part_bytes } = self.entry;
+        let invalid = |why: &str| Error::invalid(format!("entry {lsn} {why}"));
+        let mut encoded = Vec::with_capacity(part_bytes.min(MAX_APPEND_BYTES) + SPARE_BYTES);
+        EntryHeader { lsn, changes: 1, unix_ms }.encode(&mut encoded)?;
+        let mut changes = 0;
+        while let Some(next) = self.changes.next() {
+            let (page, change) = next?;
+            change
+                .check()
+                .map_err(|why| invalid(&format!("has a change to page {page}: {why}")))?;
+            change.encode_in_entry(page, &mut encoded);
+            changes += 1;
+            if encoded.len() > MAX_APPEND_BYTES {
+                return Err(invalid("has a part of over 64 MiB"));
+            }
+            match self.changes.peek() {
+                Some(Ok((next, _))) if *next < page => {
+                    return Err(invalid(&format!(
+                        "must ascend by page, but {next} follows {page}"
+                    )));
+                }
+                Some(Ok((next, _))) if *next > page && encoded.len() >= part_bytes => break,
+                _ => {}
+            }
+        }
+        let mut header = Vec::new();
+        EntryHeader { lsn, changes, unix_ms }.encode(&mut header)?;
+        encoded[..header.len()].copy_from_slice(&header);
+
+        let part = Part { number: self.count, after: self.end.digest, is_last: self.is_complete() };
+        (self.count, self.end) = (self.count + 1, Mark { lsn, digest: part.after.then(&encoded) });
+        if self.count == MAX_PARTS && !part.is_last {
+            return Err(invalid(&format!(
+                "needs more than {MAX_PARTS} parts of {part_bytes} bytes"
+            )));
+        }
+        let (previous, end_digest, entries) =
+            (self.previous, self.end.digest, Bytes::from(encoded));
+        Ok(Some(Operation::Append { previous, end_digest, part: Some(part), entries }))
+    }
+}
