@@ -8,6 +8,7 @@
 //! request. A commit carries only one such layer. So small flushes that are asked for during another
 //! one share a memtable and the next commit (group commit), and any that still meet are uploaded.
 
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,8 +38,6 @@ const CONCURRENT_UPLOADS: usize = 64;
 const CARRY_OVER_LIFE: Duration = Duration::from_secs(5);
 /// All of them together may take this share of the memory for log.
 const CARRY_OVER_SHARE: u64 = 16;
-/// How many versions are copied before the output is drained.
-const VERSIONS_PER_STEP: usize = 64;
 /// Flushes that are asked for wait while this many are unfinished, and then go together. While the
 /// memory for log is full, they wait for any unfinished one.
 const MAX_UNSAVED: usize = 8;
@@ -256,15 +255,21 @@ async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
     for runs in layer.times() {
         output.add_times(&runs).await;
     }
+    let mut segments = Vec::new();
     while let Some(pages) = sorted.next_batch() {
         for (at, &(page, history)) in pages.iter().enumerate() {
             layer.prefetch_after(&pages[at..]);
             output.reach(page).await;
-            for run in layer.runs(history).into_iter().rev() {
-                for step in layer.versions(run).chunks(VERSIONS_PER_STEP) {
-                    output.add_from(layer, page, step);
-                    output.drain().await;
+            segments.extend(successors(Some(history), |it| {
+                Some(it.older()).filter(|it| !it.is_empty())
+            }));
+            while let Some(segment) = segments.pop() {
+                if let [.., later, next] = segments[..] {
+                    later.prefetch();
+                    next.prefetch_long();
                 }
+                output.add_from(layer, page, segment);
+                output.drain().await;
             }
         }
     }
