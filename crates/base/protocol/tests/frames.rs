@@ -10,7 +10,7 @@ use tidewell_protocol::wire::{
 };
 use tidewell_types::{
     Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PackedPageWriter,
-    PageNo, Record, Redo, SyntheticRedo, pack, packed_page_bytes, scan_log,
+    PageNo, Part, Record, Redo, SyntheticRedo, pack, packed_page_bytes, scan_log,
 };
 
 fn mark() -> impl Strategy<Value = Mark> {
@@ -37,9 +37,16 @@ fn request() -> impl Strategy<Value = Request> {
     let operation = prop_oneof![
         (any::<u64>(), vec(any::<u64>().prop_map(PageNo), 1..=MAX_READ_PAGES))
             .prop_map(|(lsn, pages)| Operation::Read { lsn: Lsn(lsn), pages }),
-        (mark(), any::<u64>(), any::<Vec<u8>>()).prop_map(|(previous, end, log)| {
-            Operation::Append { previous, end_digest: Digest(end), part: None, entries: log.into() }
-        }),
+        (mark(), any::<(u64, Option<(u16, u64, bool)>, Vec<u8>)>()).prop_map(
+            |(previous, (end, part, log))| {
+                let part = part.map(|(number, after, is_last)| Part {
+                    number,
+                    after: Digest(after),
+                    is_last,
+                });
+                Operation::Append { previous, end_digest: Digest(end), part, entries: log.into() }
+            }
+        ),
         mark().prop_map(|through| Operation::Flush { through }),
         any::<u64>().prop_map(|lsn| Operation::Watch { durable_above: Lsn(lsn) }),
     ];

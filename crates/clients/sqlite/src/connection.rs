@@ -14,7 +14,7 @@
 //! either, so everything fails until SQLite unlocks; it then drops its own cache too.
 
 use std::borrow::Cow;
-use std::mem;
+use std::{io, mem};
 
 use tidewell_types::Lsn;
 
@@ -169,7 +169,13 @@ impl Connection {
         Ok(length)
     }
 
-    pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
+    /// It calls `on_spill` if this write makes the transaction outgrow memory.
+    pub fn write(
+        &mut self,
+        offset: u64,
+        data: &[u8],
+        on_spill: impl FnOnce() -> io::Result<()>,
+    ) -> Result<(), Failure> {
         let mut data = Cow::from(data);
         if offset == 0 && self.database.cookie_shift != 0 {
             shift_schema_cookie(data.to_mut(), offset, self.database.cookie_shift.wrapping_neg());
@@ -184,9 +190,14 @@ impl Connection {
             if this.stage == Stage::Committed {
                 return Err(Failure::Committed);
             }
+            let was_spilled = this.draft.spill().is_some();
             this.fetch(|this| {
                 this.runtime.block_on(this.draft.write(&mut this.database.snapshot, offset, data))
-            })
+            })?;
+            if !was_spilled && this.draft.spill().is_some() {
+                on_spill()?;
+            }
+            Ok(())
         })
     }
 

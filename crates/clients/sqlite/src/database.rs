@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidewell_client::{Position, Progress};
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Change, Error, ErrorCode, Generation, Lsn, Mark, PageNo};
+use tidewell_types::{Change, Error, ErrorCode, Generation, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::time::{Instant, timeout};
 
 use crate::address::Address;
@@ -23,6 +23,7 @@ use crate::past;
 use crate::pen::{Fate, Pen, may_pass, now_unix_ms};
 use crate::process::Process;
 use crate::snapshot::{Snapshot, Witness};
+use crate::spill::Spill;
 
 /// Past this many pages that only memory holds for us, a commit waits until they are saved.
 const MOST_UNSAVED_PAGES: usize = 8192;
@@ -155,7 +156,7 @@ impl Database {
     /// Checks that the draft could be committed now, and renews the lock so that it stays so. It
     /// changes no page. Returns whether there is anything to commit.
     pub async fn prepare(&mut self, draft: &Draft) -> Result<bool, Failure> {
-        if draft.changes().is_empty() {
+        if !draft.has_changes() {
             return Ok(false);
         }
         self.renew_lock().await.map(|()| true)
@@ -190,24 +191,28 @@ impl Database {
 
     /// Makes the draft one entry, which also gives up the write lock. Returns whether it needed one.
     pub async fn commit(&mut self, draft: Draft, mut confirm: Confirm) -> Result<bool, Failure> {
-        let changes = draft.changes();
-        if changes.is_empty() {
+        if !draft.has_changes() {
             return Ok(false);
         }
         if self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES {
             confirm = Confirm::Durable;
         }
-        let grace = time_to_send(&changes).min(self.timeout);
+        let changes = draft.changes();
+        let grace = time_to_send(&changes, draft.spill()).min(self.timeout);
         let pen = self.locked_pen(Some(grace).filter(|grace| !grace.is_zero())).await?;
-        let lsn = match pen.unlock(changes).await {
-            Ok(lsn) => lsn,
-            Err(error) => return Err(self.refused(error).await),
-        };
-        let outcome = match confirm {
-            Confirm::Ingested => pen.ingested(lsn).await,
-            Confirm::Durable => pen.save().await,
+        let sent = match draft.spill() {
+            Some(spill) => pen.commit_in_parts(spill).await,
+            None => match pen.unlock(changes).await {
+                Ok(lsn) if confirm == Confirm::Ingested => Ok((lsn, pen.ingested(lsn).await)),
+                Ok(lsn) => Ok((lsn, pen.save().await)),
+                Err(error) => Err(error),
+            },
         };
         let mut saved = pen.durable();
+        let (lsn, outcome) = match sent {
+            Ok(sent) => sent,
+            Err(error) => return Err(self.refused(error).await),
+        };
         if let Err(error) = outcome {
             self.in_doubt = Some(lsn);
             if error.code != ErrorCode::Conflict {
@@ -224,6 +229,9 @@ impl Database {
             }
         } else {
             self.confirmed = Some(lsn);
+        }
+        if draft.spill().is_some() {
+            self.snapshot.forget_pages();
         }
         self.snapshot.apply(lsn, draft.into_pages());
         self.snapshot.note_saved(saved);
@@ -412,12 +420,13 @@ impl Database {
 }
 
 /// How long the entry may be on its way, in whole seconds.
-fn time_to_send(changes: &[(PageNo, Change<&[u8]>)]) -> Duration {
+fn time_to_send(changes: &[(PageNo, Change<&[u8]>)], spill: Option<&Spill>) -> Duration {
     let bytes = changes.iter().map(|(_, change)| match change {
         Change::Image { data } | Change::Patch { data, .. } => data.len(),
         _ => 0,
     });
-    Duration::from_secs((bytes.sum::<usize>() / SLOWEST_BYTES_PER_SECOND) as u64)
+    let bytes = bytes.sum::<usize>() + spill.map_or(0, Spill::page_count) * PAGE_BYTES;
+    Duration::from_secs((bytes / SLOWEST_BYTES_PER_SECOND) as u64)
 }
 
 fn durable(marks: Marks) -> Position {

@@ -12,13 +12,18 @@ use crate::diff;
 use crate::failure::Failure;
 use crate::layout::{HEADER_PAGE, is_same_but_for_counters, last_page, locate};
 use crate::snapshot::Snapshot;
+use crate::spill::Spill;
 
-/// As images, this many fit in the 64 MiB of one entry.
-const MOST_PAGES: usize = 8000;
+/// More pages than this go to a [`Spill`]. As images, this many fit in the 64 MiB of one append.
+const MOST_PAGES_IN_MEMORY: usize = 8000;
+/// As images, this many fit in the parts of one entry.
+const MOST_PAGES: usize = 4_000_000;
 
 #[derive(Default)]
 pub struct Draft {
     pages: BTreeMap<PageNo, Edited>,
+    /// Once there is one, it has all the pages.
+    spill: Option<Spill>,
     /// `None` until the file is written or cut.
     file_bytes: Option<u64>,
 }
@@ -52,6 +57,7 @@ impl Draft {
             let count = (wanted - done).min(PAGE_BYTES - start);
             let page = match self.pages.get(&number) {
                 Some(edited) => edited.new.clone(),
+                None if let Some(page) = self.read_spilled(number)? => page,
                 None => snapshot.page(number).await?,
             };
             buffer[done..][..count].copy_from_slice(&page[start..][..count]);
@@ -73,8 +79,10 @@ impl Draft {
             let count = data.len().min(PAGE_BYTES - start);
             let mut edited = match self.pages.remove(&number) {
                 Some(edited) => edited,
-                None if self.pages.len() == MOST_PAGES => {
-                    return Err(Failure::TooLarge(MOST_PAGES));
+                None if count < PAGE_BYTES
+                    && let Some(new) = self.read_spilled(number)? =>
+                {
+                    Edited { old: None, new }
                 }
                 None => {
                     let is_partly_kept = count < PAGE_BYTES && number <= last_page(bytes_before);
@@ -82,13 +90,36 @@ impl Draft {
                 }
             };
             Arc::make_mut(&mut edited.new)[start..][..count].copy_from_slice(&data[..count]);
-            self.pages.insert(number, edited);
+            self.insert(number, edited)?;
             (offset, data) = (offset + count as u64, &data[count..]);
         }
         Ok(())
     }
 
+    fn insert(&mut self, number: PageNo, edited: Edited) -> Result<(), Failure> {
+        self.pages.insert(number, edited);
+        let spill = match &mut self.spill {
+            None if self.pages.len() <= MOST_PAGES_IN_MEMORY => return Ok(()),
+            None => self.spill.insert(Spill::create()?),
+            Some(spill) => spill,
+        };
+        while let Some((number, Edited { old, new })) = self.pages.pop_first() {
+            spill.write(number, old.as_deref(), &new)?;
+        }
+        if spill.page_count() > MOST_PAGES { Err(Failure::TooLarge(MOST_PAGES)) } else { Ok(()) }
+    }
+
+    fn read_spilled(&self, number: PageNo) -> Result<Option<Arc<Page>>, Failure> {
+        Ok(self.spill.as_ref().map_or(Ok(None), |spill| spill.read(number))?.map(Arc::new))
+    }
+
+    /// All its pages, if it has outgrown memory.
+    pub fn spill(&self) -> Option<&Spill> {
+        self.spill.as_ref()
+    }
+
     pub fn truncate(&mut self, file_bytes: u64) {
+        self.spill.iter_mut().for_each(|spill| spill.truncate(last_page(file_bytes)));
         self.pages.retain(|&number, _| number <= last_page(file_bytes));
         self.file_bytes = Some(file_bytes);
     }
@@ -96,11 +127,15 @@ impl Draft {
     /// Takes the pages out to be committed, and keeps the file's length. SQLite cuts a file only
     /// after it has committed, and counts on the tail being there if it has to undo the commit.
     pub fn take(&mut self) -> Draft {
-        Draft { pages: mem::take(&mut self.pages), file_bytes: self.file_bytes }
+        Draft {
+            pages: mem::take(&mut self.pages),
+            spill: self.spill.take(),
+            file_bytes: self.file_bytes,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pages.is_empty()
+        self.pages.is_empty() && self.spill.is_none()
     }
 
     /// Whether it changes nothing but the header's count of commits.
@@ -111,6 +146,12 @@ impl Draft {
         Ok(is_same_but_for_counters(&header.new, &*snapshot.page(HEADER_PAGE).await?))
     }
 
+    pub fn has_changes(&self) -> bool {
+        self.pages.values().any(|Edited { old, new }| old.as_ref() != Some(new))
+            || self.spill.as_ref().is_some_and(|spill| spill.page_count() > 0)
+    }
+
+    /// Those to its pages in memory.
     pub fn changes(&self) -> Vec<(PageNo, Change<&[u8]>)> {
         let mut all = Vec::new();
         for (&number, Edited { old, new }) in &self.pages {

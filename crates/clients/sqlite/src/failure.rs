@@ -1,5 +1,7 @@
 //! Why a call failed, sorted by what SQLite is told.
 
+use std::io;
+
 use tidewell_types::{Error, ErrorCode, Lsn};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,6 +17,8 @@ pub enum Failure {
     KeptSnapshot,
     #[error("a transaction may change at most {0} pages")]
     TooLarge(usize),
+    #[error("a large transaction needs a temporary file in TMPDIR: {1}")]
+    TemporaryFile(io::ErrorKind, String),
     #[error("the tenant holds something other than a database")]
     NotADatabase,
     #[error("the past cannot be changed")]
@@ -61,6 +65,18 @@ impl From<Error> for Failure {
             _ => Failure::Cluster(error),
         }
     }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Failure {
+        Failure::TemporaryFile(error.kind(), error.to_string())
+    }
+}
+
+/// Whether a write has failed for lack of room.
+pub fn is_full(kind: io::ErrorKind) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(kind, StorageFull | QuotaExceeded | FileTooLarge)
 }
 
 impl Failure {

@@ -28,4 +28,5 @@ mod process;
 mod read_ahead;
 mod runtime;
 mod snapshot;
+mod spill;
 mod tokens;

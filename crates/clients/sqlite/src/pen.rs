@@ -6,14 +6,15 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tidewell_client::{LogWriter, Position, Progress, Tenant, WriterOptions};
-use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, PageNo};
+use tidewell_client::{LargeEntry, LogWriter, Position, Progress, Tenant, WriterOptions};
+use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, MAX_PARTS, PAGE_BYTES, PageNo};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::layout::{STAMP_PAGE, Stamp, next_commit};
 use crate::snapshot::Witness;
+use crate::spill::Spill;
 
 /// A fifth of the lease.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -98,6 +99,40 @@ impl Pen {
     pub async fn unlock(&mut self, changes: Vec<(PageNo, Change<&[u8]>)>) -> Result<Lsn, Error> {
         self.renewal = None;
         self.within(self.nib.append(None, changes)).await
+    }
+
+    /// Gives up the write lock with an entry of all the pages in `spill`. Once that may be on its way, this
+    /// returns its position, and whether it has been saved. Each of its parts has the whole timeout.
+    pub async fn commit_in_parts(
+        &mut self,
+        spill: &Spill,
+    ) -> Result<(Lsn, Result<(), Error>), Error> {
+        self.renewal = None;
+        *self.nib.lock.lock().await = None;
+        if let Err(error) = self.save().await {
+            _ = self.unlock(Vec::new()).await;
+            return Err(error);
+        }
+        let (lsn, unix_ms) = (next_commit(self.progress().appended.lsn), now_unix_ms());
+        let stamp = Stamp { pen: self.nib.id, lsn, locked_at_unix_ms: 0, grace_ms: 0 }.encode();
+        let changes = || {
+            let stamp = Change::Patch { offset: 0, data: stamp.clone() };
+            let images = spill.pages().map(|read| match read {
+                Ok((number, page)) => Ok((number, Change::Image { data: page.to_vec() })),
+                Err(why) => Err(Error::unavailable(format!("the temporary file: {why}"))),
+            });
+            std::iter::once(Ok((STAMP_PAGE, stamp))).chain(images)
+        };
+        let part_pages = spill.page_count().div_ceil(usize::from(MAX_PARTS) - 1);
+        let usual = LargeEntry::new(lsn);
+        let part_bytes = usual.part_bytes.max(part_pages * PAGE_BYTES);
+        let entry = LargeEntry { unix_ms: Some(unix_ms), part_bytes, ..usual };
+        let outcome = self.nib.writer.append_in_parts(entry, changes).await.map(drop);
+        if outcome.is_err() {
+            // Either the commit or this entry can follow the last one, so this also ends the doubt.
+            _ = self.unlock(Vec::new()).await;
+        }
+        Ok((lsn, outcome))
     }
 
     pub async fn ingested(&self, lsn: Lsn) -> Result<(), Error> {

@@ -137,6 +137,12 @@ impl Snapshot {
         (self.lsn, self.file_bytes) = (lsn, None);
     }
 
+    /// Prepares for a commit whose pages are not in memory, and which must be noted as saved.
+    pub fn forget_pages(&mut self) {
+        self.cache.clear();
+        self.unsaved.clear();
+    }
+
     /// The page, if it is in memory.
     pub fn at_hand(&self, number: PageNo) -> Option<&Arc<Page>> {
         self.unsaved.get(&number).map(|(_, page)| page).or_else(|| self.cache.get(&number))

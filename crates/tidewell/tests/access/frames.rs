@@ -2,7 +2,7 @@
 
 use tidewell_auth::Scope;
 use tidewell_protocol::wire::{Frame, Operation, Request, Response};
-use tidewell_types::{Part, ErrorCode, Lsn, Mark, PageNo, scan_log};
+use tidewell_types::{ErrorCode, Lsn, Mark, PageNo, Part, scan_log};
 
 use crate::rig::{Rig, entry, name};
 use crate::wire::{Wire, code, encoded};
@@ -36,7 +36,8 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     let middle = scan_log(tip, &entries, |_| Ok(())).unwrap();
     let (end, mut last) = (scan_log(middle, &more, |_| Ok(())).unwrap(), Vec::new());
     entry(&shop, tip.lsn.0 + 3).encode(&mut last).unwrap();
-    let (part, end_digest) = (Some(Part { number: 0, after: end.digest, is_last: true }), end.digest.then(&last));
+    let (part, end_digest) =
+        (Some(Part { number: 0, after: end.digest, is_last: true }), end.digest.then(&last));
     let token = Request::Token(rig.token(Scope::Write(name("other"))));
     let mut samples = vec![Request::Ping, token];
     for operation in [

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use reqwest::Method;
+use serde_json::{Value, json};
 use tidewell_auth::{Scope, Token};
+use tidewell_client::{LargeEntry, WriterOptions};
 use tidewell_protocol::http::{CreateTenant, MAX_LOG_BODY_BYTES};
 use tidewell_protocol::wire::{MAX_APPEND_BYTES, Operation, Request};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
@@ -228,4 +230,62 @@ async fn the_largest_append_gets_in_beside_frames_that_leave_no_room_for_its_mem
         () = trickle => {}
     }
     assert_within_budget(&rig);
+}
+
+#[tokio::test]
+async fn an_entry_of_more_than_the_servers_memory_is_taken_in_the_largest_parts_within_the_budget()
+{
+    const PAGES: u64 = 70_000;
+    let rig = start().await;
+    let tenant = rig.client.create_tenant(&name("large"), &CreateTenant::default()).await.unwrap();
+    let tenant = tenant.with_deadline(3 * PATIENCE);
+    let image = |page| {
+        let mut data = vec![0; PAGE_BYTES];
+        fastrand::Rng::with_seed(page).fill(&mut data[..PAGE_BYTES / 4]);
+        data
+    };
+    let changes = || (0..PAGES).map(|page| Ok((PageNo(page), Change::Image { data: image(page) })));
+    let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
+    let entry = LargeEntry { part_bytes: 63 << 20, ..LargeEntry::new(Lsn(9)) };
+    let descending = writer.append_in_parts(entry, || changes().rev()).await;
+    assert_eq!(descending.unwrap_err().code, ErrorCode::Invalid);
+    let append = async { writer.append_in_parts(entry, changes).await.unwrap() };
+    beside_small_appends(&rig, append).await;
+    let zeros = Change::Image { data: vec![0; PAGE_BYTES] };
+    writer.append(&Entry { lsn: Lsn(10), changes: vec![(PageNo(0), zeros)] }).await.unwrap();
+    assert_eq!(writer.flush().await.unwrap().lsn, Lsn(10));
+    for page in (0..PAGES).step_by(997).chain([PAGES - 1]) {
+        assert!(tenant.read_page(Lsn(9), PageNo(page)).await.unwrap().bytes == image(page));
+    }
+    assert_within_budget(&rig);
+}
+
+#[tokio::test]
+async fn an_entry_in_parts_over_http_appears_with_its_last_part() {
+    let rig = start().await;
+    let tenant = rig.client.create_tenant(&name("json"), &CreateTenant::default()).await.unwrap();
+    let url = format!("{}/v1/tenants/json/log", rig.cluster.url_of(SERVER));
+    let (digest, token) =
+        (tenant.state().await.unwrap().digest, rig.token(Scope::Write(name("json"))));
+    let send = async |part: Value, page: u64| {
+        let changes = [json!({"kind": "add", "page": page, "offset": 0, "value": 7})];
+        let entries = [json!({"lsn": 5, "changes": changes})];
+        let body = json!({"prev_lsn": 0, "prev_digest": digest, "part": part, "entries": entries});
+        let request = rig.http.request(Method::POST, &url).bearer_auth(token.expose());
+        let answer = rig.http.send(request.body(body.to_string())).await.unwrap();
+        let status = answer.status().as_u16();
+        (status, serde_json::from_str::<Value>(&answer.text().await.unwrap()).unwrap())
+    };
+    let (status, first) = send(json!({"number": 0}), 3).await;
+    assert_eq!((status, &first["ingested_lsn"]), (200, &json!(0)));
+    let last = json!({"number": 1, "after": first["part_digest"], "last": true});
+    assert_eq!(send(json!({"number": 1, "last": true}), 4).await.0, 400);
+    assert_eq!(send(json!({"number": 1, "after": digest, "last": true}), 4).await.0, 409);
+    assert_eq!(send(last.clone(), 3).await.0, 400);
+    let (status, state) = send(last, 4).await;
+    assert_eq!((status, &state["durable_lsn"]), (200, &json!(5)));
+    assert_eq!(state["durable_digest"], state["part_digest"]);
+    for page in [3, 4] {
+        assert_eq!(tenant.read_page(Lsn(5), PageNo(page)).await.unwrap().bytes[0], 7);
+    }
 }

@@ -202,6 +202,7 @@ async fn an_exclusive_connection_goes_on_after_a_transaction_that_was_too_large(
     let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;
     shell.ok("PRAGMA locking_mode=EXCLUSIVE; CREATE TABLE t AS SELECT 1 AS x;").await;
+    shell.process().limit_files(1 << 20);
     // With the first cache the limit is met in the statement, and with the second in its commit.
     for (cache_pages, rows) in [(10, "1 2"), (20_000, "1 2 2")] {
         shell.ok(&format!("PRAGMA cache_size={cache_pages};")).await;

@@ -7,6 +7,7 @@ mod endings;
 mod exclusive;
 mod expiry;
 mod garbled;
+mod large;
 mod many;
 mod past;
 mod pragmas;

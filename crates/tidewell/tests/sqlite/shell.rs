@@ -144,6 +144,10 @@ impl Shell {
 pub struct Process(Pid);
 
 impl Process {
+    pub fn id(self) -> i32 {
+        self.0.as_raw_nonzero().get()
+    }
+
     /// Returns once none of its threads runs.
     pub fn pause(self) {
         self.signal(Signal::STOP);

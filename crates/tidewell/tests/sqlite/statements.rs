@@ -83,11 +83,12 @@ async fn a_small_transaction_is_one_position_and_far_less_than_a_page_of_log() {
 }
 
 #[tokio::test]
-async fn a_transaction_too_large_for_one_entry_is_refused_whole() {
+async fn a_transaction_too_large_for_its_temporary_file_is_refused_whole() {
     let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;
     shell.ok(FILL).await;
     let before = shell.checked_contents().await;
+    shell.process().limit_files(1 << 20);
     shell.fails("UPDATE t SET v = zeroblob(12000);", "full").await;
     assert_eq!(shell.checked_contents().await, before);
     shell.ok("INSERT INTO t VALUES (0, zeroblob(65000000));").await;

@@ -1,7 +1,7 @@
 //! Makes up log. A lost, repeated or misplaced entry nearly always changes some page.
 
 use bytes::Bytes;
-use tidewell_types::{Change, DatedEntry, Entry, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Change, DatedEntry, Entry, LogEntry, Lsn, MAX_PARTS, PAGE_BYTES, PageNo};
 
 use crate::dice::{self, chance, index, number, one_of, scale};
 use crate::plan::{Build, Dating, TenantPlan};
@@ -23,6 +23,31 @@ pub fn compose(plan: &TenantPlan, mut last: Lsn) -> Vec<DatedEntry> {
         DatedEntry { entry: Entry { lsn: last, changes }, unix_ms }
     };
     (0..scale(4)).map(entry).collect()
+}
+
+/// One entry that follows `last` and ascends by page, and the parts that it has with this `part_bytes`.
+pub fn compose_in_parts(
+    plan: &TenantPlan,
+    last: Lsn,
+    part_bytes: usize,
+) -> (DatedEntry, Vec<DatedEntry>) {
+    let mut entries = compose(plan, last);
+    let mut whole = entries.remove(0);
+    whole.entry.changes.extend(entries.into_iter().flat_map(|other| other.entry.changes));
+    whole.entry.changes.sort_by_key(|&(page, _)| page);
+    whole.entry.changes.truncate(MAX_PARTS.into());
+    let empty = DatedEntry { entry: Entry { lsn: whole.lsn(), changes: Vec::new() }, ..whole };
+    let mut parts = vec![empty.clone()];
+    for of_page in whole.entry.changes.chunk_by(|a, b| a.0 == b.0) {
+        if parts
+            .last()
+            .is_some_and(|it| !it.entry.changes.is_empty() && it.encoded_bytes() >= part_bytes)
+        {
+            parts.push(empty.clone());
+        }
+        parts.last_mut().expect("there is one").entry.changes.extend_from_slice(of_page);
+    }
+    (whole, parts)
 }
 
 fn changes(plan: &TenantPlan, last: Lsn) -> Vec<(PageNo, Change)> {

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_client::{Connection, LogWriter, Progress, WriterOptions};
+use tidewell_client::{Connection, LargeEntry, LogWriter, Progress, WriterOptions};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
-use tidewell_types::{Error, ErrorCode, Generation, LogEntry, Lsn};
-use tokio::time::Instant;
+use tidewell_types::{Error, ErrorCode, Generation, LogEntry, Lsn, Mark};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::author::compose;
+use super::author::{compose, compose_in_parts};
 use super::{Job, computes, rest};
 use crate::dice::{chance, one_of, scale};
 use crate::model;
@@ -42,6 +42,10 @@ async fn write_and_save(job @ Job { plan, id, .. }: &Job) -> Result<(), Error> {
     let mut end = writer.progress().appended;
     let saved = async {
         while rest(plan.pace).await {
+            if chance(0.02) {
+                end = write_in_parts(job, &writer, end).await?;
+                continue;
+            }
             let entries = compose(plan, end.lsn);
             end = model::tenant(id, |tenant| tenant.sending(end, &entries));
             writer.append_all(&entries).await?;
@@ -60,6 +64,39 @@ async fn write_and_save(job @ Job { plan, id, .. }: &Job) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// Appends one entry in parts, and returns its mark. It repeats a call that has failed or is cut short.
+async fn write_in_parts(
+    Job { plan, id, .. }: &Job,
+    writer: &LogWriter,
+    previous: Mark,
+) -> Result<Mark, Error> {
+    let part_bytes = one_of(&[1, 100, 10_000]);
+    let (whole, parts) = compose_in_parts(plan, previous.lsn, part_bytes);
+    let end = model::tenant(id, |tenant| tenant.sending_in_parts(previous, &whole, &parts));
+    let entry = LargeEntry { lsn: end.lsn, unix_ms: whole.unix_ms, part_bytes };
+    loop {
+        let mut attempts = 0;
+        let changes = || {
+            attempts += 1;
+            if attempts == 2 {
+                count("reached: an entry in parts was begun again");
+            }
+            whole.entry.changes.iter().cloned().map(Ok)
+        };
+        let patience = Duration::from_millis(if chance(0.2) { scale(300) } else { 3_600_000 });
+        match timeout(patience, writer.append_in_parts(entry, changes)).await {
+            Ok(Ok(_)) => break,
+            Ok(Err(error)) if !error.code.is_retryable() => return Err(error),
+            _ => sleep(Duration::from_millis(scale(1000))).await,
+        }
+    }
+    if parts.len() > 1 {
+        count("reached: an entry was saved in several parts");
+    }
+    id.flushed(end);
+    Ok(end)
 }
 
 /// One server, spoken to directly.

@@ -58,11 +58,15 @@ impl History {
         self.nodes[point.0].mark
     }
 
-    pub fn extend(&mut self, parent: Point, dated: &DatedEntry) -> Point {
+    /// The entry is sent as these `parts`, commonly just itself.
+    pub fn extend(&mut self, parent: Point, dated: &DatedEntry, parts: &[DatedEntry]) -> Point {
         let DatedEntry { entry, unix_ms } = dated;
-        let mut encoded = Vec::new();
-        dated.encode(&mut encoded).expect("the author's entries are valid");
-        let mark = Mark { lsn: entry.lsn, digest: self.mark(parent).digest.then(&encoded) };
+        let digest = parts.iter().fold(self.mark(parent).digest, |digest, part| {
+            let mut encoded = Vec::new();
+            part.encode(&mut encoded).expect("the author's entries are valid");
+            digest.then(&encoded)
+        });
+        let mark = Mark { lsn: entry.lsn, digest };
         if let Some(twin) = self.find(mark) {
             return twin;
         }

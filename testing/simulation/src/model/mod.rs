@@ -236,7 +236,21 @@ impl Tenant {
     /// Notes entries that are about to be sent, and returns where they end.
     pub fn sending(&mut self, previous: Mark, entries: &[DatedEntry]) -> Mark {
         let previous = self.history.find(previous).expect("marks are judged before they are used");
-        let end = entries.iter().fold(previous, |end, entry| self.history.extend(end, entry));
+        let end = entries.iter().fold(previous, |end, entry| {
+            self.history.extend(end, entry, std::slice::from_ref(entry))
+        });
+        self.history.mark(end)
+    }
+
+    /// The same for one entry that is sent in `parts`. No mark between them is ever valid.
+    pub fn sending_in_parts(
+        &mut self,
+        previous: Mark,
+        entry: &DatedEntry,
+        parts: &[DatedEntry],
+    ) -> Mark {
+        let previous = self.history.find(previous).expect("marks are judged before they are used");
+        let end = self.history.extend(previous, entry, parts);
         self.history.mark(end)
     }
 

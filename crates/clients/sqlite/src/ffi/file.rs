@@ -196,8 +196,9 @@ unsafe extern "C" fn write(
         let bytes = slice::from_raw_parts(data.cast(), length as usize);
         let schema = schema(file);
         with(file, SQLITE_IOERR_WRITE, |connection| {
+            let move_journal = || schema.as_ref().map_or(Ok(()), Schema::move_journal_to_file);
             connection
-                .write(offset as u64, bytes)
+                .write(offset as u64, bytes, move_journal)
                 .map(ok)
                 .map_err(|it| explain(schema.as_ref(), it))
         })

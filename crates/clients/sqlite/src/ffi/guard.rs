@@ -10,7 +10,7 @@ use libsqlite3_sys::*;
 use tidewell_types::ErrorCode;
 
 use super::host;
-use crate::failure::Failure;
+use crate::failure::{Failure, is_full};
 
 #[cfg(panic = "abort")]
 compile_error!("the extension must be able to catch its panics");
@@ -28,6 +28,7 @@ pub fn report(tenant: &str, failure: &Failure, otherwise: c_int) -> c_int {
     let code = match failure {
         Failure::Locked | Failure::Overtaken => return SQLITE_BUSY,
         Failure::TooLarge(_) => SQLITE_FULL,
+        Failure::TemporaryFile(kind, _) if is_full(*kind) => SQLITE_FULL,
         _ if is_amid_statement => otherwise,
         Failure::NotADatabase => SQLITE_NOTADB,
         Failure::ReadOnly => SQLITE_READONLY,

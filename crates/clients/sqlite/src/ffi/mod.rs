@@ -1,8 +1,8 @@
 //! The boundary with SQLite, and all the unsafe code: this file registers the VFS and opens files,
 //! `file` has the methods of an open database, `schema` asks SQLite about the connection that uses
 //! it, `super_journal` joins a commit of several plain files, `kept_journal` corrects the error of a
-//! later one, `locking_mode` switches exclusive mode off, `process` has what all files share, and
-//! `guard` keeps panics on this side.
+//! later one, `large_journal` moves a journal out of memory, `locking_mode` switches exclusive mode off,
+//! `process` has what all files share, and `guard` keeps panics on this side.
 //!
 //! Only a main database is a tenant. SQLite keeps its journal in memory, and whatever else it opens
 //! is a nameless temporary file of the default VFS. So no name of ours exists, or needs deleting.
@@ -12,6 +12,7 @@ mod file;
 mod guard;
 mod host;
 mod kept_journal;
+mod large_journal;
 mod locking_mode;
 mod pragma;
 mod process;

@@ -4,12 +4,13 @@
 //! is assumed if the file is not in that list.
 
 use std::ffi::{CString, c_char, c_int, c_void};
+use std::io;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use libsqlite3_sys::*;
 
-use super::{file, host, kept_journal};
+use super::{file, host, kept_journal, large_journal};
 use crate::connection::Turn;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 
@@ -140,6 +141,13 @@ impl Schema {
         // SAFETY: it is null or the pager's own, which has methods while it is open.
         let journal = unsafe { self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER).as_ref() };
         journal.is_none_or(|journal| !journal.pMethods.is_null())
+    }
+
+    /// To be called while SQLite writes to the database, and so not to its journal.
+    pub fn move_journal_to_file(&self) -> io::Result<()> {
+        let Some(name) = self.name() else { return Ok(()) };
+        // SAFETY: it is null or the pager's own.
+        unsafe { large_journal::move_to_file(self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER)) }
     }
 
     /// Runs `PRAGMA name.{pragma}`, and returns its answer. Without a name it does nothing.

@@ -8,7 +8,7 @@ use tidewell_types::{Digest, Entry, Error, ErrorCode, Lsn, MAX_PARTS, Mark, Page
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, simulate};
+use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, simulate, simulate_for};
 
 /// An entry that continues a log, cut into parts.
 #[derive(Clone)]
@@ -142,7 +142,7 @@ fn a_successor_has_none_of_it_and_takes_it_from_the_first_part() {
 
 #[test]
 fn abandoned_parts_are_removed_unasked() {
-    simulate(async {
+    simulate_for(60 * HOUR, async {
         let server = Server::new(Setup::manual());
         let mut checked = tenant_with_history(&server).await;
         let entry = three_parts(&mut checked);

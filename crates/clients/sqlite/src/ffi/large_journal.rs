@@ -1,0 +1,152 @@
+//! Moves the journal of a large transaction from memory to a temporary file.
+//!
+//! In `journal_mode=MEMORY`, SQLite would keep every page that the transaction overwrites. It treats
+//! that journal as a file like any other, so the file can be exchanged between two of its calls.
+//!
+//! SQLite calls the methods one at a time, on a [`Journal`] that was placed and not yet closed, and with
+//! buffers of the lengths that it states. Every `unsafe` in them rests on that.
+
+use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::{io, slice};
+
+use libsqlite3_sys::*;
+
+use crate::failure::is_full;
+
+const COPIED_AT_ONCE_BYTES: usize = 1 << 20;
+
+#[repr(C)]
+struct Journal {
+    base: sqlite3_file,
+    file: File,
+}
+
+/// The methods that a journal in memory has.
+static METHODS: sqlite3_io_methods = sqlite3_io_methods {
+    iVersion: 1,
+    xClose: Some(close),
+    xRead: Some(read),
+    xWrite: Some(write),
+    xTruncate: Some(truncate),
+    xSync: Some(sync),
+    xFileSize: Some(file_size),
+    xLock: None,
+    xUnlock: None,
+    xCheckReservedLock: None,
+    xFileControl: None,
+    xSectorSize: None,
+    xDeviceCharacteristics: None,
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: None,
+    xUnfetch: None,
+};
+
+/// Does nothing unless `journal` is open and in memory. If it fails, the journal is as it was.
+///
+/// # Safety
+///
+/// `journal` is null or a tenant's pager's own, and none of its methods is running.
+pub unsafe fn move_to_file(journal: *mut sqlite3_file) -> io::Result<()> {
+    // SAFETY: as above. A pager's journal has room for a file of our VFS, which is larger than this one.
+    unsafe {
+        let methods = journal.as_ref().and_then(|journal| journal.pMethods.as_ref());
+        // Any VFS's file can be locked.
+        let Some(&sqlite3_io_methods {
+            xLock: None,
+            xRead: Some(read),
+            xFileSize: Some(file_size),
+            xClose: Some(close),
+            ..
+        }) = methods.filter(|&methods| !std::ptr::eq(methods, &METHODS))
+        else {
+            return Ok(());
+        };
+        let check = |code| match code {
+            SQLITE_OK => Ok(()),
+            _ => Err(io::Error::other(format!("SQLite's journal gave the code {code}"))),
+        };
+        let (file, mut bytes) = (tempfile::tempfile()?, 0);
+        check(file_size(journal, &mut bytes))?;
+        let mut buffer = vec![0; COPIED_AT_ONCE_BYTES];
+        for offset in (0..bytes).step_by(COPIED_AT_ONCE_BYTES) {
+            let piece = &mut buffer[..COPIED_AT_ONCE_BYTES.min((bytes - offset) as usize)];
+            check(read(journal, piece.as_mut_ptr().cast(), piece.len() as c_int, offset))?;
+            file.write_all_at(piece, offset as u64)?;
+        }
+        close(journal);
+        journal
+            .cast::<Journal>()
+            .write(Journal { base: sqlite3_file { pMethods: &METHODS }, file });
+        Ok(())
+    }
+}
+
+unsafe fn file<'a>(journal: *mut sqlite3_file) -> &'a File {
+    // SAFETY: see the top.
+    unsafe { &(*journal.cast::<Journal>()).file }
+}
+
+unsafe extern "C" fn close(journal: *mut sqlite3_file) -> c_int {
+    // SAFETY: see the top. Nothing uses the journal after this.
+    unsafe { journal.cast::<Journal>().drop_in_place() };
+    SQLITE_OK
+}
+
+unsafe extern "C" fn read(
+    journal: *mut sqlite3_file,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: sqlite3_int64,
+) -> c_int {
+    // SAFETY: see the top. The buffer is zeroed first, which a short read needs anyway.
+    let read = unsafe {
+        buffer.cast::<u8>().write_bytes(0, length as usize);
+        let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
+        file(journal).read_exact_at(buffer, offset as u64)
+    };
+    match read {
+        Ok(()) => SQLITE_OK,
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => SQLITE_IOERR_SHORT_READ,
+        Err(_) => SQLITE_IOERR_READ,
+    }
+}
+
+unsafe extern "C" fn write(
+    journal: *mut sqlite3_file,
+    data: *const c_void,
+    length: c_int,
+    offset: sqlite3_int64,
+) -> c_int {
+    // SAFETY: see the top.
+    let (file, data) =
+        unsafe { (file(journal), slice::from_raw_parts(data.cast(), length as usize)) };
+    match file.write_all_at(data, offset as u64) {
+        Ok(()) => SQLITE_OK,
+        Err(error) if is_full(error.kind()) => SQLITE_FULL,
+        Err(_) => SQLITE_IOERR_WRITE,
+    }
+}
+
+unsafe extern "C" fn truncate(journal: *mut sqlite3_file, bytes: sqlite3_int64) -> c_int {
+    // SAFETY: see the top.
+    unsafe { file(journal) }.set_len(bytes as u64).map_or(SQLITE_IOERR_TRUNCATE, |()| SQLITE_OK)
+}
+
+/// No crash needs this journal.
+unsafe extern "C" fn sync(_: *mut sqlite3_file, _: c_int) -> c_int {
+    SQLITE_OK
+}
+
+unsafe extern "C" fn file_size(journal: *mut sqlite3_file, bytes: *mut sqlite3_int64) -> c_int {
+    // SAFETY: see the top.
+    unsafe {
+        let Ok(metadata) = file(journal).metadata() else { return SQLITE_IOERR_FSTAT };
+        *bytes = metadata.len() as sqlite3_int64;
+    }
+    SQLITE_OK
+}

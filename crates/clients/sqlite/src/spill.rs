@@ -1,0 +1,72 @@
+//! The pages of a transaction that has outgrown memory, in a temporary file without a name.
+//!
+//! Each page lies at its own offset, so the file is sparse and can be read in the order of pages.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use tidewell_types::{PAGE_BYTES, Page, PageNo};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+pub struct Spill {
+    file: File,
+    /// The pages that are not known to be the snapshot's.
+    changed: BTreeSet<PageNo>,
+    /// The hashes of the snapshot's pages, of those that were at hand. SQLite rolls back by writing
+    /// the old pages again, which must not be sent as a commit of that size.
+    old: HashMap<PageNo, [u8; 16]>,
+    /// Random, so that nobody can prepare two pages with one hash.
+    seed: u64,
+}
+
+impl Spill {
+    pub fn create() -> io::Result<Spill> {
+        let seed = getrandom::u64().map_err(|why| io::Error::other(why.to_string()))?;
+        let (changed, old) = Default::default();
+        Ok(Spill { file: tempfile::tempfile()?, changed, old, seed })
+    }
+
+    pub fn page_count(&self) -> usize {
+        self.changed.len()
+    }
+
+    /// `old` is the page in the snapshot, if it is at hand.
+    pub fn write(&mut self, number: PageNo, old: Option<&Page>, new: &Page) -> io::Result<()> {
+        let hash = |page: &Page| xxh3_128_with_seed(page, self.seed).to_le_bytes();
+        if let Some(old) = old {
+            self.old.entry(number).or_insert_with(|| hash(old));
+        }
+        if self.old.get(&number).is_some_and(|old| *old == hash(new)) {
+            self.changed.remove(&number);
+            return Ok(());
+        }
+        self.changed.insert(number);
+        self.file.write_all_at(new, offset(number))
+    }
+
+    /// `None` if the snapshot has the page.
+    pub fn read(&self, number: PageNo) -> io::Result<Option<Page>> {
+        self.changed.contains(&number).then(|| self.read_changed(number)).transpose()
+    }
+
+    /// Forgets the pages above `last`.
+    pub fn truncate(&mut self, last: PageNo) {
+        self.changed.split_off(&PageNo(last.0 + 1));
+    }
+
+    /// In ascending order.
+    pub fn pages(&self) -> impl Iterator<Item = io::Result<(PageNo, Page)>> + Send {
+        self.changed.iter().map(|&number| Ok((number, self.read_changed(number)?)))
+    }
+
+    fn read_changed(&self, number: PageNo) -> io::Result<Page> {
+        let mut page = [0; PAGE_BYTES];
+        self.file.read_exact_at(&mut page, offset(number)).map(|()| page)
+    }
+}
+
+fn offset(number: PageNo) -> u64 {
+    number.0 * PAGE_BYTES as u64
+}
