@@ -203,8 +203,7 @@ impl Memtable {
 
     /// Every page in order, once nothing more is inserted.
     pub async fn pages(&self) -> SortedPages<'_> {
-        let count = self.writer.lock().pages;
-        SortedPages::of(self, count).await
+        SortedPages::of(self).await
     }
 
     pub fn carry_over(&self) -> CarryOver {

@@ -5,10 +5,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::quality::FixedState;
 use tidewell_resources::{PROCESS_MEMORY, prefetch_memory};
 use tidewell_types::PageNo;
 use tokio::task::yield_now;
@@ -20,8 +18,6 @@ use super::{Memtable, VersionList};
 const PIECE_ENTRIES: usize = ENTRIES_PER_SLICE / 2 * 3;
 /// How far ahead the entries of a piece are asked for.
 const ENTRIES_AHEAD: usize = 4;
-/// A sample has all the pages, or from about this many to twice as many.
-const SAMPLE_PAGES: usize = 512;
 
 pub struct SortedPages<'a> {
     memtable: &'a Memtable,
@@ -30,17 +26,13 @@ pub struct SortedPages<'a> {
     pieces: Vec<std::vec::IntoIter<u16>>,
     /// The next page of each piece, with that piece's number and the page's word.
     heads: BinaryHeap<Reverse<(PageNo, usize, u64)>>,
-    /// Some of the pages, in order. The choice does not depend on the directory's random hash.
-    pub sample: Vec<PageNo>,
 }
 
 impl<'a> SortedPages<'a> {
-    /// Sorts the `count` pages of `memtable`, which must get no further ones.
-    pub async fn of(memtable: &'a Memtable, count: usize) -> SortedPages<'a> {
+    /// Sorts the pages of `memtable`, which must get no further ones.
+    pub async fn of(memtable: &'a Memtable) -> SortedPages<'a> {
         let directory = memtable.directory.load_full();
-        let highest_sampled = u64::MAX / (count / SAMPLE_PAGES).max(1) as u64;
-        let is_sampled = |page: &PageNo| FixedState::default().hash_one(page) <= highest_sampled;
-        let (mut pieces, mut sample) = (Vec::new(), Vec::new());
+        let mut pieces = Vec::new();
         for entries in directory.entries().chunks(PIECE_ENTRIES) {
             if !pieces.is_empty() {
                 yield_now().await;
@@ -49,13 +41,9 @@ impl<'a> SortedPages<'a> {
             let used = entries.iter().zip(0..).filter_map(|(it, at)| Some((it.get()?.0, at)));
             let mut used: Vec<(PageNo, u16)> = used.collect();
             used.sort_unstable_by_key(|&(page, _)| page);
-            let room = 4 * SAMPLE_PAGES - sample.len();
-            sample.extend(used.iter().map(|&(page, _)| page).filter(is_sampled).take(room));
             pieces.push(Vec::from_iter(used.iter().map(|&(_, at)| at)).into_iter());
         }
-        sample.sort_unstable();
-        let mut sorted =
-            SortedPages { memtable, directory, pieces, heads: BinaryHeap::new(), sample };
+        let mut sorted = SortedPages { memtable, directory, pieces, heads: BinaryHeap::new() };
         (0..sorted.pieces.len()).for_each(|piece| sorted.advance(piece));
         sorted
     }
