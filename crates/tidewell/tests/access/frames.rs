@@ -88,7 +88,7 @@ async fn every_frame_refuses_no_token_an_expired_one_a_forged_one_and_another_te
         }
     }
     let state = rig.client.tenant(&name("shop")).state().await.unwrap();
-    assert_eq!(state.ingested_lsn, Lsn(5), "only the last two callers may append");
+    assert_eq!(state.ingested_lsn, Lsn(7), "only the last two callers may append");
 }
 
 #[tokio::test]

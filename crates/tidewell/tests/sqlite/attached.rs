@@ -13,6 +13,8 @@ const FILE: &str = "file:file.db?vfs=unix";
 const SHOP: &str = "file:shop?vfs=tidewell";
 const ORDERS: &str = "CREATE TABLE orders(id INTEGER PRIMARY KEY, item);";
 const COUNT: &str = "SELECT count(item) FROM orders;";
+/// Too little for the temporary file of a large transaction.
+const TEMPORARY_BYTES: u64 = 10 << 20;
 /// This shrinks the file of the database that has the orders.
 const MOVE: &str = "INSERT INTO archive.orders SELECT * FROM orders WHERE id <= 1000; \
     DELETE FROM orders WHERE id <= 1000;";
@@ -136,6 +138,7 @@ async fn a_commit_that_is_too_large_for_one_tenant_leaves_no_trace_in_the_other(
     // SQLite's cache holds it all, so that the limit is first met in the commit.
     let large = "INSERT INTO archive.orders VALUES (0, zeroblob(70000000));";
     mover.ok(&format!("PRAGMA archive.cache_size=20000; BEGIN; {MOVE} {large}")).await;
+    mover.process().limit_files(TEMPORARY_BYTES);
     mover.fails("COMMIT;", "full").await;
     assert_eq!(sound_orders(&rig, "shop").await, 2000);
     assert_eq!(mover.number("PRAGMA tidewell_lsn;").await / 100, before / 100);
@@ -221,6 +224,7 @@ async fn a_commit_that_is_too_large_for_a_later_tenant_under_a_super_journal_lea
     let before = mover.number("PRAGMA shop.tidewell_lsn;").await;
     let large = "INSERT INTO archive.orders VALUES (0, zeroblob(70000000));";
     mover.ok(&format!("PRAGMA archive.cache_size=20000; {large}")).await;
+    mover.process().limit_files(TEMPORARY_BYTES);
     mover.fails("COMMIT;", "full").await;
     assert_eq!(rig.open("shop").await.number("PRAGMA tidewell_lsn;").await / 100, before / 100);
     assert_files_are_rolled_back(&rig).await;
@@ -341,6 +345,7 @@ async fn a_commit_that_has_happened_in_a_file_in_wal_mode_is_called_neither_busy
     let mut payer = rig.attach_to_file("shop").await;
     payer.ok("PRAGMA main.journal_mode=WAL; CREATE TABLE paid(x); CREATE TABLE shop.t(x);").await;
     let mut file = rig.local("main.db").await;
+    payer.process().limit_files(TEMPORARY_BYTES);
     // Once SQLite has spilled its cache, it asks for no lock before it commits the file.
     for (cache_pages, bytes, error, payments) in
         [(20_000, 1, BUSY, 0), (1, 900_000, IO_ERROR, 1), (20_000, 70_000_000, IO_ERROR, 2)]

@@ -171,16 +171,16 @@ fn a_large_append_that_is_slow_to_be_sent_again_is_not_passed_for_ever() {
 #[test]
 fn a_large_append_that_lacked_room_only_for_a_while_does_not_wait_out_an_outage() {
     simulate(async {
-        let server = server_with_log_memory(12 * MB);
+        let server = server_with_log_memory(13 * MB);
         let [checked, other] = &mut create_many(&server, 2).await[..] else { unreachable!() };
         let _outage = server.bucket.hold(is_layer_write);
         let changes = tiny_patches(RECORDS, RECORDS).remove(0);
         let entries = vec![Entry { lsn: Lsn(1), changes }];
-        other.append(tiny_patches(RECORDS, RECORDS)).await;
-        other.append(tiny_patches(RECORDS / 4, RECORDS)).await;
+        other.fill(0..480).await;
         let refused = checked.try_append_at(entries.clone(), 20 * SECOND).await;
         assert_eq!(refusal(refused), ErrorCode::Overloaded);
         server.host.detach(&other.tenant.namespace().tenant, other.tenant.generation()).await;
+        // The old attachment keeps its memtable for as long as it has a handle.
         *other = checked.reader();
         checked.try_append_at(entries, 2 * SECOND).await.expect("it waits for the store");
         checked.try_check(PageNo(0), checked.tip()).await.unwrap();
