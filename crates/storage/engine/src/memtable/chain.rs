@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 use tidewell_layer::Version;
+use tidewell_resources::prefetch_memory;
 use tidewell_types::{Lsn, Page, PageNo, Redo};
 
 use super::segment::Segment;
@@ -51,12 +52,25 @@ impl LongChain<'_> {
     }
 }
 
-/// The steps of [`Memtable::prefetch`], in order.
+/// A step of [`Memtable::prefetch`].
 #[derive(Clone, Copy)]
 pub enum PrefetchStep {
+    Directory,
     Entry,
-    Versions,
-    Records,
+    /// The segment with this many newer ones, or the base that one of those begins with.
+    Segment(usize),
+}
+
+impl PrefetchStep {
+    /// In order.
+    pub const ALL: [PrefetchStep; 6] = [
+        Self::Directory,
+        Self::Entry,
+        Self::Segment(0),
+        Self::Segment(1),
+        Self::Segment(2),
+        Self::Segment(3),
+    ];
 }
 
 impl Memtable {
@@ -198,15 +212,17 @@ impl Memtable {
     /// Hints that `page` will be read soon. Each step needs what the one before has asked for.
     pub fn prefetch(&self, page: PageNo, step: PrefetchStep) {
         match step {
+            PrefetchStep::Directory => prefetch_memory(&**self.directory.load()),
             PrefetchStep::Entry => self.directory.load().prefetch(page),
-            PrefetchStep::Versions => self.history(page).prefetch(),
-            PrefetchStep::Records => {
-                let history = self.history(page);
-                if history.newest(self.start).is_some_and(Segment::begins_with_base) {
-                    history.prefetch_long();
-                } else {
-                    history.older().prefetch();
+            PrefetchStep::Segment(newer) => {
+                let mut list = self.history(page);
+                for _ in 0..newer {
+                    if list.newest(self.start).is_none_or(Segment::begins_with_base) {
+                        return list.prefetch_long();
+                    }
+                    list = list.older();
                 }
+                list.prefetch();
             }
         }
     }
