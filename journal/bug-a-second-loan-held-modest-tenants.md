@@ -33,3 +33,5 @@ The fix does not cover a store that takes small writes and no tenant's layers. T
 An independent tester had every request under `objects/` hang. In two runs of five, 4,000 and 16,000 of the 120,000 tiny appends were refused as `overloaded`, and none in five runs before there were second loans.
 Memory stayed within the budget, and all log became durable. The second loan stays, since without it one tenant's stuck upload blocks the large appends of healthy ones for as long as it lasts.
 `no_second_loan_is_granted_while_the_store_takes…` is expected to fail.
+
+That ended with the overdraft itself: see [entries-in-parts.md](entries-in-parts.md).

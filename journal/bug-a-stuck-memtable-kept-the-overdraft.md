@@ -42,3 +42,5 @@ Others still wait for the stuck upload if the process lacks that room. At 500 MB
 They also wait on a server that aims at under 400 MB, whose loans are not bounded by measurements. `a_large_append_gets_in_beside_a_stuck_memtable_with_little_room` is expected to fail.
 
 A smaller reserve would move that point and not remove it, and would risk `--memory-mb`. To free the memtable would need another place for acknowledged log, and the local disk may be gone.
+
+That ended with the overdraft itself: see [entries-in-parts.md](entries-in-parts.md).

@@ -64,3 +64,7 @@ with an outage of the store as well, at 1,662 MB. A small tenant beside them was
 
 A third review mixed copies, rivals, requested sweeps, lost room and held uploads and replies at random (`an_append_that_was_only_ever_overloaded…`). No append was applied twice, or after nothing but `overloaded`.
 A writer that always sends a wait of 0 gets such an append in, but learns that only from the marks (`a_writer_that_never_waits…`). It found the stuck upload that is mentioned above.
+
+## Since then
+
+Writing through has [a budget of its own](entries-in-parts.md), and no longer waits for measured room. Only the refusal of the frame under a cut remains.

@@ -1,0 +1,59 @@
+# Large appends, entries in parts, and large SQLite transactions
+
+## The problem
+
+An entry could not exceed one append of 64 MiB, so SQLite said "disk is full" above 8,000 pages. And an
+append of that size takes over 200 MB as a memtable, which had produced an overdraft, a queue for it,
+loans, overdue loans, a second loan, probe uploads and a write-through. Three known issues remained.
+
+## A large append
+
+| Option | For | Against |
+|---|---|---|
+| Keep the overdraft | A small server acknowledges even the largest append in an outage. | Acknowledged memory cannot be taken back, and each special case followed from that. |
+| An immutable memtable, sorted in place (Pebble's flushable batch) | The same, at 115 MB. | It still cannot be taken back. Reads, tails, cuts and the flush need a second kind of memtable. An append above `--max-undurable-mb` would break that limit. Entries in parts need a write-through anyway. |
+| **An entry of one part** | One mechanism for both. Nothing is acknowledged, so an upload can always be given up. | In an outage, a small server refuses a very large append. The tenant's caches are emptied. |
+
+Only the last was built. The documents already allowed its refusal. An append still goes to a memtable
+whenever one has room, and is written through only if it needs over a quarter of a budget, which
+is 11 MB of images on a server of 500 MB, and more than any append on one of 8 GB. So the appends of 8.2 MB in the
+independent check's `only_copy_lost` are not affected. Whether its fifth is taken depends on the tenant's
+allowance: it holds 33 MB by then, and may hold (90 − 33)² / 90 = 36 MB.
+
+Two rules replace the loans. A tenant keeps its place in the queue for memory between requests, and an
+upload that has stalled for a minute gives its memory to one that waits. What was given up: beside a stuck
+upload on a small server, each other very large append now waits up to 65 s, where only the first waited,
+for 20 s.
+
+## An entry in parts
+
+The plan was a *continuation stratum* for each part: several strata at one position, applied in order.
+Reads, merges, images, collection, branches and restores would all have had to keep those together. An
+entry of 5 GB would also have been 80 to 320 deltas deep at its commit, so a read would have probed that many
+tables and back-pressure would have held the tenant.
+
+Changes to different pages commute. So if parts must **ascend by page**, their layers are tiles of one
+ordinary stratum, of depth 1, and no other code knows about parts. The format is unchanged, and its reserved
+flag is unused. The price is that a writer must sort, and that one page's changes must fit in one part.
+A writer must be able to send all parts again after a failover, so it keeps them somewhere anyway.
+
+The digest runs through the parts as through entries. A part names the digest before it, so the server
+checks each part without any state, and two writers' parts cannot mix.
+
+## SQLite
+
+Three things grew with a transaction:
+
+- **The draft.** Past 8,000 pages it moves to a sparse temporary file, which is read in the order of pages.
+- **The journal.** SQLite never spills it in `journal_mode=MEMORY`, and the manual promises that mode. So
+  the extension exchanges the journal's `sqlite3_file` for a temporary file at the same moment.
+- **A rollback,** which SQLite carries out by writing the old pages and syncing. Without the old pages in
+  memory, that would have been a commit as large as the transaction. The spill keeps a 128-bit hash of each.
+
+The journals of statements and savepoints stay in memory. No call gives a VFS access to them.
+
+## Wrong guesses
+
+- The first version dated an undated entry when its part was taken, which may be after a flush. The model
+  of `lsn-at` caught that. It is dated on arrival.
+- A test of fairness never ended, because its flood took no simulated time once no loan had to be repaid.
