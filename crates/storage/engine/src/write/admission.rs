@@ -42,13 +42,12 @@ pub fn try_admit(context: &Context, need: Need) -> Result<Admission, ThrottleCau
 /// never leave it room. If it finds none, it is [written through](crate::write::write_through).
 pub fn is_very_large(context: &Context, need: Need) -> bool {
     need.log_bytes > context.config.max_undurable_bytes / 4
-        || need.is_large && need.memory_bytes > context.needed_log_limit_bytes() / 4
+        || need.is_large && need.memory_bytes > context.log_limit_bytes() / 4
 }
 
 /// Any room admits a small append. A large one must leave half as much free as it takes.
 fn reserve_memory(context: &Context, Need { memory_bytes, is_large, .. }: Need) -> Option<Charge> {
-    let free_bytes =
-        context.needed_log_limit_bytes().checked_sub(context.needed_log_memory_bytes())?;
+    let free_bytes = context.log_limit_bytes().checked_sub(context.needed_log_memory_bytes())?;
     let most_bytes = match is_large {
         true => free_bytes.saturating_sub(memory_bytes / 2),
         false => free_bytes + memory_bytes,

@@ -176,7 +176,12 @@ fn a_large_append_that_lacked_room_only_for_a_while_does_not_wait_out_an_outage(
         let _outage = server.bucket.hold(is_layer_write);
         let changes = tiny_patches(RECORDS, RECORDS).remove(0);
         let entries = vec![Entry { lsn: Lsn(1), changes }];
-        other.fill(0..480).await;
+        let mut first = 0;
+        while let entries = other.images(first..first + 20)
+            && other.try_append(entries, SECOND).await.is_ok()
+        {
+            first += 20;
+        }
         let refused = checked.try_append_at(entries.clone(), 20 * SECOND).await;
         assert_eq!(refusal(refused), ErrorCode::Overloaded);
         server.host.detach(&other.tenant.namespace().tenant, other.tenant.generation()).await;
