@@ -13,7 +13,6 @@ const MOST_NAMESPACES: usize = 1024;
 
 const HAS_TIMES: u8 = 1;
 const HAS_LOGICAL_PAGES: u8 = 2;
-const IS_CONTINUATION: u8 = 4;
 /// Each of the stratum's layers is followed by the number of the index that holds it, or by 0.
 const HAS_PLACES: u8 = 8;
 
@@ -45,7 +44,6 @@ fn put_stratum<'a>(out: &mut Vec<u8>, stratum: &'a Stratum, namespaces: &mut Vec
     let flags = [
         (HAS_TIMES, stratum.times().is_some()),
         (HAS_LOGICAL_PAGES, stratum.logical_pages().is_some()),
-        (IS_CONTINUATION, stratum.is_continuation()),
         (HAS_PLACES, has_places),
     ];
     out.push(flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
@@ -89,7 +87,6 @@ pub(crate) fn strata(
         let start = Lsn(end);
         let end = Lsn(step(fields, &mut end)?);
         let flags = if layout == StrataLayout::WithFlags { fields.u8()? } else { 0 };
-        // This version's readers would take a continuation stratum for an image.
         if flags & !(HAS_TIMES | HAS_LOGICAL_PAGES | HAS_PLACES) != 0 {
             return Err(Malformed::LATER_FORMAT);
         }
