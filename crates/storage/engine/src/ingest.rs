@@ -113,8 +113,13 @@ pub async fn append(
         let long_chains = layer.insert(&batch);
         layer.add_times(&times, attachment.context.store.unix_ms());
         drop(memory);
-        inline_image::cut_within_one_slice(attachment, &layer, long_chains);
-        return Ok(finish_insert(attachment, reached, undurable));
+        let overdue = inline_image::cut_within_one_slice(attachment, &layer, long_chains);
+        let progress = finish_insert(attachment, reached, undurable);
+        if !overdue.is_empty() {
+            drop(turn);
+            Box::pin(overdue.make(attachment, &layer)).await;
+        }
+        return Ok(progress);
     }
     let layer = begin_insert(attachment, previous, loan.is_some())?;
     let attachment = attachment.clone();

@@ -10,6 +10,9 @@ const MOST_INPUT_BYTES: u64 = 32 << 20;
 const LEAST_INPUT_BYTES: u64 = 8 << 20;
 /// An upload begins with its first three extents, so a job can do with little less than this.
 const LEAST_OUTPUT_BYTES: u64 = 4 * EXTENT_BYTES;
+/// A job uploads one layer at a time for each so much of its memory. One at a time, small layers would
+/// be written at 25 a second, and their tenant would outrun its compaction.
+const BYTES_PER_UPLOAD: u64 = 4 << 20;
 
 /// The most that each part of a job may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +23,8 @@ pub struct Buffers {
     pub beneath_bytes: u64,
     /// The extents that it is filling, writing and uploading.
     pub output_bytes: u64,
+    /// How many finished layers may be on their way to the store, within `output_bytes`.
+    pub uploads: usize,
 }
 
 impl Buffers {
@@ -40,6 +45,7 @@ impl Buffers {
             windows_bytes: if is_cut { for_input } else { MOST_INPUT_BYTES } / 4 * 3,
             beneath_bytes: if is_cut { for_input } else { MOST_INPUT_BYTES } / 4,
             output_bytes: share_bytes.saturating_sub(for_input).max(2 * EXTENT_BYTES),
+            uploads: (share_bytes / BYTES_PER_UPLOAD).max(1) as usize,
         }
     }
 }
@@ -53,7 +59,7 @@ mod tests {
     fn two_large_jobs_fit_in_the_memory_for_compaction_of_any_server() {
         for memory_mb in (500..4000).step_by(50) {
             let budget = Config::for_memory(memory_mb * 1_000_000, 2, 1).compaction_memory_bytes;
-            let Buffers { windows_bytes, beneath_bytes, output_bytes } =
+            let Buffers { windows_bytes, beneath_bytes, output_bytes, .. } =
                 Buffers::within(budget / 2, u64::MAX);
             assert!(2 * (windows_bytes + beneath_bytes + output_bytes) <= budget, "{memory_mb} MB");
             assert!(output_bytes >= LEAST_OUTPUT_BYTES, "{memory_mb} MB");

@@ -3,6 +3,8 @@
 //!
 //! A read at the tip does not depend on the depth, so that limit only protects the index and cold reads.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use tidewell_layer::StratumKind;
 
 use super::plan::{Strata, above_damage};
@@ -38,11 +40,49 @@ pub fn depth_against_ingest(attachment: &Attachment) -> usize {
     }
 }
 
-/// Leaves out the deltas that compaction cannot cover because of damage, or had no chance to merge.
+/// Leaves out the deltas that compaction cannot cover because of damage, had no chance to merge, or has
+/// read already.
 fn own_deltas<'a>(attachment: &Attachment, strata: impl Strata<'a>) -> usize {
     let backlog_end = *attachment.backlog_end.lock();
+    let covered = attachment.covered_deltas.load(Relaxed);
     above_damage(strata, attachment.damage.highest())
-        .take(STOPPING_DEPTH)
+        .take(STOPPING_DEPTH + covered)
         .take_while(|it| it.kind() == StratumKind::Delta && it.end() > backlog_end)
         .count()
+        .saturating_sub(covered)
+}
+
+/// How far a job has come. Its deltas stop counting against ingest as it reads them, so a tenant that
+/// outruns compaction takes log at the pace of the job, and is not held until that commits.
+pub struct JobProgress<'a> {
+    attachment: &'a Attachment,
+    pub input_bytes: u64,
+    /// By how much its commit will lower the depth.
+    deltas: usize,
+    read_bytes: AtomicU64,
+}
+
+impl<'a> JobProgress<'a> {
+    pub fn new(attachment: &'a Attachment, input_bytes: u64, deltas: usize) -> Self {
+        JobProgress { attachment, input_bytes, deltas, read_bytes: 0.into() }
+    }
+
+    pub fn note_read(&self, bytes: u64) {
+        let before = self.read_bytes.fetch_add(bytes, Relaxed);
+        if let more @ 1.. = self.covered(before + bytes) - self.covered(before) {
+            self.attachment.covered_deltas.fetch_add(more, Relaxed);
+        }
+    }
+
+    fn covered(&self, read_bytes: u64) -> usize {
+        let read_bytes = read_bytes.min(self.input_bytes);
+        (self.deltas as u64 * read_bytes).div_ceil(self.input_bytes.max(1)) as usize
+    }
+}
+
+impl Drop for JobProgress<'_> {
+    fn drop(&mut self) {
+        let covered = self.covered(self.read_bytes.load(Relaxed));
+        self.attachment.covered_deltas.fetch_sub(covered, Relaxed);
+    }
 }

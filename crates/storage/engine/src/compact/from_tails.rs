@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tidewell_cache::{CachedBase, PageCache, TableExcerpt};
 use tidewell_layer::{Layer, Stratum};
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 
 use super::image::{ImageWriter, PageImage, spans_of};
 use super::scan::{Scan, ScanInput};
@@ -160,6 +160,8 @@ impl FromTails<'_> {
             if tail.visit(page, above, |version| image.apply(redo, version)).is_err() {
                 image = Box::pin(self.read(page, self.tails.end())).await?;
             }
+            // About what a packed page takes in a layer.
+            turn.note_read(PAGE_BYTES / 2);
             writer.add(page, image).await;
         }
         Ok(None)
@@ -251,7 +253,7 @@ impl FromTails<'_> {
                 for (at, block) in turn.load(layer, load).await?.into_iter().enumerate() {
                     if at > 0 {
                         turn.note_progress();
-                        turn.stride.give_way(context).await;
+                        context.give_way().await;
                     }
                     let mut versions = block.versions(&mut scratch).map_err(corrupt)?;
                     while let Some(version) = versions.try_next().map_err(corrupt)? {
@@ -273,7 +275,7 @@ impl FromTails<'_> {
     async fn give_way_after(&self, pages: usize) {
         if (pages + 1).is_multiple_of(PAGES_PER_TURN) {
             self.turn.note_progress();
-            self.turn.stride.give_way(&self.turn.attachment.context).await;
+            self.turn.attachment.context.give_way().await;
         }
     }
 }

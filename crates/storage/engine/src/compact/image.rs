@@ -40,7 +40,6 @@ pub async fn write_images(
         let from_tails = FromTails { turn, tails, bases, old: base, deltas };
         if from_tails.is_cheaper().await {
             turn.attachment.context.metrics.images_from_tails.inc();
-            turn.stride.note_short_steps();
             return from_tails.write(&mut writer).await;
         }
     }
@@ -159,7 +158,7 @@ impl ImageWriter<'_, '_> {
         self.work += PAGE_WORK + image.records;
         if self.work >= RECORDS_PER_SLICE {
             self.work = 0;
-            self.output.stride.give_way(&self.attachment.context).await;
+            self.attachment.context.give_way().await;
         }
         let changed_at = image.changed_at;
         let Some(packed) = image.into_packed(&*self.attachment.context.redo) else {

@@ -18,6 +18,7 @@ use tidewell_layer::Stratum;
 use tidewell_types::{Error, Lsn, PageNo};
 use tokio::time::timeout;
 
+use super::depth::JobProgress;
 use super::plan::LEAST_INPUTS;
 use super::turn::Turn;
 use super::{Requester, merge};
@@ -146,10 +147,9 @@ async fn write_merged(attachment: &Attachment, inputs: &[Stratum]) -> Option<Wri
     let memory_bytes = 3 * input_bytes + MERGE_OVERHEAD_BYTES;
     let _memory = attachment.context.reserve_for_inline_merge(memory_bytes).await;
     let view = View::of_saved(attachment.reader.view.load().index.clone());
-    let turn = Turn::begin(attachment, Requester::InlineRun, memory_bytes, input_bytes);
-    turn.stride.set_urgent(true);
+    let progress = JobProgress::new(attachment, input_bytes, 0);
+    let turn = Turn::begin(attachment, Requester::InlineRun, memory_bytes, &progress);
     let mut output = RunWriter::new(attachment, Destination::DiskAndStore, input_bytes);
-    output.stride = turn.stride.clone();
     let deltas = Vec::from_iter(inputs);
     merge::write_merged(&turn, &mut output, &view, &deltas, PageNo(0)).await.ok()?;
     let written = output.finish(inputs.first()?.start(), inputs.last()?.end()).await;

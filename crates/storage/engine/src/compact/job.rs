@@ -17,6 +17,7 @@ use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::buffers::Buffers;
+use super::depth::JobProgress;
 use super::from_tails::Snapshot;
 use super::plan::{BYTES_PER_READ, Plan};
 use super::scheduler::JobPermit;
@@ -39,6 +40,7 @@ struct Job<'a> {
     requester: Requester,
     plan: &'a Plan,
     view: &'a View,
+    progress: &'a JobProgress<'a>,
     output: RunWriter<'a>,
     /// The first page that its uploaded layers do not cover.
     next_page: PageNo,
@@ -128,11 +130,17 @@ pub async fn run<'a>(
         Some(snapshot) => Box::pin(snapshot.into_tails(&attachment.context)).await,
         None => None,
     };
+    let progress = JobProgress::new(
+        attachment,
+        plan.input_bytes(),
+        if is_past { 0 } else { plan.deltas_saved() },
+    );
     let mut job = Job {
         attachment,
         requester,
         plan,
         view,
+        progress: &progress,
         output: RunWriter::new(attachment, destination, expected_bytes),
         next_page: PageNo(0),
         began: Instant::now(),
@@ -218,10 +226,8 @@ impl<'a> Job<'a> {
         // A slow link looks like a stall, so the patience must grow for the job to end at all.
         let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
         let patience = if is_patient { self.patience } else { STALL };
-        let turn =
-            &Turn::begin(self.attachment, self.requester, permit.bytes(), self.plan.input_bytes());
-        self.output.stride = turn.stride.clone();
-        self.output.hold_at_most(turn.buffers.output_bytes);
+        let turn = &Turn::begin(self.attachment, self.requester, permit.bytes(), self.progress);
+        self.output.hold_at_most(turn.buffers.output_bytes, turn.buffers.uploads);
         let (output, from) = (&mut self.output, self.next_page);
         let tails = self.tails.take();
         let work = Box::pin(async {

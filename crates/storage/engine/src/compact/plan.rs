@@ -65,6 +65,12 @@ impl Plan {
         self.inputs().map(Stratum::bytes).sum()
     }
 
+    /// By how many deltas it makes its interval shallower.
+    pub fn deltas_saved(&self) -> usize {
+        let deltas = self.inputs().filter(|it| is_delta(it)).count();
+        deltas.saturating_sub(matches!(self, Plan::Merge(_)).into())
+    }
+
     /// What it reads and writes, at most.
     pub fn cost_bytes(&self) -> u64 {
         let written_bytes = match self {

@@ -7,8 +7,8 @@
 //! A turn cannot end within a page, whose history may take minutes to read. One such turn at a time may
 //! keep another job waiting, in the scheduler's place for a slow job. Any other is cut short too.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewell_cache::Error;
@@ -17,10 +17,9 @@ use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
 use super::buffers::Buffers;
-use super::depth::{URGENT_DEPTH, urgency};
+use super::depth::{JobProgress, URGENT_DEPTH, urgency};
 use super::scheduler::JobPermit;
 use super::{REVIEW_PERIOD, Requester};
-use crate::shared::stride::Stride;
 use crate::state::attachment::Attachment;
 use crate::write::run_writer::RunWriter;
 
@@ -54,7 +53,6 @@ impl Unreadable {
 pub struct Turn<'a> {
     pub attachment: &'a Attachment,
     pub buffers: Buffers,
-    pub stride: Arc<Stride>,
     requester: Requester,
     memory_bytes: u64,
     began: Instant,
@@ -65,8 +63,8 @@ pub struct Turn<'a> {
     has_begun_page: AtomicBool,
     /// What it found then, so that no page has to ask the scheduler.
     is_long_over: AtomicBool,
-    /// Of the job's inputs, and how much of that this turn has read.
-    input_bytes: u64,
+    job: &'a JobProgress<'a>,
+    /// How much of the job's inputs this turn has read.
     read_bytes: AtomicU64,
 }
 
@@ -75,12 +73,11 @@ impl<'a> Turn<'a> {
         attachment: &'a Attachment,
         requester: Requester,
         memory_bytes: u64,
-        input_bytes: u64,
+        job: &'a JobProgress<'a>,
     ) -> Self {
         Turn {
             attachment,
-            buffers: Buffers::within(attachment.context.compactions.share_bytes(), input_bytes),
-            stride: Arc::default(),
+            buffers: Buffers::within(attachment.context.compactions.share_bytes(), job.input_bytes),
             requester,
             memory_bytes,
             began: Instant::now(),
@@ -88,7 +85,7 @@ impl<'a> Turn<'a> {
             has_advanced: false.into(),
             has_begun_page: false.into(),
             is_long_over: false.into(),
-            input_bytes,
+            job,
             read_bytes: 0.into(),
         }
     }
@@ -111,12 +108,13 @@ impl<'a> Turn<'a> {
 
     /// Whether it reads fast enough to get through all of the job's inputs in [`FINISHING_TURN`].
     fn is_finishing(&self) -> bool {
-        let done = self.read_bytes.load(Relaxed) as f64 / self.input_bytes.max(1) as f64;
+        let done = self.read_bytes.load(Relaxed) as f64 / self.job.input_bytes.max(1) as f64;
         self.elapsed() < FINISHING_TURN.mul_f64(done.min(1.0))
     }
 
     pub fn note_read(&self, bytes: usize) {
         self.read_bytes.fetch_add(bytes as u64, Relaxed);
+        self.job.note_read(bytes as u64);
     }
 
     fn has_worked(&self, time: Duration) -> bool {
@@ -161,7 +159,6 @@ impl<'a> Turn<'a> {
         // Since when it has been both in one page and in somebody's way, once its inputs are open.
         let mut overdue_since = None;
         while advanced_at.elapsed() < patience || context.compactions.waiting_jobs() == 0 {
-            self.stride.set_urgent(urgency(self.attachment) >= URGENT_DEPTH);
             sleep(REVIEW_PERIOD).await;
             let is_over = self.is_over();
             let is_down = context.store.seems_down_for_writes();

@@ -13,8 +13,10 @@ use tokio::time::Instant;
 const LONG_YIELD: Duration = Duration::from_millis(5);
 /// After a long yield, the thread takes the share that its weight gives it for this long.
 const PAUSE: Duration = Duration::from_millis(100);
+/// Each yield gives up the rest of a turn, so work in short steps would otherwise get next to no time.
+const SHORTEST_RUN: Duration = Duration::from_micros(200);
 
-/// Yields the calling thread's core, unless a recent yield has lasted long.
+/// Yields the calling thread's core, unless it has only just done so, or a recent yield has lasted long.
 pub fn yield_core() {
     thread_local!(static PAUSED_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) });
     PAUSED_UNTIL.with(|until| yield_unless_paused(until, Instant::now, std::thread::yield_now));
@@ -29,7 +31,8 @@ fn yield_unless_paused(
     if paused_until.get().is_none_or(|until| until <= began) {
         yield_now();
         let ended = now();
-        paused_until.set((ended - began > LONG_YIELD).then(|| ended + PAUSE));
+        paused_until
+            .set(Some(ended + if ended - began > LONG_YIELD { PAUSE } else { SHORTEST_RUN }));
     }
 }
 
@@ -38,10 +41,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_long_yield_pauses_yielding() {
+    fn only_a_long_yield_pauses_yielding_for_long() {
         let (clock, paused_until) = (Cell::new(Instant::now()), Cell::new(None));
         let pass = |time| clock.set(clock.get() + time);
         let yields = |lasts| {
+            pass(SHORTEST_RUN);
             let before = clock.get();
             yield_unless_paused(&paused_until, || clock.get(), || pass(lasts));
             clock.get() > before

@@ -13,5 +13,4 @@ pub mod pace;
 pub mod read_metrics;
 pub mod receipts;
 pub mod revocations;
-pub mod stride;
 pub mod time_slice;

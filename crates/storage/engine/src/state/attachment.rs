@@ -6,7 +6,7 @@
 //! An attachment ends once and for good. Its jobs stop, and it answers everything with `moved`.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -50,12 +50,16 @@ pub struct Attachment {
     compaction_depth: usize,
     /// Whether the host wants the memory that new images would free.
     pub wants_images: AtomicBool,
+    /// How many deltas its [running jobs](crate::compact::depth::JobProgress) have got through.
+    pub covered_deltas: AtomicUsize,
     /// When it last committed images at its tip, or else was attached.
     pub imaged_at: Mutex<Instant>,
     /// The end and the first layer of each stratum whose long chains have yet to be cut.
     pub uncut: Mutex<VecDeque<(Lsn, LayerId)>>,
     /// The end of the deltas that compaction had no chance to merge as they came.
     pub backlog_end: Mutex<Lsn>,
+    /// This lies ahead if an append has lately waited for cuts in vain.
+    pub appends_wait_for_cuts_from: Mutex<Instant>,
     /// Held while chains are being cut.
     pub imaging: tokio::sync::Mutex<()>,
     pub wake: Wakers,
@@ -90,6 +94,8 @@ impl Attachment {
         Attachment {
             compaction_depth: least + (context.jitter() * (most + 1 - least) as f64) as usize,
             wants_images: AtomicBool::new(false),
+            covered_deltas: AtomicUsize::new(0),
+            appends_wait_for_cuts_from: Mutex::new(Instant::now()),
             imaged_at: Mutex::new(Instant::now()),
             namespace: index.namespace().clone(),
             incarnation: index.incarnation(),

@@ -11,16 +11,20 @@
 //! reads dearer, and they would leave it still less time. Only an append that must not yield leaves
 //! such cuts to the job, when it has more of them than fit one time slice.
 //!
+//! A cut that needs a file is left to the job too. If the page needs another before that one is made,
+//! it is [overdue](OverdueCuts), and the append waits for it. So log cannot outrun its cuts.
+//!
 //! The records of a chain are in the memtables and the page's tail. So a cut reads nothing if its base
 //! is cached, and otherwise one block.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::memtable::{LONG_CHAIN, Memtable};
 use crate::read::{peek_cached, read_from_layers, stale_view};
@@ -33,44 +37,113 @@ use crate::write::verify::check_cached_page;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
+const CONCURRENT_OVERDUE_CUTS: usize = 64;
 /// How often cuts that are waiting look whether their memtable has been flushed without them, or their
 /// view is in the way.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// An append waits this long for its overdue cuts, which is enough for two requests to the store.
+const OVERDUE_LIMIT: Duration = Duration::from_millis(250);
+/// If that was not enough, no append of its tenant waits for this long, so an outage costs little log.
+const PAUSE_AFTER_LIMIT: Duration = Duration::from_millis(2250);
+
+/// The cuts of an append whose pages still lack the cut before. They have been left to the job too.
+#[derive(Default)]
+#[must_use]
+pub struct OverdueCuts(BTreeMap<PageNo, Vec<Lsn>>);
+
+impl OverdueCuts {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Makes them, unless that takes too long. Each page needs its files only for its first.
+    pub async fn make(self, attachment: &Attachment, layer: &Memtable) {
+        let waits_from = &attachment.appends_wait_for_cuts_from;
+        if Instant::now() < *waits_from.lock() {
+            return;
+        }
+        let slice = &TimeSlice::default();
+        let firsts = Vec::from_iter(self.0.iter().map(|(&page, cuts)| (page, cuts[0])));
+        let firsts =
+            stream::iter(firsts).map(|(page, lsn)| cut(attachment, layer, page, lsn, slice));
+        let firsts = firsts.buffer_unordered(CONCURRENT_OVERDUE_CUTS).collect::<()>();
+        if timeout(OVERDUE_LIMIT, firsts).await.is_err() {
+            *waits_from.lock() = Instant::now() + PAUSE_AFTER_LIMIT;
+        }
+        for (page, cuts) in self.0 {
+            for lsn in cuts.into_iter().skip(1) {
+                slice.yield_if_spent().await;
+                if !try_cut(attachment, layer, page, lsn, slice) {
+                    break;
+                }
+            }
+        }
+    }
+}
 
 /// Makes those of `cuts` that need no waiting, until one time slice is spent, and leaves the others
 /// to [`write_images_when_woken`]. All the records at their positions must have been inserted.
-pub fn cut_within_one_slice(attachment: &Attachment, layer: &Memtable, cuts: Vec<(PageNo, Lsn)>) {
-    let slice = TimeSlice::default();
-    cuts.into_iter().for_each(|(page, lsn)| cut_or_defer(attachment, layer, page, lsn, &slice));
+pub fn cut_within_one_slice(
+    attachment: &Attachment,
+    layer: &Memtable,
+    cuts: Vec<(PageNo, Lsn)>,
+) -> OverdueCuts {
+    let (slice, mut overdue) = (TimeSlice::default(), OverdueCuts::default());
+    for (page, lsn) in cuts {
+        cut_or_defer(attachment, layer, (page, lsn), &slice, &mut overdue);
+    }
+    overdue
 }
 
-/// As [`cut_within_one_slice`], but takes as many time slices as the cuts need.
+/// As [`cut_within_one_slice`], but takes as many time slices as the cuts need, and makes the overdue ones.
 pub async fn cut_in_slices(attachment: &Attachment, layer: &Memtable, cuts: Vec<(PageNo, Lsn)>) {
-    let slice = TimeSlice::default();
+    let (slice, mut overdue) = (TimeSlice::default(), OverdueCuts::default());
     // A large entry makes a chain long many times over, and all those cuts are the same.
     for (page, lsn) in cuts.into_iter().unique() {
         slice.yield_if_spent().await;
-        cut_or_defer(attachment, layer, page, lsn, &slice);
+        cut_or_defer(attachment, layer, (page, lsn), &slice, &mut overdue);
     }
+    overdue.make(attachment, layer).await;
 }
 
 fn cut_or_defer(
     attachment: &Attachment,
     layer: &Memtable,
+    (page, lsn): (PageNo, Lsn),
+    slice: &TimeSlice,
+    overdue: &mut OverdueCuts,
+) {
+    let is_behind = overdue.0.contains_key(&page);
+    if !is_behind && !slice.is_spent() && try_cut(attachment, layer, page, lsn, slice) {
+        return;
+    }
+    layer.defer_cut(page, lsn);
+    attachment.wake.inline_images.notify_one();
+    if is_behind || records_in(layer, page, lsn).is_none_or(|records| records > LONG_CHAIN.into()) {
+        overdue.0.entry(page).or_default().push(lsn);
+    }
+}
+
+/// Makes a cut if that needs no waiting.
+fn try_cut(
+    attachment: &Attachment,
+    layer: &Memtable,
     page: PageNo,
     lsn: Lsn,
     slice: &TimeSlice,
-) {
+) -> bool {
     // A cut that has begun gets a whole slice, so that it is not given up near its end.
     let own_slice = TimeSlice::default();
-    let is_made = !slice.is_spent()
-        && is_in_memory(attachment, page, lsn)
+    let is_made = is_in_memory(attachment, page, lsn)
         && cut(attachment, layer, page, lsn, &own_slice).now_or_never().is_some();
     slice.charge(own_slice.records().max(LONG_CHAIN.into()));
-    if !is_made {
-        layer.defer_cut(page, lsn);
-        attachment.wake.inline_images.notify_one();
-    }
+    is_made
+}
+
+/// How many records follow the page's last base in `layer`, unless they are very many.
+fn records_in(layer: &Memtable, page: PageNo, lsn: Lsn) -> Option<usize> {
+    let chain = layer.short_chain(page, Lsn(0), lsn).ok()?;
+    Some(chain.map_or(0, |chain| chain.versions.len() - usize::from(chain.has_base)))
 }
 
 /// Whether the cut is likely to need no file.
@@ -136,7 +209,8 @@ pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
 async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
     slice.yield_if_spent().await;
     let context = &attachment.context;
-    if !has_room_for_cut(context, layer) {
+    let is_wanted = || has_room_for_cut(context, layer) && records_in(layer, page, lsn) != Some(0);
+    if !is_wanted() {
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
@@ -153,7 +227,7 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
             built = build(attachment, &view, layer, (page, lsn), &mut contents, slice) => built,
             () = wait_until_in_the_way(attachment, &view) => continue,
         };
-        if built.is_ok() && has_room_for_cut(context, layer) {
+        if built.is_ok() && is_wanted() {
             layer.cut(page, lsn, &context.redo.base_of(&contents));
             context.metrics.inline_images.inc();
             context.metrics.cold_cuts.inc_by(is_cold.into());

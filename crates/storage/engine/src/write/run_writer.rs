@@ -2,6 +2,7 @@
 //!
 //! It holds one extent and one table in memory, however large the stratum.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -10,11 +11,11 @@ use tidewell_index::{Upload, UploadError, Uploaded};
 use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, TimeRange, Version};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Lsn, PageNo, TimeRun};
+use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memtable::{Memtable, Slot};
 use crate::shared::context::Context;
-use crate::shared::stride::Stride;
 use crate::state::attachment::Attachment;
 use crate::write::retire::will_stay_cached;
 
@@ -72,16 +73,15 @@ pub struct RunWriter<'a> {
     /// Boxed, since the thousands of jobs that can wait for a turn have none.
     current: Option<Box<Current>>,
     bytes_this_turn: usize,
-    pub stride: Arc<Stride>,
     tiles: Vec<Tile>,
     /// The range of the times in its first layer.
     times: Option<TimeRange>,
     /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
     begun: Vec<PageNo>,
-    /// The end of the last layer's upload, which goes on while the next is made.
-    finishing: Option<AbortOnDropHandle<Result<Uploaded, UploadError>>>,
-    /// What that upload held when it was left to itself.
-    finishing_bytes: u64,
+    /// The ends of the last layers' uploads, which go on while the next is made. Each comes with the
+    /// bytes that it held when it was left to itself.
+    finishing: VecDeque<(AbortOnDropHandle<Result<Uploaded, UploadError>>, u64)>,
+    most_finishing: usize,
     uploaded: Vec<Result<Uploaded, UploadError>>,
     waiting: Vec<(Staged, Upload)>,
     copies: Vec<Provisional>,
@@ -98,21 +98,21 @@ impl<'a> RunWriter<'a> {
             memory_bytes: u64::MAX,
             current: None,
             bytes_this_turn: 0,
-            stride: Arc::default(),
             tiles: Vec::new(),
             times: None,
             begun: Vec::new(),
-            finishing: None,
-            finishing_bytes: 0,
+            finishing: VecDeque::new(),
+            most_finishing: 1,
             uploaded: Vec::new(),
             waiting: Vec::new(),
             copies: Vec::new(),
         }
     }
 
-    /// Bounds the output that it keeps in memory, from its next layer on.
-    pub fn hold_at_most(&mut self, bytes: u64) {
-        self.memory_bytes = bytes;
+    /// Bounds the output that it keeps in memory, and the layers that it uploads behind the current
+    /// one, from its next layer on.
+    pub fn hold_at_most(&mut self, bytes: u64, layers: usize) {
+        (self.memory_bytes, self.most_finishing) = (bytes, layers);
     }
 
     /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
@@ -193,9 +193,8 @@ impl<'a> RunWriter<'a> {
             return;
         }
         PROCESS_MEMORY.charge(std::mem::take(&mut self.bytes_this_turn));
-        if self.finishing_bytes + self.bytes_in_layer() > self.memory_bytes {
-            self.finish_upload().await;
-        }
+        self.finish_uploads(usize::MAX, self.memory_bytes.saturating_sub(self.bytes_in_layer()))
+            .await;
         let Current { writer, staging, upload, .. } =
             self.current.as_deref_mut().expect("it has bytes");
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
@@ -206,7 +205,7 @@ impl<'a> RunWriter<'a> {
                 staging.add(extent).await;
             }
         }
-        self.stride.give_way(&self.attachment.context).await;
+        self.attachment.context.give_way().await;
     }
 
     /// Covers the pages from `first_page` on with a layer that exists already.
@@ -229,13 +228,14 @@ impl<'a> RunWriter<'a> {
     /// Ends the current layer, and waits for its upload. No buffer is left.
     pub async fn upload_all(&mut self) {
         self.end_layer().await;
-        self.finish_upload().await;
+        self.finish_uploads(0, 0).await;
     }
 
     /// Ends all uploads, and returns the first page of the first new layer that is not in the store.
     /// It may follow a call that was cancelled. Not for [`Destination::Pinned`].
     pub fn stop(&mut self) -> Option<PageNo> {
-        self.finish_upload().now_or_never();
+        unconstrained(self.finish_uploads(0, 0)).now_or_never();
+        self.finishing.clear();
         self.current = None;
         let saved = self.uploaded.iter().take_while(|uploaded| uploaded.is_ok()).count();
         self.begun.get(saved).copied()
@@ -282,17 +282,24 @@ impl<'a> RunWriter<'a> {
             }
         };
         self.tiles.push(Tile { first_page, layer: layer.clone() });
-        self.finish_upload().await;
-        self.finishing_bytes = upload.held_bytes() + rest.len() as u64;
-        self.finishing = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+        let held_bytes = upload.held_bytes() + rest.len() as u64;
+        let room_bytes = self.memory_bytes.saturating_sub(held_bytes);
+        self.finish_uploads(self.most_finishing - 1, room_bytes).await;
+        let finishing = tokio::spawn(async move {
             upload.push(rest).await;
             upload.finish(layer).await
-        })));
+        });
+        self.finishing.push_back((AbortOnDropHandle::new(finishing), held_bytes));
     }
 
-    async fn finish_upload(&mut self) {
-        if let Some(finishing) = self.finishing.take() {
-            self.uploaded.push(match finishing.await {
+    /// Waits for the oldest uploads, until the others are at most so many and hold at most so much.
+    async fn finish_uploads(&mut self, most: usize, most_bytes: u64) {
+        while self.finishing.len() > most
+            || self.finishing.iter().map(|(_, bytes)| bytes).sum::<u64>() > most_bytes
+        {
+            let outcome = (&mut self.finishing[0].0).await;
+            self.finishing.pop_front();
+            self.uploaded.push(match outcome {
                 Ok(uploaded) => uploaded,
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                 // The runtime is shutting down, and will drop this task too.

@@ -211,9 +211,7 @@ fn only_the_tenant_that_outruns_compaction_is_held_back_and_only_until_that_catc
     });
 }
 
-/// Still open: a job commits only at its end, so the debt does not fall before that.
 #[test]
-#[should_panic(expected = "it took no log for 30 s")]
 fn a_tenant_that_outruns_a_slow_compaction_takes_some_log_meanwhile() {
     simulate(async {
         let server = Server::new(Setup::roomy().layers_of(64 << 10).without_cache().without_disk());

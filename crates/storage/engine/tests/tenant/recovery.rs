@@ -101,30 +101,6 @@ fn jobs_that_will_soon_be_done_finish_one_after_another_and_not_all_at_the_end()
 }
 
 #[test]
-fn an_urgent_job_gets_more_of_a_busy_thread_than_one_that_can_wait() {
-    let most_records_in_a_round = |flushes| {
-        simulate(async {
-            let server = Server::new(Setup::manual().without_cache().without_disk());
-            let mut checked = Checked::create(&server, "a").await;
-            for _ in 0..flushes {
-                checked.append(tiny_changes(2000)).await;
-                checked.flush().await;
-            }
-            server.host.pause_compaction(false);
-            let mut most = 0;
-            while depth(&checked) > 0 {
-                let before = server.redo.calls();
-                one_round().await;
-                most = most.max(server.redo.calls() - before);
-            }
-            most
-        })
-    };
-    let [urgent, calm] = [24, 23].map(most_records_in_a_round);
-    assert!(urgent > 2 * calm, "{urgent} records against {calm}");
-}
-
-#[test]
 fn a_flushed_memtable_whose_pages_are_not_kept_is_freed_in_few_rounds_of_a_busy_thread() {
     simulate(async {
         let server = Server::new(Setup::manual().without_disk().with(|it| it.log_memory_bytes = 1));
