@@ -200,6 +200,7 @@ impl<'a> Input<'a> {
             } else if let Some((layer, next)) = self.next_stretch() {
                 let load = || context.cache.table_and_times_for_scan(&layer);
                 let (table, times) = turn.load(&layer, load).await?;
+                turn.note_read(if next == 0 { layer.tail_bytes as usize } else { 0 });
                 if self.open.is_none() {
                     self.times = times;
                 }

@@ -8,6 +8,7 @@
 //! above the ingested position, which rises only when all of them are there.
 
 mod arena;
+mod carry_over;
 mod chain;
 mod footprint;
 mod page_index;
@@ -21,11 +22,12 @@ mod times;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use foldhash::HashMap;
 use tidewell_resources::{Charge, ChunkPool, Meter};
 use tidewell_types::{Lsn, PageNo, TimeRun, pack};
 
 use self::arena::Arena;
+pub use self::carry_over::CarryOver;
+use self::carry_over::ChainLengths;
 pub use self::chain::{ChainTooLong, LongChain, MemtableChain, PrefetchStep};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
@@ -41,42 +43,8 @@ use crate::sync::{ArcSwap, Mutex};
 pub const LONG_CHAIN: u8 = 112;
 /// A layer is frozen and opened under the log's lock, so it leaves the next at most this many pages.
 const MAX_INHERITED_PAGES: usize = 1 << 18;
-/// Shorter chains are forgotten at a flush, because most pages have one.
-const REMEMBERED_CHAIN: u8 = 4;
 /// Waiting for memory would be most of the work, so it is asked for this far ahead.
 const RECORDS_AHEAD: usize = 8;
-
-/// What a memtable leaves to the next.
-#[derive(Default)]
-pub struct CarryOver {
-    /// For pages that are being written, how many records they have had since their last base.
-    chains: HashMap<PageNo, u8>,
-    pages: usize,
-    _charge: Option<Charge>,
-}
-
-impl CarryOver {
-    #[cfg(all(test, feature = "loom"))]
-    pub fn of_chain(page: PageNo, records: u8) -> CarryOver {
-        CarryOver { chains: HashMap::from_iter([(page, records)]), ..CarryOver::default() }
-    }
-
-    /// Whether it is so small that an idle tenant may keep it.
-    pub fn is_small(&self) -> bool {
-        self.pages <= 32
-    }
-
-    /// Counts it against `meter`, or gives it up if that would pass `limit_bytes`.
-    pub fn charged(self, meter: &Meter, limit_bytes: u64) -> CarryOver {
-        // The table has a byte of its own for each slot, and an eighth of the slots are spare.
-        let bytes = self.chains.capacity() / 7 * 8 * (size_of::<(PageNo, u8)>() + 1);
-        let charge = Some(meter.charge(bytes as u64));
-        if meter.bytes() > limit_bytes {
-            return CarryOver { pages: self.pages, ..CarryOver::default() };
-        }
-        CarryOver { _charge: charge, ..self }
-    }
-}
 
 #[repr(align(128))]
 pub struct Memtable {
@@ -92,7 +60,7 @@ pub struct Memtable {
 struct Writer {
     arena: Arena,
     pages: usize,
-    inherited: HashMap<PageNo, u8>,
+    inherited: ChainLengths,
     /// The pages whose chains have grown long in the newest entry, which is at `due_lsn`. Each gets
     /// a place for its cut once that entry has ended.
     due: Vec<PageNo>,
@@ -110,7 +78,7 @@ impl Memtable {
     pub fn new(start: Lsn, carry_over: CarryOver, chunks: &ChunkPool, meter: &Meter) -> Memtable {
         let (directory, inherited) =
             (PageIndex::with_room_for(carry_over.pages), carry_over.chains);
-        let bytes = directory.memory_bytes() + inherited.capacity() * size_of::<(PageNo, u8)>();
+        let bytes = directory.memory_bytes() + inherited.memory_bytes();
         Memtable {
             start,
             end: OnceLock::new(),
@@ -211,18 +179,16 @@ impl Memtable {
         SortedPages::of(self).await
     }
 
-    pub fn carry_over(&self) -> CarryOver {
+    /// For the next memtable, once nothing more is inserted. The newest images are at `images`.
+    pub fn carry_over(&self, images: Lsn) -> CarryOver {
         let directory = self.directory.load();
         let chains = directory
             .iter()
             .take(MAX_INHERITED_PAGES)
             .map(|(page, [_, state])| (page, Tip::chain_in(state)));
-        let chains: Vec<_> = chains.filter(|&(_, chain)| chain >= REMEMBERED_CHAIN).collect();
-        CarryOver {
-            chains: chains.into_iter().collect(),
-            pages: self.writer.lock().pages.min(MAX_INHERITED_PAGES),
-            _charge: None,
-        }
+        let mut writer = self.writer.lock();
+        let chains = std::mem::take(&mut writer.inherited).updated(chains, images);
+        CarryOver::new(chains, writer.pages.min(MAX_INHERITED_PAGES))
     }
 
     /// Leaves a version to be replaced by a base later.
@@ -279,7 +245,7 @@ impl Memtable {
         let is_long = writer.extend(directory, page, |writer, tip| {
             if tip.is_empty() {
                 writer.pages += 1;
-                tip.chain = writer.inherited.get(&page).copied().unwrap_or(0);
+                tip.chain = writer.inherited.of(page);
             }
             tip.push(&mut writer.arena, self.start, slot);
             tip.chain =

@@ -63,7 +63,8 @@ pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
 
 /// The carry-over is only a hint for cuts, so a tenant that goes idle does not keep it.
 fn leave_carry_over(attachment: &Arc<Attachment>, log: &mut Log, frozen: &Memtable) {
-    let (context, carry_over, end) = (&attachment.context, frozen.carry_over(), log.ingested);
+    let images = attachment.reader.view.load().newest_image;
+    let (context, carry_over, end) = (&attachment.context, frozen.carry_over(images), log.ingested);
     if carry_over.is_small() {
         log.carry_over = carry_over;
         return;

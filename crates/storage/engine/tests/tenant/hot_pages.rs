@@ -1,10 +1,11 @@
 //! A read of a very hot page applies few records, however busy the disk is.
 
 use tidewell_types::{Lsn, PageNo};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::checked::Checked;
-use crate::server::{SECOND, Server, Setup, simulate};
+use crate::long_jobs::delay_requests;
+use crate::server::{SECOND, Server, Setup, is_layer_read, simulate};
 
 const HOT: u64 = 7;
 const MOST_RECORDS: u64 = 128;
@@ -49,5 +50,53 @@ fn a_hot_pages_chain_is_short_soon_after_its_log_is_sent_again_all_at_once() {
         checked.touch(vec![HOT; 5000]).await;
         sleep(SECOND / 2).await;
         assert_short_chains(&server, &checked).await;
+    });
+}
+
+#[test]
+fn a_page_that_changes_in_only_some_flushes_is_cut_without_a_merge() {
+    simulate(async {
+        let (server, mut checked) = with_a_saved_base().await;
+        for flush in 0..200 {
+            checked.touch(if flush % 2 == 0 { [HOT; 3] } else { [1000, 2000, 3000] }).await;
+            checked.flush().await;
+        }
+        checked.tenant.evict().await;
+        assert_short_chains(&server, &checked).await;
+    });
+}
+
+#[test]
+fn log_does_not_outrun_the_cuts_of_a_page_whose_base_is_only_in_the_store() {
+    for (appends, records) in [(1, 20_000), (100, 200)] {
+        simulate(async {
+            let (server, mut checked) = with_a_saved_base().await;
+            checked.tenant.evict().await;
+            delay_requests(&server, 50);
+            for _ in 0..appends {
+                checked.touch(vec![HOT; records]).await;
+            }
+            let _reads = server.bucket.refuse(is_layer_read);
+            let calls = server.redo.calls();
+            checked.try_check(PageNo(HOT), checked.tip()).await.unwrap();
+            assert!(server.redo.calls() - calls <= MOST_RECORDS);
+        });
+    }
+}
+
+#[test]
+fn cuts_that_cannot_be_made_hold_the_log_back_only_briefly() {
+    simulate(async {
+        let (server, mut checked) = with_a_saved_base().await;
+        checked.tenant.evict().await;
+        let reads = server.bucket.hold(is_layer_read);
+        let began = Instant::now();
+        for _ in 0..100 {
+            checked.touch([HOT; 200]).await;
+            sleep(SECOND / 10).await;
+        }
+        assert!(began.elapsed() < 12 * SECOND, "{:?}", began.elapsed());
+        reads.release();
+        checked.check_at(checked.tip()).await;
     });
 }
