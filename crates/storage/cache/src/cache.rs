@@ -99,6 +99,7 @@ pub struct LayerCache {
     /// The files that were there at the start, until their tenant's index has been seen.
     unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
     started_empty: bool,
+    disk_limit_bytes: u64,
     background: Handle,
     metrics: Metrics,
 }
@@ -188,6 +189,7 @@ impl LayerCache {
             decodes: DecodeLimiter::new(background.clone()),
             table_loads: SingleFlight::default(),
             bundle_loads: SingleFlight::default(),
+            disk_limit_bytes: disk_bytes,
             started_empty: unreconciled.is_empty(),
             unreconciled: Mutex::new(unreconciled),
             background,
@@ -357,6 +359,11 @@ impl LayerCache {
             Some(_) => Location::Memory,
             None => Location::of(&self.disk_cache, layer, layer.tail()),
         }
+    }
+
+    /// What its files may take.
+    pub fn disk_limit_bytes(&self) -> u64 {
+        self.disk_limit_bytes
     }
 
     /// Disk that is used or reserved.

@@ -12,13 +12,13 @@
 mod alone;
 mod attach;
 mod change;
+mod images;
 mod leases;
 mod leftovers;
 mod memory;
 mod orders;
 mod registry;
 mod slot;
-mod tails;
 mod usage;
 
 use std::collections::{BTreeMap, HashMap};
@@ -96,7 +96,7 @@ impl Host {
         let context = host.context.clone();
         let stopped = host.stopped.clone();
         urgent.spawn(stopped.clone().run_until_cancelled_owned(host.clone().balance_memory()));
-        host.spawn(host.clone().limit_tails());
+        host.spawn(host.clone().ask_for_images_when_short());
         background.spawn(async move { context.deleter.run(stopped).await });
         host
     }

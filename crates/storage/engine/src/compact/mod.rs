@@ -37,7 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::depth::URGENT_DEPTH;
 use self::job::FirstTurn;
-pub use self::plan::{Demand, image_cost_bytes};
+pub use self::plan::{Demand, TopSizes};
 use self::plan::{Plan, are_images_due, plan_above, plan_around, plan_thorough};
 use crate::state::attachment::Attachment;
 

@@ -3,7 +3,7 @@
 //! The deltas between two image strata are an *interval*. In order of urgency:
 //!
 //! 1. **Collect** what lies under an image at or below the horizon.
-//! 2. **Cover the top interval** with images once they pay: their tails' memory is wanted, reads have
+//! 2. **Cover the top interval** with images once they pay: the host wants the room, reads have
 //!    cost as much as the job would, or the deltas are three times their size. A top that is deep gets
 //!    images if they cost at most twice its size, and otherwise a merge of deltas of similar size.
 //! 3. **Fold** expired deltas into an image once that frees more than it writes, unless the horizon
@@ -23,8 +23,8 @@ use crate::state::damage::Place;
 pub const LEAST_INPUTS: usize = 6;
 /// With this many deltas on top, some are merged even if their sizes differ.
 const MAX_DEPTH: usize = 24;
-/// Deltas of this many times the cost of images get them. That bounds what reads at the tip need of
-/// the disk, and what a rising horizon leaves in the bucket.
+/// Deltas of this many times the cost of images get them. That bounds what a rising horizon
+/// leaves in the bucket, and what a new owner must fetch.
 const DELTAS_PER_IMAGE: u64 = 3;
 /// A job's requests, its commit and its files cost about as much as writing this many bytes.
 const JOB_BYTES: u64 = 1 << 20;
@@ -105,7 +105,7 @@ impl<'a, T: DoubleEndedIterator<Item = &'a Stratum> + Clone> Strata<'a> for T {}
 pub struct Demand {
     /// This many deltas above the newest image are too many for a cold read.
     pub depth: usize,
-    /// Whether the memory of the tenant's tails is wanted.
+    /// Whether the host wants the memory or the disk that images would free.
     pub wants_images: bool,
     /// The reads of files that a job would have spared. A tenant without tails gets them back by these.
     pub excess_reads: u64,
@@ -136,11 +136,22 @@ pub fn plan<'a>(
         .or_else(|| merge_small(strata, horizon, layer_bytes))
 }
 
-/// What writing new images would cost, unless there is no delta for them to cover.
-pub fn image_cost_bytes<'a>(strata: impl Strata<'a>) -> Option<u64> {
-    let mut downward = strata.rev();
-    downward.next().filter(|newest| is_delta(newest))?;
-    Some(JOB_BYTES + downward.find(|it| !is_delta(it)).map_or(0, Stratum::bytes))
+/// The sizes of a tenant's newest images, and of the deltas above them that one job could cover.
+#[derive(Clone, Copy, Debug)]
+pub struct TopSizes {
+    pub image_bytes: u64,
+    pub delta_bytes: u64,
+}
+
+impl TopSizes {
+    pub fn of<'a>(strata: impl Strata<'a>) -> TopSizes {
+        Interval::top(strata.rev()).sizes()
+    }
+
+    /// What writing new images would cost.
+    pub fn image_cost_bytes(self) -> u64 {
+        JOB_BYTES + self.image_bytes
+    }
 }
 
 /// Whether the images that are due would cover the deltas up to `end`.
@@ -241,6 +252,11 @@ impl<'a> Interval<'a> {
         self.base.map_or(0, Stratum::bytes)
     }
 
+    fn sizes(&self) -> TopSizes {
+        let batch = &self.deltas[..self.deltas.len().min(MAX_INPUTS)];
+        TopSizes { image_bytes: self.base_bytes(), delta_bytes: bytes(batch) }
+    }
+
     fn image(&self) -> Option<Plan> {
         let deltas = owned(&self.deltas[..self.deltas.len().min(MAX_INPUTS)]);
         (!deltas.is_empty()).then(|| Plan::Image { base: self.base.cloned(), deltas })
@@ -296,11 +312,11 @@ fn demanded(top: &Interval, demand: Demand) -> Option<Plan> {
 
 fn flatten_top<'a>(strata: impl Strata<'a>, demand: Demand) -> Option<Plan> {
     let top = Interval::top(strata.rev());
-    let batch_bytes = bytes(&top.deltas[..top.deltas.len().min(MAX_INPUTS)]);
+    let sizes @ TopSizes { image_bytes, delta_bytes } = top.sizes();
     let is_deep = top.deltas.len() >= demand.depth;
     let is_heavy = top.deltas.len() >= LEAST_INPUTS
-        && batch_bytes / DELTAS_PER_IMAGE >= top.base_bytes() + JOB_BYTES;
-    if is_heavy || is_deep && 2 * batch_bytes >= top.base_bytes() {
+        && delta_bytes / DELTAS_PER_IMAGE >= sizes.image_cost_bytes();
+    if is_heavy || is_deep && 2 * delta_bytes >= image_bytes {
         return top.image();
     }
     if let plan @ Some(_) = demanded(&top, demand) {

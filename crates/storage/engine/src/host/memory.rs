@@ -36,7 +36,7 @@ impl Host {
         let (config, mut last_seen) = (&self.context.config, None);
         loop {
             let fit = self.memory_split.lock().divide(&self.context);
-            self.context.tails_changed.notify_one();
+            self.context.memory_was_divided.notify_one();
             self.context.limit_write_behind();
             let memory_target = self.context.allow_for_log(config.open_memory_target());
             if self.context.layer_memory.bytes() > memory_target {

@@ -62,8 +62,8 @@ pub struct Context {
     pub tail_memory: Meter,
     /// Above this much of it, the largest tails are shed. It follows the room for the cache.
     pub tail_target_bytes: AtomicU64,
-    /// Tells the host that the tails or their limit may have changed.
-    pub tails_changed: Notify,
+    /// Tells the host to look at the tails and the deltas again.
+    pub memory_was_divided: Notify,
     /// Log that has been admitted and is not durable.
     pub undurable: Meter,
     /// An append waits until memtables hold less log than this. The host resets it when it looks.
@@ -118,7 +118,7 @@ impl Context {
             carry_over_memory: Meter::default(),
             tail_memory: Meter::default(),
             tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
-            tails_changed: Notify::new(),
+            memory_was_divided: Notify::new(),
             undurable: Meter::default(),
             wanted_open_log_bytes: AtomicU64::new(u64::MAX),
             load_memory: LoadMemory::new(config.load_memory_bytes),

@@ -48,7 +48,7 @@ pub struct Attachment {
     pub damage: Damage,
     /// Its draw from [`Config::compaction_depth`](crate::Config::compaction_depth).
     compaction_depth: usize,
-    /// Whether the host wants the memory that new images would free.
+    /// Whether the host wants the memory or the disk that new images would free.
     pub wants_images: AtomicBool,
     /// How many deltas its [running jobs](crate::compact::depth::JobProgress) have got through.
     pub covered_deltas: AtomicUsize,

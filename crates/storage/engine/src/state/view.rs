@@ -11,6 +11,7 @@ use tidewell_index::Index;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_types::{Lsn, PageNo};
 
+use crate::compact::TopSizes;
 use crate::compact::depth::SLOWING_DEPTH;
 use crate::memtable::Memtable;
 use crate::tails::Tails;
@@ -52,13 +53,15 @@ impl<'a> Source<'a> {
     }
 }
 
-/// The figures of an index that back-pressure looks at. They are worked out once for each view, since
+/// The figures of an index that back-pressure and the host look at. They are worked out once for each view, since
 /// walking a small tenant's index misses the processor's cache at every step.
 #[derive(Clone, Copy)]
 pub struct IndexLoad {
     /// Whether the inline run and the deltas beneath it are too few to slow ingest.
     pub is_shallow: bool,
     pub memory_bytes: u64,
+    /// Beneath the inline run.
+    pub top: TopSizes,
 }
 
 impl IndexLoad {
@@ -66,7 +69,9 @@ impl IndexLoad {
         let is_on_top =
             |it: &&Stratum| it.end() > inline_run_start || it.kind() == StratumKind::Delta;
         let depth = index.map().iter().rev().take(SLOWING_DEPTH).take_while(is_on_top).count();
-        IndexLoad { is_shallow: depth < SLOWING_DEPTH, memory_bytes: index.memory_bytes() }
+        let inline_layers = downward_to(index, inline_run_start).count();
+        let top = TopSizes::of(index.map().iter().dropping_back(inline_layers));
+        IndexLoad { is_shallow: depth < SLOWING_DEPTH, memory_bytes: index.memory_bytes(), top }
     }
 }
 

@@ -13,6 +13,7 @@ mod durability;
 mod footprint;
 mod horizon;
 mod hot_pages;
+mod image_demand;
 mod images;
 mod index_memory;
 mod inline_layers;

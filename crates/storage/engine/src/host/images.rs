@@ -1,0 +1,134 @@
+//! Asks tenants for images when what lies above their last ones takes too much of the server.
+//!
+//! | Resource | Taken by | Target |
+//! |---|---|---|
+//! | Memory | [Tails](crate::tails) | Half of their limit |
+//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Three quarters |
+//!
+//! Only as many are asked as bring the rest back under the target. So images are made at the rate at
+//! which the log grows, and none are made while there is room.
+//!
+//! Above their limit itself, tails are *shed*. That needs neither the disk nor the store, but the
+//! tenant's misses then read every delta until its next images.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::Host;
+use crate::compact::TopSizes;
+use crate::state::attachment::Attachment;
+use crate::tenant::Tenant;
+
+/// Images are not worth their cost unless each byte that they write ends this much use of a byte of
+/// memory. Without such a floor, a tenant that is too large to be imaged would have all the others
+/// imaged at every flush.
+const LEAST_WORTH: Duration = Duration::from_secs(4);
+/// Each review looks at every tenant.
+const REVIEW_PERIOD: Duration = Duration::from_millis(200);
+/// The disk is reviewed whenever this share of it has been flushed.
+const DISK_REVIEW_SHARE: u64 = 128;
+
+/// What one tenant has of a resource.
+#[derive(Default)]
+struct Holding {
+    /// What stays, whether or not it gets images.
+    fixed_bytes: u64,
+    /// What images would free.
+    freed_bytes: u64,
+    /// The cost of those, if they are worth it.
+    cost_bytes: Option<u64>,
+}
+
+impl Host {
+    /// A standing job.
+    pub(super) async fn ask_for_images_when_short(self: Arc<Self>) {
+        let (context, mut reviewed_bytes) = (&self.context, 0);
+        loop {
+            let limit_bytes = context.tail_target_bytes.load(Relaxed);
+            let tail_bytes = context.tail_memory.bytes();
+            if tail_bytes > limit_bytes {
+                self.shed_largest_tails(tail_bytes - limit_bytes / 16 * 15);
+            }
+            if tail_bytes > limit_bytes / 2 {
+                self.ask_for_images(limit_bytes / 2, memory_of);
+            }
+            let disk_bytes = context.cache.disk_limit_bytes();
+            let flushed_bytes = context.metrics.flushed_bytes.get();
+            if disk_bytes > 0 && flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE {
+                reviewed_bytes = flushed_bytes;
+                self.ask_for_images(disk_bytes / 4 * 3, disk_of);
+            }
+            sleep(REVIEW_PERIOD).await;
+            context.memory_was_divided.notified().await;
+        }
+    }
+
+    /// Asks those first that have held the most for longest, relative to the cost of their images. A
+    /// tenant's period then goes with one over the square root of its rate of log, which writes the
+    /// fewest bytes for a given target.
+    fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) {
+        let mut staying_bytes = 0;
+        let mut candidates = Vec::new();
+        for Tenant(attachment) in self.tenants() {
+            let Holding { fixed_bytes, freed_bytes, cost_bytes } = holding_of(&attachment);
+            staying_bytes += fixed_bytes;
+            if !attachment.wants_images.load(Relaxed) {
+                staying_bytes += freed_bytes;
+                let worth = cost_bytes.map(|cost| worth(&attachment, freed_bytes, cost));
+                candidates.extend(worth.map(|worth| (worth, freed_bytes, attachment)));
+            }
+        }
+        candidates.sort_unstable_by_key(|&(worth, bytes, _)| (worth, bytes));
+        while staying_bytes > target_bytes
+            && let Some((_, bytes, attachment)) = candidates.pop()
+        {
+            attachment.wants_images.store(true, Relaxed);
+            attachment.wake.compactor.notify_one();
+            staying_bytes -= bytes;
+        }
+    }
+
+    /// Those that nobody reads go first, and then the largest.
+    fn shed_largest_tails(&self, mut excess_bytes: u64) {
+        let weigh = |Tenant(attachment): Tenant| {
+            let bytes = attachment.reader.view.load().tails.as_ref()?.bytes();
+            (bytes > 0).then_some((bytes, attachment))
+        };
+        let mut holders: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
+        holders.sort_by_cached_key(|(bytes, attachment)| (!attachment.reader.is_in_use(), *bytes));
+        while excess_bytes > 0
+            && let Some((bytes, attachment)) = holders.pop()
+        {
+            attachment.reader.must_shed_tails.store(true, Relaxed);
+            attachment.wake.retire.notify_one();
+            excess_bytes = excess_bytes.saturating_sub(bytes);
+        }
+    }
+}
+
+fn worth(attachment: &Attachment, freed_bytes: u64, cost_bytes: u64) -> Duration {
+    attachment.imaged_at.lock().elapsed().mul_f64(freed_bytes as f64 / cost_bytes as f64)
+}
+
+/// Tails that begin below the newest images are about to be folded, and do not count.
+fn memory_of(attachment: &Attachment) -> Holding {
+    let view = attachment.reader.view.load();
+    let tails = view.tails.as_ref().filter(|tails| tails.start() >= view.newest_image);
+    let (freed_bytes, top) = (tails.map_or(0, |tails| tails.bytes()), view.index_load.top);
+    let is_worth = top.delta_bytes > 0
+        && worth(attachment, freed_bytes, top.image_cost_bytes()) >= LEAST_WORTH;
+    Holding { fixed_bytes: 0, freed_bytes, cost_bytes: is_worth.then(|| top.image_cost_bytes()) }
+}
+
+/// Images are worth their cost if they free half as much as they write.
+fn disk_of(attachment: &Attachment) -> Holding {
+    if !attachment.reader.is_in_use() {
+        return Holding::default();
+    }
+    let top @ TopSizes { image_bytes, delta_bytes } = attachment.reader.view.load().index_load.top;
+    let cost_bytes = Some(top.image_cost_bytes()).filter(|&cost| 2 * delta_bytes >= cost);
+    Holding { fixed_bytes: image_bytes, freed_bytes: delta_bytes, cost_bytes }
+}

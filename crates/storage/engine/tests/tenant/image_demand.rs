@@ -1,0 +1,98 @@
+//! Images are made when memory, the disk or readers need them, and not before.
+
+use tidewell_types::{Change, PageNo};
+use tokio::time::sleep;
+
+use crate::checked::Checked;
+use crate::compaction::depth;
+use crate::long_jobs::pile_up;
+use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate};
+
+const PAGES: u64 = 256;
+
+/// No depth that these tests reach asks for a job.
+fn deep() -> Setup {
+    Setup::roomy().without_inline_layers().with(|config| config.compaction_depth = 100..=100)
+}
+
+/// A tenant that has 2 MB of images, and is being read.
+async fn imaged(server: &Server, name: &str) -> Checked {
+    let mut checked = Checked::create(server, name).await;
+    checked.fill(0..PAGES).await;
+    checked.compact().await;
+    checked.check_at(checked.tip()).await;
+    checked
+}
+
+/// Adds about 50 KB to its tails.
+async fn patch_every_page(checked: &mut Checked) {
+    let patch = |page| (PageNo(page), Change::Patch { offset: 0, data: vec![7; 200] });
+    checked.append(vec![(0..PAGES).map(patch).collect()]).await;
+    checked.flush().await;
+}
+
+#[test]
+fn tails_are_held_at_half_of_their_limit_by_images_of_the_tenant_that_has_most() {
+    for (memory_bytes, is_short) in [(1 << 30, false), (12 << 20, true)] {
+        simulate(async {
+            let server = Server::new(deep());
+            let [mut busy, mut calm] = [imaged(&server, "a").await, imaged(&server, "b").await];
+            server.host.fit_process(0, memory_bytes);
+            patch_every_page(&mut calm).await;
+            for _ in 0..60 {
+                patch_every_page(&mut busy).await;
+                sleep(2 * SECOND).await;
+                assert!(server.host.usage().tail_bytes < memory_bytes / 5);
+            }
+            assert_eq!((depth(&busy) < 60, depth(&calm)), (is_short, 1));
+            assert_eq!(server.metric("images_from_tails_total"), u64::from(is_short));
+            assert_eq!(server.metric("shed_tails_total"), 0);
+            busy.check_at(busy.tip()).await;
+        });
+    }
+}
+
+#[test]
+fn images_keep_what_reads_at_the_tip_need_within_the_disk() {
+    for (disk_bytes, is_short) in [(64 << 20, false), (6 << 20, true)] {
+        simulate(async {
+            let server = Server::new(Setup { disk_bytes, ..deep() });
+            let mut checked = imaged(&server, "a").await;
+            for _ in 0..5 {
+                pile_up(&mut checked, 1, PAGES / 2).await;
+                settle().await;
+            }
+            assert_eq!(depth(&checked) < 3, is_short, "{}", depth(&checked));
+        });
+    }
+}
+
+#[test]
+fn a_tenant_that_has_lost_its_tails_gets_them_back_once_it_is_read() {
+    simulate(async {
+        let server = Server::new(deep().without_disk());
+        let mut checked = imaged(&server, "a").await;
+        for _ in 0..4 {
+            patch_every_page(&mut checked).await;
+        }
+        checked.reattach(&server).await;
+        sleep(10 * MINUTE).await;
+        assert_eq!(depth(&checked), 4, "nobody has read it");
+        for _ in 0..3 {
+            checked.tenant.evict().await;
+            checked.check_at(checked.tip()).await;
+        }
+        settle().await;
+        assert_eq!(depth(&checked), 0);
+
+        checked.tenant.evict().await;
+        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+        for _ in 0..4 {
+            patch_every_page(&mut checked).await;
+        }
+        settle().await;
+        server.bucket.take_log();
+        checked.try_check(PageNo(100), checked.tip()).await.unwrap();
+        assert_eq!(server.bucket.take_log().into_iter().filter(is_layer_read).count(), 1);
+    });
+}
