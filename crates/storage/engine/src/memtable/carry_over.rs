@@ -54,6 +54,8 @@ impl ChainLengths {
 
 #[derive(Default)]
 pub struct CarryOver {
+    /// The end of the memtable that it comes from.
+    pub end: Lsn,
     pub(super) chains: ChainLengths,
     /// For how many pages the next memtable makes room.
     pub(super) pages: usize,
@@ -61,13 +63,17 @@ pub struct CarryOver {
 }
 
 impl CarryOver {
-    pub(super) fn new(chains: ChainLengths, pages: usize) -> CarryOver {
-        CarryOver { chains, pages, _charge: None }
+    pub(super) fn new(end: Lsn, chains: ChainLengths, pages: usize) -> CarryOver {
+        CarryOver { end, chains, pages, _charge: None }
     }
 
     #[cfg(all(test, feature = "loom"))]
     pub fn of_chain(page: PageNo, records: u8) -> CarryOver {
-        CarryOver::new(ChainLengths::default().updated([(page, records)].into_iter(), Lsn(0)), 0)
+        CarryOver::new(
+            Lsn(0),
+            ChainLengths::default().updated([(page, records)].into_iter(), Lsn(0)),
+            0,
+        )
     }
 
     /// Whether it is so small that an idle tenant may keep it.
@@ -79,7 +85,7 @@ impl CarryOver {
     pub fn charged(self, meter: &Meter, limit_bytes: u64) -> CarryOver {
         let charge = Some(meter.charge(self.chains.memory_bytes() as u64));
         if meter.bytes() > limit_bytes {
-            return CarryOver::new(ChainLengths::default(), self.pages);
+            return CarryOver::new(self.end, ChainLengths::default(), self.pages);
         }
         CarryOver { _charge: charge, ..self }
     }

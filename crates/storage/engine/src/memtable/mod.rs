@@ -188,7 +188,11 @@ impl Memtable {
             .map(|(page, [_, state])| (page, Tip::chain_in(state)));
         let mut writer = self.writer.lock();
         let chains = std::mem::take(&mut writer.inherited).updated(chains, images);
-        CarryOver::new(chains, writer.pages.min(MAX_INHERITED_PAGES))
+        CarryOver::new(
+            self.end().unwrap_or_default(),
+            chains,
+            writer.pages.min(MAX_INHERITED_PAGES),
+        )
     }
 
     /// Leaves a version to be replaced by a base later.

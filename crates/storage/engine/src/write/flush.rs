@@ -64,7 +64,8 @@ pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
 /// The carry-over is only a hint for cuts, so a tenant that goes idle does not keep it.
 fn leave_carry_over(attachment: &Arc<Attachment>, log: &mut Log, frozen: &Memtable) {
     let images = attachment.reader.view.load().newest_image;
-    let (context, carry_over, end) = (&attachment.context, frozen.carry_over(images), log.ingested);
+    let (context, carry_over, end) =
+        (&attachment.context, frozen.carry_over(images), log.ingested.lsn);
     if carry_over.is_small() {
         log.carry_over = carry_over;
         return;
@@ -74,7 +75,7 @@ fn leave_carry_over(attachment: &Arc<Attachment>, log: &mut Log, frozen: &Memtab
     drop(attachment.spawn(|attachment| async move {
         sleep(CARRY_OVER_LIFE).await;
         let mut log = attachment.writer.log.lock();
-        let unused = (log.ingested == end).then(|| std::mem::take(&mut log.carry_over));
+        let unused = (log.carry_over.end == end).then(|| std::mem::take(&mut log.carry_over));
         // Readers take this lock, and freeing megabytes takes time.
         drop((log, unused));
         Ok(())

@@ -38,6 +38,8 @@ use crate::write::verify::check_cached_page;
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
 const CONCURRENT_OVERDUE_CUTS: usize = 64;
+/// A tenant that keeps up has fewer layers than this above its images.
+const MOST_LAYERS: usize = 32;
 /// How often cuts that are waiting look whether their memtable has been flushed without them, or their
 /// view is in the way.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -214,6 +216,9 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
+    if is_cold && is_left_to_a_merge(attachment, layer, page, lsn) {
+        return;
+    }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
     loop {
         let view = attachment.reader.view.load_full();
@@ -234,6 +239,12 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         }
         return;
     }
+}
+
+/// Whether the page trickles through so many layers that the merge which is due will cut it for far less.
+fn is_left_to_a_merge(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn) -> bool {
+    records_in(layer, page, lsn).is_some_and(|records| records * MOST_LAYERS < LONG_CHAIN.into())
+        && attachment.reader.view.load().sources(page, lsn).nth(MOST_LAYERS).is_some()
 }
 
 /// Returns once `view` keeps a retired memtable whose memory [others need](stale_view).

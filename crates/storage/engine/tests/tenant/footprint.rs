@@ -6,7 +6,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tidewell_index::testing::Kind;
 use tidewell_types::{
     Change, Entry, Error, ErrorCode, Lsn, PAGE_BYTES, PageNo, Retention, TenantSettings,
 };
@@ -192,8 +191,6 @@ fn small_commits_that_outrun_the_disk_stay_within_the_logs_memory_and_are_not_he
             sleep(Duration::from_millis(1)).await;
         }
         drop(server.bucket.take_log());
-        // The writes take minutes, in which the bucket would free its superseded indexes.
-        let _deletions = server.bucket.hold(|request| request.kind == Kind::Delete);
         let (allocated, counted) = (ALLOCATED_BYTES.get(), server.host.usage().log_memory_bytes);
         tenants[0].tenant.finish_disk_writes().await;
         let freed = allocated - ALLOCATED_BYTES.get();

@@ -57,8 +57,8 @@ fn a_hot_pages_chain_is_short_soon_after_its_log_is_sent_again_all_at_once() {
 fn a_page_that_changes_in_only_some_flushes_is_cut_without_a_merge() {
     simulate(async {
         let (server, mut checked) = with_a_saved_base().await;
-        for flush in 0..200 {
-            checked.touch(if flush % 2 == 0 { [HOT; 3] } else { [1000, 2000, 3000] }).await;
+        for flush in 0..60 {
+            checked.touch([if flush % 2 == 0 { HOT } else { 1000 }; 10]).await;
             checked.flush().await;
         }
         checked.tenant.evict().await;

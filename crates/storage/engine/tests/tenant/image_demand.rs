@@ -6,7 +6,7 @@ use tokio::time::sleep;
 use crate::checked::Checked;
 use crate::compaction::depth;
 use crate::long_jobs::pile_up;
-use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate};
+use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
 
 const PAGES: u64 = 256;
 
@@ -86,13 +86,13 @@ fn a_tenant_that_has_lost_its_tails_gets_them_back_once_it_is_read() {
         assert_eq!(depth(&checked), 0);
 
         checked.tenant.evict().await;
-        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+        checked.try_check(PageNo(PAGES - 1), checked.tip()).await.unwrap();
         for _ in 0..4 {
             patch_every_page(&mut checked).await;
         }
         settle().await;
-        server.bucket.take_log();
+        let tail_reads = server.metric("tail_reads_total");
         checked.try_check(PageNo(100), checked.tip()).await.unwrap();
-        assert_eq!(server.bucket.take_log().into_iter().filter(is_layer_read).count(), 1);
+        assert_eq!(server.metric("tail_reads_total"), tail_reads + 1);
     });
 }
