@@ -14,6 +14,7 @@ use tidewell_types::{Lsn, PageNo};
 use crate::compact::TopSizes;
 use crate::compact::depth::SLOWING_DEPTH;
 use crate::memtable::Memtable;
+use crate::read::deltas_below;
 use crate::tails::Tails;
 
 /// Each may be a whole copy, and in an outage of the store no commit would free them.
@@ -89,6 +90,8 @@ pub struct View {
     pub index_load: IndexLoad,
     /// The position of that index's newest image stratum, or 0.
     pub newest_image: Lsn,
+    /// How many deltas that index has above it, which every miss needs.
+    pub deltas_above_image: usize,
     /// The saved strata above this position are the [inline run](crate::compact::inline_run), which
     /// begins with an inline layer. The compaction planner sees only the others.
     pub inline_run_start: Lsn,
@@ -113,6 +116,7 @@ impl View {
             durable: index.durable().lsn,
             index_load: IndexLoad::of(&index, index.durable().lsn),
             newest_image: newest_image(&index),
+            deltas_above_image: deltas_below(&index, index.durable().lsn),
             inline_run_start: index.durable().lsn,
             index,
             unsaved: Vec::new(),
@@ -279,6 +283,7 @@ impl View {
             index: index.clone(),
             horizon: index.horizon(),
             newest_image: newest_image(index),
+            deltas_above_image: deltas_below(index, index.durable().lsn),
             durable: index.durable().lsn,
             index_load: IndexLoad::of(index, inline_run_start),
             inline_run_start,

@@ -45,7 +45,7 @@ fn the_cache_gives_way_to_other_memory_at_once_and_grows_back_afterwards() {
             let (server, usual) = (small_server(), 10 * MB);
             let aim = SHARED + usual;
             let mut checked = Checked::create(&server, "a").await;
-            for first in (0..5000).step_by(1000) {
+            for first in (0..6000).step_by(1000) {
                 checked.fill(first..first + 1000).await;
                 checked.flush().await;
                 settle().await;
