@@ -1,3 +1,4 @@
+use foldhash::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use tidewell_layer::Version;
