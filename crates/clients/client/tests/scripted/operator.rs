@@ -36,6 +36,7 @@ fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
         horizon_lsn,
         inherited_lsn: Lsn(0),
         undurable_bytes: 0,
+        part_digest: None,
         throttled_by: None,
         version: 1,
         layers: 0,

@@ -1,7 +1,6 @@
 //! Balances a host's memory between the cache and the tenants' memtables.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -42,8 +41,7 @@ impl Host {
             if self.context.layer_memory.bytes() > memory_target {
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }
-            let wanted_bytes = self.context.wanted_open_log_bytes.swap(u64::MAX, Ordering::Relaxed);
-            let log_target = config.open_log_target().min(wanted_bytes);
+            let log_target = config.open_log_target();
             if self.context.undurable.bytes() > log_target {
                 self.freeze_largest(log_target, |open| open.undurable[0].bytes());
             }
