@@ -48,3 +48,10 @@ sent again outruns the one job that makes deferred cuts. The two changes were no
 `reads_of_a_cached_page_that_have_to_wait_keep_to_their_budget`, in the server, admitted all of
 10,000 reads before. Three tests of postponed cuts wrote 1,000 records to one page, which is now hot.
 They write 120, and allow a read 20 records where they allowed 300.
+
+## Log that outruns its cuts
+
+A cut that needs a file is left to a job, and so was every later cut of that page until the job had caught up. Nothing bounded that.
+Now an append waits, for up to 250 ms, if a page is due for a second cut before its first is made. After a wait in vain the tenant's appends
+do not wait for 2.25 s, so an outage costs a tenth of the time. `hot-restart.toml` had begun to pass just before this change, with the new
+memtable and the disk's queue, so the workload does not show its gain. `log_does_not_outrun_the_cuts…` is its test.

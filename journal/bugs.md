@@ -246,7 +246,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [One tenant's stuck upload kept the overdraft from all others](bug-a-stuck-upload-kept-the-overdraft.md)
 - [A lent memtable whose upload was stuck kept the overdraft from all others](bug-a-stuck-memtable-kept-the-overdraft.md)
 - [A second loan in an outage of the store got modest tenants refused](bug-a-second-loan-held-modest-tenants.md)
-- [A tenant with small layers is held for a whole compaction](bug-a-tenant-is-held-for-a-whole-compaction.md) (open)
+- [A tenant with small layers is held for a whole compaction](bug-a-tenant-is-held-for-a-whole-compaction.md)
 - [A sweep spared the upload of a refused append](bug-a-sweep-spared-a-refused-appends-upload.md)
 - [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md) (partly open)
 - [The cuts of many tenants took a server past its memory](bug-cuts-passed-the-memory-budget.md)

@@ -2,8 +2,8 @@
 //!
 //! | Resource | Taken by | Target |
 //! |---|---|---|
-//! | Memory | [Tails](crate::tails) | Half of their limit |
-//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Three quarters |
+//! | Memory | [Tails](crate::tails) | Half of their limit, and up to seven eighths while the cache has no use for the rest |
+//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Thirteen sixteenths. The rest is for jobs in progress. |
 //!
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
 //! which the log grows, and none are made while there is room.
@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use super::Host;
 use crate::compact::TopSizes;
+use crate::shared::memory_split::TAIL_SHARE;
 use crate::state::attachment::Attachment;
 use crate::tenant::Tenant;
 
@@ -52,14 +53,15 @@ impl Host {
             if tail_bytes > limit_bytes {
                 self.shed_largest_tails(tail_bytes - limit_bytes / 16 * 15);
             }
-            if tail_bytes > limit_bytes / 2 {
-                self.ask_for_images(limit_bytes / 2, memory_of);
+            let target_bytes = tail_target_bytes(limit_bytes, context.cache.cache_taken_bytes());
+            if tail_bytes > target_bytes {
+                self.ask_for_images(target_bytes, memory_of);
             }
             let disk_bytes = context.cache.disk_limit_bytes();
             let flushed_bytes = context.metrics.flushed_bytes.get();
             if disk_bytes > 0 && flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE {
                 reviewed_bytes = flushed_bytes;
-                self.ask_for_images(disk_bytes / 4 * 3, disk_of);
+                self.ask_for_images(disk_bytes / 16 * 13, disk_of);
             }
             sleep(REVIEW_PERIOD).await;
             context.memory_was_divided.notified().await;
@@ -70,11 +72,11 @@ impl Host {
     /// tenant's period then goes with one over the square root of its rate of log, which writes the
     /// fewest bytes for a given target.
     fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) {
-        let mut staying_bytes = 0;
+        let (mut all_fixed_bytes, mut staying_bytes) = (0, 0);
         let mut candidates = Vec::new();
         for Tenant(attachment) in self.tenants() {
             let Holding { fixed_bytes, freed_bytes, cost_bytes } = holding_of(&attachment);
-            staying_bytes += fixed_bytes;
+            all_fixed_bytes += fixed_bytes;
             if !attachment.wants_images.load(Relaxed) {
                 staying_bytes += freed_bytes;
                 let worth = cost_bytes.map(|cost| worth(&attachment, freed_bytes, cost));
@@ -82,7 +84,9 @@ impl Host {
             }
         }
         candidates.sort_unstable_by_key(|&(worth, bytes, _)| (worth, bytes));
-        while staying_bytes > target_bytes
+        // A disk that hardly holds the images would otherwise have them made as often as is allowed.
+        let room_bytes = target_bytes.saturating_sub(all_fixed_bytes).max(all_fixed_bytes / 2);
+        while staying_bytes > room_bytes
             && let Some((_, bytes, attachment)) = candidates.pop()
         {
             attachment.wants_images.store(true, Relaxed);
@@ -109,6 +113,12 @@ impl Host {
     }
 }
 
+/// The cache never quite fills its room, so an eighth of that is not counted as free.
+fn tail_target_bytes(limit_bytes: u64, cache_bytes: u64) -> u64 {
+    let free_bytes = (limit_bytes * TAIL_SHARE / 8 * 7).saturating_sub(cache_bytes);
+    free_bytes.clamp(limit_bytes / 2, limit_bytes - limit_bytes / 8)
+}
+
 fn worth(attachment: &Attachment, freed_bytes: u64, cost_bytes: u64) -> Duration {
     attachment.imaged_at.lock().elapsed().mul_f64(freed_bytes as f64 / cost_bytes as f64)
 }
@@ -131,4 +141,15 @@ fn disk_of(attachment: &Attachment) -> Holding {
     let top @ TopSizes { image_bytes, delta_bytes } = attachment.reader.view.load().index_load.top;
     let cost_bytes = Some(top.image_cost_bytes()).filter(|&cost| 2 * delta_bytes >= cost);
     Holding { fixed_bytes: image_bytes, freed_bytes: delta_bytes, cost_bytes }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tails_may_take_more_while_the_cache_leaves_memory_unused() {
+        let targets = [0, 1500, 2400].map(|cache_bytes| tail_target_bytes(800, cache_bytes));
+        assert_eq!(targets, [700, 600, 400]);
+    }
 }

@@ -32,8 +32,8 @@ async fn patch_every_page(checked: &mut Checked) {
 }
 
 #[test]
-fn tails_are_held_at_half_of_their_limit_by_images_of_the_tenant_that_has_most() {
-    for (memory_bytes, is_short) in [(1 << 30, false), (12 << 20, true)] {
+fn tails_are_held_below_their_limit_by_images_of_the_tenant_that_has_most() {
+    for (memory_bytes, is_short) in [(1 << 30, false), (9 << 20, true)] {
         simulate(async {
             let server = Server::new(deep());
             let [mut busy, mut calm] = [imaged(&server, "a").await, imaged(&server, "b").await];
@@ -42,7 +42,7 @@ fn tails_are_held_at_half_of_their_limit_by_images_of_the_tenant_that_has_most()
             for _ in 0..60 {
                 patch_every_page(&mut busy).await;
                 sleep(2 * SECOND).await;
-                assert!(server.host.usage().tail_bytes < memory_bytes / 5);
+                assert!(server.host.usage().tail_bytes < memory_bytes / 3);
             }
             assert_eq!((depth(&busy) < 60, depth(&calm)), (is_short, 1));
             assert_eq!(server.metric("images_from_tails_total"), u64::from(is_short));
