@@ -34,12 +34,19 @@ impl Host {
     /// Keeps the cache within what the log leaves, and flushes when the log takes too much.
     pub(super) async fn balance_memory(self: Arc<Self>) {
         let (config, mut last_seen) = (&self.context.config, None);
+        // When memtables were last chosen for a flush, and how much log had been ingested by then.
+        let mut chosen = (Instant::now(), 0);
         loop {
             let fit = self.memory_split.lock().divide(&self.context);
             self.context.tails_changed.notify_one();
             self.context.limit_write_behind();
             let memory_target = self.context.allow_for_log(config.open_memory_target());
-            if self.context.layer_memory.bytes() > memory_target {
+            // Memtables stay above the target while they are flushed, and a choice looks at every tenant.
+            let ingested_bytes = self.context.metrics.ingested_bytes.get();
+            let has_news = ingested_bytes - chosen.1 >= memory_target / 32
+                || chosen.0.elapsed() >= 5 * BALANCE_PERIOD;
+            if self.context.layer_memory.bytes() > memory_target && has_news {
+                chosen = (Instant::now(), ingested_bytes);
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }
             let wanted_bytes = self.context.wanted_open_log_bytes.swap(u64::MAX, Ordering::Relaxed);

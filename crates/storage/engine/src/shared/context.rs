@@ -164,6 +164,14 @@ impl Context {
         self.retained_memory.bytes() + self.carry_over_memory.bytes() + write_behind
     }
 
+    /// What is left for flushed memtables that late reads still use. They displace cached pages, so
+    /// they get at most a third as much as the open ones. At the peak that is over a second of log.
+    pub fn free_retained_bytes(&self) -> u64 {
+        let own_bytes = self.config.open_memory_target() / 3;
+        let of_log_bytes = self.log_limit_bytes().saturating_sub(self.log_memory_bytes());
+        own_bytes.saturating_sub(self.retained_memory.bytes()).min(of_log_bytes)
+    }
+
     /// No tails grow beyond this. The room above the target is for the time that shedding takes.
     pub fn most_tail_bytes(&self) -> u64 {
         self.tail_target_bytes.load(Relaxed) / 4 * 5

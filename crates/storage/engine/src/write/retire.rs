@@ -67,13 +67,13 @@ pub async fn retire_when_woken(attachment: Arc<Attachment>) -> Result<(), Error>
 }
 
 /// Whether reads have passed the oldest recent memtable, which ends at `end`, or else the tenant
-/// cannot afford to wait for them. It may keep as much of the log's memory as is still free.
+/// cannot afford to wait for them. It may keep as much of the memory for late reads as is still free.
 fn is_due(attachment: &Attachment, end: Lsn) -> bool {
     let Reader { context, watermark, view, .. } = &attachment.reader;
     watermark.tick(Instant::now(), attachment.progress().ingested.lsn);
     let recent = &view.load().recent;
     let frozen = recent.iter().filter(|layer| layer.end().is_some());
-    let free_bytes = context.log_limit_bytes().saturating_sub(context.log_memory_bytes());
+    let free_bytes = context.free_retained_bytes();
     watermark.get() >= end
         || recent.len() > MAX_RECENT
         || recent.iter().any(|layer| layer.is_lent)
