@@ -335,7 +335,7 @@ impl Store {
         } else {
             tracing::debug!(key = request.key, %failure, "a request to the store failed");
         }
-        tokio::select! { biased; () = outage.ended() => {}, () = self.pause(setbacks.failures) => {} }
+        tokio::select! { biased; () = outage.recovered() => {}, () = self.pause(setbacks.failures) => {} }
         Ok(())
     }
 
