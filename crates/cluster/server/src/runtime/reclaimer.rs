@@ -32,6 +32,8 @@ const QUIET_POLL: Duration = Duration::from_millis(500);
 /// The heap is trimmed when this share of the budget has lain free in it for [`UNUSED_TIME`].
 const UNUSED_SHARE: u64 = 24;
 const UNUSED_TIME: Duration = Duration::from_secs(4);
+/// It is trimmed at once when this share is free, as after an outage, or the cache would make way for it.
+const EXCESS_SHARE: u64 = 10;
 
 /// The most that the process should ever take. The rest of the budget is for the error of the kernel's
 /// counters and for bursts that no workload has shown, since a kernel's limit forgives nothing.
@@ -86,11 +88,14 @@ impl Reclaimer {
         loop {
             let was_short = PROCESS_MEMORY.is_short();
             if looked_at.elapsed() >= SHORTAGE_POLL {
-                if (self.heap.free_bytes)() < self.budget_bytes / UNUSED_SHARE {
+                let free_bytes = (self.heap.free_bytes)();
+                if free_bytes < self.budget_bytes / UNUSED_SHARE {
                     heap_full_at = Instant::now();
                 }
+                let is_wasted = free_bytes > self.budget_bytes / EXCESS_SHARE
+                    || heap_full_at.elapsed() >= UNUSED_TIME;
                 // Trimming frees memory much faster than evicting does, so under pressure it comes first.
-                if was_short || shortage > 0.0 || heap_full_at.elapsed() >= UNUSED_TIME {
+                if was_short || shortage > 0.0 || is_wasted {
                     (self.heap.trim)();
                     heap_full_at = Instant::now();
                 }
