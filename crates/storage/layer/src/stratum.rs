@@ -58,7 +58,6 @@ pub struct Stratum {
     logical_pages: u64,
     has_times: bool,
     has_logical_pages: bool,
-    is_continuation: bool,
 }
 
 impl Stratum {
@@ -80,7 +79,6 @@ impl Stratum {
             logical_pages: 0,
             has_times: false,
             has_logical_pages: false,
-            is_continuation: false,
         })
     }
 
@@ -94,11 +92,6 @@ impl Stratum {
         Stratum { times: times.unwrap_or_default(), has_times: times.is_some(), ..self }
     }
 
-    /// Sets [`Stratum::is_continuation`].
-    pub fn with_continuation(self, is_continuation: bool) -> Self {
-        Stratum { is_continuation, ..self }
-    }
-
     /// Sets [`Stratum::logical_pages`].
     pub fn with_logical_pages(self, pages: Option<u64>) -> Self {
         Stratum { logical_pages: pages.unwrap_or(0), has_logical_pages: pages.is_some(), ..self }
@@ -108,12 +101,6 @@ impl Stratum {
     /// whose entries were all stored before entries had times.
     pub fn times(&self) -> Option<TimeRange> {
         self.has_times.then_some(self.times)
-    }
-
-    /// Whether it holds a further part of the entry with which the stratum below ends. The flag is
-    /// reserved for entries that arrive in parts. This version never sets it.
-    pub fn is_continuation(&self) -> bool {
-        self.is_continuation
     }
 
     /// The tenant's logical size at `end`, in pages. The field is reserved. This version never sets it.

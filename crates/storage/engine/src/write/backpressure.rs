@@ -54,7 +54,7 @@ impl WritePressure {
         // Retained memory is given up as the log grows, so it holds appends back only if that has
         // fallen behind. Retiring a memtable takes time, so it may borrow what compaction has.
         let limit_bytes = context.log_limit_bytes();
-        let needed_bytes = context.limited_log_memory_bytes();
+        let needed_bytes = context.needed_log_memory_bytes();
         let all_bytes = needed_bytes + context.retained_memory.bytes();
         let is_overdrawn = all_bytes > limit_bytes + context.config.compaction_memory_bytes;
         let used_bytes = if is_overdrawn { all_bytes } else { needed_bytes };
