@@ -10,6 +10,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Holding a server to its memory](memory.md)
 - [The cache and the log own their memory](owned-memory.md)
 - [Charging memory before it is allocated](charging-memory.md)
+- [Reusing the heap, and keeping the cache's memory for the cache](reusing-the-heap.md)
+- [Sharing the memory for log in an outage](sharing-the-log.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
 - [Bases and tails: built, and not merged yet](bases-and-tails.md)
 - [Reusing the cache's files: no gain](reusing-files.md)

@@ -79,6 +79,7 @@ pub fn fit_to(memory_mb: u32) {
     for name in ["arenas.dirty_decay_ms".to_owned()].into_iter().chain(existing) {
         control::<isize>(&CString::new(name).expect("it has no zero"), Some(-1));
     }
+    control(c"background_thread", Some(0_u8));
 }
 
 /// For a process that should stay small.
