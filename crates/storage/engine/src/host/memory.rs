@@ -37,7 +37,7 @@ impl Host {
         let mut chosen = (Instant::now(), 0);
         loop {
             let fit = self.memory_split.lock().divide(&self.context);
-            self.context.tails_changed.notify_one();
+            self.context.memory_was_divided.notify_one();
             self.context.limit_write_behind();
             let memory_target = self.context.allow_for_log(config.open_memory_target());
             // Memtables stay above the target while they are flushed, and a choice looks at every tenant.
