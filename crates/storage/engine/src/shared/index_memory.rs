@@ -57,12 +57,12 @@ impl Context {
         self.residents.settled_bytes.store(self.index_memory.bytes(), Release);
     }
 
-    /// How much of a budget for log may be used now. It falls to a quarter as indexes near their limit,
+    /// How much of a budget for log may be used now. It falls to a fifth as indexes near their limit,
     /// since the cut of a process that is out of memory takes back no log that has been admitted.
     pub fn allow_for_log(&self, limit_bytes: u64) -> u64 {
         let shared_bytes = self.config.shared_memory_bytes;
         let free_bytes = self.config.index_memory_bytes.saturating_sub(self.index_memory.bytes());
-        let left_bytes = free_bytes.saturating_add(shared_bytes / 4);
+        let left_bytes = free_bytes.saturating_add(shared_bytes / 5);
         let allowed_bytes = PROCESS_MEMORY.allow(limit_bytes);
         if left_bytes >= shared_bytes {
             return allowed_bytes;
