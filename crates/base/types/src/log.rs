@@ -224,13 +224,28 @@ pub struct LogScanner<'a> {
     /// How many changes of the current entry have not been read.
     changes_left: u32,
     unix_ms: Option<u64>,
+    extends_digest: bool,
 }
 
 impl<'a> LogScanner<'a> {
     /// Starts at the first of the `encoded` entries, which follow `previous`.
     pub fn new(previous: Mark, encoded: &'a [u8]) -> Self {
         let (fields, entry) = (Cursor::new(encoded), (previous.lsn, encoded));
-        LogScanner { fields, mark: previous, entry, hasher: None, changes_left: 0, unix_ms: None }
+        LogScanner {
+            fields,
+            mark: previous,
+            entry,
+            hasher: None,
+            changes_left: 0,
+            unix_ms: None,
+            extends_digest: true,
+        }
+    }
+
+    /// For a second pass over the same entries: it hashes nothing, so its marks keep the first digest.
+    #[must_use]
+    pub fn without_digest(self) -> Self {
+        LogScanner { extends_digest: false, ..self }
     }
 
     /// The next record, or `None` at the end. Fails if an entry is malformed or its position does
@@ -238,7 +253,8 @@ impl<'a> LogScanner<'a> {
     #[inline]
     pub fn try_next(&mut self) -> Result<Option<LogRecord<'a>>, Error> {
         let malformed = |why| Error::invalid(format!("an entry is malformed: {why}"));
-        let LogScanner { fields, mark, entry, hasher, changes_left, unix_ms } = self;
+        let LogScanner { fields, mark, entry, hasher, changes_left, unix_ms, extends_digest } =
+            self;
         if *changes_left == 0 {
             if fields.is_empty() {
                 return Ok(None);
@@ -260,7 +276,9 @@ impl<'a> LogScanner<'a> {
         let record = fields.take(length.into()).map_err(malformed)?;
         *changes_left -= 1;
         let unhashed = &encoded[..encoded.len() - fields.rest().len()];
-        if *changes_left == 0 {
+        if !*extends_digest {
+            mark.lsn = lsn;
+        } else if *changes_left == 0 {
             let digest = match hasher.take() {
                 None => mark.digest.then(unhashed),
                 Some(mut hasher) => {

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
-use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool};
+use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool, prefetch_memory_at};
 
 /// Every address and size that it gives out is a multiple of this.
 pub const WORD_BYTES: usize = 8;
 /// An address fits this many bits. Linux maps nothing higher unless it is asked to.
 pub const ADDRESS_BITS: u32 = 48;
+const HINTED_BYTES: usize = 128;
 const SMALLEST_CHUNK_BYTES: usize = 512;
 /// Thousands of tenants trickle, so an arena grows by this share of its size until that is half a chunk.
 const GROWTH_SHARE: usize = 8;
@@ -32,6 +33,13 @@ impl Arena {
 
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes
+    }
+
+    /// Hints at what will be allotted next.
+    pub fn prefetch(&self) {
+        self.free
+            .iter()
+            .for_each(|free| prefetch_memory_at(free.start, free.len().min(HINTED_BYTES)));
     }
 
     /// Addresses with no defined contents that nobody else has: `wanted_bytes` of them, or the end of

@@ -34,7 +34,8 @@ impl PageCounter {
     }
 
     pub fn add(&mut self, page: PageNo) {
-        let bit = (self.hasher.hash_one(page) % (64 * self.bits.len() as u64)) as usize;
+        let bit = ((u128::from(self.hasher.hash_one(page)) * 64 * self.bits.len() as u128) >> 64)
+            as usize;
         let (word, mask) = (&mut self.bits[bit / 64], 1 << (bit % 64));
         self.set_bits += usize::from(*word & mask == 0);
         *word |= mask;

@@ -21,9 +21,10 @@ mod times;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
+use crossbeam_utils::CachePadded;
 use foldhash::HashMap;
-use tidewell_resources::{Charge, ChunkPool, Meter};
-use tidewell_types::{Lsn, PageNo, TimeRun, pack};
+use tidewell_resources::{Charge, ChunkPool, Meter, prefetch_memory};
+use tidewell_types::{Lsn, PageNo, pack};
 
 use self::arena::Arena;
 pub use self::chain::{ChainTooLong, LongChain, MemtableChain, PrefetchStep};
@@ -34,6 +35,7 @@ pub use self::records::{ParsedBatch, Slot};
 use self::segment::Tip;
 pub use self::segment::VersionList;
 use self::sorted_pages::SortedPages;
+use self::times::Times;
 pub use self::times::WriterTimes;
 use crate::sync::{ArcSwap, Mutex};
 
@@ -78,7 +80,8 @@ impl CarryOver {
     }
 }
 
-#[repr(align(128))]
+// What readers need comes first, in one pair of cache lines.
+#[repr(C, align(128))]
 pub struct Memtable {
     start: Lsn,
     end: OnceLock<Lsn>,
@@ -86,7 +89,7 @@ pub struct Memtable {
     pub is_lent: bool,
     directory: ArcSwap<PageIndex>,
     /// Apart from the rest, since every append writes here.
-    writer: Box<Mutex<Writer>>,
+    writer: CachePadded<Mutex<Writer>>,
 }
 
 struct Writer {
@@ -101,8 +104,7 @@ struct Writer {
     cuts: VecDeque<(PageNo, Lsn)>,
     /// The part of `memory` that the bases of cuts take.
     cut_bytes: u64,
-    /// The times of its entries, in chunks.
-    times: Vec<Vec<TimeRun>>,
+    times: Times,
     memory: Charge,
 }
 
@@ -116,7 +118,7 @@ impl Memtable {
             end: OnceLock::new(),
             is_lent: false,
             directory: ArcSwap::from_pointee(directory),
-            writer: Box::new(Mutex::new(Writer {
+            writer: CachePadded::new(Mutex::new(Writer {
                 arena: Arena::new(chunks.clone()),
                 pages: 0,
                 inherited,
@@ -124,7 +126,7 @@ impl Memtable {
                 due_lsn: start,
                 cuts: VecDeque::new(),
                 cut_bytes: 0,
-                times: Vec::new(),
+                times: Times::default(),
                 memory: meter.charge(bytes as u64),
             })),
         }
@@ -164,6 +166,15 @@ impl Memtable {
     /// How many pages it has versions of.
     pub fn page_count(&self) -> u64 {
         self.writer.lock().pages as u64
+    }
+
+    /// Hints that a few records will be inserted soon.
+    pub fn prefetch_insert(&self) {
+        prefetch_memory(&**self.directory.load());
+        if let Some(writer) = self.writer.try_lock() {
+            writer.arena.prefetch();
+            writer.times.prefetch();
+        }
     }
 
     /// Adds records, and returns where chains have grown long, each page's in order.

@@ -1,6 +1,7 @@
 //! The times of the entries in a memtable.
 
 use smallvec::SmallVec;
+use tidewell_resources::prefetch_memory_at;
 use tidewell_types::{Lsn, TimeRun};
 
 use super::Memtable;
@@ -28,28 +29,52 @@ impl WriterTimes {
     }
 }
 
+/// The runs of a memtable, in the order of the log.
+#[derive(Default)]
+pub(super) struct Times {
+    full_chunks: Vec<Vec<TimeRun>>,
+    newest_chunk: Vec<TimeRun>,
+}
+
+impl Times {
+    /// Hints at the last run and the place of the next.
+    pub fn prefetch(&self) {
+        if let Some(last) = self.newest_chunk.last() {
+            prefetch_memory_at(std::ptr::from_ref(last).addr(), 2 * size_of_val(last));
+        }
+    }
+
+    /// Returns false if `run` has only extended the last one.
+    fn push(&mut self, run: TimeRun) -> bool {
+        if let Some(last) = self.newest_chunk.last_mut().filter(|it| it.unix_ms == run.unix_ms) {
+            last.end = run.end;
+            return false;
+        }
+        if self.newest_chunk.len() == RUNS_PER_CHUNK {
+            self.full_chunks.push(std::mem::take(&mut self.newest_chunk));
+        }
+        self.newest_chunk.push(run);
+        true
+    }
+
+    fn chunk(&self, number: usize) -> Option<&Vec<TimeRun>> {
+        let is_newest = number == self.full_chunks.len() && !self.newest_chunk.is_empty();
+        if is_newest { Some(&self.newest_chunk) } else { self.full_chunks.get(number) }
+    }
+}
+
 impl Memtable {
     /// Adds the times of the next entries. Those that their writer has not dated get `now_ms`.
     pub fn add_times(&self, times: &WriterTimes, now_ms: u64) {
         let writer = &mut *self.writer.lock();
-        for &(end, unix_ms) in &times.0 {
-            let run = TimeRun { end, unix_ms: unix_ms.unwrap_or(now_ms) };
-            let last = writer.times.last_mut().and_then(|chunk| chunk.last_mut());
-            if let Some(last) = last.filter(|last| last.unix_ms == run.unix_ms) {
-                last.end = end;
-                continue;
-            }
-            match writer.times.last_mut() {
-                Some(chunk) if chunk.len() < RUNS_PER_CHUNK => chunk.push(run),
-                _ => writer.times.push(vec![run]),
-            }
-            writer.memory.add(TIME_RUN_BYTES);
-        }
+        let runs = times.0.iter().map(|&(end, ms)| TimeRun { end, unix_ms: ms.unwrap_or(now_ms) });
+        let added = runs.filter(|&run| writer.times.push(run)).count();
+        writer.memory.add(added as u64 * TIME_RUN_BYTES);
     }
 
     /// Its runs in the order of the log, one chunk at a time. While an append is being inserted, they
     /// can reach above the ingested position.
     pub fn times(&self) -> impl Iterator<Item = Vec<TimeRun>> {
-        (0..).map_while(|chunk: usize| self.writer.lock().times.get(chunk).cloned())
+        (0..).map_while(|chunk| self.writer.lock().times.chunk(chunk).cloned())
     }
 }

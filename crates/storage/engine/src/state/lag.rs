@@ -1,4 +1,6 @@
-//! How long a tenant's oldest log that is not durable has waited. It errs on the long side.
+//! How long a tenant's oldest log that is not durable has waited.
+//!
+//! A commit makes whole memtables durable, so that is the age of the oldest memtable that it lacks.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,33 +9,23 @@ use parking_lot::Mutex;
 use tidewell_types::Lsn;
 use tokio::time::Instant;
 
-/// Appends that come this close together count as one.
-const GRAIN: Duration = Duration::from_secs(1);
-/// Beyond this many, as in an outage of the store, the newest run takes in all that follow.
-const MOST_RUNS: usize = 128;
-
-/// When each run of appends began and where it ends, oldest first.
+/// When each memtable that is not durable was opened and where it starts, oldest first.
 #[derive(Default)]
 pub struct Lag(Mutex<VecDeque<(Instant, Lsn)>>);
 
 impl Lag {
-    pub fn record_ingested(&self, lsn: Lsn) {
-        let (now, mut runs) = (Instant::now(), self.0.lock());
-        let is_full = runs.len() >= MOST_RUNS;
-        match runs.back_mut() {
-            Some((began, end)) if is_full || now < *began + GRAIN => *end = lsn,
-            _ => runs.push_back((now, lsn)),
-        }
+    pub fn record_opened(&self, start: Lsn) {
+        self.0.lock().push_back((Instant::now(), start));
     }
 
     pub fn record_durable(&self, lsn: Lsn) {
-        let mut runs = self.0.lock();
-        runs.retain(|&(_, end)| end > lsn);
-        runs.shrink_to_fit();
+        let mut memtables = self.0.lock();
+        memtables.retain(|&(_, start)| start >= lsn);
+        memtables.shrink_to_fit();
     }
 
     pub fn time(&self) -> Duration {
-        self.0.lock().front().map_or(Duration::ZERO, |(began, _)| began.elapsed())
+        self.0.lock().front().map_or(Duration::ZERO, |(opened, _)| opened.elapsed())
     }
 }
 
@@ -44,8 +36,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_lag_is_the_age_of_the_oldest_log_that_is_not_durable() {
         let lag = Lag::default();
-        for lsn in [10, 20] {
-            lag.record_ingested(Lsn(lsn));
+        for start in [0, 10] {
+            lag.record_opened(Lsn(start));
             tokio::time::advance(Duration::from_secs(5)).await;
         }
         let after = |durable| {

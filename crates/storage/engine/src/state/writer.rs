@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tidewell_index::{Committer, Edit, HeadChecker, Names, Sweeper};
-use tidewell_resources::Meter;
+use tidewell_resources::{Meter, prefetch_memory};
 use tokio::time::Instant;
 
 use crate::state::lag::Lag;
@@ -47,6 +47,14 @@ pub struct PassedChecks {
 }
 
 impl Writer {
+    /// Hints at the fields that every append looks at.
+    pub fn prefetch_fields(&self) {
+        prefetch_memory(&self.log);
+        prefetch_memory(&self.appending);
+        prefetch_memory(&self.undurable);
+        prefetch_memory(&self.bookkeeping);
+    }
+
     pub fn new(committer: Committer, lease: Arc<Lease>) -> Writer {
         Writer {
             log: Mutex::new(Log { ingested: committer.index().durable(), ..Log::default() }),
