@@ -45,6 +45,8 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "a server's proxy refuses the leader",
         "records were restored during the wait for a revocation",
         "lsn-at refused entries that were out of order",
+        "an entry was saved in several parts",
+        "an entry in parts was begun again",
         "done: inline layers",
         "done: purges",
         "done: undeletes",

@@ -8,6 +8,5 @@ pub mod inline_image;
 pub mod prefetch;
 pub mod retire;
 pub mod run_writer;
-pub mod sorted_log;
 pub mod verify;
 pub mod write_through;
