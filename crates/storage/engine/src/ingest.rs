@@ -111,7 +111,7 @@ pub async fn append(
     let attachment = attachment.clone();
     let insertion = tokio::spawn(async move {
         let _turn = turn;
-        let scanner = LogScanner::new(previous, &entries);
+        let scanner = LogScanner::new(previous, &entries).without_digest();
         let long_chains =
             insert_in_slices(&attachment, &layer, scanner, pages, &mut memory).await?;
         drop((entries, memory));
@@ -279,7 +279,7 @@ fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge)
     let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
     (log.ingested, log.is_inserting) = (reached, false);
     log.marks.push_back(reached);
-    attachment.publish_ingested(reached);
+    attachment.reader.publish_ingested(reached);
     attachment.context.metrics.ingested_bytes.inc_by(log_bytes);
     attachment.reader.traffic.record_log(log_bytes as usize);
     attachment.context.memory_wanted.notify_one();
@@ -317,7 +317,7 @@ pub fn check_continues(
     previous: Mark,
     ingested: Mark,
 ) -> Result<(), Error> {
-    attachment.check_live()?;
+    attachment.check_live_for_read()?;
     if previous != ingested {
         return Err(Error::conflict(format!("the log ends at {ingested}, not at {previous}")));
     }
@@ -333,6 +333,7 @@ fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Active
             Arc::new(Memtable::new(ingested.lsn, carry_over, chunks, &context.layer_memory));
         attachment.reader.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
+        attachment.writer.lag.record_opened(ingested.lsn);
         ActiveMemtable {
             layer,
             opened_at: Instant::now(),

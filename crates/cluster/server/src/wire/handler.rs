@@ -117,6 +117,9 @@ pub async fn answer_log_request(
     operation: Operation,
 ) -> Response {
     let began = Instant::now();
+    if matches!(operation, Operation::Append { .. }) {
+        server.host.prefetch_append(&tenant);
+    }
     let tenant = match server.find(&tenant, Some(incarnation), Some(generation), began, wait).await
     {
         Ok(tenant) => tenant,

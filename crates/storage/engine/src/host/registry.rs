@@ -19,6 +19,7 @@ use super::Host;
 use super::slot::Slot;
 use crate::read::prefetch::{ExpectedRead, READS_AT_ONCE, prefetch_reads};
 use crate::tenant::Tenant;
+use crate::write::prefetch::prefetch_append;
 
 /// With a fixed hash, the order of tenants is the same in every run of a simulation.
 pub(super) type Slots = HashMap<TenantName, Arc<Slot>, FixedState>;
@@ -62,6 +63,11 @@ impl Host {
             .collect();
         let reads = reads.into_iter().filter_map(|(slot, read)| Some((slot.tenant()?, read)));
         prefetch_reads(&SmallVec::<[_; READS_AT_ONCE]>::from_iter(reads));
+    }
+
+    /// Hints that an append to the tenant of that name is about to begin.
+    pub fn prefetch_append(&self, name: &TenantName) {
+        self.slots().get(name).and_then(|slot| slot.tenant()).inspect(|it| prefetch_append(&it.0));
     }
 
     /// Every tenant that is attached, in no order.

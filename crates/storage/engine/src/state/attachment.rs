@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
 use tidewell_resources::{Charge, prefetch_memory, prefetch_memory_at};
-use tidewell_types::{Error, Generation, Incarnation, Lsn, Mark};
+use tidewell_types::{Error, Generation, Incarnation, Lsn};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -139,12 +139,6 @@ impl Attachment {
         self.reader.commits()
     }
 
-    /// Lets reads in up to `ingested`, all of which the view must hold.
-    pub fn publish_ingested(&self, ingested: Mark) {
-        self.writer.lag.record_ingested(ingested.lsn);
-        self.reader.publish_ingested(ingested);
-    }
-
     /// Waits until `lsn` is ingested or the deadline passes, and returns the progress either way.
     pub async fn wait_for_log(&self, deadline: Instant, lsn: Lsn) -> Result<Progress, Error> {
         self.wait(deadline, self.reader.wait_for_log(lsn)).await
@@ -173,7 +167,7 @@ impl Attachment {
 
     /// The size that this tenant's layers aim for.
     pub fn layer_bytes(&self) -> u64 {
-        let chosen = self.reader.view.load().index.settings().layer_bytes;
+        let chosen = self.reader.view.load().index_load.layer_bytes;
         chosen.unwrap_or(self.context.config.layer_bytes).clamp(1, MAX_LAYER_BYTES)
     }
 

@@ -53,13 +53,15 @@ impl<'a> Source<'a> {
     }
 }
 
-/// The figures of an index that back-pressure looks at. They are worked out once for each view, since
+/// The figures of an index that every append looks at. They are worked out once for each view, since
 /// walking a small tenant's index misses the processor's cache at every step.
 #[derive(Clone, Copy)]
 pub struct IndexLoad {
     /// Whether the inline run and the deltas beneath it are too few to slow ingest.
     pub is_shallow: bool,
     pub memory_bytes: u64,
+    /// The size of layers that the tenant has chosen.
+    pub layer_bytes: Option<u64>,
 }
 
 impl IndexLoad {
@@ -67,7 +69,11 @@ impl IndexLoad {
         let is_on_top =
             |it: &&Stratum| it.end() > inline_run_start || it.kind() == StratumKind::Delta;
         let depth = index.map().iter().rev().take(SLOWING_DEPTH).take_while(is_on_top).count();
-        IndexLoad { is_shallow: depth < SLOWING_DEPTH, memory_bytes: index.memory_bytes() }
+        IndexLoad {
+            is_shallow: depth < SLOWING_DEPTH,
+            memory_bytes: index.memory_bytes(),
+            layer_bytes: index.settings().layer_bytes,
+        }
     }
 }
 

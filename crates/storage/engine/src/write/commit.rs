@@ -102,7 +102,7 @@ impl Attachment {
         let mut log = self.writer.log.lock();
         if log.written_through.take_if(|pending| pending.committing() == Some(durable)).is_some() {
             log.ingested = durable;
-            self.publish_ingested(durable);
+            self.reader.publish_ingested(durable);
         }
     }
 
