@@ -194,6 +194,15 @@ impl Memtable {
         }
     }
 
+    /// The stored size of the base that the chain of `page` at `lsn` begins with, if it has that nearby.
+    pub(super) fn last_base_bytes(&self, page: PageNo, lsn: Lsn) -> Option<usize> {
+        let lists = std::iter::successors(Some(self.history(page).up_to(self.start, lsn)), |it| {
+            Some(it.older())
+        });
+        let mut segments = lists.take(LONG_CHAIN.into()).map_while(|list| list.newest(self.start));
+        Some(segments.find(|it| it.begins_with_base())?.slots().next()?.stored.len())
+    }
+
     /// The position of the newest version of one of its [pages](Memtable::pages).
     pub fn last_change(&self, history: VersionList) -> Lsn {
         history.newest(self.start).expect("the page has a version").last_lsn()

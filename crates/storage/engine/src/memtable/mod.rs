@@ -24,7 +24,7 @@ use std::sync::{Arc, OnceLock};
 use crossbeam_utils::CachePadded;
 use foldhash::HashMap;
 use tidewell_resources::{Charge, ChunkPool, Meter, prefetch_memory};
-use tidewell_types::{Lsn, PageNo, pack};
+use tidewell_types::{Lsn, PageNo, pack, pack_quickly};
 
 use self::arena::Arena;
 pub use self::chain::{ChainTooLong, LongChain, MemtableChain, PrefetchStep};
@@ -45,8 +45,11 @@ pub const LONG_CHAIN: u8 = 112;
 const MAX_INHERITED_PAGES: usize = 1 << 18;
 /// Shorter chains are forgotten at a flush, because most pages have one.
 const REMEMBERED_CHAIN: u8 = 4;
+/// Once a page's base has shrunk by less than this share, its further cuts in the same memtable are
+/// not compressed. They are soon replaced, and would each take 20 µs to save a fifth of their bytes.
+const LEAST_SAVED_SHARE: usize = 4;
 /// Waiting for memory would be most of the work, so it is asked for this far ahead.
-const RECORDS_AHEAD: usize = 8;
+const RECORDS_AHEAD: usize = 16;
 
 /// What a memtable leaves to the next.
 #[derive(Default)]
@@ -196,6 +199,9 @@ impl Memtable {
         }
         writer.charge_arena_since(arena_bytes);
         cuts.dedup();
+        for step in PrefetchStep::ALL {
+            cuts.iter().for_each(|&(page, _)| self.prefetch(page, step));
+        }
         cuts
     }
 
@@ -245,7 +251,12 @@ impl Memtable {
     /// a cut. It must be the page as of `lsn`, and all of that entry must have been inserted.
     pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
         let mut packed = Vec::with_capacity(base.len() + 16);
-        pack(base, &mut packed);
+        let is_worn = |last_bytes| last_bytes > base.len() - base.len() / LEAST_SAVED_SHARE;
+        if self.last_base_bytes(page, lsn).is_some_and(is_worn) {
+            pack_quickly(base, &mut packed);
+        } else {
+            pack(base, &mut packed);
+        }
         let writer = &mut *self.writer.lock();
         let arena_bytes = writer.arena.memory_bytes();
         if lsn == writer.due_lsn {

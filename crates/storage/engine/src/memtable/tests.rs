@@ -124,6 +124,26 @@ fn finding_a_position_among_a_million_versions_of_a_page_takes_under_fifty_steps
 }
 
 #[test]
+fn a_hot_pages_cuts_are_compressed_only_while_that_saves_a_quarter() {
+    for (text_bytes, expected) in [(4000, [true, true, true]), (1500, [true, false, false])] {
+        // The noise has few byte values, so that it is not told from text at a glance.
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut base = Vec::from_iter((0..8192).map(|_| random.u8(1..100)));
+        base[..text_bytes].fill(b'a');
+        let (layer, mut batch) = (layer(), ParsedBatch::default());
+        (1..=3 * u64::from(LONG_CHAIN))
+            .for_each(|lsn| batch.push(PageNo(0), Lsn(lsn), &[1], false));
+        let is_compressed = layer.insert(&batch).into_iter().map(|(page, lsn)| {
+            layer.cut(page, lsn, &base);
+            let slot = layer.chain(page, Lsn(0), lsn).unwrap().versions[0];
+            assert_eq!(slot.with(|record| record.with_plain(|plain| plain == base)), Ok(true));
+            slot.stored.len() < base.len()
+        });
+        assert!(is_compressed.eq(expected));
+    }
+}
+
+#[test]
 fn positions_far_above_the_start_come_back() {
     let lsns = [1, u32::MAX.into(), 1 << 32, 1 << 48, u64::MAX - 1, u64::MAX].map(Lsn);
     for length in [0, 30, 3000] {
