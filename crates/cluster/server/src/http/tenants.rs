@@ -107,12 +107,14 @@ impl Asked {
             durable_lsn: durable.lsn,
             durable_digest: durable.digest,
             horizon_lsn: horizon,
+            inherited_lsn: index.inherited_lsn(),
             undurable_bytes: tenant.undurable_bytes(),
             throttled_by: tenant.throttled_by(),
             part_digest: None,
             layers: index.map().layer_count() as u64,
             layer_bytes: index.map().bytes(),
             settings: index.settings(),
+            source: tenant.source().map(Box::new),
         }
     }
 }
