@@ -30,7 +30,6 @@ use self::arena::Arena;
 pub use self::chain::{ChainTooLong, LongChain, MemtableChain, PrefetchStep};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
-use self::records::Label;
 pub use self::records::{ParsedBatch, Slot};
 use self::segment::Tip;
 pub use self::segment::VersionList;
@@ -48,8 +47,9 @@ const REMEMBERED_CHAIN: u8 = 4;
 /// Once a page's base has shrunk by less than this share, its further cuts in the same memtable are
 /// not compressed. They are soon replaced, and would each take 20 µs to save a fifth of their bytes.
 const LEAST_SAVED_SHARE: usize = 4;
-/// Waiting for memory would be most of the work, so it is asked for this far ahead.
-const RECORDS_AHEAD: usize = 16;
+/// A record's entry in the directory is asked for this far ahead. Its segment is not, since the
+/// insertion only stores to that, and hints made it slower.
+const RECORDS_AHEAD: usize = 32;
 
 /// What a memtable leaves to the next.
 #[derive(Default)]
@@ -180,14 +180,9 @@ impl Memtable {
         let (writer, mut cuts) = (&mut *self.writer.lock(), Vec::new());
         let (labels, arena_bytes) = (batch.labels(), writer.arena.memory_bytes());
         let mut directory = self.directory.load_full();
-        labels.iter().take(2 * RECORDS_AHEAD).for_each(|label| directory.prefetch(label.page));
-        let prefetch_push = |directory: &PageIndex, label: &Label| {
-            self.history_at(directory.find(label.page).1).prefetch_push(label.length.into());
-        };
-        labels.iter().take(RECORDS_AHEAD).for_each(|label| prefetch_push(&directory, label));
+        labels.iter().take(RECORDS_AHEAD).for_each(|label| directory.prefetch(label.page));
         for (at, label) in labels.iter().enumerate() {
-            labels.get(at + 2 * RECORDS_AHEAD).inspect(|label| directory.prefetch(label.page));
-            labels.get(at + RECORDS_AHEAD).inspect(|label| prefetch_push(&directory, label));
+            labels.get(at + RECORDS_AHEAD).inspect(|label| directory.prefetch(label.page));
             let slot = batch.slot(label);
             if !writer.due.is_empty() && slot.lsn > writer.due_lsn {
                 self.place_cuts(writer, &directory);

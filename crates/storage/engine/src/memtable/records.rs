@@ -62,7 +62,7 @@ pub(super) struct Label {
     pub page: PageNo,
     lsn: Lsn,
     offset: u32,
-    pub length: u16,
+    length: u16,
     kind: Kind,
 }
 

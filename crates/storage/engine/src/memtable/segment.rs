@@ -141,15 +141,6 @@ impl<'a> VersionList<'a> {
         }
     }
 
-    /// Hints that a record of this length will be added soon.
-    #[inline]
-    pub fn prefetch_push(self, length: usize) {
-        if !self.is_empty() && length < HINTED_BYTES {
-            let end = address_of(self.word) + length_of(self.word);
-            prefetch_memory_at(end, ITEM_HEAD_BYTES + length);
-        }
-    }
-
     /// Gives the cut at `lsn` its packed base. Does nothing unless that cut is waiting for one.
     pub fn complete_cut(self, arena: &mut Arena, start: Lsn, lsn: Lsn, packed: &[u8]) {
         let list = self.up_to(start, lsn);
