@@ -16,6 +16,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
+- [A page's records lie side by side in the memtable](memtable-segments.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md)
 - [The background keeps off the readers' cores](readers-and-the-background.md)

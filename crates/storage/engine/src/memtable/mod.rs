@@ -232,12 +232,12 @@ impl Memtable {
         }
     }
 
-    /// Leaves a version to be replaced by a base later.
+    /// Leaves a cut for later.
     pub fn defer_cut(&self, page: PageNo, lsn: Lsn) {
         self.writer.lock().cuts.push_back((page, lsn));
     }
 
-    /// The oldest version that is waiting to be replaced by a base.
+    /// The oldest cut that is waiting.
     pub fn next_cut(&self) -> Option<(PageNo, Lsn)> {
         self.writer.lock().cuts.pop_front()
     }

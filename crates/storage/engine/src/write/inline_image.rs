@@ -1,6 +1,6 @@
 //! Cuts long chains while they are still in memory.
 //!
-//! When a page has had many records since its last base, the newest is replaced by the page
+//! When a page has had many records since its last base, the newest is followed by the page
 //! itself. The flush writes that like any other record, so this one step bounds reads at the tip
 //! and, for ever after, in the past. It changes no answer, so it may fail or come late.
 //!
