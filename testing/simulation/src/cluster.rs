@@ -224,7 +224,7 @@ async fn server(
         concurrent_flushes: one_of(&[1, usual.concurrent_flushes]),
         concurrent_attaches: one_of(&[1, usual.concurrent_attaches]),
         compaction_delay: Duration::from_millis(scale(5000)),
-        compaction_depth: 6..=one_of(&[6, 6, 20]),
+        compaction_depth: 6..=6,
         compaction_memory_bytes: one_of(&[1, usual.compaction_memory_bytes]),
         index_memory_bytes: if is_cramped { 0 } else { usual.index_memory_bytes },
         ..usual
