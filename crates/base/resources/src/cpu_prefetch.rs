@@ -21,6 +21,50 @@ pub fn prefetch_memory_at(address: usize, bytes: usize) {
     }
 }
 
+/// Hints that are given together.
+///
+/// A hint ends only when its address has been translated, which is most of the wait, and an atomic
+/// operation waits for every earlier hint. So code that takes locks notes its hints here.
+pub struct PrefetchBatch {
+    /// Addresses and lengths.
+    ranges: [(usize, usize); 64],
+    count: usize,
+}
+
+impl Default for PrefetchBatch {
+    fn default() -> PrefetchBatch {
+        PrefetchBatch { ranges: [(0, 0); _], count: 0 }
+    }
+}
+
+impl PrefetchBatch {
+    /// Notes all of `value`.
+    #[inline]
+    pub fn add<T: ?Sized>(&mut self, value: &T) {
+        self.add_at(std::ptr::from_ref(value).addr(), size_of_val(value));
+    }
+
+    /// Notes memory that may be freed at any time.
+    #[inline]
+    pub fn add_at(&mut self, address: usize, bytes: usize) {
+        if self.count == self.ranges.len() {
+            self.issue();
+        }
+        self.ranges[self.count] = (address, bytes);
+        self.count += usize::from(bytes > 0);
+    }
+
+    /// Gives the hints that have been noted, beginning with the first line of each.
+    pub fn issue(&mut self) {
+        let ranges = &self.ranges[..std::mem::take(&mut self.count)];
+        ranges.iter().for_each(|&(address, _)| fetch(address));
+        for &(address, bytes) in ranges {
+            let second_line = (address | (LINE_BYTES - 1)) + 1;
+            prefetch_memory_at(second_line, (address + bytes).saturating_sub(second_line));
+        }
+    }
+}
+
 #[cfg(target_arch = "x86_64")]
 #[inline]
 #[expect(unsafe_code, reason = "the standard library has no stable safe form of this")]

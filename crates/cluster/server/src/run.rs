@@ -318,6 +318,10 @@ pub(crate) fn assemble(
         &threads.memory,
     );
     host.keep_publishing_heat();
+    if let Some(reservations) = threads.reservations.clone() {
+        let host = host.clone();
+        threads.memory.spawn(reservations.maintain(move || host.flushes_are_behind()));
+    }
     host.register_metrics(&mut metrics);
     let keys = environment.keys.clone();
     let admission = Admission::new(keys, config.arriving_bytes(), environment.waiting_bytes);

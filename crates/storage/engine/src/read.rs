@@ -32,7 +32,7 @@ use tidewell_cache::{Error, LayerGuard, Sourced};
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
 
-pub use self::cached::{copy_cached, peek_cached, read_cached};
+pub use self::cached::{peek_cached, read_cached};
 use self::candidate::Candidate;
 use self::deep::SHALLOW_STEPS;
 pub use self::deep::{Depth, deltas_below};

@@ -21,9 +21,7 @@ use crate::gc::{expiry, retention, sweep};
 use crate::heat;
 use crate::ingest;
 use crate::read::prefetch::{PAGES_AT_ONCE, prefetch_pages};
-use crate::read::{
-    Depth, Trace, copy_cached, read_cached, read_or_copy_from_layers, stale_view, trace_page,
-};
+use crate::read::{Depth, Trace, read_cached, read_or_copy_from_layers, stale_view, trace_page};
 use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
@@ -306,11 +304,8 @@ impl Tenant {
                 prefetch_pages(pages[at..].iter().map(|page| (view, lsn, page.0)));
             }
             let (page, out, _) = &mut pages[at];
-            let copied = is_packed.get_mut(at).and_then(|is_packed| {
-                copy_cached(&self.0.reader, view, *page, lsn, out, slice)
-                    .inspect(|_| *is_packed = true)
-            });
-            match copied.or_else(|| read_cached(&self.0.reader, view, *page, lsn, out, slice)) {
+            match read_cached(&self.0.reader, view, (*page, lsn), out, is_packed.get_mut(at), slice)
+            {
                 Some(stats) => self.0.context.metrics.reads.record_read(&stats, None),
                 None => missing.push(at),
             }

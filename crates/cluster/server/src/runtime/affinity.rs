@@ -8,7 +8,7 @@
 //! Background work also runs on the read threads' cores, at a lower weight, so the kernel lends it
 //! whatever they leave idle. It has a thread for every core. The more flushes are waiting, the more of
 //! those threads run, until they have a third of each read thread's core even when reads want it all.
-//! Nothing is moved while the server runs.
+//! While flushes keep up, the cores of busy read threads are [reserved](super::reservation) for them.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -42,6 +42,8 @@ pub struct AffinityPlan {
     pub memory: ThreadAffinity,
     /// For a thread that makes blocking calls.
     pub disk: ThreadAffinity,
+    /// Whether each read thread has a core of its own.
+    pub is_tied: bool,
 }
 
 impl AffinityPlan {
@@ -72,6 +74,7 @@ impl AffinityPlan {
             background: vec![affinity(cores, BACKGROUND_NICENESS, Duration::ZERO); usable.max(2)],
             memory: affinity(rest, 0, Duration::ZERO),
             disk: affinity(cores, READER_NICENESS, SHORT_TURN),
+            is_tied,
         }
     }
 }

@@ -55,6 +55,11 @@ impl ThreadLoad {
         ThreadLoad(Mutex::new((BusyShare::idle(now), now)))
     }
 
+    /// The share of a core that its connections have used lately.
+    pub fn share(&self, now: Instant) -> f32 {
+        self.0.lock().0.at(now)
+    }
+
     /// Counts one `turn` of a connection on this thread. If the connection should move, this returns
     /// the position in `all` of its new thread, to which its load has already been transferred.
     pub fn record_turn<'a, All: Iterator<Item = &'a ThreadLoad>>(

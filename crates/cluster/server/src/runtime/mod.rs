@@ -4,4 +4,5 @@ pub mod affinity;
 pub mod balancer;
 pub mod memory_limit;
 pub mod reclaimer;
+pub mod reservation;
 pub mod threads;

@@ -16,6 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
 use crate::runtime::balancer::{BusyShare, ThreadLoad};
+use crate::runtime::reservation::CoreReservations;
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
@@ -36,6 +37,8 @@ pub struct Threads {
     pub memory: Handle,
     /// Its blocking threads make the calls to the disk for `ingest`, `http` and `background`.
     pub disk: Handle,
+    /// Unless the threads may all run anywhere.
+    pub(crate) reservations: Option<CoreReservations>,
 }
 
 /// A thread that answers reads.
@@ -68,7 +71,7 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, http, ingest, background, memory, disk } =
+        let AffinityPlan { readers, http, ingest, background, memory, disk, is_tied } =
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
         let running = Running {
@@ -79,11 +82,19 @@ impl Threads {
             background: pool("background", background, disk.clone())?,
             disk: disk_pool(disk.clone(), SHARED_DISK_THREADS)?,
         };
+        let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
         let readers = readers.map(|own| reader(own, disk.clone(), &stop).map(ReadThread::on));
+        let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
+        let loads = readers.iter().map(|thread| thread.load.clone());
+        let reservations = is_tied.then(|| CoreReservations {
+            readers: cores.iter().copied().zip(loads).collect(),
+            all: disk.cores.clone(),
+        });
         let threads = Threads {
-            readers: readers.collect::<io::Result<_>>()?,
+            readers,
+            reservations,
             memory: running.memory.handle().clone(),
             disk: running.disk.handle().clone(),
             http: running.http.handle().clone(),
@@ -98,6 +109,7 @@ impl Threads {
         let readers = vec![ReadThread::on(runtime.clone())];
         Threads {
             readers,
+            reservations: None,
             disk: runtime.clone(),
             http: runtime.clone(),
             memory: runtime.clone(),

@@ -14,7 +14,7 @@ use tidewell_types::Lsn;
 
 use crate::memory::eviction::CacheGroup;
 use crate::memory::slab::{ItemPart, Place, SlabCache, with_item_buffer};
-use tidewell_resources::{ChunkPool, prefetch_memory};
+use tidewell_resources::{ChunkPool, PrefetchBatch};
 
 /// What the cache and the allocator add to each table.
 const OVERHEAD_BYTES: u64 = 240;
@@ -29,8 +29,8 @@ impl Owner {
     }
 
     /// Hints that one of its items will be looked for soon.
-    pub fn prefetch(&self) {
-        prefetch_memory(&*self.0);
+    pub fn prefetch(&self, batch: &mut PrefetchBatch) {
+        batch.add(&*self.0);
     }
 }
 
@@ -171,8 +171,8 @@ impl MemoryCache {
         self.items.place(&owner.0, number)
     }
 
-    pub fn prefetch(&self, owner: &Owner, number: u64, part: ItemPart) {
-        self.items.prefetch(&owner.0, number, part);
+    pub fn prefetch(&self, owner: &Owner, number: u64, part: ItemPart, batch: &mut PrefetchBatch) {
+        self.items.prefetch(&owner.0, number, part, batch);
     }
 }
 

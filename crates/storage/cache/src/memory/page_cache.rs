@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use tidewell_resources::prefetch_memory;
+use tidewell_resources::PrefetchBatch;
 use tidewell_resources::sync::RwLock;
 use tidewell_types::{Lsn, PageNo};
 
@@ -77,16 +77,17 @@ impl PageCache {
 
     /// Hints that a page will be read soon. The steps count from 0, and each needs what the one before
     /// has asked for. Those after the fifth do nothing.
-    pub fn prefetch(&self, page: PageNo, step: usize) {
+    #[inline]
+    pub fn prefetch(&self, page: PageNo, step: usize, batch: &mut PrefetchBatch) {
         let part = match step {
-            0 => return prefetch_memory(&*self.owner),
-            1 => return self.owner.prefetch(),
+            0 => return batch.add(&*self.owner),
+            1 => return self.owner.prefetch(batch),
             2 => ItemPart::Entry,
             3 => ItemPart::ChunkAddresses,
             4 => ItemPart::Cells,
             _ => return,
         };
-        self.memory.prefetch(&self.owner, page.0, part);
+        self.memory.prefetch(&self.owner, page.0, part, batch);
     }
 
     /// The [`CachedBase::changed_at`] of a page, if it is cached.

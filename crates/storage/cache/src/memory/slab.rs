@@ -25,9 +25,8 @@ use tidewell_types::Lsn;
 
 use self::hash_table::{HashTable, Hashed, Outline};
 use crate::memory::eviction::{CacheGroup, Epoch, Hits};
-use tidewell_resources::prefetch_memory;
 use tidewell_resources::sync::{Mutex, MutexGuard, thread_local};
-use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool};
+use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool, PrefetchBatch, prefetch_memory};
 
 pub const CELL_BYTES: usize = 512;
 /// Enough for a page that does not compress, and a few records.
@@ -201,23 +200,32 @@ impl SlabCache {
     }
 
     /// Hints that the item will be copied soon.
-    pub fn prefetch(&self, group: &Arc<CacheGroup>, number: u64, part: ItemPart) {
+    pub fn prefetch(
+        &self,
+        group: &Arc<CacheGroup>,
+        number: u64,
+        part: ItemPart,
+        batch: &mut PrefetchBatch,
+    ) {
         let (shard_number, hash) = self.address(group, number);
         let guarded = &self.shards[shard_number];
         if let ItemPart::Entry = part {
-            prefetch_memory(guarded);
-            self.outlines[shard_number].prefetch::<Entry>(hash);
+            batch.add(guarded);
+            self.outlines[shard_number].prefetch::<Entry>(hash, batch);
         } else if let Some(shard) = guarded.0.try_lock()
             && let Some(index) = shard.find(group, number, hash)
         {
             let entry = &shard.entries[index];
+            let cells = entry.cells[..entry.cell_count()].iter();
             if let ItemPart::Cells = part {
-                return shard.prefetch_cells(entry);
+                // A full batch is issued, which takes too long to hold the lock for.
+                let cells = cells.map(|&cell| shard.cell(cell).as_ptr().addr());
+                let addresses = SmallVec::<[_; MAX_CELLS]>::from_iter(cells);
+                drop(shard);
+                return addresses.into_iter().for_each(|it| batch.add_at(it, CELL_BYTES));
             }
-            prefetch_memory(&*entry.remainder);
-            for &cell in &entry.cells[..entry.cell_count()] {
-                prefetch_memory(&shard.chunks[usize::from(cell) / CELLS_PER_CHUNK]);
-            }
+            batch.add(&*entry.remainder);
+            cells.for_each(|&cell| batch.add(&shard.chunks[usize::from(cell) / CELLS_PER_CHUNK]));
         }
     }
 
@@ -376,9 +384,11 @@ impl Shard {
         self.entries.find(hash, |it| it.number == number && Arc::ptr_eq(&it.group, group))
     }
 
+    /// The processor fetches the rest of a cell by itself.
     fn prefetch_cells(&self, entry: &Entry) {
         for &cell in &entry.cells[..entry.cell_count()] {
-            prefetch_memory(self.cell(cell));
+            prefetch_memory(&self.cell(cell)[0]);
+            prefetch_memory(&self.cell(cell)[CELL_BYTES / 2]);
         }
     }
 

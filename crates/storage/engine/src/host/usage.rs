@@ -97,6 +97,11 @@ impl Host {
         }
     }
 
+    /// Whether flushes need more of the processor than they have been getting.
+    pub fn flushes_are_behind(&self) -> bool {
+        self.context.flushes_are_behind()
+    }
+
     /// Whether the local disk has stopped answering.
     pub fn is_disk_stalled(&self) -> bool {
         self.context.cache.is_disk_stalled()

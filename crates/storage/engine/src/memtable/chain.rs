@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tidewell_layer::Version;
-use tidewell_resources::prefetch_memory;
+use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, Page, PageNo, Redo};
 
 use super::segment::Segment;
@@ -52,25 +52,55 @@ impl LongChain<'_> {
     }
 }
 
-/// A step of [`Memtable::prefetch`].
-#[derive(Clone, Copy)]
-pub enum PrefetchStep {
-    Directory,
-    Entry,
-    /// The segment with this many newer ones, or the base that one of those begins with.
-    Segment(usize),
+/// Brings a page's chain into the processor's cache. Each step needs what the one before has asked for.
+pub struct ChainPrefetch<'a> {
+    memtable: &'a Memtable,
+    page: PageNo,
+    lsn: Lsn,
+    asked_for: AskedFor<'a>,
 }
 
-impl PrefetchStep {
-    /// In order.
-    pub const ALL: [PrefetchStep; 6] = [
-        Self::Directory,
-        Self::Entry,
-        Self::Segment(0),
-        Self::Segment(1),
-        Self::Segment(2),
-        Self::Segment(3),
-    ];
+enum AskedFor<'a> {
+    Nothing,
+    Directory,
+    Entry,
+    NewestSegment(VersionList<'a>),
+}
+
+impl<'a> ChainPrefetch<'a> {
+    pub fn new(memtable: &'a Memtable, page: PageNo, lsn: Lsn) -> ChainPrefetch<'a> {
+        ChainPrefetch { memtable, page, lsn, asked_for: AskedFor::Nothing }
+    }
+
+    /// False if this step was the last.
+    #[inline]
+    pub fn step(&mut self, batch: &mut PrefetchBatch) -> bool {
+        let Memtable { directory, start, .. } = self.memtable;
+        let list = match self.asked_for {
+            AskedFor::Nothing => {
+                batch.add(&**directory.load());
+                self.asked_for = AskedFor::Directory;
+                return true;
+            }
+            AskedFor::Directory => {
+                batch.add(directory.load().home_entry(self.page));
+                self.asked_for = AskedFor::Entry;
+                return true;
+            }
+            AskedFor::Entry => self.memtable.history(self.page),
+            AskedFor::NewestSegment(list) => {
+                let is_first = |it: Segment| it.begins_with_base() && it.first_lsn() <= self.lsn;
+                if list.newest(*start).is_some_and(is_first) {
+                    list.add_long_to(batch);
+                    return false;
+                }
+                list.older()
+            }
+        };
+        list.add_to(batch);
+        self.asked_for = AskedFor::NewestSegment(list);
+        !list.is_empty()
+    }
 }
 
 impl Memtable {
@@ -206,24 +236,6 @@ impl Memtable {
         for step in 0..STEPS {
             let Some(&(_, history)) = pages.get((STEPS - step) * PAGES_AHEAD) else { continue };
             (0..step).fold(history, |list, _| list.older()).prefetch();
-        }
-    }
-
-    /// Hints that `page` will be read soon. Each step needs what the one before has asked for.
-    pub fn prefetch(&self, page: PageNo, step: PrefetchStep) {
-        match step {
-            PrefetchStep::Directory => prefetch_memory(&**self.directory.load()),
-            PrefetchStep::Entry => self.directory.load().prefetch(page),
-            PrefetchStep::Segment(newer) => {
-                let mut list = self.history(page);
-                for _ in 0..newer {
-                    if list.newest(self.start).is_none_or(Segment::begins_with_base) {
-                        return list.prefetch_long();
-                    }
-                    list = list.older();
-                }
-                list.prefetch();
-            }
         }
     }
 }

@@ -26,7 +26,7 @@ use tidewell_resources::{Charge, ChunkPool, Meter};
 use tidewell_types::{Lsn, PageNo, TimeRun, pack};
 
 use self::arena::Arena;
-pub use self::chain::{ChainTooLong, LongChain, MemtableChain, PrefetchStep};
+pub use self::chain::{ChainPrefetch, ChainTooLong, LongChain, MemtableChain};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
 use self::records::Label;

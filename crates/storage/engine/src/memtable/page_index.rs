@@ -87,7 +87,12 @@ impl PageIndex {
 
     /// Hints that the page will be looked for soon.
     pub fn prefetch(&self, page: PageNo) {
-        prefetch_memory(&self.entries[self.home(page)]);
+        prefetch_memory(self.home_entry(page));
+    }
+
+    /// Where the search for the page begins.
+    pub fn home_entry(&self, page: PageNo) -> &Entry {
+        &self.entries[self.home(page)]
     }
 
     /// In no order.

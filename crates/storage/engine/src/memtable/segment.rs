@@ -27,7 +27,7 @@ use std::marker::PhantomData;
 use std::ptr::{with_exposed_provenance, with_exposed_provenance_mut};
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use tidewell_resources::{prefetch_memory, prefetch_memory_at};
+use tidewell_resources::{PrefetchBatch, prefetch_memory, prefetch_memory_at};
 use tidewell_types::{Lsn, PACKABLE_BYTES};
 
 use super::arena::{ADDRESS_BITS, Arena, WORD_BYTES};
@@ -139,6 +139,18 @@ impl<'a> VersionList<'a> {
         if let Some(long) = self.newest(Lsn(0)).and_then(|segment| segment.long) {
             prefetch_memory(&long[..long.len().min(HINTED_BYTES)]);
         }
+    }
+
+    /// As [`VersionList::prefetch`], among other hints.
+    #[inline]
+    pub fn add_to(self, batch: &mut PrefetchBatch) {
+        batch.add_at(address_of(self.word), length_of(self.word));
+    }
+
+    /// The same for all of that segment's long record.
+    #[inline]
+    pub fn add_long_to(self, batch: &mut PrefetchBatch) {
+        self.newest(Lsn(0)).and_then(|segment| segment.long).inspect(|long| batch.add(*long));
     }
 
     /// Hints that a record of this length will be added soon.

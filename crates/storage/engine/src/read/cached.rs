@@ -16,6 +16,7 @@ use crate::shared::read_metrics::ReadStats;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::state::reader::Reader;
 use crate::state::view::View;
+use crate::tails::Tail;
 
 /// One in this many reads of cached pages is counted for the files that it would have needed.
 const HIT_SAMPLE: u64 = 251;
@@ -35,31 +36,28 @@ pub struct Built {
 
 /// Builds `page` in `out` as of `lsn`, which `view` must cover, if a base for that is cached. It gives
 /// up on a page whose chain is longer than [`MAX_CHAIN`].
+///
+/// If it is given `is_packed`, it may write a [packed page](super::packed) instead, and then sets that flag.
 pub fn read_cached(
     reader: &Reader,
     view: &View,
-    page: PageNo,
-    lsn: Lsn,
+    (page, lsn): (PageNo, Lsn),
     out: &mut Page,
+    is_packed: Option<&mut bool>,
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
-    let apply = |version: Version| version.record.apply(&*reader.context.redo, out).ok();
-    let built = visit_cached(view, (page, lsn), true, slice, apply)?;
-    Some(count_hit(reader, view, (page, lsn), &built, slice))
-}
-
-/// As [`read_cached`], but it writes a [packed page](super::packed) to `out`, if that may be sent.
-pub fn copy_cached(
-    reader: &Reader,
-    view: &View,
-    page: PageNo,
-    lsn: Lsn,
-    out: &mut Page,
-    slice: &TimeSlice,
-) -> Option<ReadStats> {
-    let mut answer = PackedAnswer::new(view, out);
-    let built = visit_cached(view, (page, lsn), true, slice, |version| answer.push(version))?;
-    answer.finish();
+    let built = with_cached_chain(view, (page, lsn), true, |chain| {
+        if let Some(is_packed) = is_packed {
+            let mut answer = PackedAnswer::new(view, out);
+            if let Some(built) = chain.visit(MAX_CHAIN, slice, |version| answer.push(version)) {
+                answer.finish();
+                *is_packed = true;
+                return Some(built);
+            }
+        }
+        // If the chain is too long, a miss will cache a base that spares later reads.
+        chain.visit(MAX_CHAIN, slice, |it| it.record.apply(&*reader.context.redo, out).ok())
+    })?;
     Some(count_hit(reader, view, (page, lsn), &built, slice))
 }
 
@@ -72,7 +70,9 @@ pub fn peek_cached(
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<Built> {
-    visit_cached(view, (page, lsn), false, slice, |version| version.record.apply(redo, out).ok())
+    with_cached_chain(view, (page, lsn), false, |chain| {
+        chain.visit(usize::MAX, slice, |version| version.record.apply(redo, out).ok())
+    })
 }
 
 fn count_hit(
@@ -88,41 +88,66 @@ fn count_hit(
     ReadStats { layers, files: 0, records, waited_on_store: false, uncut_at: None }
 }
 
-/// Shows `visit` the page's chain, base first. `None` if memory lacks a part of it, or `visit` gives up.
-fn visit_cached(
+/// All that memory has of a page up to a position.
+struct CachedChain<'a, 'view> {
+    page: PageNo,
+    lsn: Lsn,
+    /// The cached base and the tail above it, unless a memtable has a later base.
+    beneath: Option<(CachedBase<'a>, Tail<'a>)>,
+    is_proven: bool,
+    /// Newest first.
+    recent: &'a [(&'view Memtable, MemtableChain<'view>)],
+}
+
+/// Shows `look` the page's chain, unless memory lacks a part of it.
+fn with_cached_chain(
     view: &View,
     (page, lsn): (PageNo, Lsn),
     is_hit: bool,
-    slice: &TimeSlice,
-    mut visit: impl FnMut(Version) -> Option<()>,
+    look: impl FnOnce(CachedChain) -> Option<Built>,
 ) -> Option<Built> {
     let tails = view.tails_for(lsn)?;
-    let build = |CachedBase { packed, changed_at, proven_through }: CachedBase| {
-        let chains = recent_chains(view, page, changed_at..lsn)?;
-        let mut built = Built { layers: chains.len(), is_proven: true, ..Built::default() };
+    let with_base = |base @ CachedBase { changed_at, proven_through, .. }: CachedBase| {
+        let recent = &recent_chains(view, page, changed_at..lsn)?;
+        if recent.last().is_some_and(|(_, chain)| chain.has_base) {
+            return look(CachedChain { page, lsn, beneath: None, is_proven: true, recent });
+        }
+        let tail = tails.of(page).ok().filter(|tail| tail.anchor <= changed_at)?;
+        let is_proven = proven_through >= tails.start().max(changed_at).max(Lsn(1));
+        look(CachedChain { page, lsn, beneath: Some((base, tail)), is_proven, recent })
+    };
+    view.page_cache.as_ref()?.with_base(page, lsn, is_hit, with_base)?
+}
+
+impl CachedChain<'_, '_> {
+    /// Shows `visit` its versions, base first. `None` if it has too many, or `visit` gives up.
+    fn visit(
+        &self,
+        most_records: usize,
+        slice: &TimeSlice,
+        mut visit: impl FnMut(Version) -> Option<()>,
+    ) -> Option<Built> {
+        let CachedChain { page, lsn, beneath, is_proven, recent } = *self;
+        let layers = recent.len() + usize::from(beneath.is_some());
+        let mut built = Built { layers, is_proven, ..Built::default() };
         let mut visit = |version: Version| {
             built.changed_at = version.lsn;
             built.records += 1;
-            // A miss will cache a base that spares later reads this chain.
-            if is_hit && built.records as usize > MAX_CHAIN {
+            if built.records as usize > most_records {
                 return Err(());
             }
             visit(version).ok_or(())
         };
-        if !chains.last().is_some_and(|(_, chain)| chain.has_base) {
-            let tail = tails.of(page).ok().filter(|tail| tail.anchor <= changed_at)?;
-            built.is_proven = proven_through >= tails.start().max(changed_at).max(Lsn(1));
-            built.layers += 1;
+        if let Some((CachedBase { packed, changed_at, .. }, tail)) = beneath {
             visit(Version { page, lsn: changed_at, record: Record::PackedBase(packed) }).ok()?;
             tail.visit(page, changed_at..lsn, &mut visit).ok()?;
         }
-        for (layer, chain) in chains.iter().rev() {
+        for (layer, chain) in recent.iter().rev() {
             layer.visit(page, &chain.versions, &mut visit).ok()?;
         }
         slice.charge(built.records as usize - 1);
         Some(built)
-    };
-    view.page_cache.as_ref()?.with_base(page, lsn, is_hit, build)?
+    }
 }
 
 /// What the recent memtables have for `page` in `stretch`, from its last base on and newest first.

@@ -4,12 +4,13 @@
 //! that is waited for alone takes 300 to 450 ns, and one among eight about 60. So each loop here takes
 //! one step for every page, and touches only what an earlier loop has asked for.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
-use tidewell_resources::{prefetch_memory, prefetch_memory_at};
+use tidewell_resources::{PrefetchBatch, prefetch_memory};
 use tidewell_types::{Lsn, PageNo};
 
-use crate::memtable::{Memtable, PrefetchStep};
-use crate::state::attachment::Attachment;
+use crate::memtable::{ChainPrefetch, Memtable};
 use crate::state::view::View;
 use crate::tenant::Tenant;
 
@@ -20,6 +21,8 @@ pub const READS_AT_ONCE: usize = 7;
 pub const PAGES_AT_ONCE: usize = 12;
 /// Late reads make a tenant keep many memtables, and a busy page has a base in each.
 const MEMTABLES_AT_ONCE: usize = 3;
+/// Enough to reach the sixth segment of a page in a memtable.
+const STEPS: usize = 10;
 
 /// The pages that a read is expected to ask for. Nothing in it has been checked.
 #[derive(Clone, Copy)]
@@ -35,13 +38,12 @@ pub struct ExpectedRead<'a> {
 /// Hints at the tenants of these reads, and then at their first pages.
 pub fn prefetch_reads(reads: &[(&Tenant, ExpectedRead)]) {
     reads.iter().for_each(|(tenant, _)| tenant.0.prefetch());
-    let view_of = |Attachment { reader, .. }: &Attachment| {
-        let view = reader.view.load();
-        prefetch_memory::<View>(&view);
-        view
-    };
-    let views: SmallVec<[_; READS_AT_ONCE]> = reads.iter().map(|it| view_of(&it.0.0)).collect();
-    reads.iter().for_each(|(tenant, _)| tenant.0.prefetch_liveness());
+    let views: SmallVec<[_; READS_AT_ONCE]> =
+        reads.iter().map(|(tenant, _)| tenant.0.reader.view.load()).collect();
+    for ((tenant, _), view) in reads.iter().zip(&views) {
+        prefetch_memory::<View>(view);
+        tenant.0.prefetch_liveness();
+    }
     let pages = views.iter().zip(reads).flat_map(|(view, (_, read))| {
         read.pages.iter().map(move |&page| (&***view, read.lsn, page))
     });
@@ -51,28 +53,28 @@ pub fn prefetch_reads(reads: &[(&Tenant, ExpectedRead)]) {
 /// Hints at the cached bases, the tails and the recent records of the first [`PAGES_AT_ONCE`] pages.
 pub fn prefetch_pages<'a>(pages: impl Iterator<Item = (&'a View, Lsn, PageNo)>) {
     let pages: SmallVec<[_; PAGES_AT_ONCE]> = pages.take(PAGES_AT_ONCE).collect();
-    let mut memtables = SmallVec::<[(&Memtable, PageNo); 2 * PAGES_AT_ONCE]>::new();
-    for step in 0..PrefetchStep::ALL.len() + 2 {
+    let mut chains = SmallVec::<[ChainPrefetch; 2 * PAGES_AT_ONCE]>::new();
+    let batch = &mut PrefetchBatch::default();
+    for step in 0..STEPS {
+        // Taking a lock waits for all earlier loads, so the tails' map is searched in a loop without one.
+        for &(view, _, page) in &pages {
+            view.tails.iter().for_each(|tails| tails.prefetch(page, step, batch));
+        }
         for &(view, lsn, page) in &pages {
             match step {
-                0 => prefetch_memory(&view.recent[..]),
-                1 => view.recent.iter().rev().take(MEMTABLES_AT_ONCE).for_each(|layer| {
-                    prefetch_memory_at(std::sync::Arc::as_ptr(layer).addr(), 128);
+                0 => batch.add(&view.recent[..]),
+                1 => (view.recent.iter().rev().take(MEMTABLES_AT_ONCE)).for_each(|layer| {
+                    batch.add_at(Arc::as_ptr(layer).addr(), size_of::<Memtable>())
                 }),
-                2 => memtables
-                    .extend(view.recent_below(lsn).take(MEMTABLES_AT_ONCE).map(|it| (it, page))),
+                2 => (view.recent_below(lsn).take(MEMTABLES_AT_ONCE))
+                    .for_each(|layer| chains.push(ChainPrefetch::new(layer, page, lsn))),
                 _ => break,
             }
         }
-        // Taking a lock waits for all earlier loads, so the tails' map is searched in a loop without one.
+        chains.retain(|chain| chain.step(batch));
         for &(view, _, page) in &pages {
-            view.tails.iter().for_each(|tails| tails.prefetch(page, step));
+            view.page_cache.iter().for_each(|bases| bases.prefetch(page, step, batch));
         }
-        if let Some(step) = step.checked_sub(2) {
-            memtables.iter().for_each(|&(it, page)| it.prefetch(page, PrefetchStep::ALL[step]));
-        }
-        for &(view, _, page) in &pages {
-            view.page_cache.iter().for_each(|bases| bases.prefetch(page, step));
-        }
+        batch.issue();
     }
 }

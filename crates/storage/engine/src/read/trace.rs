@@ -73,7 +73,7 @@ pub async fn trace_page(
     let began = Instant::now();
     let kept = view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
     if let Some(changed_at) = kept
-        && let Some(stats) = read_cached(reader, view, page, lsn, out, slice)
+        && let Some(stats) = read_cached(reader, view, (page, lsn), out, None, slice)
     {
         let contributions = after_kept(view, page, changed_at, lsn);
         let (records, redo_time) = (stats.records, began.elapsed());

@@ -13,14 +13,12 @@
 //! repeated, reordered or damaged in any later copy is noticed.
 
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
-use tidewell_resources::{Charge, Meter, prefetch_memory};
+use tidewell_resources::{Charge, Meter};
 use tidewell_types::{Cursor, Lsn, Malformed, PageNo, put_varint};
 
 /// A change to one page copies the tails of this many.
 pub const GROUP_PAGES: usize = 32;
 const HEADER_BYTES: usize = 14;
-/// The processor fetches the rest of a long tail by itself.
-const HINTED_BYTES: usize = 2048;
 
 /// A tail has failed its checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,11 +59,6 @@ impl Group {
 
     pub fn memory_bytes(&self) -> u64 {
         self.memory.bytes()
-    }
-
-    pub fn prefetch(&self, slot: usize) {
-        let encoded = self.encoded(slot);
-        prefetch_memory(&encoded[..encoded.len().min(HINTED_BYTES)]);
     }
 }
 

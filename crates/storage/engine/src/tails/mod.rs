@@ -16,7 +16,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use tidewell_layer::Version;
-use tidewell_resources::{Charge, Meter, prefetch_memory};
+use tidewell_resources::{Charge, Meter, PrefetchBatch};
 use tidewell_types::{Lsn, PageNo, Record};
 
 pub use self::group::{DamagedTail, Tail};
@@ -87,16 +87,16 @@ impl Tails {
 
     /// Hints that the tail of `page` will be read soon. The steps count from 0, and each needs what the
     /// one before has asked for. Those after the fourth do nothing.
-    pub fn prefetch(&self, page: PageNo, step: usize) {
+    #[inline]
+    pub fn prefetch(&self, page: PageNo, step: usize, batch: &mut PrefetchBatch) {
         let (number, slot) = place_of(page);
-        let range = || self.ranges.get(&(number / RANGE_GROUPS));
+        let range = || self.ranges.get(&(number / RANGE_GROUPS)).into_iter();
+        let group = || self.group(number).into_iter();
         match step {
-            0 => prefetch_memory(self),
-            1 => range().iter().for_each(|range| {
-                prefetch_memory(&range.groups[(number % RANGE_GROUPS) as usize]);
-            }),
-            2 => self.group(number).into_iter().for_each(prefetch_memory),
-            3 => self.group(number).into_iter().for_each(|group| group.prefetch(slot)),
+            0 => batch.add(self),
+            1 => range().for_each(|it| batch.add(&it.groups[(number % RANGE_GROUPS) as usize])),
+            2 => group().for_each(|group| batch.add(group)),
+            3 => group().for_each(|group| batch.add(group.encoded(slot))),
             _ => {}
         }
     }

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tidewell_resources::prefetch_memory_at;
+use tidewell_resources::PrefetchBatch;
 
 pub trait Hashed {
     fn hash(&self) -> u32;
@@ -25,9 +25,9 @@ pub struct Outline {
 
 impl Outline {
     /// Hints that the home of `hash` will be looked at, in a table of `T`.
-    pub fn prefetch<T>(&self, hash: u32) {
+    pub fn prefetch<T>(&self, hash: u32, batch: &mut PrefetchBatch) {
         let (size, home) = (size_of::<Option<T>>(), home(hash, self.slots.load(Relaxed)));
-        prefetch_memory_at(self.address.load(Relaxed) + home * size, 3 * size);
+        batch.add_at(self.address.load(Relaxed) + home * size, 3 * size);
     }
 }
 
