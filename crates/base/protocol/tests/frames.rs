@@ -175,6 +175,34 @@ proptest! {
     }
 }
 
+proptest! {
+    #[test]
+    fn peeking_finds_the_whole_reads_that_a_stream_begins_with(
+        requests in vec(request(), 0..6),
+        cut in any::<Index>(),
+        noise in vec(any::<u8>(), 0..200),
+    ) {
+        let stream = Vec::from_iter(requests.iter().flat_map(|it| encode_request(it, 1)));
+        let stream = &stream[..cut.index(stream.len() + 1)];
+        let whole = &requests[..receive_whole(stream)];
+        let expected = whole.iter().map_while(|request| match request {
+            Request::Tenant { target, operation: Operation::Read { lsn, pages }, .. } => {
+                Some((target.tenant.as_str(), *lsn, pages.clone()))
+            }
+            _ => None,
+        });
+        let found = Request::peek_reads(stream).map(|it| (it.0, it.1, Vec::from_iter(it.2)));
+        prop_assert_eq!(Vec::from_iter(found), Vec::from_iter(expected));
+        prop_assert!(Request::peek_reads(&noise).count() <= noise.len() / 22);
+    }
+}
+
+/// How many whole frames `stream` has.
+fn receive_whole(stream: &[u8]) -> usize {
+    let mut buffer = BytesMut::from(stream);
+    std::iter::from_fn(|| Frame::split_from(&mut buffer).unwrap()).count()
+}
+
 #[test]
 fn a_length_out_of_range_is_refused_before_its_body_arrives() {
     let split = |length: usize| {

@@ -80,6 +80,35 @@ fn a_base_that_was_replaced_at_the_horizon_is_not_sent() {
     }
 }
 
+#[test]
+fn a_miss_comes_packed_under_the_same_rules_and_leaves_its_base_cached() {
+    for (is_replaced_at_horizon, bytes) in [(false, 10), (true, 10), (false, 5000)] {
+        simulate(async {
+            let server = Server::new(Setup::manual());
+            let mut checked = with_a_cached_page(&server).await;
+            checked.tenant.evict().await;
+            let first = shift(&mut checked, bytes).await;
+            if is_replaced_at_horizon {
+                checked.tenant.raise_horizon(first, WAIT).await.unwrap();
+            }
+            let lsn = shift(&mut checked, bytes).await;
+
+            let (mut page, mut is_packed) = ([0xa5; PAGE_BYTES], [false]);
+            let pages = &mut [(PAGE, &mut page, false)];
+            let rest = checked.tenant.begin_read(lsn, pages, &mut is_packed).unwrap();
+            let rest = rest.expect("it is a miss");
+            checked.tenant.finish_read(rest, pages, &mut is_packed, WAIT).await.unwrap();
+            assert_eq!(is_packed[0], !is_replaced_at_horizon && bytes == 10);
+            if is_packed[0] {
+                unpack_page(&mut Cursor::new(&page.clone()), &SyntheticRedo, &mut page).unwrap();
+            }
+            assert!(page[..] == checked.model.page(PAGE, lsn));
+            assert!(checked.tenant.has_cached(lsn, &[PAGE]));
+            comes_packed(&checked, lsn);
+        });
+    }
+}
+
 /// Asserts that a packed answer shows only versions that plain reads can return too: as its base,
 /// and after each of its changes.
 pub fn assert_shows_only_readable_versions(checked: &Checked) {
