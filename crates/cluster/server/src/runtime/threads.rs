@@ -167,7 +167,9 @@ fn reader(
     disk: ThreadAffinity,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
-    let worker_cores = disk.cores.clone();
+    // The kernel's workers inherit this thread's cores, and keep to those if the two sets overlap.
+    let mut worker_cores = disk.cores.clone();
+    worker_cores.retain(|core| !own.cores.contains(core));
     let runtime = disk_pool(disk, 16)?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {

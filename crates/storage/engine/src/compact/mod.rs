@@ -37,7 +37,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::depth::URGENT_DEPTH;
 use self::job::FirstTurn;
-pub use self::plan::{Demand, image_cost_bytes};
+pub use self::plan::{Demand, TopSizes};
 use self::plan::{Plan, are_images_due, plan_above, plan_around, plan_thorough};
 use crate::state::attachment::Attachment;
 
@@ -141,6 +141,8 @@ fn next_plan(attachment: &Attachment) -> Option<Plan> {
         None => plan::plan(strata, view.horizon, layer_bytes, demand),
     }
     .or_else(|| uncut::plan(attachment, &view))
+    // A branch copies nothing until it has log of its own. What it inherits never holds its log back.
+    .filter(|plan| matches!(plan, Plan::Collect(_)) || !view.index.is_unwritten_branch())
 }
 
 async fn compact_once(attachment: &Attachment) -> Result<(), Error> {

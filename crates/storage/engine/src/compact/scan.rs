@@ -183,7 +183,7 @@ impl<'a> Input<'a> {
                     || self.versions_this_turn >= RECORDS_PER_SLICE
                 {
                     self.versions_this_turn = 0;
-                    turn.stride.give_way(context).await;
+                    context.give_way().await;
                 }
             } else if let (Some(Window { blocks, load }), Some(OpenLayer { layer, excerpt, .. })) =
                 (self.next_window.take(), &self.open)
@@ -200,6 +200,7 @@ impl<'a> Input<'a> {
             } else if let Some((layer, next)) = self.next_stretch() {
                 let load = || context.cache.table_and_times_for_scan(&layer);
                 let (table, times) = turn.load(&layer, load).await?;
+                turn.note_read(if next == 0 { layer.tail_bytes as usize } else { 0 });
                 if self.open.is_none() {
                     self.times = times;
                 }

@@ -68,7 +68,9 @@ impl Host {
             drop(layers);
             let wanted = host.layers_in_use(&name).await;
             for some in local.chunks(EVICTED_AT_ONCE) {
-                let unwanted = some.iter().filter(|layer| !wanted.contains(&layer.id));
+                let unwanted = some.iter().filter(|layer| {
+                    !wanted.contains(&layer.id) && !host.context.is_lent_here(layer, &name)
+                });
                 join_all(Vec::from_iter(unwanted.map(|layer| cache.evict(layer)))).await;
                 yield_now().await;
             }

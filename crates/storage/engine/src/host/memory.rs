@@ -1,7 +1,6 @@
 //! Balances a host's memory between the cache and the tenants' memtables.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -36,14 +35,13 @@ impl Host {
         let (config, mut last_seen) = (&self.context.config, None);
         loop {
             let fit = self.memory_split.lock().divide(&self.context);
-            self.context.tails_changed.notify_one();
+            self.context.memory_was_divided.notify_one();
             self.context.limit_write_behind();
             let memory_target = self.context.allow_for_log(config.open_memory_target());
             if self.context.layer_memory.bytes() > memory_target {
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }
-            let wanted_bytes = self.context.wanted_open_log_bytes.swap(u64::MAX, Ordering::Relaxed);
-            let log_target = config.open_log_target().min(wanted_bytes);
+            let log_target = config.open_log_target();
             if self.context.undurable.bytes() > log_target {
                 self.freeze_largest(log_target, |open| open.undurable[0].bytes());
             }
