@@ -29,7 +29,7 @@ use tidewell_types::{Lsn, PageNo, pack, pack_quickly};
 use self::arena::Arena;
 pub use self::carry_over::CarryOver;
 use self::carry_over::ChainLengths;
-pub use self::chain::{ChainTooLong, LongChain, MemtableChain, PrefetchStep};
+pub use self::chain::{ChainPrefetch, ChainTooLong, LongChain, MemtableChain};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
 pub use self::records::{ParsedBatch, Slot};
@@ -136,8 +136,9 @@ impl Memtable {
 
     /// Hints that a few records will be inserted soon.
     pub fn prefetch_insert(&self) {
-        prefetch_memory(&**self.directory.load());
+        let directory = self.directory.load();
         if let Some(writer) = self.writer.try_lock() {
+            prefetch_memory(&**directory);
             writer.arena.prefetch();
             writer.times.prefetch();
         }
@@ -162,9 +163,6 @@ impl Memtable {
         }
         writer.charge_arena_since(arena_bytes);
         cuts.dedup();
-        for step in PrefetchStep::ALL {
-            cuts.iter().for_each(|&(page, _)| self.prefetch(page, step));
-        }
         cuts
     }
 

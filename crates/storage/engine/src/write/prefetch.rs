@@ -16,11 +16,12 @@ pub fn prefetch_append(attachment: &Arc<Attachment>) {
     attachment.prefetch();
     writer.prefetch_fields();
 
+    // An atomic operation waits for every earlier hint, so these come before the round's.
+    let view = reader.view.load();
+    let Some(log) = writer.log.try_lock() else { return };
     attachment.prefetch_liveness();
     prefetch_memory(&*writer.appending);
-    let view = reader.view.load();
     prefetch_memory(&view.index_load);
-    let Some(log) = writer.log.try_lock() else { return };
     let memtable = log.open.as_ref().map(|open| &*open.layer);
     memtable.inspect(|&memtable| prefetch_memory(memtable));
     log.marks.back().inspect(|&last| {
