@@ -22,20 +22,21 @@ mod times;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use tidewell_resources::{Charge, ChunkPool, Meter};
-use tidewell_types::{Lsn, PageNo, TimeRun, pack};
+use crossbeam_utils::CachePadded;
+use tidewell_resources::{Charge, ChunkPool, Meter, prefetch_memory};
+use tidewell_types::{Lsn, PageNo, pack, pack_quickly};
 
 use self::arena::Arena;
 pub use self::carry_over::CarryOver;
 use self::carry_over::ChainLengths;
-pub use self::chain::{ChainTooLong, LongChain, MemtableChain, PrefetchStep};
+pub use self::chain::{ChainPrefetch, ChainTooLong, LongChain, MemtableChain};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
-use self::records::Label;
 pub use self::records::{ParsedBatch, Slot};
 use self::segment::Tip;
 pub use self::segment::VersionList;
 use self::sorted_pages::SortedPages;
+use self::times::Times;
 pub use self::times::WriterTimes;
 use crate::sync::{ArcSwap, Mutex};
 
@@ -43,16 +44,21 @@ use crate::sync::{ArcSwap, Mutex};
 pub const LONG_CHAIN: u8 = 112;
 /// A layer is frozen and opened under the log's lock, so it leaves the next at most this many pages.
 const MAX_INHERITED_PAGES: usize = 1 << 18;
-/// Waiting for memory would be most of the work, so it is asked for this far ahead.
-const RECORDS_AHEAD: usize = 8;
+/// Once a page's base has shrunk by less than this share, its further cuts in the same memtable are
+/// not compressed. They are soon replaced, and would each take 20 µs to save a fifth of their bytes.
+const LEAST_SAVED_SHARE: usize = 4;
+/// A record's entry in the directory is asked for this far ahead. Its segment is not, since the
+/// insertion only stores to that, and hints made it slower.
+const RECORDS_AHEAD: usize = 32;
 
-#[repr(align(128))]
+// What readers need comes first, in one pair of cache lines.
+#[repr(C, align(128))]
 pub struct Memtable {
     start: Lsn,
     end: OnceLock<Lsn>,
     directory: ArcSwap<PageIndex>,
     /// Apart from the rest, since every append writes here.
-    writer: Box<Mutex<Writer>>,
+    writer: CachePadded<Mutex<Writer>>,
 }
 
 struct Writer {
@@ -67,8 +73,7 @@ struct Writer {
     cuts: VecDeque<(PageNo, Lsn)>,
     /// The part of `memory` that the bases of cuts take.
     cut_bytes: u64,
-    /// The times of its entries, in chunks.
-    times: Vec<Vec<TimeRun>>,
+    times: Times,
     memory: Charge,
 }
 
@@ -81,7 +86,7 @@ impl Memtable {
             start,
             end: OnceLock::new(),
             directory: ArcSwap::from_pointee(directory),
-            writer: Box::new(Mutex::new(Writer {
+            writer: CachePadded::new(Mutex::new(Writer {
                 arena: Arena::new(chunks.clone()),
                 pages: 0,
                 inherited,
@@ -89,7 +94,7 @@ impl Memtable {
                 due_lsn: start,
                 cuts: VecDeque::new(),
                 cut_bytes: 0,
-                times: Vec::new(),
+                times: Times::default(),
                 memory: meter.charge(bytes as u64),
             })),
         }
@@ -129,19 +134,24 @@ impl Memtable {
         self.writer.lock().pages as u64
     }
 
+    /// Hints that a few records will be inserted soon.
+    pub fn prefetch_insert(&self) {
+        let directory = self.directory.load();
+        if let Some(writer) = self.writer.try_lock() {
+            prefetch_memory(&**directory);
+            writer.arena.prefetch();
+            writer.times.prefetch();
+        }
+    }
+
     /// Adds records, and returns where chains have grown long, each page's in order.
     pub fn insert(&self, batch: &ParsedBatch) -> Vec<(PageNo, Lsn)> {
         let (writer, mut cuts) = (&mut *self.writer.lock(), Vec::new());
         let (labels, arena_bytes) = (batch.labels(), writer.arena.memory_bytes());
         let mut directory = self.directory.load_full();
-        labels.iter().take(2 * RECORDS_AHEAD).for_each(|label| directory.prefetch(label.page));
-        let prefetch_push = |directory: &PageIndex, label: &Label| {
-            self.history_at(directory.find(label.page).1).prefetch_push(label.length.into());
-        };
-        labels.iter().take(RECORDS_AHEAD).for_each(|label| prefetch_push(&directory, label));
+        labels.iter().take(RECORDS_AHEAD).for_each(|label| directory.prefetch(label.page));
         for (at, label) in labels.iter().enumerate() {
-            labels.get(at + 2 * RECORDS_AHEAD).inspect(|label| directory.prefetch(label.page));
-            labels.get(at + RECORDS_AHEAD).inspect(|label| prefetch_push(&directory, label));
+            labels.get(at + RECORDS_AHEAD).inspect(|label| directory.prefetch(label.page));
             let slot = batch.slot(label);
             if !writer.due.is_empty() && slot.lsn > writer.due_lsn {
                 self.place_cuts(writer, &directory);
@@ -190,12 +200,12 @@ impl Memtable {
         )
     }
 
-    /// Leaves a version to be replaced by a base later.
+    /// Leaves a cut for later.
     pub fn defer_cut(&self, page: PageNo, lsn: Lsn) {
         self.writer.lock().cuts.push_back((page, lsn));
     }
 
-    /// The oldest version that is waiting to be replaced by a base.
+    /// The oldest cut that is waiting.
     pub fn next_cut(&self) -> Option<(PageNo, Lsn)> {
         self.writer.lock().cuts.pop_front()
     }
@@ -204,7 +214,12 @@ impl Memtable {
     /// a cut. It must be the page as of `lsn`, and all of that entry must have been inserted.
     pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
         let mut packed = Vec::with_capacity(base.len() + 16);
-        pack(base, &mut packed);
+        let is_worn = |last_bytes| last_bytes > base.len() - base.len() / LEAST_SAVED_SHARE;
+        if self.last_base_bytes(page, lsn).is_some_and(is_worn) {
+            pack_quickly(base, &mut packed);
+        } else {
+            pack(base, &mut packed);
+        }
         let writer = &mut *self.writer.lock();
         let arena_bytes = writer.arena.memory_bytes();
         if lsn == writer.due_lsn {
