@@ -46,7 +46,8 @@ Three things grew with a transaction:
 
 - **The draft.** Past 8,000 pages it moves to a sparse temporary file, which is read in the order of pages.
 - **The journal.** SQLite never spills it in `journal_mode=MEMORY`, and the manual promises that mode. So
-  the extension exchanges the journal's `sqlite3_file` for a temporary file at the same moment.
+  the extension exchanges the journal's `sqlite3_file` for a temporary file, at 2,000 pages. Doing that
+  only as the draft spills took 276 MB for a `VACUUM` of 180 MB.
 - **A rollback,** which SQLite carries out by writing the old pages and syncing. Without the old pages in
   memory, that would have been a commit as large as the transaction. The spill keeps a 128-bit hash of each.
 

@@ -14,7 +14,7 @@
 //! either, so everything fails until SQLite unlocks; it then drops its own cache too.
 
 use std::borrow::Cow;
-use std::{io, mem};
+use std::mem;
 
 use tidewell_types::Lsn;
 
@@ -32,6 +32,9 @@ const VERSION_OFFSET: u64 = 24;
 const VERSION_BYTES: usize = 16;
 /// As a version, this claims more pages than a database can have, all of them free.
 const NO_VERSION: u8 = 0xfe;
+
+/// This is well below the size at which a draft spills, or the two together would take 200 MB.
+const LARGE_JOURNAL_PAGES: usize = 2000;
 
 /// SQLite's locks, as far as they differ here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -169,13 +172,7 @@ impl Connection {
         Ok(length)
     }
 
-    /// It calls `on_spill` if this write makes the transaction outgrow memory.
-    pub fn write(
-        &mut self,
-        offset: u64,
-        data: &[u8],
-        on_spill: impl FnOnce() -> io::Result<()>,
-    ) -> Result<(), Failure> {
+    pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
         let mut data = Cow::from(data);
         if offset == 0 && self.database.cookie_shift != 0 {
             shift_schema_cookie(data.to_mut(), offset, self.database.cookie_shift.wrapping_neg());
@@ -190,15 +187,15 @@ impl Connection {
             if this.stage == Stage::Committed {
                 return Err(Failure::Committed);
             }
-            let was_spilled = this.draft.spill().is_some();
             this.fetch(|this| {
                 this.runtime.block_on(this.draft.write(&mut this.database.snapshot, offset, data))
-            })?;
-            if !was_spilled && this.draft.spill().is_some() {
-                on_spill()?;
-            }
-            Ok(())
+            })
         })
+    }
+
+    /// Whether the transaction has changed so many pages that its journal should leave memory.
+    pub fn is_large(&self) -> bool {
+        self.draft.page_count() >= LARGE_JOURNAL_PAGES
     }
 
     pub fn truncate(&mut self, file_bytes: u64) -> Result<(), Failure> {

@@ -196,11 +196,13 @@ unsafe extern "C" fn write(
         let bytes = slice::from_raw_parts(data.cast(), length as usize);
         let schema = schema(file);
         with(file, SQLITE_IOERR_WRITE, |connection| {
-            let move_journal = || schema.as_ref().map_or(Ok(()), Schema::move_journal_to_file);
-            connection
-                .write(offset as u64, bytes, move_journal)
-                .map(ok)
-                .map_err(|it| explain(schema.as_ref(), it))
+            let was_large = connection.is_large();
+            connection.write(offset as u64, bytes).map_err(|it| explain(schema.as_ref(), it))?;
+            if let Some(schema) = schema.as_ref().filter(|_| connection.is_large() && !was_large) {
+                // Without a temporary file, the journal only takes more memory.
+                _ = schema.move_journal_to_file();
+            }
+            Ok(SQLITE_OK)
         })
     }
 }
