@@ -53,6 +53,20 @@ Three things grew with a transaction:
 
 The journals of statements and savepoints stay in memory. No call gives a VFS access to them.
 
+One run of `bench/sqlite_large.py` on 24 cores of an AMD EPYC, with a database of 1.2 GB, one server of
+4,000 MB and a store of 20 ms. All four failed before. The aim was twice a plain file's time, in 300 MB.
+
+| Transaction | Plain file | Tenant | Ratio | Client's memory |
+|---|---|---|---|---|
+| Import | 10.5 s | 14.6 s | 1.4 | 131 MB |
+| `CREATE INDEX` | 4.8 s | 11.7 s | 2.4 | 169 MB |
+| A migration that rewrites every row | 5.7 s | 11.5 s | 2.0 | 202 MB |
+| `VACUUM` | 6.8 s | 13.8 s | 2.0 | 214 MB |
+
+`CREATE INDEX` misses it. It writes only a fifth of the database, so the likely cause is its scan, which was not
+profiled: the extension waits for each batch of 256 pages before it asks for the next, and the import's layers are
+only in the store. Nothing larger was run. By estimate, the spill's two maps take 40 MB more at 5 GB.
+
 ## Wrong guesses
 
 - The first version dated an undated entry when its part was taken, which may be after a flush. The model
