@@ -11,5 +11,4 @@ pub mod metrics;
 pub mod read_metrics;
 pub mod receipts;
 pub mod revocations;
-pub mod stride;
 pub mod time_slice;
