@@ -18,7 +18,7 @@ Only the last was built. The documents already allowed its refusal. An append st
 whenever one has room, and is written through only if it needs over a quarter of a budget, which
 is 11 MB of images on a server of 500 MB, and more than any append on one of 8 GB. So the appends of 8.2 MB in the
 independent check's `only_copy_lost` are not affected. Whether its fifth is taken depends on the tenant's
-allowance: it holds 33 MB by then, and may hold (90 − 33)² / 90 = 36 MB.
+allowance, which was 36 MB when it held 33. With an allowance of all that is free, six are taken.
 
 Two rules replace the loans. A tenant keeps its place in the queue for memory between requests, and an
 upload that has stalled for a minute gives its memory to one that waits. What was given up: beside a stuck
