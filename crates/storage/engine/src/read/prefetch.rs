@@ -64,7 +64,7 @@ pub fn prefetch_pages<'a>(pages: impl Iterator<Item = (&'a View, Lsn, PageNo)>) 
             match step {
                 0 => batch.add(&view.recent[..]),
                 1 => (view.recent.iter().rev().take(MEMTABLES_AT_ONCE)).for_each(|layer| {
-                    batch.add_at(Arc::as_ptr(layer).addr(), size_of::<Memtable>())
+                    batch.add_at(Arc::as_ptr(layer).addr(), align_of::<Memtable>())
                 }),
                 2 => (view.recent_below(lsn).take(MEMTABLES_AT_ONCE))
                     .for_each(|layer| chains.push(ChainPrefetch::new(layer, page, lsn))),

@@ -54,13 +54,15 @@ impl<'a> Source<'a> {
     }
 }
 
-/// The figures of an index that back-pressure and the host look at. They are worked out once for each view, since
+/// The figures of an index that appends and the host look at. They are worked out once for each view, since
 /// walking a small tenant's index misses the processor's cache at every step.
 #[derive(Clone, Copy)]
 pub struct IndexLoad {
     /// Whether the inline run and the deltas beneath it are too few to slow ingest.
     pub is_shallow: bool,
     pub memory_bytes: u64,
+    /// The size of layers that the tenant has chosen.
+    pub layer_bytes: Option<u64>,
     /// Beneath the inline run.
     pub top: TopSizes,
 }
@@ -72,7 +74,12 @@ impl IndexLoad {
         let depth = index.map().iter().rev().take(SLOWING_DEPTH).take_while(is_on_top).count();
         let inline_layers = downward_to(index, inline_run_start).count();
         let top = TopSizes::of(index.map().iter().dropping_back(inline_layers));
-        IndexLoad { is_shallow: depth < SLOWING_DEPTH, memory_bytes: index.memory_bytes(), top }
+        IndexLoad {
+            is_shallow: depth < SLOWING_DEPTH,
+            memory_bytes: index.memory_bytes(),
+            layer_bytes: index.settings().layer_bytes,
+            top,
+        }
     }
 }
 
