@@ -10,12 +10,15 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Holding a server to its memory](memory.md)
 - [The cache and the log own their memory](owned-memory.md)
 - [Charging memory before it is allocated](charging-memory.md)
+- [Reusing the heap, and keeping the cache's memory for the cache](reusing-the-heap.md)
+- [Sharing the memory for log in an outage](sharing-the-log.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
 - [Bases and tails: built, and not merged yet](bases-and-tails.md)
 - [Reusing the cache's files: no gain](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
+- [A page's records lie side by side in the memtable](memtable-segments.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md)
 - [The background keeps off the readers' cores](readers-and-the-background.md)
