@@ -1,8 +1,6 @@
 # Bases and tails
 
-**This design is built, and is not in the product yet.** It is commit `ed462b3`, and
-`git diff 9f194ea ed462b3 -- . ':!journal' | git apply -3` brings it back.
-[The last section](#why-it-is-not-merged) says what stands in its way.
+This design is in the product, together with [images on demand](images-on-demand.md). The results and the last section are from before that.
 
 ## The problem
 

@@ -95,6 +95,11 @@ impl PageCache {
         self.place(page).lsn()
     }
 
+    /// How often its present base has been read, up to 255.
+    pub fn reads(&self, page: PageNo) -> u8 {
+        self.place(page).reads()
+    }
+
     /// Its [`CachedBase::proven_through`]. The checksum is not verified, so this is only a hint.
     pub fn proven_through(&self, page: PageNo) -> Option<Lsn> {
         let place = self.place(page);

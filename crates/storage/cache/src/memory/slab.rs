@@ -58,6 +58,8 @@ struct Entry {
     number: u64,
     hash: u32,
     hits: Hits,
+    /// Of these very bytes. `hits` also counts those of the items that they have replaced.
+    reads: u8,
     lsn: Lsn,
     bytes: u16,
     /// The CRC-32C of its bytes, XORed with [`Entry::salt`].
@@ -305,7 +307,13 @@ impl Place<'_> {
         let now = self.tick();
         let entry = &mut self.shard.entries[self.index.expect("the item is there")];
         entry.hits = entry.hits.and_one(now);
+        entry.reads = entry.reads.saturating_add(1);
         self.group.record_hit(now);
+    }
+
+    /// How often the item has been read since it was put, up to 255.
+    pub fn reads(&self) -> u8 {
+        self.index.map_or(0, |index| self.shard.entries[index].reads)
     }
 
     /// Makes the item `bytes`, or leaves none if there is no room. The old one never stays.
@@ -321,6 +329,7 @@ impl Place<'_> {
                 number: self.number,
                 hash: self.hash,
                 hits,
+                reads: 0,
                 lsn,
                 bytes: bytes.len() as u16,
                 checksum: crc32_iscsi(bytes),

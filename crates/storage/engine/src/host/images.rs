@@ -2,14 +2,15 @@
 //!
 //! | Resource | Taken by | Target |
 //! |---|---|---|
-//! | Memory | [Tails](crate::tails) | Half of their limit, and up to seven eighths while the cache has no use for the rest |
+//! | Memory | [Tails](crate::tails) | A third of their limit, and up to two thirds while the cache has no use for the rest |
 //! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Thirteen sixteenths. The rest is for jobs in progress. |
 //!
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
 //! which the log grows, and none are made while there is room.
 //!
 //! Above their limit itself, tails are *shed*. That needs neither the disk nor the store, but the
-//! tenant's misses then read every delta until its next images.
+//! tenant's misses then read every delta until its next images. So the limit lies far above the target:
+//! images that are late free more for the same work, and catch up by themselves.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -116,7 +117,7 @@ impl Host {
 /// The cache never quite fills its room, so an eighth of that is not counted as free.
 fn tail_target_bytes(limit_bytes: u64, cache_bytes: u64) -> u64 {
     let free_bytes = (limit_bytes * TAIL_SHARE / 8 * 7).saturating_sub(cache_bytes);
-    free_bytes.clamp(limit_bytes / 2, limit_bytes - limit_bytes / 8)
+    free_bytes.clamp(limit_bytes / 3, limit_bytes / 3 * 2)
 }
 
 fn worth(attachment: &Attachment, freed_bytes: u64, cost_bytes: u64) -> Duration {
@@ -149,7 +150,7 @@ mod tests {
 
     #[test]
     fn tails_may_take_more_while_the_cache_leaves_memory_unused() {
-        let targets = [0, 1500, 2400].map(|cache_bytes| tail_target_bytes(800, cache_bytes));
-        assert_eq!(targets, [700, 600, 400]);
+        let targets = [0, 1500, 2400].map(|cache_bytes| tail_target_bytes(1200, cache_bytes));
+        assert_eq!(targets, [800, 600, 400]);
     }
 }

@@ -19,7 +19,7 @@ const READY_SHARE: u64 = 128;
 /// longer fit, every read loads its own, and that takes more memory than it saved.
 const FLOOR_SHARE: u64 = 32;
 /// Tails may take this share of what the log and the rest of the process leave.
-pub const TAIL_SHARE: u64 = 3;
+pub const TAIL_SHARE: u64 = 2;
 /// The cache shrinks by at most this much before memory goes back to the system. That takes about 3 ms.
 const LARGEST_STEP_BYTES: u64 = 4 << 20;
 

@@ -27,7 +27,7 @@ use crate::memtable::{ChainTooLong, Memtable, VersionList};
 const RANGE_GROUPS: u64 = 32;
 /// A longer tail is left to the layers. A chain that is cut in time fits, unless its records are large.
 const MAX_TAIL_BYTES: usize = 16 << 10;
-/// A cached base is packed anew whenever its tail has grown by this much, or by this many records.
+/// A cached base that is being read is packed anew whenever its tail has grown by this much, or by this many records.
 /// That keeps a packed answer shorter than its page.
 const REBASE_BYTES: usize = 2 << 10;
 const REBASE_RECORDS: usize = 48;

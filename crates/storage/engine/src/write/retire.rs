@@ -44,6 +44,8 @@ const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
 /// Replacing a cached base costs as much as applying this many records.
 const REBASE_WORK: usize = 24;
+/// Packing a page anew costs about as much as its long tail adds to this many reads.
+const READS_PER_REPACK: u8 = 4;
 const HAS_CACHES: &str = "an attachment's view has a page cache and tails";
 
 /// A standing job that retires frozen memtables, oldest first, and folds the tails.
@@ -203,7 +205,8 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
         }
     }
 
-    /// Caches the base that `layer` has at each page's new anchor, or else the whole page.
+    /// Caches the base that `layer` has at each page's new anchor, or else the whole page. A base that
+    /// is still of use is left as it is unless it is being read.
     async fn pages_of(
         &mut self,
         layer: &Memtable,
@@ -212,7 +215,9 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
     ) {
         for &(page, history) in pages {
             let anchor = tails.of(page).map_or(Lsn(0), |tail| tail.anchor);
-            if self.bases().changed_at(page).is_none() {
+            let is_left =
+                |changed_at| changed_at >= anchor && self.bases().reads(page) < READS_PER_REPACK;
+            if self.bases().changed_at(page).is_none_or(is_left) {
                 self.spend(1).await;
             } else if self.copy_base(layer, (page, history), anchor) {
                 self.spend(REBASE_WORK).await;

@@ -33,7 +33,7 @@ async fn patch_every_page(checked: &mut Checked) {
 
 #[test]
 fn tails_are_held_below_their_limit_by_images_of_the_tenant_that_has_most() {
-    for (memory_bytes, is_short) in [(1 << 30, false), (9 << 20, true)] {
+    for (memory_bytes, is_short) in [(1 << 30, false), (7 << 20, true)] {
         simulate(async {
             let server = Server::new(deep());
             let [mut busy, mut calm] = [imaged(&server, "a").await, imaged(&server, "b").await];
@@ -44,8 +44,9 @@ fn tails_are_held_below_their_limit_by_images_of_the_tenant_that_has_most() {
                 sleep(2 * SECOND).await;
                 assert!(server.host.usage().tail_bytes < memory_bytes / 3);
             }
-            assert_eq!((depth(&busy) < 60, depth(&calm)), (is_short, 1));
-            assert_eq!(server.metric("images_from_tails_total"), u64::from(is_short));
+            assert_eq!(depth(&busy) < 60, is_short);
+            assert_eq!(depth(&calm), 1);
+            assert_eq!(server.metric("images_from_tails_total") > 0, is_short);
             assert_eq!(server.metric("shed_tails_total"), 0);
             busy.check_at(busy.tip()).await;
         });
@@ -94,5 +95,24 @@ fn a_tenant_that_has_lost_its_tails_gets_them_back_once_it_is_read() {
         let tail_reads = server.metric("tail_reads_total");
         checked.try_check(PageNo(100), checked.tip()).await.unwrap();
         assert_eq!(server.metric("tail_reads_total"), tail_reads + 1);
+    });
+}
+
+#[test]
+fn a_long_tail_is_folded_into_its_cached_base_only_if_that_is_being_read() {
+    simulate(async {
+        let server = Server::new(deep());
+        let mut checked = imaged(&server, "a").await;
+        for _ in 0..8 {
+            checked.try_check(PageNo(1), checked.tip()).await.unwrap();
+        }
+        checked.touch([1, 2].repeat(60)).await;
+        checked.flush().await;
+        settle().await;
+        for (page, is_folded) in [(1, true), (2, false)] {
+            let calls = server.redo.calls();
+            checked.try_check(PageNo(page), checked.tip()).await.unwrap();
+            assert_eq!(server.redo.calls() - calls < 60, is_folded);
+        }
     });
 }

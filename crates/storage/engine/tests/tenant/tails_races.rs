@@ -192,7 +192,7 @@ fn the_tails_of_scattered_pages_stay_within_their_share_of_memory() {
             settle().await;
             most_bytes = most_bytes.max(server.host.usage().tail_bytes);
         }
-        assert!((MEMORY_BYTES / 4..MEMORY_BYTES * 5 / 12).contains(&most_bytes), "{most_bytes}");
+        assert!((MEMORY_BYTES / 4..MEMORY_BYTES * 5 / 8).contains(&most_bytes), "{most_bytes}");
         assert!(server.metric("shed_tails_total") > 0);
     });
 }
