@@ -41,6 +41,7 @@ fn tails_are_held_below_their_limit_by_images_of_the_tenant_that_has_most() {
             patch_every_page(&mut calm).await;
             for _ in 0..60 {
                 patch_every_page(&mut busy).await;
+                busy.try_check(PageNo(0), busy.tip()).await.unwrap();
                 sleep(2 * SECOND).await;
                 assert!(server.host.usage().tail_bytes < memory_bytes / 3);
             }
