@@ -18,6 +18,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Readers of the log take no lock](lock-free-log.md)
 - [A page's records lie side by side in the memtable](memtable-segments.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
+- [Reads in rounds, on cores of their own](reads-in-rounds.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md)
 - [The background keeps off the readers' cores](readers-and-the-background.md)
 - [More reads than a server can answer](overload.md)
