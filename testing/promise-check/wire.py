@@ -7,6 +7,7 @@ import http.client
 import itertools
 import json
 import random
+import socket
 import ssl
 import struct
 import urllib
@@ -265,6 +266,10 @@ class Cluster:
                 link.request(method, target, body, headers)
                 reply = link.getresponse()
                 data = reply.read()
+                # A port that is bound to a source address can be shared with no other connection.
+                # Thousands in TIME_WAIT would use the machine's up, and a reset leaves none.
+                if link.sock:
+                    link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             except (OSError, http.client.HTTPException):
                 return "disconnected", b""
             finally:
