@@ -45,11 +45,13 @@ pub(crate) enum Lane {
 
 impl Lane {
     /// For a request of a tenant whose earlier reads have this many pages unanswered.
-    pub fn of(operation: &Operation, open_pages: usize) -> Lane {
+    pub fn of(operation: &Operation, wait: Duration, open_pages: usize) -> Lane {
         match operation {
             Operation::Read { .. } if open_pages >= FLOOD_PAGES => Lane::Flood,
             Operation::Read { .. } => Lane::Read,
             Operation::Append { entries, .. } if entries.len() > SHORT_APPEND_BYTES => Lane::Bulk,
+            // This is log that is sent again, as hundreds of writers do at once after a failover.
+            Operation::Append { .. } if wait.is_zero() => Lane::Bulk,
             _ => Lane::Log,
         }
     }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
@@ -61,9 +62,10 @@ impl Owner {
     pub fn connection_for(
         &self,
         operation: &Operation,
+        wait: Duration,
     ) -> Result<(Connection, OpenPages<'_>), ConnectionError> {
         let pages = if let Operation::Read { pages, .. } = operation { pages.len() } else { 0 };
-        let lane = Lane::of(operation, self.open_pages.fetch_add(pages, Relaxed));
+        let lane = Lane::of(operation, wait, self.open_pages.fetch_add(pages, Relaxed));
         let open_pages = OpenPages(&self.open_pages, pages);
         let connection = self.pool(lane).connection().or_else(|error| match lane {
             // A flood's connections are replaced only when they are next needed, which may be long

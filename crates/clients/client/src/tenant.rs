@@ -270,7 +270,7 @@ impl Tenant {
         operation: Operation,
         timing: Timing,
     ) -> Result<Response, Setback> {
-        let (connection, _open) = owner.connection_for(&operation)?;
+        let (connection, _open) = owner.connection_for(&operation, timing.wait)?;
         let generation = self.whereabouts.generation().max(owner.route.generation);
         let incarnation = owner.route.incarnation;
         let target = Target { tenant: self.name().clone(), incarnation, generation };

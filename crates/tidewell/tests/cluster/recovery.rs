@@ -8,8 +8,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tempfile::TempDir;
 use tidewell_auth::{Claims, Credentials, Scope};
-use tidewell_client::{Client, ClientOptions, Position, ReadConnections, Tenant};
-use tidewell_emulator::Faults;
+use tidewell_client::{Client, ClientOptions, Position, ReadConnections, Tenant, WriterOptions};
+use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::{Etcd, Node};
 use tidewell_protocol::http::{CreateTenant, Migrate, Route};
 use tidewell_types::{Generation, Lsn, PageNo, ServerId, TenantName};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::load::{flags, routes};
-use crate::rig::{PATIENCE, Rig, scratch};
+use crate::rig::{A_MOMENT, PATIENCE, Rig, eventually, scratch};
 
 const SERVERS: u32 = 4;
 const LOST: Node = Node::Server(0);
@@ -128,6 +128,37 @@ async fn a_server_that_dies_together_with_the_leader_is_failed_over() {
     let (cluster, leader) = (&fleet.rig.cluster, fleet.leader().await);
     let fault = async { _ = tokio::join!(cluster.kill(leader), cluster.kill(LOST)) };
     fleet.recovers_from("the leader and a server", fault).await;
+}
+
+#[tokio::test]
+async fn a_successor_takes_log_before_it_opens_but_neither_reports_nor_saves_it() {
+    let rig = Rig::start(1).await;
+    let mut subject = rig.create("shop", 0).await;
+    let writer = subject.tenant.open_writer(WriterOptions::default()).await.unwrap();
+    writer.append_all(&subject.compose(20)).await.unwrap();
+    let before = writer.wait_ingested(subject.tip.lsn).await.unwrap();
+
+    let revocation = rig.store().hold(Hold::before(Method::Put, "revoked/")).await.unwrap();
+    rig.cluster.kill(LOST).await;
+    rig.cluster.start(LOST).await.unwrap();
+    writer.append_all(&subject.compose(1)).await.unwrap();
+    let held_bytes = writer.progress().held_bytes;
+    let has_all_log = async || {
+        let metrics = rig.cluster.get(LOST, "/metrics").await.unwrap_or_default();
+        metrics.lines().any(|line| line == format!("tidewell_ingested_bytes_total {held_bytes}"))
+    };
+    eventually("the log was sent early", has_all_log).await;
+    sleep(A_MOMENT).await;
+    let progress = writer.progress();
+    assert_eq!((progress.position(), progress.durable.lsn), (before, Lsn(0)));
+
+    rig.store().release(revocation).await.unwrap();
+    let tip = writer.wait_ingested(subject.tip.lsn).await.unwrap();
+    assert!(tip.generation > before.generation && has_all_log().await);
+    for page in subject.author.pages() {
+        let answer = subject.tenant.read(tip, &[page]).await.unwrap();
+        assert!(answer.pages[0].bytes == subject.model.page(subject.tip, page, tip.lsn));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

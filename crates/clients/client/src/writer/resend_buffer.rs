@@ -142,8 +142,14 @@ impl ResendBuffer {
 
     /// The append that continues what the server is believed to hold.
     pub fn next_append(&mut self) -> Option<Operation> {
+        self.append_after(self.ingested()).map(|(append, _)| append)
+    }
+
+    /// The append that continues a mark of this history, and the mark that it leads to.
+    pub fn append_after(&mut self, previous: Mark) -> Option<(Operation, Mark)> {
         self.seal();
-        let unsent = self.segments.range(self.ingested_segments..).map(|segment| &segment.entries);
+        let sent = self.segments_through(previous).ok()?;
+        let unsent = self.segments.range(sent..).map(|segment| &segment.entries);
         let first = unsent.clone().next()?;
         let mut size = 0;
         let fitting = unsent.take_while(move |entries| {
@@ -155,8 +161,8 @@ impl ResendBuffer {
             1 => first.clone(),
             _ => fitting.map(|entries| &entries[..]).collect::<Vec<_>>().concat().into(),
         };
-        let end_digest = self.segments[self.ingested_segments + count - 1].end.digest;
-        Some(Operation::Append { previous: self.ingested(), end_digest, entries })
+        let end = self.segments[sent + count - 1].end;
+        Some((Operation::Append { previous, end_digest: end.digest, entries }, end))
     }
 
     /// Segments are held for a long time, so each gets an allocation of exactly its size.

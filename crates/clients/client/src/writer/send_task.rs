@@ -4,13 +4,17 @@
 //! it is talking to, a loop first reads the marks. A new attachment has lost the log above durable
 //! but reports no change in durable, so a watch parked there would hear nothing; and an append
 //! sent blindly would be a megabyte wasted on every retry.
+//!
+//! A new owner that has attached gives no marks until its former owner's lease has run out, but it
+//! takes log meanwhile. The log that is sent *early* counts as ingested only once the marks say so.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewell_protocol::wire::{Marks, Operation, Response};
-use tidewell_types::{Error, ErrorCode, Lsn};
+use tidewell_types::{Error, ErrorCode, Generation, Lsn};
 use tokio::time::{Instant, sleep};
 
 use super::resend_buffer::NextAction;
@@ -52,6 +56,8 @@ pub(super) struct SendTask {
     /// Whether a request has been `invalid` since the log last moved on.
     was_invalid: bool,
     retries: u32,
+    /// The generation of the route on which log was last sent early. `None` if this loop sends no log.
+    sent_early_in: Option<Generation>,
 }
 
 impl Drop for SendTask {
@@ -62,11 +68,19 @@ impl Drop for SendTask {
 
 impl SendTask {
     pub fn new(tenant: Tenant, state: Arc<WriterState>) -> Self {
-        SendTask { tenant, state, in_doubt: false, was_invalid: false, retries: 0 }
+        SendTask {
+            tenant,
+            state,
+            in_doubt: false,
+            was_invalid: false,
+            retries: 0,
+            sent_early_in: None,
+        }
     }
 
     /// Keeps one append in flight for as long as there is log that the server lacks.
     pub async fn send_log(mut self) {
+        self.sent_early_in = Some(Generation(0));
         let Err(error) = self.append_for_ever().await;
         self.fail(error);
     }
@@ -137,6 +151,30 @@ impl SendTask {
         Ok(())
     }
 
+    /// Sends the log above durable to an owner that has yet to open, and then waits for it to open.
+    /// Whatever goes wrong here is made good once the marks have been read.
+    async fn send_early(&mut self, owner: &Owner) {
+        self.sent_early_in = Some(owner.route.generation);
+        let send = async |append: Operation, wait| {
+            let started = Instant::now();
+            let deadline = started + transfer_time(&append) + APPEND_WAIT + wait;
+            self.tenant
+                .send(owner, append, Timing { began: started, started, wait, deadline })
+                .await
+        };
+        let mut previous = self.state.progress().durable;
+        while let Some((append, end)) = self.state.append_after(previous) {
+            match send(append, Duration::ZERO).await {
+                Err(Setback::Refused(error, _)) if error.code == ErrorCode::NotYetIngested => {}
+                _ => return,
+            }
+            previous = end;
+        }
+        let nothing =
+            Operation::Append { previous, end_digest: previous.digest, entries: Bytes::new() };
+        _ = send(nothing, APPEND_WAIT).await;
+    }
+
     /// Sends one request and learns from the answer. If that taught nothing, it has the route
     /// checked and pauses, though for no time after a wait that ran its course.
     async fn exchange(&mut self, operation: Operation, wait: Duration) -> Result<(), Error> {
@@ -164,6 +202,14 @@ impl SendTask {
                     (self.retries, self.was_invalid) = (0, false);
                     return Ok(());
                 }
+            }
+            Err(Setback::Refused(error, _))
+                if error.code == ErrorCode::NotYetIngested
+                    && self.sent_early_in.is_some_and(|it| it != owner.route.generation) =>
+            {
+                self.note(error).await?;
+                Box::pin(self.send_early(&owner)).await;
+                return Ok(());
             }
             // A corrupt tenant has no owner to say so, and only the controller can tell.
             Err(Setback::Astray(error)) if self.tenant.whereabouts.was_corrupt() => {

@@ -209,6 +209,10 @@ impl WriterState {
         self.guarded.lock().buffer.next_append()
     }
 
+    pub fn append_after(&self, previous: Mark) -> Option<(Operation, Mark)> {
+        self.guarded.lock().buffer.append_after(previous)
+    }
+
     /// Waits until the next action is not `current`.
     pub async fn action_other_than(&self, current: NextAction) -> Result<(), Error> {
         loop {

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::admission::budget::Reservation;
 use crate::server::{Server, ServerRef};
 use crate::wire::buffer::{Answer, Buffer, pack_slot};
+use crate::wire::early_log::take_before_opening;
 
 /// A request for pages that has not begun.
 pub struct Read {
@@ -109,12 +110,19 @@ impl Read {
 /// Answers an append, a flush or a watch.
 pub async fn answer_log_request(
     server: ServerRef,
-    Target { tenant, incarnation, generation }: Target,
+    target: Target,
     wait: Duration,
     highest_lsn: Lsn,
     operation: Operation,
 ) -> Response {
     let began = Instant::now();
+    if wait.is_zero()
+        && let Some(error) =
+            Box::pin(take_before_opening(&server, &target, highest_lsn, &operation)).await
+    {
+        return refusal(error);
+    }
+    let Target { tenant, incarnation, generation } = target;
     let tenant = match server.find(&tenant, Some(incarnation), Some(generation), began, wait).await
     {
         Ok(tenant) => tenant,

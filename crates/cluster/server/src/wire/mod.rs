@@ -2,6 +2,7 @@
 
 pub mod buffer;
 pub mod connection;
+mod early_log;
 pub mod handler;
 pub mod inbox;
 pub mod outbox;

@@ -1,0 +1,47 @@
+//! Takes a writer's log while an attachment waits for its former owner's lease to run out.
+//!
+//! Such an attachment may answer nothing (S1) and commit nothing (rule 6), and neither happens here.
+//! It only holds the log in memory, so that reads at the tip can be answered as soon as it opens.
+//! Every reply is a retryable refusal without marks, which promises nothing.
+
+use std::time::Duration;
+
+use tidewell_engine::Tenant;
+use tidewell_protocol::wire::{Operation, Target};
+use tidewell_types::{Error, Lsn};
+
+use crate::server::Server;
+
+/// A request that may not wait still waits this long for an attach, so that writers need not poll.
+const ATTACH_WAIT: Duration = Duration::from_millis(500);
+
+/// Carries out an append or a watch that has a wait of 0, if its tenant has not opened, and gives
+/// the refusal for it. That is `not_yet_ingested` if the writer may go on with its next append.
+pub async fn take_before_opening(
+    server: &Server,
+    target: &Target,
+    highest_lsn: Lsn,
+    operation: &Operation,
+) -> Option<Error> {
+    let Target { tenant: name, incarnation, generation } = target;
+    let found = server.host.find(name, None, None, ATTACH_WAIT).await;
+    let tenant = found.ok().filter(|tenant: &Tenant| !tenant.has_opened())?;
+    let tenant = tenant.named_as(Some(*incarnation), Some(*generation)).ok()?;
+    let taken = match operation {
+        Operation::Watch { .. } => Ok(()),
+        Operation::Append { previous, end_digest, entries } => {
+            let (digest, end_digest) = (Some(previous.digest), Some(*end_digest));
+            let (entries, wait) = (entries.clone(), Duration::ZERO);
+            let append =
+                tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait);
+            append.await.map(drop)
+        }
+        Operation::Read { .. } | Operation::Flush { .. } => return None,
+    };
+    let waiting = format!("{name} waits for its former owner's lease to run out");
+    Some(match taken {
+        Ok(()) => Error::not_yet_ingested(waiting),
+        // Only an attachment that has opened may refuse anything for good.
+        Err(_) => Error::unavailable(waiting),
+    })
+}
