@@ -45,6 +45,8 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "a server's proxy refuses the leader",
         "records were restored during the wait for a revocation",
         "lsn-at refused entries that were out of order",
+        "an entry was saved in several parts",
+        "an entry in parts was begun again",
         "done: inline layers",
         "done: purges",
         "done: undeletes",
@@ -87,6 +89,20 @@ fn the_promises_hold_while_tenants_that_fit_nowhere_are_deleted_by_force() {
 fn the_promises_hold_while_evicted_files_are_reused() {
     let counts = simulate("seeds 0..8000 --churning");
     assert!(counts.contains("an evicted file was written over"), "{counts}");
+}
+
+/// These are 60 seeds.
+#[test]
+fn the_promises_hold_while_tenants_are_branched_and_restored() {
+    let counts = simulate("seeds 0..600 --branching");
+    for rare in [
+        "a branch of a branch",
+        "a branch named the layers of a deleted parent",
+        "done: restores to a position",
+        "done: undoes of a restore",
+    ] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
 }
 
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.

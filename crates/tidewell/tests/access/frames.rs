@@ -2,7 +2,7 @@
 
 use tidewell_auth::Scope;
 use tidewell_protocol::wire::{Frame, Operation, Request, Response};
-use tidewell_types::{ErrorCode, Lsn, Mark, PageNo, scan_log};
+use tidewell_types::{ErrorCode, Lsn, Mark, PageNo, Part, scan_log};
 
 use crate::rig::{Rig, entry, name};
 use crate::wire::{Wire, code, encoded};
@@ -34,6 +34,10 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     entry(&shop, tip.lsn.0 + 1).encode(&mut entries).unwrap();
     entry(&shop, tip.lsn.0 + 2).encode(&mut more).unwrap();
     let middle = scan_log(tip, &entries, |_| Ok(())).unwrap();
+    let (end, mut last) = (scan_log(middle, &more, |_| Ok(())).unwrap(), Vec::new());
+    entry(&shop, tip.lsn.0 + 3).encode(&mut last).unwrap();
+    let (part, end_digest) =
+        (Some(Part { number: 0, after: end.digest, is_last: true }), end.digest.then(&last));
     let token = Request::Token(rig.token(Scope::Write(name("other"))));
     let mut samples = vec![Request::Ping, token];
     for operation in [
@@ -42,6 +46,7 @@ async fn samples(rig: &Rig) -> Vec<Request> {
         Operation::Flush { through: tip },
         Operation::append(tip, entries).unwrap(),
         Operation::append(middle, more).unwrap(),
+        Operation::Append { previous: end, end_digest, part, entries: last.into() },
     ] {
         samples.push(rig.request("shop", operation).await);
     }
@@ -83,7 +88,7 @@ async fn every_frame_refuses_no_token_an_expired_one_a_forged_one_and_another_te
         }
     }
     let state = rig.client.tenant(&name("shop")).state().await.unwrap();
-    assert_eq!(state.ingested_lsn, Lsn(5), "only the last two callers may append");
+    assert_eq!(state.ingested_lsn, Lsn(7), "only the last two callers may append");
 }
 
 #[tokio::test]

@@ -2,11 +2,13 @@
 
 mod attached;
 mod bank;
+mod branches;
 mod databases;
 mod endings;
 mod exclusive;
 mod expiry;
 mod garbled;
+mod large;
 mod many;
 mod past;
 mod pragmas;

@@ -24,6 +24,8 @@ pub enum EntryTime {
     Given(u64),
     /// It was first sent at this true time, and a server dates it.
     Sent(u64),
+    /// It is no entry, but the mark at which a branch or a restore begins.
+    Any,
 }
 
 #[derive(Clone)]
@@ -58,11 +60,15 @@ impl History {
         self.nodes[point.0].mark
     }
 
-    pub fn extend(&mut self, parent: Point, dated: &DatedEntry) -> Point {
+    /// The entry is sent as these `parts`, commonly just itself.
+    pub fn extend(&mut self, parent: Point, dated: &DatedEntry, parts: &[DatedEntry]) -> Point {
         let DatedEntry { entry, unix_ms } = dated;
-        let mut encoded = Vec::new();
-        dated.encode(&mut encoded).expect("the author's entries are valid");
-        let mark = Mark { lsn: entry.lsn, digest: self.mark(parent).digest.then(&encoded) };
+        let digest = parts.iter().fold(self.mark(parent).digest, |digest, part| {
+            let mut encoded = Vec::new();
+            part.encode(&mut encoded).expect("the author's entries are valid");
+            digest.then(&encoded)
+        });
+        let mark = Mark { lsn: entry.lsn, digest };
         if let Some(twin) = self.find(mark) {
             return twin;
         }
@@ -87,6 +93,13 @@ impl History {
             copy.push(Node { parent, children: Vec::new(), ..self.nodes[point.0].clone() })
         });
         (copy, end)
+    }
+
+    /// Gives the log that ends at `end` another mark, from which a new history goes on.
+    pub fn fork(&mut self, end: Point, mark: Mark) -> Point {
+        let (children, pages) = Default::default();
+        let node = Node { mark, time: EntryTime::Any, parent: end, children, pages };
+        self.find(mark).unwrap_or_else(|| self.push(node))
     }
 
     fn push(&mut self, node: Node) -> Point {

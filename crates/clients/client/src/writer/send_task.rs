@@ -170,8 +170,12 @@ impl SendTask {
             }
             previous = end;
         }
-        let nothing =
-            Operation::Append { previous, end_digest: previous.digest, entries: Bytes::new() };
+        let nothing = Operation::Append {
+            previous,
+            end_digest: previous.digest,
+            part: None,
+            entries: Bytes::new(),
+        };
         _ = send(nothing, APPEND_WAIT).await;
     }
 

@@ -34,12 +34,15 @@ fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
         durable_lsn: Lsn(9),
         durable_digest: Digest(0),
         horizon_lsn,
+        inherited_lsn: Lsn(0),
         undurable_bytes: 0,
+        part_digest: None,
         throttled_by: None,
         version: 1,
         layers: 0,
         layer_bytes: 0,
         settings: Default::default(),
+        source: None,
     })
 }
 

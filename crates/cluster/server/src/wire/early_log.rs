@@ -29,14 +29,14 @@ pub async fn take_before_opening(
     let tenant = tenant.named_as(Some(*incarnation), Some(*generation)).ok()?;
     let taken = match operation {
         Operation::Watch { .. } => Ok(()),
-        Operation::Append { previous, end_digest, entries } => {
+        Operation::Append { previous, end_digest, part: None, entries } => {
             let (digest, end_digest) = (Some(previous.digest), Some(*end_digest));
             let (entries, wait) = (entries.clone(), Duration::ZERO);
             let append =
                 tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait);
             append.await.map(drop)
         }
-        Operation::Read { .. } | Operation::Flush { .. } => return None,
+        _ => return None,
     };
     let waiting = format!("{name} waits for its former owner's lease to run out");
     Some(match taken {

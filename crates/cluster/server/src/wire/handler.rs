@@ -77,7 +77,9 @@ impl Read {
         let mut pages = self.pages_in(&mut begun.buffer);
         let wait = self.wait_until.saturating_duration_since(Instant::now());
         let queued = self.queued_for_disk.map_or(Duration::ZERO, |since| since.elapsed());
-        tenant.finish_read(unfinished.after_waiting(queued), &mut pages, wait).await?;
+        tenant
+            .finish_read(unfinished.after_waiting(queued), &mut pages, &mut begun.is_packed, wait)
+            .await?;
         let waited_on_store = SmallVec::<[_; 16]>::from_iter(pages.into_iter().map(|page| page.2));
         Ok(self.answer(id, tenant, begun, &waited_on_store))
     }
@@ -131,7 +133,12 @@ pub async fn answer_log_request(
     let wait = wait.saturating_sub(began.elapsed());
     let progress = match operation {
         Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),
-        Operation::Append { previous, end_digest, entries } => {
+        Operation::Append { previous, end_digest, part: Some(part), entries } => {
+            let taken =
+                tenant.append_part(highest_lsn, previous, part, Some(end_digest), entries, wait);
+            Box::pin(taken).await.map(|(progress, _)| progress)
+        }
+        Operation::Append { previous, end_digest, part: None, entries } => {
             let digest = Some(previous.digest);
             let end_digest = Some(end_digest);
             tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait).await

@@ -6,4 +6,5 @@ mod early_log;
 pub mod handler;
 pub mod inbox;
 pub mod outbox;
-pub mod requests;
+pub mod prefetch;
+mod requests;

@@ -309,6 +309,7 @@ async fn commit(
         }
         _ => {}
     }
+    to_cool.retain(|layer| !context.is_lent_here(layer, &attachment.namespace.tenant));
     to_cool.iter().for_each(|layer| context.cache.demote(layer));
     Ok(())
 }
