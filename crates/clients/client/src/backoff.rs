@@ -30,7 +30,7 @@ impl Backoff {
         self.up_to(FIRST_PAUSE_US << retries.min(DOUBLINGS))
     }
 
-    /// The pause after this many background lookups in a row have been in vain. It grows to a
+    /// The pause after this many watches of a route in a row have been in vain. It grows to a
     /// second, since every client of a lost server asks the same controller.
     pub fn long_pause(&self, setbacks: u32) -> Duration {
         self.up_to(LONGEST_PAUSE_US >> DOUBLINGS.saturating_sub(setbacks))

@@ -6,12 +6,12 @@
 //!
 //! One tenant at a time whose requests fail is *watched*: the controller holds its lookup until the
 //! route changes. So a client of one tenant does not poll, and thousands of them cost the leader one
-//! request each. While lookups are in vain, those that no caller waits for are put off ever longer.
+//! request each. While its watches are in vain, they are made ever more rarely.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{
-    AtomicU64,
+    AtomicU32, AtomicU64,
     Ordering::{Relaxed, SeqCst},
 };
 use std::time::Duration;
@@ -60,6 +60,8 @@ pub(crate) struct Router {
 struct Shared {
     pools: Pools,
     backoff: Backoff,
+    /// How many watches in a row have failed or were not held.
+    vain_watches: AtomicU32,
     next_tenant_id: AtomicU64,
     next_serial: AtomicU64,
     lookups: Mutex<Lookups>,
@@ -79,8 +81,6 @@ struct Lookups {
     next: BTreeMap<Option<Token>, Lookup>,
     task: Option<JoinHandle<()>>,
     watch: Option<(TenantId, JoinHandle<()>)>,
-    /// How many lookups in a row have been in vain, and until when doubts are therefore ignored.
-    setbacks: Option<(u32, Instant)>,
 }
 
 #[derive(Debug, Default)]
@@ -95,6 +95,7 @@ impl Router {
         let shared = Arc::new(Shared {
             pools,
             backoff: Backoff::new(seed),
+            vain_watches: AtomicU32::new(0),
             next_tenant_id: AtomicU64::new(0),
             next_serial: AtomicU64::new(1),
             lookups: Mutex::default(),
@@ -151,18 +152,15 @@ impl Router {
         let mut doubted_at = tenant.doubted_at.lock();
         if doubted_at.is_none_or(|at| at.elapsed() >= DOUBT_INTERVAL) {
             *doubted_at = Some(Instant::now());
-            if !self.watch_or_put_off(tenant) {
+            if !self.start_watching(tenant) {
                 self.enqueue(tenant);
             }
         }
     }
 
     /// Returns `false` if the tenant has to join the next round instead.
-    fn watch_or_put_off(self: &Arc<Self>, tenant: &Arc<Whereabouts>) -> bool {
+    fn start_watching(self: &Arc<Self>, tenant: &Arc<Whereabouts>) -> bool {
         let mut lookups = self.shared.lookups.lock();
-        if lookups.setbacks.is_some_and(|(_, until)| Instant::now() < until) {
-            return true;
-        }
         if let Some((watched, _)) = lookups.watch.as_ref().filter(|(_, it)| !it.is_finished()) {
             return *watched == tenant.id;
         }
@@ -178,17 +176,13 @@ impl Router {
         // A controller that has too many lookups to hold answers at once.
         let was_turned_away =
             tenant.is_at(&owner) && began.elapsed() < RoutesQuery::LONGEST_HOLD / 2;
-        self.note_outcome(outcome.map_or_else(|why| why.code.is_retryable(), |()| was_turned_away));
-    }
-
-    fn note_outcome(&self, was_in_vain: bool) {
-        let setbacks = &mut self.shared.lookups.lock().setbacks;
-        *setbacks = was_in_vain.then(|| {
-            let count = setbacks.map_or(0, |(count, _)| count.saturating_add(1));
-            // The next lookup goes to another controller, so each is asked once in a whole pause.
-            let controllers = self.controllers.peers.urls().len() as u32;
-            (count, Instant::now() + self.shared.backoff.long_pause(count) / controllers)
-        });
+        let Shared { vain_watches, backoff, .. } = &*self.shared;
+        if outcome.is_ok() && !was_turned_away {
+            return vain_watches.store(0, Relaxed);
+        }
+        // The next lookup goes to another controller, so each is asked once in a whole pause.
+        let controllers = self.controllers.peers.urls().len() as u32;
+        sleep(backoff.long_pause(vain_watches.fetch_add(1, Relaxed)) / controllers).await;
     }
 
     /// Waits for a lookup that starts after this call, and returns the owner if the tenant exists.
@@ -235,7 +229,6 @@ impl Router {
             let router = &*self;
             let look_up = |(token, Lookup { tenants, outcome })| async move {
                 let answered = router.ask_controller(token, tenants, None).await;
-                router.note_outcome(answered.as_ref().is_err_and(|why| why.code.is_retryable()));
                 outcome.send_replace(Some(answered));
             };
             stream::iter(round).for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await;
