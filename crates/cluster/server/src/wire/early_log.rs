@@ -25,7 +25,9 @@ pub async fn take_before_opening(
 ) -> Option<Error> {
     let Target { tenant: name, incarnation, generation } = target;
     let found = server.host.find(name, None, None, ATTACH_WAIT).await;
-    let tenant = found.ok().filter(|tenant: &Tenant| !tenant.has_opened())?;
+    // A writer that names an earlier generation may itself have been replaced.
+    let is_meant = |tenant: &Tenant| !tenant.has_opened() && tenant.generation() == *generation;
+    let tenant = found.ok().filter(is_meant)?;
     let tenant = tenant.named_as(Some(*incarnation), Some(*generation)).ok()?;
     let taken = match operation {
         Operation::Watch { .. } => Ok(()),
