@@ -18,7 +18,7 @@ Only the last was built. The documents already allowed its refusal. An append st
 whenever one has room, and is written through only if it needs over a quarter of a budget, which
 is 11 MB of images on a server of 500 MB, and more than any append on one of 8 GB. So the appends of 8.2 MB in the
 independent check's `only_copy_lost` are not affected. Whether its fifth is taken depends on the tenant's
-allowance: it holds 33 MB by then, and may hold (90 − 33)² / 90 = 36 MB.
+allowance, which was 36 MB when it held 33. With an allowance of all that is free, six are taken.
 
 Two rules replace the loans. A tenant keeps its place in the queue for memory between requests, and an
 upload that has stalled for a minute gives its memory to one that waits. What was given up: beside a stuck
@@ -46,11 +46,26 @@ Three things grew with a transaction:
 
 - **The draft.** Past 8,000 pages it moves to a sparse temporary file, which is read in the order of pages.
 - **The journal.** SQLite never spills it in `journal_mode=MEMORY`, and the manual promises that mode. So
-  the extension exchanges the journal's `sqlite3_file` for a temporary file at the same moment.
+  the extension exchanges the journal's `sqlite3_file` for a temporary file, at 2,000 pages. Doing that
+  only as the draft spills took 276 MB for a `VACUUM` of 180 MB.
 - **A rollback,** which SQLite carries out by writing the old pages and syncing. Without the old pages in
   memory, that would have been a commit as large as the transaction. The spill keeps a 128-bit hash of each.
 
 The journals of statements and savepoints stay in memory. No call gives a VFS access to them.
+
+One run of `bench/sqlite_large.py` on 24 cores of an AMD EPYC, with a database of 1.2 GB, one server of
+4,000 MB and a store of 20 ms. All four failed before. The aim was twice a plain file's time, in 300 MB.
+
+| Transaction | Plain file | Tenant | Ratio | Client's memory |
+|---|---|---|---|---|
+| Import | 10.5 s | 14.6 s | 1.4 | 131 MB |
+| `CREATE INDEX` | 4.8 s | 11.7 s | 2.4 | 169 MB |
+| A migration that rewrites every row | 5.7 s | 11.5 s | 2.0 | 202 MB |
+| `VACUUM` | 6.8 s | 13.8 s | 2.0 | 214 MB |
+
+`CREATE INDEX` misses it. It writes only a fifth of the database, so the likely cause is its scan, which was not
+profiled: the extension waits for each batch of 256 pages before it asks for the next, and the import's layers are
+only in the store. Nothing larger was run. By estimate, the spill's two maps take 40 MB more at 5 GB.
 
 ## Wrong guesses
 
