@@ -1,7 +1,7 @@
 # A page's records lie side by side in the memtable
 
 All figures are from a virtual machine with 32 AMD EPYC (Zen 5) cores, without LTO. A load that misses
-the processor's caches takes 300 to 450 ns there. Only the profiles of the soak ran alone. The other
+the processor's caches takes 300 to 450 ns there. Only the profiles of whole workloads ran alone. The other
 runs shared the machine with compilers, so only figures that were taken side by side compare.
 
 ## The problem
@@ -67,10 +67,12 @@ The price is in the worst case. A record of four bytes on a page of its own take
 
 ## What is left
 
-- Insertion still takes over 100 ns a record in a server, against 40 to 80 in the benchmark.
+- In one run of `records.toml` by itself, insertion took 0.49 cores, which is 80 ns a record, and the flush about 1.1. The
+  run held for 29 s on 11 cores, and collapsed when tails were shed behind 150 waiting image jobs. LZ4 took 2.4 cores.
 - A small append still waits about eight times for memory, three of them to find its tenant. Only hints across the
-  appends of a round can remove those, and rounds are short unless the log's threads are paced.
+  appends of a round can remove those, and rounds are short unless the log's threads are paced. Commit
+  `92c123ad` has such pacing behind a switch. It has not been timed, and would slow a writer that waits for each append.
 - A layer's bytes get three checksums: by block, by layer, and by the upload. The first two now read
   the processor's cache. The third is the check of the memory in between, and stays.
-- Blocks of patches are still compressed with LZ4, which is one core of `records.toml`, for the reason in
+- Blocks of patches are still compressed with LZ4, which is 0.8 cores of `records.toml`, for the reason in
   [compress-once.md](compress-once.md). Huffman coding was not tried.
