@@ -27,6 +27,7 @@ fn small_server() -> Setup {
     let config = Config {
         compaction_delay: Duration::ZERO,
         log_memory_bytes: 1 << 30,
+        memtable_memory_bytes: 1 << 30,
         ..Config::for_memory(MEMORY_BYTES, 2, 1)
     };
     Setup { config, ..Setup::manual() }.layers_of(RECORDS * 8000)
