@@ -10,6 +10,7 @@ pub use tidewell_resources::sync::{AtomicU64, Mutex};
 
 #[cfg(feature = "loom")]
 mod modelled {
+    use std::ops::Deref;
     use std::sync::Arc;
 
     use super::Mutex;
@@ -17,17 +18,27 @@ mod modelled {
     /// Loom cannot see inside `arc_swap`, so here each operation is one step under a lock.
     pub struct ArcSwap<T>(Mutex<Arc<T>>);
 
+    pub struct Guard<T>(Arc<T>);
+
+    impl<T> Deref for Guard<T> {
+        type Target = Arc<T>;
+
+        fn deref(&self) -> &Arc<T> {
+            &self.0
+        }
+    }
+
     impl<T> ArcSwap<T> {
         pub fn from_pointee(value: T) -> Self {
             ArcSwap(Mutex::new(Arc::new(value)))
         }
 
-        pub fn load(&self) -> Arc<T> {
-            self.0.lock().clone()
+        pub fn load(&self) -> Guard<T> {
+            Guard(self.load_full())
         }
 
         pub fn load_full(&self) -> Arc<T> {
-            self.load()
+            self.0.lock().clone()
         }
 
         pub fn store(&self, value: Arc<T>) {
