@@ -2,7 +2,7 @@
 //!
 //! | Resource | Taken by | Target |
 //! |---|---|---|
-//! | Memory | [Tails](crate::tails) | A third of their limit, and up to two thirds while the cache has no use for the rest |
+//! | Memory | [Tails](crate::tails) | A third of their limit, and up to half while the cache has no use for the rest |
 //! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Thirteen sixteenths. The rest is for jobs in progress. |
 //!
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
@@ -114,10 +114,11 @@ impl Host {
     }
 }
 
-/// The cache never quite fills its room, so an eighth of that is not counted as free.
+/// The cache never quite fills its room, so an eighth of that is not counted as free. Half of the
+/// limit always stays free, because a retirement may copy all of a tenant's tails.
 fn tail_target_bytes(limit_bytes: u64, cache_bytes: u64) -> u64 {
     let free_bytes = (limit_bytes * TAIL_SHARE / 8 * 7).saturating_sub(cache_bytes);
-    free_bytes.clamp(limit_bytes / 3, limit_bytes / 3 * 2)
+    free_bytes.clamp(limit_bytes / 3, limit_bytes / 2)
 }
 
 fn worth(attachment: &Attachment, freed_bytes: u64, cost_bytes: u64) -> Duration {
@@ -150,7 +151,7 @@ mod tests {
 
     #[test]
     fn tails_may_take_more_while_the_cache_leaves_memory_unused() {
-        let targets = [0, 1500, 2400].map(|cache_bytes| tail_target_bytes(1200, cache_bytes));
-        assert_eq!(targets, [800, 600, 400]);
+        let targets = [0, 1600, 2400].map(|cache_bytes| tail_target_bytes(1200, cache_bytes));
+        assert_eq!(targets, [600, 500, 400]);
     }
 }
