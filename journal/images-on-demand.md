@@ -46,6 +46,19 @@ The planner alone, on sixty days of sizes (`cargo test -p tidewell-engine --lib 
 | 1 GB, mean rate | 7.4; 14 | 6.7; 15 |
 | 1 TB, 3 MB/s | 9.8; 17 | 8.7; 17 |
 
+With the final targets for the disk, `chains.toml` and `hot-restart.toml` passed, with a p99 of 112 records for a read. `cost.toml`, cut to three minutes, cost $1,554 a month of the $4,600 allowed.
+That is too short for any job to come due. Its p99 was 1.6 ms and missed its bound, on eight cores that it shared with the load tool.
+
+## Pages of rows
+
+`records.toml` collapsed after 29 s, when tails were shed, and failed 245,000 reads. Two changes followed. One run is before and one after, with other changes between them.
+
+- A cached base was packed anew for each 2 KiB of its tail, whether or not anybody read it. Now it must have been read four times. That work fell from 1.31 cores to 0.28.
+- Tails are shed at half of the memory for caches, and not at a third. None were shed, and no read failed.
+
+**Compaction still falls behind there.** Flushes write 700 MB/s, and jobs deliver 60 to 210 MB/s beside them. After 45 s the deltas took 14.7 GB and the tails 1.9, and 185 jobs waited.
+The p99 was 0.1 to 0.4 ms in most of the first 24 seconds, and 58 ms for the run. Which wait limits the jobs was not measured. Each counts for 88 MB of memory although its images have 25, so only five run at once.
+
 ## Wrong guesses
 
 - **That the tails' memory would be what limits the deltas.** One gigabyte of tails stood for over 8 GB of deltas. Those filled the disk, which then evicted
