@@ -15,7 +15,9 @@ from log_entries import (
     PAGE,
     SHAPES,
     as_json,
+    cut_into_parts,
     encode,
+    encode_parts,
     entries_of,
     page_number,
     skewed_page,
@@ -26,6 +28,7 @@ from wire import (
     CODES,
     FLUSH,
     LAST,
+    PART,
     READ,
     WATCH,
     Connection,
@@ -54,6 +57,7 @@ class Life:
         )
         self.lag, self.packs = random.choice((0.1, 1, 3, 8)), random.choice((0, 0.5, 0.5, 1))
         self.positions, self.last_child, self.resends = [0], {}, random.random() < 0.4
+        self.forks, self.replaced, self.may_abandon = shape == "forking", None, False
         self.clock, self.dates = (
             random.choice(("owner's", "owner's", "writer's", "writer's", "erratic")),
             [],
@@ -205,6 +209,35 @@ class Life:
             self.acknowledged.append(mark)
         return answer
 
+    async def append_in_parts(self, previous):
+        """Sends one entry in parts, with copies of earlier ones, and now and then abandons it."""
+        seed, dated = random.getrandbits(62) + 1, self.date()
+        entry = entries_of(seed, self.shape, previous[0])[0]
+        cuts = [random.choice(entry[1])[0] for _ in range(random.randrange(6))]
+        bodies, mark = encode_parts(cut_into_parts(entry, cuts), previous, dated)
+        number, is_sent = 0, False
+        while self.busy():
+            last = number + 1 == len(bodies)
+            if last and number and self.may_abandon and random.random() < 0.05:
+                self.may_abandon = False  # the tenant now takes no log for 10 s
+                return {"code": "abandoned"}
+            if last and not is_sent:
+                self.note("sent", previous=previous, mark=mark, seed=seed, dated=dated, began=now())
+                is_sent = True
+            fields = {"previous": previous, "mark": mark, "number": number, "last": last}
+            answer = await self.call("part", PART, 2000, bodies[number], **fields)
+            if answer["code"] == "ok" and last:
+                self.may_abandon = True
+                self.acknowledged.append(mark)
+                return answer
+            if answer["code"] == "ok":
+                number = random.randint(0, number) if random.random() < 0.1 else number + 1
+            elif answer["code"] == "conflict" and answer["marks"][1:3] == previous and number:
+                number = 0
+            elif answer["code"] in CODES[5:]:
+                return answer
+        return {"code": "abandoned"}
+
     def bad_append(self, previous):
         """Log that must never be ingested. It is not in the model, so any trace of it is a
         violation."""
@@ -319,6 +352,10 @@ class Life:
             ),
         )
 
+    def linger(self):
+        """The clients of a tenant that has gone stay for a while."""
+        asyncio.get_running_loop().call_later(3, setattr, self, "over", True)
+
     def busy(self):
         return self.session.writing and not self.over
 
@@ -337,7 +374,8 @@ class Life:
                 )
             if mischief < 1:
                 await asyncio.sleep(random.choice((0, 0.001, 0.02)))
-            answer = await self.append(self.ingested)
+            in_parts = self.forks and random.random() < 0.08
+            answer = await (self.append_in_parts if in_parts else self.append)(self.ingested)
             if answer["code"] != "ok":
                 await self.look()
             elif random.random() < 0.01:

@@ -8,6 +8,10 @@ from histories import PATIENCE, Verdict, World, load, longest_calm
 from judge import Judge
 
 
+def is_first_life(events):
+    return "undeletes" not in events[0] and "descends" not in events[0]
+
+
 def doctor(options):
     """Falsifies one answer at a time, and demands that each lie is found."""
     gc.disable()
@@ -16,7 +20,7 @@ def doctor(options):
         (
             events
             for (_, incarnation), events in lives.items()
-            if incarnation and "undeletes" not in events[0]
+            if incarnation and is_first_life(events)
         ),
         reverse=True,
         key=lambda events: (
@@ -266,7 +270,7 @@ def shorten_undelete(lives, world):
         earlier = events and lives.get((name, events[0].get("undeletes")))
         if (
             earlier
-            and "undeletes" not in earlier[0]
+            and is_first_life(earlier)
             and (former := Judge(earlier, Verdict(), world)).saved.parent
         ):
             lie, verdict = copy.deepcopy(events[0]), Verdict()

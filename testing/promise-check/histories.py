@@ -71,6 +71,8 @@ class Model:
             for lsn, changes in (
                 entries_of(node.seed, shape, node.parent.lsn) if node.parent else ()
             ):
+                if lsn > node.lsn:  # a branch point, or the one entry that was sent in parts
+                    break
                 node.positions.append(lsn)
                 for (
                     page,

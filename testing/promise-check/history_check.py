@@ -27,6 +27,7 @@ import random
 import sys
 
 from doctor import doctor
+from doctor_lineage import doctor_lineage
 from histories import NEVER, Verdict, World, brief, load, report
 from judge import Judge
 from log_entries import MIX, SHAPES
@@ -37,6 +38,7 @@ from wire import CODES
 def judge_file(path, world):
     gc.disable()
     verdict, judges, world, lives = Verdict(), {}, World(world), load(path)
+    sources = {}
     stalls = [
         (event["began"], event["ended"] + 0.5)
         for event in lives["", 0]
@@ -59,10 +61,16 @@ def judge_file(path, world):
                     verdict.find("a creation got a final refusal", event)
             continue
         former, is_undeleted = judges.pop(name, None), "undeletes" in events[0]
-        judge = Judge(
-            (former.bequest(events[0]) if is_undeleted else []) + events, verdict, world, stalls
+        source = "descends" in events[0] and sources[tuple(events[0]["descends"])]
+        inherited = (
+            source.graft(events[0]) if source else former.bequest(events[0]) if is_undeleted else []
         )
+        judge = Judge(inherited + events, verdict, world, stalls)
         judge.judge()
+        if source:
+            judge.judge_descent(source)
+        if judge.created["shape"] == "forking":
+            sources[name, incarnation] = judge
         again = len(judge.of["created"]) - 1
         for event in judge.spared[:again]:
             verdict.find(
@@ -75,7 +83,7 @@ def judge_file(path, world):
             and incarnation <= max(former.tips, default=0)
             or again > len(judge.spared)
             or any(judge.created["marks"][1:])
-            and not is_undeleted
+            and not (is_undeleted or source)
         ):
             verdict.find(
                 "a name that was used again is not a new, empty tenant", judge.of["created"][-1]
@@ -161,7 +169,12 @@ def main():
     doctorer.add_argument("record")
     for command in checker, doctorer:
         command.add_argument("--world", help="the driver's record of faults and commits")
+    doctorer.add_argument(
+        "--lineage", action="store_true", help="lies about branches, restores and parts"
+    )
     options = parser.parse_args()
+    if options.command == "doctor" and options.lineage:
+        return doctor_lineage(options)
     if options.command in ("check", "doctor"):
         return {"check": check, "doctor": doctor}[options.command](options)
     random.seed(getattr(options, "seed", None))

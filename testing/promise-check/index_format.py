@@ -32,10 +32,13 @@ class Reader:
     def name(self):
         return self.take(self.varint()).decode()
 
+    def namespace(self):
+        return self.name(), self.varint()
+
     def run(self):
         """Its strata, as (start, end, layers). Each layer is {its name: (the key that holds it, its
         size, its checksum)}."""
-        spaces = [(self.name(), self.varint()) for _ in range(self.varint())]
+        spaces = [self.namespace() for _ in range(self.varint())]
         start, strata = self.varint(), []
         for _ in range(self.varint()):
             end, flags, layers = start + self.varint(), self.take(1)[0], {}
@@ -105,7 +108,8 @@ def parse_root(data):
     for _ in range(r.varint()):
         _, number, _, expires, created, _, _ = r.take(1), *(r.varint() for _ in range(6))
         root["retired"][number] = expires, created
-    demand(not r.varint() and not flags & 4, "a field that is reserved for branches is in use")
+    root["borrowers"] = [(r.namespace(), r.namespace()) for _ in range(r.varint())]
+    root["source"] = (r.namespace(), r.varint(), r.varint(), r.varint()) if flags & 4 else None
     root["restored"] = (r.varint(), r.varint(), r.varint(), r.take(16))[1] if flags & 8 else None
     root["horizon"] = r.varint()
     root["settings"] = [

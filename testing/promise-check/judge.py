@@ -3,13 +3,14 @@
 import collections
 
 from histories import NEVER, Highest, Model, longest_calm
+from judge_lineage import LineageRules
 from judge_pages import PageRules
 from judge_progress import ProgressRules
 from judge_times import TimeRules
 from log_entries import SHAPES
 
 
-class Judge(PageRules, TimeRules, ProgressRules):
+class Judge(LineageRules, PageRules, TimeRules, ProgressRules):
     """Judges the events of one incarnation."""
 
     def __init__(self, events, verdict, world, stalls=(), model=None):
@@ -26,9 +27,16 @@ class Judge(PageRules, TimeRules, ProgressRules):
         self.created = self.of["created"][0]
         self.model = model or Model(SHAPES[self.created["shape"]], self.of["sent"])
         self.spared = [event for event in self.of["deleted"] if event["code"] == "conflict"]
-        self.doomed = min((event["began"] for event in self.of["delete_asked"]), default=NEVER)
+        self.doomed = min(
+            (event["began"] for event in self.of["delete_asked"] + self.of["restore_asked"]),
+            default=NEVER,
+        )
         self.deleted = min(
-            (event["began"] for event in self.of["deleted"] if event not in self.spared),
+            (
+                event["began"]
+                for event in self.of["deleted"] + self.of["replaced"]
+                if event not in self.spared
+            ),
             default=NEVER,
         )
         self.reports = [event for event in events if "marks" in event and self.knows(event)]
@@ -98,6 +106,8 @@ class Judge(PageRules, TimeRules, ProgressRules):
         for event in self.reports:
             self.judge_marks(event)
         self.judge_fence()
+        self.judge_parts()
+        self.judge_lineage_refusals()
         for event in self.events:
             if "code" in event:
                 self.verdict.counts[f"{event.get('verb', event['event'])} {event['code']}"] += 1
@@ -300,6 +310,7 @@ class Judge(PageRules, TimeRules, ProgressRules):
         if event.get("ended", self.doomed) >= self.doomed and event["event"] not in (
             "read",
             "append",
+            "part",
             "flush",
             "watch",
         ):
@@ -368,7 +379,7 @@ class Judge(PageRules, TimeRules, ProgressRules):
                 code == "invalid"
                 and event.get("verb") != "horizon"
                 or code == "conflict"
-                and event["event"] not in ("append", "bad_append", "flush", "deleted")
+                and event["event"] not in ("append", "bad_append", "part", "flush", "deleted")
             )
         ):
             self.find(f"a fault caused the final refusal {code}", event)

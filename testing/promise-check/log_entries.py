@@ -31,6 +31,7 @@ SHAPES = {
     "light": Shape(40, 3, 4, 0.05, 1.0, 1, 0.2, None),
     "far": Shape(40, 3, 4, 0.05, 0.3, 1, 0.1, 100),  # positions around 2^63 and near 2^64
     "mortal": Shape(60, 5, 4, 0.10, 0.15, 1, 0.05, 25),
+    "forking": Shape(300, 5, 16, 0.10, 0.2, 2, 0.06, 20),  # is branched, restored and sent parts
 }
 LAYER_BYTES = [None, None, 1 << 16, 1 << 18, 1 << 20, 1 << 22]
 BULK_READ = (SHAPES["steady"],)
@@ -162,6 +163,26 @@ def encode(entries, digest, dated=None):
         )
         digest = xxh3(parts[-1], len(parts[-1]), digest)
     return b"".join(parts), digest
+
+
+def cut_into_parts(entry, cuts):
+    """The parts of an entry, which ascend by page. Each of `cuts` is the first page of one."""
+    lsn, changes = entry
+    parts = collections.defaultdict(list)
+    for page, record in changes:
+        parts[sum(page >= cut for cut in cuts)].append((page, record))
+    return [(lsn, parts[number]) for number in sorted(parts)]
+
+
+def encode_parts(parts, previous, dated=None):
+    """The body of each part's frame, less its target, and the entry's mark."""
+    bodies, after = [], previous[1]
+    for number, part in enumerate(parts):
+        data, digest = encode([part], after, dated)
+        head = struct.pack("<QQQQHB", *previous, digest, after, number, number + 1 == len(parts))
+        bodies.append(head + data)
+        after = digest
+    return bodies, (parts[0][0], after)
 
 
 def as_json(entries, dated):

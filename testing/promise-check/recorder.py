@@ -7,11 +7,12 @@ import signal
 
 from basics import now
 from clients import Life, pause
+from lineage import Lineage
 from log_entries import LAYER_BYTES
 from wire import CODES, Cluster, marks_of, named_version
 
 
-class Session:
+class Session(Lineage):
     def __init__(self, options):
         self.options, self.cluster, self.servers = (
             options,
@@ -24,6 +25,7 @@ class Session:
             set(),
             False,
         )
+        self.branches = set()
 
     def note(self, event, **fields):
         self.record.write(json.dumps({"event": event, **fields}, separators=(",", ":")) + "\n")
@@ -114,7 +116,7 @@ class Session:
                 )
             await pause(0.5)
         life.note("deleted", code=code, began=now(), answer=json.loads(data))
-        asyncio.get_running_loop().call_later(3, setattr, life, "over", True)  # its clients linger
+        life.linger()
 
     async def undelete(self, life):
         """The next life of a deleted tenant, or None if it was refused for good."""
@@ -144,7 +146,7 @@ class Session:
             is_in_doubt = True
             await pause(0.5)
 
-    def begin(self, state, shape, retention, **fields):
+    def begin(self, state, shape, retention, ancestor=None, **fields):
         former, life = (
             self.lives.get(state["tenant"]),
             Life(self, state["tenant"], state["incarnation"], shape),
@@ -161,7 +163,8 @@ class Session:
             ended=now(),
             **fields,
         )
-        if "undeletes" in fields:
+        if "undeletes" in fields or "descends" in fields:
+            former = ancestor or former
             life.born, life.clock, life.dates = former.born, former.clock, list(former.dates)
             life.learn(marks_of(state))
         return life
@@ -179,6 +182,8 @@ class Session:
             *(life.reader(number) for number in range(life.shape.readers)),
         ]:
             self.spawn(work)
+        if life.forks:
+            self.spawn(self.brancher(life))
         until = now() + (life.shape.lifetime or 1e9) * random.uniform(0.05, 2)
         while self.writing and now() < until:
             await asyncio.sleep(0.2)
@@ -187,6 +192,26 @@ class Session:
             await asyncio.wait([writer], timeout=20)
             await life.settle(self.options.recovery_seconds)
         return self.writing
+
+    async def run_lives(self, life, is_in_doubt):
+        """Runs a tenant through its restores and undeletes. Gives its last life, or None if the
+        load has ended."""
+        while True:
+            purge = random.random() < 0.3
+            if not await self.live(life):
+                return None
+            following = life.forks and random.random() < 0.55 and await self.restore(life)
+            if not following:
+                await self.delete(life, purge)
+                following = (
+                    not purge
+                    and not is_in_doubt
+                    and random.random() < 0.4
+                    and await self.undelete(life)
+                )
+            if not following:
+                return life
+            life = following
 
     async def tenant(self, name, shape):
         stem, settings, unanswered = name, None, False
@@ -233,20 +258,11 @@ class Session:
                 await pause(0.5)
                 continue
             state, wanted, settings = json.loads(data), settings, None
-            following = self.begin(
+            life = self.begin(
                 state, shape, retention, began=began, as_asked=state["settings"] == wanted
             )
-            while following:
-                life, purge = following, random.random() < 0.3
-                if not await self.live(life):
-                    return
-                await self.delete(life, purge)
-                following = (
-                    not purge
-                    and not unanswered
-                    and random.random() < 0.4
-                    and await self.undelete(life)
-                )
+            if not (life := await self.run_lives(life, unanswered)):
+                return
             if random.random() < 0.15 and not unanswered:  # this name stays deleted
                 life.note("retired", began=now())
                 name = f"{stem}-{random.getrandbits(32):x}"
@@ -263,6 +279,7 @@ class Session:
                 for number, shape in enumerate(self.options.mix.split(","))
             )
         )
+        await asyncio.gather(*self.branches)
         self.record.flush()
 
     async def readback(self):

@@ -25,6 +25,7 @@ from wire import CODES, Cluster
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 BIN = os.path.abspath(os.environ.get("TIDEWELL_BIN", "target/release/tidewell"))
+SECOND_PURGE_SECONDS = 40
 WEATHER = {
     "latency_ms": 5,
     "latency_p99_ms": 60,
@@ -170,7 +171,7 @@ class Rig:
                     "--advertise-url",
                     url,
                     "--second-purge-ms",
-                    "40000",
+                    str(1000 * SECOND_PURGE_SECONDS),
                     "--grace-seconds",
                     str(options.grace_seconds),
                     *access,

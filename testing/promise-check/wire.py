@@ -15,7 +15,7 @@ from basics import LZ4_OUTPUT, crc32c, demand, fingerprint, lz4, now
 from log_entries import PAGE, redo
 
 GREETING = b"TIDEWELL\2\0\0\0"
-PING, READ, APPEND, FLUSH, WATCH, TOKEN = range(1, 7)
+PING, READ, APPEND, FLUSH, WATCH, TOKEN, PART = range(1, 8)
 HEADER_BYTES, ACCEPT_PACKED = 22, 1
 CODES = [
     None,
