@@ -2,7 +2,7 @@
 """Sets up one situation for each promise that random faults do not reach, on a fresh cluster of
 real processes.
 
-    directed.py [--port P] [NAME...]
+    directed.py [--port P] [NAME or GROUP...]
 
 It runs all checks by default. It exits with 1 if a promise broke, and with 2 if it could not tell.
 """
@@ -14,7 +14,7 @@ import traceback
 
 from directed_rig import CHECKS, cluster, promise
 
-for group in "disk", "bucket", "cluster", "requests":
+for group in "disk", "bucket", "cluster", "requests", "lineage":
     importlib.import_module(f"directed_{group}")  # which enters its checks in CHECKS
 
 
@@ -25,7 +25,13 @@ def main():
         cluster.port, arguments = int(arguments[1]), arguments[2:]
     promise.broken = False
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    for name in arguments or CHECKS:
+    chosen = [
+        name
+        for argument in arguments
+        for name in [n for n in CHECKS if CHECKS[n].__module__ == f"directed_{argument}"]
+        or [argument]
+    ]
+    for name in chosen or CHECKS:
         print(f"{name}: {CHECKS[name].__doc__}", flush=True)
         promise.check = name
         try:

@@ -13,6 +13,7 @@ from directed_rig import (
     content,
     http,
     keys_under,
+    page_data,
     promise,
     until,
     wipe_and_restart,
@@ -204,22 +205,11 @@ def undelete():
             f"a late copy of the deletion is a {code}",
         )
 
-        def page_data(name):
-            return (
-                keys_under(run, f"objects/{name}/")
-                + keys_under(run, f"heat/{name}/")
-                + [
-                    key
-                    for key in keys_under(run, f"index/{name}/")
-                    if split_index(run.emulator("GET", f"object?key={key}") or bytes(4))[0]
-                ]
-            )
-
         for name in "purged", "expired":
-            took = until(120, lambda: time.sleep(0.5) or not page_data(name))
+            took = until(120, lambda: time.sleep(0.5) or not page_data(run, name))
             promise(
                 took,
-                f"the pages of {name!r} had left the bucket {took} s later {page_data(name) or ''}",
+                f"the pages of {name!r} had left the bucket {took} s later {page_data(run, name) or ''}",
             )
         promise(
             (code := expired.post("undelete")[0]) == "no_such_tenant",

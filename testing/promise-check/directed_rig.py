@@ -10,6 +10,7 @@ import time
 
 import fault_run
 from basics import crc32c, now
+from index_format import split_index
 from log_entries import PAGE, encode
 from nodes import Node
 from wire import APPEND, CODES, FLUSH, GREETING, HEADER_BYTES, READ, TOKEN, frame, parse_header
@@ -148,6 +149,16 @@ class Tenant:
 def keys_under(run, prefix):
     """Under index/, the head is the first."""
     return [each["key"] for each in json.loads(run.emulator("GET", f"objects?prefix={prefix}"))]
+
+
+def page_data(run, name):
+    """The keys of a name that tell of its pages."""
+    objects = keys_under(run, f"objects/{name}/") + keys_under(run, f"heat/{name}/")
+    return [key for key in objects if "/borrowers/" not in key] + [
+        key
+        for key in keys_under(run, f"index/{name}/")
+        if split_index(run.emulator("GET", f"object?key={key}") or bytes(4))[0]
+    ]
 
 
 def wipe_and_restart(run, nodes):

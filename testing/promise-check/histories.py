@@ -72,6 +72,8 @@ class Model:
                 entries_of(node.seed, shape, node.parent.lsn) if node.parent else ()
             ):
                 if lsn > node.lsn:  # a branch point, or the one entry that was sent in parts
+                    if node.lsn not in node.positions:  # it is dated like the entry after it
+                        node.positions.append(node.lsn)
                     break
                 node.positions.append(lsn)
                 for (

@@ -71,7 +71,7 @@ class LineageRules:
                 and (lsn or self.durable.before(event["began"])) < self.horizon_allowed(ended)
                 or code == "invalid"
                 and (lsn or 0) > self.durable.before(event["began"])
-                or code == "no_such_tenant"
+                or code in ("no_such_tenant", "conflict")
                 and is_branch
                 and ended > self.doomed
                 or not is_branch
@@ -92,6 +92,6 @@ class LineageRules:
                 self.find("the marks moved before an entry's last part", event)
             elif event["code"] == "ok" and event["last"]:
                 self.verdict.counts["entries in parts acknowledged"] += 1
-                entry, durable = self.model.nodes[tuple(event["mark"])], self.node(event, 3)
-                if not durable or not entry.leads_to(durable):
+                entry, durable = self.model.nodes.get(tuple(event["mark"])), self.node(event, 3)
+                if not entry or not durable or not entry.leads_to(durable):
                     self.find("an entry's last part was answered before it was durable", event)

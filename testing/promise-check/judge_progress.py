@@ -86,6 +86,22 @@ class ProgressRules:
             if late > SLACK:
                 self.find("a request outlasted its documented bound", event, bound=bound, took=took)
 
+    def met_a_commit(self, read):
+        """A read waits for an entry that is being saved before it is ingested, and is then refused
+        as `unavailable`, since the entry may be durable."""
+        return (
+            read["code"] == "unavailable"
+            and read["ended"] - read["began"] >= read["wait_ms"] / 1000 * 0.9
+            and read["lsn"] > self.ingested.step(read["named"], read["began"])[1]
+            and any(
+                event["previous"][0] < read["lsn"] <= event["mark"][0]
+                and event["began"] < read["ended"]
+                and (event["code"] != "ok" or event["ended"] > read["began"])
+                for event in self.of["part"]
+                if event["last"]
+            )
+        )
+
     def judge_progress(self):
         """While its server, the store and the controller have no fault, a tenant is read, takes log
         and saves it."""
@@ -148,6 +164,7 @@ class ProgressRules:
                 event["code"] in ("unavailable", "overloaded", "timeout")
                 and not event["stale"]
                 and event["ended"] < end
+                and not self.met_a_commit(event)
             ):
                 if (
                     longest_calm(

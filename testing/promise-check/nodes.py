@@ -43,7 +43,7 @@ class Node:
     def start(self, listen=True):
         with open(f"{self.dir}.log", "a") as log:
             print(f"--- started at {now():.3f}", file=log, flush=True)
-            pinning = ["taskset", "-c", self.cores] if self.cores else []
+            pinning = ["taskset", "-c", self.cores()] if self.cores else []
             self.process = subprocess.Popen(
                 pinning + self.command,
                 stdin=subprocess.DEVNULL,

@@ -3,6 +3,7 @@
 import argparse
 import collections
 import contextlib
+import functools
 import glob
 import json
 import os
@@ -38,6 +39,12 @@ WEATHER = {
     "conflict": 0.02,
     "non_atomic_listings": True,
 }
+
+
+def four_cores(first):
+    """Of those that this process may use now, which can change while it runs."""
+    cores = sorted(os.sched_getaffinity(0))
+    return ",".join(str(cores[(first + k) % len(cores)]) for k in range(4))
 
 
 class Rig:
@@ -180,13 +187,9 @@ class Rig:
             )
             for n, url in enumerate(self.urls.split(","))
         ]
-        self.servers, cores = [], sorted(os.sched_getaffinity(0))
+        self.servers = []
         for n, (memory, disk) in enumerate(zip(options.memory_mb, options.disk_mb)):
-            mine = (
-                ",".join(str(cores[(options.seed * 7 + n * 4 + k) % len(cores)]) for k in range(4))
-                if options.tied_cores
-                else None
-            )
+            mine = options.tied_cores and functools.partial(four_cores, options.seed * 7 + n * 4)
             server = Node(
                 self,
                 f"s{n}",
