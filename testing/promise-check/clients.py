@@ -215,14 +215,22 @@ class Life:
         entry = entries_of(seed, self.shape, previous[0])[0]
         cuts = [random.choice(entry[1])[0] for _ in range(random.randrange(6))]
         bodies, mark = encode_parts(cut_into_parts(entry, cuts), previous, dated)
-        number, is_sent = 0, False
+        number, is_sent, begun = 0, False, now()
         while self.busy():
             last = number + 1 == len(bodies)
             if last and number and self.may_abandon and random.random() < 0.05:
                 self.may_abandon = False  # the tenant now takes no log for 10 s
                 return {"code": "abandoned"}
             if last and not is_sent:
-                self.note("sent", previous=previous, mark=mark, seed=seed, dated=dated, began=now())
+                self.note(
+                    "sent",
+                    previous=previous,
+                    mark=mark,
+                    seed=seed,
+                    dated=dated,
+                    began=now(),
+                    begun=begun,
+                )
                 is_sent = True
             fields = {"previous": previous, "mark": mark, "number": number, "last": last}
             answer = await self.call("part", PART, 2000, bodies[number], **fields)

@@ -62,7 +62,8 @@ class Model:
                         tuple(event["mark"]), parent, event["seed"], event["began"], event["dated"]
                     )
                 )
-                self.nodes[parent.children[-1].mark] = parent.children[-1]
+                node = self.nodes[parent.children[-1].mark] = parent.children[-1]
+                node.begun = event.get("begun", node.sent)  # when its first part was sent
         self.changes, order, stack = collections.Counter(), [], [(self.root, {})]
         while stack:
             node, pages = stack.pop()

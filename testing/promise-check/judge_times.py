@@ -27,11 +27,11 @@ class TimeRules:
                     self.ingested.reached(generation, node.lsn),
                     self.durable.reached(None, node.lsn) if node.leads_to(self.saved) else NEVER,
                 )
-                is_misled = any(began < taken and ended > node.sent for began, ended in jumps)
+                is_misled = any(began < taken and ended > node.begun for began, ended in jumps)
                 bounds = (
                     (0, NEVER)
                     if is_misled
-                    else (1000 * node.sent - CLOCK_SLACK_MS, 1000 * taken + CLOCK_SLACK_MS)
+                    else (1000 * node.begun - CLOCK_SLACK_MS, 1000 * taken + CLOCK_SLACK_MS)
                 )
                 entries += [(lsn, *bounds) for lsn in node.positions]
             self.timelines = {(tip, generation): entries}
