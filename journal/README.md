@@ -10,12 +10,15 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Holding a server to its memory](memory.md)
 - [The cache and the log own their memory](owned-memory.md)
 - [Charging memory before it is allocated](charging-memory.md)
+- [Reusing the heap, and keeping the cache's memory for the cache](reusing-the-heap.md)
+- [Sharing the memory for log in an outage](sharing-the-log.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
 - [Bases and tails: built, and not merged yet](bases-and-tails.md)
 - [Reusing the cache's files: no gain](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
+- [A page's records lie side by side in the memtable](memtable-segments.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md)
 - [The background keeps off the readers' cores](readers-and-the-background.md)
@@ -63,6 +66,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [One state machine for each name](controller-state-machine.md)
 - [Failover, leaders and old records](failover.md)
 - [The serving lease: a replaced owner stops before its successor starts](serving-lease.md)
+- [Failing over early](early-failover.md)
 - [Short leases and revocations, on the server](leases-and-revocations.md), which replaces the rules of that page
 - [A client's report fails no server over](clients-reports.md)
 - [Deletion is the owner's last write, and no request is saved](exact-deletion.md)
