@@ -98,6 +98,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The deterministic simulation](simulation.md)
 - [Simulating numbered indexes and revocations](simulating-numbered-indexes.md)
 - [Checking the promises from outside](promise-check.md)
+- [Checking branches, restores and entries in parts from outside](checking-branches.md)
 - [The independent check](independent-check.md)
 - [A review of numbered indexes, leases and changes to a name](review-of-the-index-protocol.md)
 - [A review of the tests that the redesign replaced](review-of-replaced-tests.md)
