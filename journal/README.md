@@ -12,12 +12,12 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Charging memory before it is allocated](charging-memory.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
 - [Bases and tails: built, and not merged yet](bases-and-tails.md)
-- [Reusing the cache's files: no gain](reusing-files.md)
+- [The disk's queue, and reusing the cache's files](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
-- [A busy disk is spared the files that nobody will read](files-nobody-reads.md)
+- [A busy disk is spared the files that nobody will read](files-nobody-reads.md), since replaced by the disk's queue
 - [The background keeps off the readers' cores](readers-and-the-background.md)
 - [More reads than a server can answer](overload.md)
 - [A serving path that does not collapse](serving-without-collapse.md), which replaces much of the five pages above

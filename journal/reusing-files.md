@@ -1,44 +1,98 @@
-# Reusing the cache's files in place
-
-**This design is built, and is not in the product,** since it gained nothing measurable. It is commit
-`2dfc168`, and `git diff e2e3832 2dfc168` shows it.
+# The disk's queue, and reusing the cache's files
 
 ## The problem
 
-In `fio`, random reads fell from 72,000 a second beside overwrites to 54,000 beside writes that were
-synced or went to new files. The cache created and synced a file for most extents. It removed the
-files of replaced layers, and shortened unwanted spares by 256 KiB at a time, with a sync for each.
+In `soak.toml` one read in ten misses memory, so nine misses in ten must take well under a millisecond,
+beside 400 to 500 MB/s of writes and 100 MB/s or more of scans, with a full cache. The cache created,
+synced and removed a file for most extents. It measured whether the disk was busy, and then left a
+third of the flushed bytes off it. Large transfers took turns only for 0.4 ms each.
 
-## What was built
+All figures are from 32 AMD EPYC cores with one virtio disk, mounted with `discard`. Other work used
+the same disk, and each figure is from one run unless it says otherwise.
 
-- Files have eight lengths in each doubling. A write takes a spare of exactly its length, so no file
-  grows or shrinks, and a name that a power cut brings back still says what room the file takes.
-- Nothing is synced. Checksums are tied to the layer and the offset, so a torn file costs a download.
-- The files of replaced layers become spares too. Spares may use all free room, for up to a minute.
+## What the disk gives
 
-## What it gained
+`fio` made about 28,000 random reads of 4.6 KB a second beside 120 MB/s of scans, for 2.5 s each. Its four
+readers fell short of that rate when reads were slow, so the slow rows flatter the disk.
 
-**No gain in latency or cores was measured.** These are three runs of each, in turns, on 32 AMD EPYC
-cores, built without LTO. The load was `soak.toml` cut to 36 s, 16 large and 1,000 small tenants,
-100 MB of retention, 3.5 GB of memory, 5 GB of disk, 100,000 reads a second and 250 MB/s of log. The
-device's counts include the set-up, the audit and the removal of the directory.
-
-| Median (range) | Before | After |
+| Writes: piece, and pieces in flight | MB/s | p90; p99 of a read, µs |
 |---|--:|--:|
-| p99 of reads, ms | 0.63 (0.57 to 0.78) | 0.63 (0.63 to 0.66) |
-| Cores | 5.8 (5.6 to 6.1) | 6.1 (6.0 to 6.1) |
-| Flushes of the device | 6,173 (6,061 to 6,720) | 413 (391 to 417) |
-| Discards | 9,846 (9,722 to 11,678) | 7,762 (7,402 to 7,927) |
-| Discarded, MiB | 6,464 (6,455 to 6,577) | 6,731 (6,647 to 6,775) |
-| Written, MiB | 9,449 (9,303 to 9,593) | 9,716 (9,667 to 9,726) |
+| None, and no scans | 0 | 101; 395 |
+| 64 KiB, 1 | 370 of 460 | 175; 758 |
+| 128 KiB, 1 | 460 | 138; 206 |
+| 128 KiB, 2 | 460 | 121; 179 |
+| 1 MiB, 1 | 460 | 103; 569 |
+| 128 KiB, 1, unpaced | 661 | 146; 239 |
+| 128 KiB, 2, unpaced | 1,567 | 177; 218 |
+| 128 KiB, 2, into a preallocated file | 460 | 173; 317 |
+| 128 KiB, 2, into a new file | 460 | 276; 963 |
+| 128 KiB, 2, with a sync for each MiB | 460 | 237; 1,012 |
 
-The guess that reuse would end the discards was wrong. Beyond the directory's own 4,700 MiB, about
-2,000 MiB were still discarded. A likely cause is that a full disk leaves spares only their 78 MB, for
-some 70 lengths. The load was also too light to show a gain: it asked for 13,000 device reads a second.
+One row of plain sequential overwrites had a p99 of 864 µs, so only large differences in the p99 mean anything.
+Beside 30,000 reads a second, removing 300 files of 256 KiB a second changed nothing. Removing 40 of
+8 MiB took the p99 from about 0.6 to 1.5 ms.
 
-## What was not tried
+## The queue
 
-- A load that saturates the disk, and lasts until compaction runs steadily.
-- Dropping the syncs by itself, fewer lengths, or a larger share for spares.
-- A few preallocated files. They would end all discards, but a restart would need a stored table of
-  their contents in place of the listing.
+A device serves what it has been given roughly in order, so a share of the bytes in flight is a share
+of its time. `io/queue.rs` bounds the bytes in flight for each class, and needs no figure for the device.
+
+| Design | Outcome |
+|---|---|
+| Deficit round robin over a probed speed | Not built. Readers would pass a server-wide lock, and a shared or throttled disk changes its speed. |
+| Each class always takes its share: pieces grow with the readers' queue | **It lost.** A burst of writes and scans took 43% of the device at once. At 45,000 misses a second the rest was too little, the readers' queue grew, and the pieces grew with it. Seven seconds of 75 had a p99 of 23 to 251 ms. It is commit `426c9b5f`. |
+| **One piece in flight, doubled for each 200 ms that the work has waited, up to the share** | Bursts are spread out, and nothing starves. |
+
+These are two runs of the soak cut to 75 s. The second also had other changes, which cut the misses by a quarter
+and the readers' work by a third, so **it overstates this change's own gain,** which was not measured alone.
+
+| | Shares at once | Shares after waiting |
+|---|--:|--:|
+| Mean wait of a miss in the median and the worst 6 s, ms | 0.6; 3.5 | 0.3; 0.6 |
+| p99 of the worst second, ms | 251 | 30 |
+| Written in the busiest 6 s, MB/s | 467 | 577 |
+| Flushed bytes left off the disk | 0 | 0 |
+
+Small changes and small background reads have classes of their own. Otherwise making room for one extent
+could wait for thirty rounds of large writes, and a cut for a scan of 4 MiB.
+
+## Reusing files
+
+Files have eight lengths in each doubling. A write goes over a *spare* of its length, or on a full disk
+over a superseded file of its length. Nothing is synced: checksums are tied to the layer and the
+offset, so a torn file costs a download. A file never leaves its size class, so any name that a power
+cut brings back still says what room it takes. The price is about 4% of the disk, by estimate.
+
+| Design | Outcome |
+|---|---|
+| Spares in a 64th of the disk, for some 70 lengths (commit `2dfc168`) | No gain in three runs, and as much was discarded as before. A full disk left the spares only 78 MB. |
+| **Spares are ordinary entries of the extent table, and superseded files are indexed by length** | Any dead file can be reused, and a restart need not remove the spares. The server asks for no flush of the device, where it asked for about 150 a second. |
+| A few preallocated files with an allocator | Not built. It would end all discards, but needs a stored table of contents, and must evict live neighbours to make room. Small discards proved harmless. |
+
+Discards have not ended: with the other users of the disk, the device saw 40 to 300 a second, much as
+before. They come from tiny files, and from large files that make room for other lengths.
+
+Eviction used to judge a sample of 32 extents. Superseded layers are a few hundred among tens of thousands
+of small files, so the sample seldom had one, and a live extent went. They now have a sample of their own.
+
+## The miss
+
+A reader finds its file in a sharded map, and counts its read only if the extent table is free. The watchdog
+hears only of reads that are over 50 ms old. That removes five holds of server-wide locks from each miss.
+Its own gain was not measured.
+
+A prototype with six threads made 30,000 reads a second in several ways, twice each. The time is beyond
+the 23 µs that its pacing took.
+
+| Submission | µs of processor a read | Median; p90, µs |
+|---|--:|--:|
+| Inline | 22 to 25 | 112 to 134; 224 to 301 |
+| A worker on the reader's own core | 31 to 32 | 136 to 165; 235 to 412 |
+| **Workers on any core** | 29 to 31 | 127 to 131; 218 to 236 |
+| One worker for each ring | 29 to 30 | 128 to 129; 218 to 221 |
+| The same with registered buffers | 27 | 119 to 130; 213 to 339 |
+| All workers on one core | 30 to 33 | 138 to 140; 228 to 237 |
+
+Inline submission would save about 0.2 cores, but [can put a read thread to sleep](bug-read-threads-slept-in-the-kernel.md).
+Registered buffers would save under 0.1. The guess that one core for all workers would be cheaper, through
+warm caches and no contention, was wrong.
