@@ -40,11 +40,12 @@ of its time. `io/queue.rs` bounds the bytes in flight for each class, and needs 
 | Design | Outcome |
 |---|---|
 | Deficit round robin over a probed speed | Not built. Readers would pass a server-wide lock, and a shared or throttled disk changes its speed. |
-| Each class always takes its share: pieces grow with the readers' queue | **It lost.** A burst of writes and scans took 43% of the device at once. At 45,000 misses a second the rest was too little, the readers' queue grew, and the pieces grew with it. Seven seconds of 75 had a p99 of 23 to 251 ms. It is commit `426c9b5f`. |
+| Each class always takes its share: pieces grow with the readers' queue | **It lost.** A burst of writes and scans takes 43% of the device at once. At 45,000 misses a second the rest is too little, so the readers' queue grows, and the pieces with it. It is commit `426c9b5f`. |
 | **One piece in flight, doubled for each 200 ms that the work has waited, up to the share** | Bursts are spread out, and nothing starves. |
 
 These are two runs of the soak cut to 75 s. The second also had other changes, which cut the misses by a quarter
 and the readers' work by a third, so **it overstates this change's own gain,** which was not measured alone.
+This disk also stalled for up to 0.45 s while the server wrote nothing, so the worst seconds prove little.
 
 | | Shares at once | Shares after waiting |
 |---|--:|--:|
@@ -52,6 +53,11 @@ and the readers' work by a third, so **it overstates this change's own gain,** w
 | p99 of the worst second, ms | 251 | 30 |
 | Written in the busiest 6 s, MB/s | 467 | 577 |
 | Flushed bytes left off the disk | 0 | 0 |
+
+With the second design, `slow-disk.toml` met every limit but one p99, which such a stall spoilt. In `busy-disk.toml`
+no read failed, and the p99 was 4 to 26 ms during the fault. But writes fell to 200 MB/s, 2.6 GB of flushes
+were dropped in the run and its setup, and the p99 afterwards missed its limit. Writes that have waited may therefore have 1 MiB
+in flight however few the readers are. That change has not been measured.
 
 Small changes and small background reads have classes of their own. Otherwise making room for one extent
 could wait for thirty rounds of large writes, and a cut for a scan of 4 MiB.
@@ -67,7 +73,7 @@ cut brings back still says what room it takes. The price is about 4% of the disk
 |---|---|
 | Spares in a 64th of the disk, for some 70 lengths (commit `2dfc168`) | No gain in three runs, and as much was discarded as before. A full disk left the spares only 78 MB. |
 | **Spares are ordinary entries of the extent table, and superseded files are indexed by length** | Any dead file can be reused, and a restart need not remove the spares. The server asks for no flush of the device, where it asked for about 150 a second. |
-| A few preallocated files with an allocator | Not built. It would end all discards, but needs a stored table of contents, and must evict live neighbours to make room. Small discards proved harmless. |
+| A few preallocated files with an allocator | Not built. It would end all discards, but needs a stored table of contents, and must evict live neighbours to make room. Small discards did no harm. |
 
 Discards have not ended: with the other users of the disk, the device saw 40 to 300 a second, much as
 before. They come from tiny files, and from large files that make room for other lengths.
@@ -87,12 +93,12 @@ the 23 µs that its pacing took.
 | Submission | µs of processor a read | Median; p90, µs |
 |---|--:|--:|
 | Inline | 22 to 25 | 112 to 134; 224 to 301 |
-| A worker on the reader's own core | 31 to 32 | 136 to 165; 235 to 412 |
-| **Workers on any core** | 29 to 31 | 127 to 131; 218 to 236 |
-| One worker for each ring | 29 to 30 | 128 to 129; 218 to 221 |
-| The same with registered buffers | 27 | 119 to 130; 213 to 339 |
-| All workers on one core | 30 to 33 | 138 to 140; 228 to 237 |
+| Workers on the reader's own core | 29 to 32 | 127 to 165; 218 to 412 |
+| The same with one worker for each ring | 29 to 30 | 128 to 129; 218 to 221 |
+| And with registered buffers | 27 | 119 to 130; 213 to 339 |
+| All workers on one other core | 30 to 33 | 138 to 140; 228 to 237 |
 
 Inline submission would save about 0.2 cores, but [can put a read thread to sleep](bug-read-threads-slept-in-the-kernel.md).
 Registered buffers would save under 0.1. The guess that one core for all workers would be cheaper, through
-warm caches and no contention, was wrong.
+warm caches and no contention, was wrong. So was the belief that a mask of all cores frees the workers: they keep to
+their reader's core unless the mask leaves that core out, which it now does.

@@ -64,8 +64,11 @@ impl Class {
 
     /// What it may have in flight for work that has `waited`, beside so many `reads` of readers.
     fn allowance_bytes(self, waited: Duration, reads: usize) -> usize {
-        let part_of_reads = if matches!(self, Class::Change) { 2 } else { 4 };
-        let share_bytes = (reads * READ_WORTH_BYTES / part_of_reads).max(2 * PIECE_BYTES);
+        // Other processes may fill the device's queue too, and a flush that waits too long is dropped.
+        let share_bytes = match self {
+            Class::Change => (reads * READ_WORTH_BYTES / 2).max(LARGEST_PIECE_BYTES),
+            _ => (reads * READ_WORTH_BYTES / 4).max(2 * PIECE_BYTES),
+        };
         let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
         share_bytes.min(wanted_bytes as usize)
     }
@@ -272,9 +275,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn pieces_grow_as_work_waits_up_to_its_share_and_are_largest_while_nobody_reads() {
         let queue = queue();
-        let piece_kib = |waited_ms, bytes| {
+        let piece_kib = |class, waited_ms, bytes| {
             let (mut turn, mut pieces) = (queue.turn(Lane::Changes), Vec::new());
-            turn.queued = Some((Class::Change, Instant::now() - Duration::from_millis(waited_ms)));
+            turn.queued = Some((class, Instant::now() - Duration::from_millis(waited_ms)));
             let note = |piece: Range<usize>| {
                 pieces.push(piece.len() >> 10);
                 Ok(())
@@ -284,16 +287,16 @@ mod tests {
         };
         let reads = |count| Vec::from_iter((0..count).map(|_| queue.count_read()));
         let few = reads(10);
-        assert_eq!(piece_kib(0, 300 << 10), [128, 128, 44]);
-        assert_eq!(piece_kib(1000, 300 << 10), [256, 44]);
-        let many = reads(40);
-        assert_eq!(piece_kib(0, 300 << 10), [128, 128, 44]);
-        assert_eq!(piece_kib(400, 1 << 20), [512, 512]);
-        assert_eq!(piece_kib(1_000_000, 1 << 20), [600, 424]);
+        assert_eq!(piece_kib(Class::Change, 0, 300 << 10), [128, 128, 44]);
+        assert_eq!(piece_kib(Class::Change, 400, 1 << 20), [512, 512]);
+        assert_eq!(piece_kib(Class::Scan, 1000, 300 << 10), [256, 44]);
+        let many = reads(90);
+        assert_eq!(piece_kib(Class::Scan, 0, 300 << 10), [128, 128, 44]);
+        assert_eq!(piece_kib(Class::Scan, 1_000_000, 1 << 20), [600, 424]);
         drop((few, many));
-        assert_eq!(piece_kib(0, 64 << 20).into_iter().max(), Some(1024));
+        assert_eq!(piece_kib(Class::Scan, 0, 64 << 20).into_iter().max(), Some(1024));
         drop(reads(1));
-        assert_eq!(piece_kib(0, 200 << 10), [128, 72]);
+        assert_eq!(piece_kib(Class::Scan, 0, 200 << 10), [128, 72]);
     }
 
     #[tokio::test(start_paused = true)]

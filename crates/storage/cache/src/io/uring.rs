@@ -108,7 +108,7 @@ impl Drop for Served {
 
 /// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
 ///
-/// The kernel's workers run on `worker_cores`, or if there are none, wherever this thread may.
+/// The kernel's workers run on `worker_cores`, if this thread may run on none of those.
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
 pub async fn serve_disk_reads(worker_cores: &[usize]) -> io::Result<()> {
     // Since Linux 5.19 a completion need not interrupt a thread that is busy.
