@@ -20,6 +20,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Readers of the log take no lock](lock-free-log.md)
 - [A page's records lie side by side in the memtable](memtable-segments.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
+- [Reads in rounds, on cores of their own](reads-in-rounds.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md), since replaced by the disk's queue
 - [The background keeps off the readers' cores](readers-and-the-background.md)
 - [More reads than a server can answer](overload.md)
@@ -66,6 +67,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [One state machine for each name](controller-state-machine.md)
 - [Failover, leaders and old records](failover.md)
 - [The serving lease: a replaced owner stops before its successor starts](serving-lease.md)
+- [Failing over early](early-failover.md)
 - [Short leases and revocations, on the server](leases-and-revocations.md), which replaces the rules of that page
 - [A client's report fails no server over](clients-reports.md)
 - [Deletion is the owner's last write, and no request is saved](exact-deletion.md)
