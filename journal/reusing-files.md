@@ -62,6 +62,10 @@ in flight however few the readers are. That change has not been measured.
 Small changes and small background reads have classes of their own. Otherwise making room for one extent
 could wait for thirty rounds of large writes, and a cut for a scan of 4 MiB.
 
+Small background reads have at most ten in flight, which is less than their share once hundreds of reads queue.
+Bounding the reads that have no ring to 32 (commit `57230359`) was meant to help them in the simulation's
+overloads. It made two seeds worse and none better, and is not in the product.
+
 ## Reusing files
 
 Files have eight lengths in each doubling. A write goes over a *spare* of its length, or on a full disk
