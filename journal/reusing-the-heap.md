@@ -39,20 +39,20 @@ which every retirement copies at a slightly larger size.
    Budgets of up to 2,500 MB keep theirs.
 5. **Memtables for late reads are capped** at 390 MB of 8,000, within the log's limit. They could take 2.6 GB.
 
-| Cores, in 8 s of `perf` | Before | 1, 3 and 4, trimming above 1/64 | 1 to 4, at 60% of the log |
+| Cores, in 8 s of `perf` | Before | 1, 3 and 4, trimming above 1/64 | 1 to 4, on a later engine |
 |---|--:|--:|--:|
-| Page faults | 0.42 | 0.14 | 0.06 |
+| Page faults | 0.42 | 0.14 | 0.05 |
 | The reclaimer | 0.59 | 0.21 | 0.00 |
-| Shrinking the cache and choosing flushes | 0.29 | 0.07 | 0.06 |
+| Shrinking the cache and choosing flushes | 0.29 | 0.07 | 0.05 |
 | Taking TLB shootdowns | 0.12 | 0.04 | 0.00 |
-| Allocating, freeing and charging | 0.57 | 0.52 | 0.24 |
-| The store's client | 0.37 | 0.48 | 0.14 |
+| Allocating, freeing and charging | 0.57 | 0.52 | 0.38 |
+| The store's client | 0.37 | 0.48 | 0.23 |
 
 The first two columns are of one engine, which was overloaded by then. Before that, in the first 25 s,
 the server took 10.8 and 9.6 cores, and its cache was 170 to 380 MB larger. The second column also had a
 cap on late reads and sampled its heap. The third has a later read path and compaction and was not
-overloaded, so it shows what remains and not what these changes gain. There, 0.7 to 0.9 GB were still
-neither cache nor log, and the heap was trimmed twice after the first 20 s of 108. Changes 1 and 3 were
+overloaded, so it shows what remains and not what these changes gain. There, 0.6 to 1.1 GB were still
+neither cache nor log, and the reclaimer took 0.1 cores to trim in three of twelve stretches of 6 s. Changes 1 and 3 were
 not measured apart. Change 4 gives the cache 192 MB, and the process peaked at 7,826 MB.
 
 Change 2 was measured with ten tenants and 120 MB/s of log, as the heap's peak resident size less its
@@ -69,6 +69,8 @@ peak of live bytes. The four runs were made side by side.
 
 - **That uploads copied too much.** They already take one copy into the socket, and one checksum beside
   the layer writer's. What made the client dear in a collapse was the number of ranged GETs.
+- **That the load tool might be the limit.** In that last run its four readers worked for 1.3 cores, and its
+  writers and the emulator took 2.9 of their four. It was late in single seconds, probably when the host withheld cores.
 - **That a trim is cheap if it is rare.** Free memory lies in many small pieces, and each costs an
   interrupt of every core. With a threshold of 1/64, the pieces between the tails alone caused trims
   that took 0.2 cores.
