@@ -64,9 +64,15 @@ pub async fn start_with_a_held_writer() -> (Rig, Wire) {
     });
     let rig = rig.await;
     let store = Control::new(&rig.cluster.url_of(Node::Emulator)).unwrap();
-    store.hold(Hold::before(tidewell_emulator::Method::Put, "objects/")).await.unwrap();
+    for prefix in ["objects/", "index/shop/"] {
+        store.hold(Hold::before(tidewell_emulator::Method::Put, prefix)).await.unwrap();
+    }
     let mut writer = Wire::with(&rig, &rig.token(Scope::Write(name("shop")))).await;
-    assert_eq!(code(&writer.ask(&next_append(&rig, "shop", 2000).await).await), None);
+    // The last of these takes it past half of the limit. One append that large would be written through.
+    for _ in 0..8 {
+        let append = next_append_of(&rig, "shop", 250, Change::Image { data: vec![1; PAGE_BYTES] });
+        assert_eq!(code(&writer.ask(&append.await).await), None);
+    }
     (rig, writer)
 }
 
