@@ -37,7 +37,7 @@ which every retirement copies at a slightly larger size.
 3. **The cache regains memory in steps,** and only what a window of 2 s has not needed.
 4. **The slack no longer grows in step with a large budget.** It is 223 MB of 8,000, and was 415.
    Budgets of up to 2,500 MB keep theirs.
-5. **Memtables for late reads are capped** at 390 MB of 8,000, within the log's limit. They could take 2.6 GB.
+5. **Memtables for late reads lie within the log's limit,** which leaves them about 0.9 GB in the soak. They could take 2.6 GB.
 
 | Cores, in 8 s of `perf` | Before | 1, 3 and 4, trimming above 1/64 | 1 to 4, on a later engine |
 |---|--:|--:|--:|
@@ -80,7 +80,9 @@ peak of live bytes. The four runs were made side by side.
 - **That the cache could regain its memory within 4 s.** 4 of 39 seeds of the simulated overloads then
   failed. In the one that was traced, the cache had still been growing when the simulation measured its
   load, so the slow return had given the server slack that the test did not know of. The slow return stays.
-  Smaller caps on late reads were tried only together with the quick one, so nothing is known of them.
+- **That tails make late reads cheap.** The four seeds of `reads_recover_in_time_after_a_spell_of_a_slow_disk`
+  ran with several caps on their memtables. With a sixth of the log's limit two did not recover in time, with a
+  third one, and with half or no cap none. Those memtables still spare more misses than the pages that they displace.
 
 ## What is left
 

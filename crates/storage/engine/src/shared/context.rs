@@ -151,10 +151,10 @@ impl Context {
         self.retained_memory.bytes() + self.carry_over_memory.bytes() + write_behind
     }
 
-    /// What is left for flushed memtables that late reads still use. They displace cached pages, so
-    /// they get at most a third as much as the open ones. At the peak that is over a second of log.
+    /// What is left for flushed memtables that late reads still use. Giving them up takes time, so they
+    /// get at most as much as the open ones. With less, a backlog of late reads may never drain.
     pub fn free_retained_bytes(&self) -> u64 {
-        let own_bytes = self.config.open_memory_target() / 3;
+        let own_bytes = self.config.open_memory_target();
         let of_log_bytes = self.log_limit_bytes().saturating_sub(self.log_memory_bytes());
         own_bytes.saturating_sub(self.retained_memory.bytes()).min(of_log_bytes)
     }
