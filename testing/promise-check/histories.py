@@ -62,7 +62,8 @@ class Model:
                         tuple(event["mark"]), parent, event["seed"], event["began"], event["dated"]
                     )
                 )
-                self.nodes[parent.children[-1].mark] = parent.children[-1]
+                node = self.nodes[parent.children[-1].mark] = parent.children[-1]
+                node.begun = event.get("begun", node.sent)  # when its first part was sent
         self.changes, order, stack = collections.Counter(), [], [(self.root, {})]
         while stack:
             node, pages = stack.pop()
@@ -71,6 +72,10 @@ class Model:
             for lsn, changes in (
                 entries_of(node.seed, shape, node.parent.lsn) if node.parent else ()
             ):
+                if lsn > node.lsn:  # a branch point, or the one entry that was sent in parts
+                    if node.lsn not in node.positions:  # it is dated like the entry after it
+                        node.positions.append(node.lsn)
+                    break
                 node.positions.append(lsn)
                 for (
                     page,
