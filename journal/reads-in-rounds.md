@@ -47,16 +47,32 @@ of its read thread's core, and that 3% of the misses waited over 0.3 ms behind t
 affinity, and keeps to it if the registered set overlaps it. The set now leaves that core out. Confining the workers further, to idle
 read threads' cores or to the log's, made no clear difference.
 
+On other cores a worker meets ingest threads, which asked for turns as short as its own, so it never preempted them. A model had one
+core, a thread that computes for 1 ms in every 2, and a worker that wakes 3,300 times a second for 20 µs. Each row has two runs, on a busy machine.
+
+| The other thread | The worker's wait, µs: p90 | p97 |
+|---|--:|--:|
+| Ingest, with turns of 0.1 ms | 754, 959 | 1,048, 1,227 |
+| With 0.5 ms | 106, 243 | 746, 852 |
+| With 1.5 ms | 50, 190 | 589, 814 |
+| A background thread that computes for 5 ms in every 10 | 51, 66 | 81, 231 |
+
+With one miss in ten, the misses' p90 is the reads' p99. Ingest now asks for turns of 1 ms, which is still shorter than the background's.
+
 ## Reserved cores
 
 [An earlier design](serving-without-collapse.md) confined the background, and lost to fixed weights while the server was short of cores. This one reserves only the
 cores of threads that are busy, at most half of all, and none while flushes are behind.
 
+On 32 Zen 3 cores, in one run each of 39 s of the soak, moving the workers and reserving cores together took the p99 from 3.3 to 1.4 ms. The read threads'
+wait for a core fell from 0.8 to 0.04 s a second, and their cores from 7.1 to 6.8. The host withheld some time from the slower run.
+
 ## What lost, or was not built
 
 **Pacing** is commit `a712f0d0`. A thread with a busy connection begins a round at most every 100 µs, and stops if that
 lowers the connection's rate. It took the read threads from 3.32 to 3.12 cores, the median from 0.07 to 0.20 ms, and the p99 from 0.48 to 0.62.
-The guess had been 1.5 cores. But four threads that are 80% busy have little sleep to save.
+The guess had been 1.5 cores. But four threads that are 80% busy have little sleep to save. On the Zen 3 machine, pacing and a limit of
+32 pages gave no better p99, and the read threads took 7.4 to 7.8 cores against 6.8. The host withheld 0.1 to 2 cores from those runs, and none from the other.
 
 **A better eviction policy** was simulated with the soak's skews and room for 60% of the pages.
 

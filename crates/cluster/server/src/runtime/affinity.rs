@@ -23,6 +23,8 @@ const READER_NICENESS: i32 = 3;
 const BACKGROUND_NICENESS: i32 = 6;
 /// A thread that asks for shorter turns than another takes the core from it as soon as it wakes.
 const SHORT_TURN: Duration = Duration::from_micros(100);
+/// So the threads that carry out reads of the disk preempt ingest, and ingest preempts the background.
+const INGEST_TURN: Duration = Duration::from_millis(1);
 
 /// How one thread is to be scheduled.
 #[derive(Clone, Debug)]
@@ -70,7 +72,7 @@ impl AffinityPlan {
         AffinityPlan {
             readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
             http: vec![affinity(own, READER_NICENESS, SHORT_TURN); usable.div_ceil(4)],
-            ingest: vec![affinity(rest, 0, SHORT_TURN); for_log],
+            ingest: vec![affinity(rest, 0, INGEST_TURN); for_log],
             background: vec![affinity(cores, BACKGROUND_NICENESS, Duration::ZERO); usable.max(2)],
             memory: affinity(rest, 0, Duration::ZERO),
             disk: affinity(cores, READER_NICENESS, SHORT_TURN),
