@@ -69,6 +69,9 @@ class LineageRules:
             if not (
                 code == "below_horizon"
                 and (lsn or self.durable.before(event["began"])) < self.horizon_allowed(ended)
+                or code == "conflict"
+                and event.get("pinned")
+                and "is drained" in event["message"]
                 or code == "invalid"
                 and (lsn or 0) > self.durable.before(event["began"])
                 or code in ("no_such_tenant", "conflict")

@@ -64,6 +64,7 @@ class Lineage:
                 return parent.note(
                     "branch_refused",
                     lsn=body.get("lsn"),
+                    pinned="server" in body,
                     refusal=code,
                     message=answer["message"][:200],
                     began=began,
