@@ -90,15 +90,15 @@ class ProgressRules:
         """A read waits for an entry that is being saved before it is ingested, and is then refused
         as `unavailable`, since the entry may be durable."""
         return (
-            read["code"] == "unavailable"
+            "has not confirmed the commit" in read.get("message", "")
             and read["ended"] - read["began"] >= read["wait_ms"] / 1000 * 0.9
             and read["lsn"] > self.ingested.step(read["named"], read["began"])[1]
             and any(
                 event["previous"][0] < read["lsn"] <= event["mark"][0]
                 and event["began"] < read["ended"]
                 and (event["code"] != "ok" or event["ended"] > read["began"])
-                for event in self.of["part"]
-                if event["last"]
+                for event in self.of["append"] + self.of["part"]
+                if event.get("last", True)
             )
         )
 
