@@ -172,10 +172,18 @@ impl Memtable {
         let (pages, directory) = (self.writer.lock().pages, self.directory.load_full());
         if pages.max(more) > ENTRIES_PER_SLICE && !directory.has_room_for(pages + more) {
             let mut copied = self.writer.lock().memory.meter().charge(0);
+            let due = self.writer.lock().due.clone();
             let larger = directory.copy_in_slices(pages / 2 * 3 + more, &mut copied).await;
+            let mut writer = self.writer.lock();
+            // A deferred cut may have placed these meanwhile. With a stale or torn tip, the page's next
+            // record would be written over a published segment.
+            for page in due {
+                let (entry, word) = directory.find(page);
+                larger.find(page).0.set(page, [word, entry.state()]);
+            }
             self.directory.store(Arc::new(larger));
             copied.release(directory.memory_bytes() as u64);
-            self.writer.lock().memory.absorb(copied);
+            writer.memory.absorb(copied);
         }
     }
 

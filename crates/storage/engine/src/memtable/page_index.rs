@@ -48,8 +48,8 @@ impl PageIndex {
         copy
     }
 
-    /// As [`PageIndex::copy_with_room_for`], but yields now and then. Nothing may be set meanwhile.
-    /// The copy is added to `memory` as it grows.
+    /// As [`PageIndex::copy_with_room_for`], but yields now and then. No page may be added meanwhile, and
+    /// one that is set must be copied again. The copy is added to `memory` as it grows.
     pub async fn copy_in_slices(&self, pages: usize, memory: &mut Charge) -> PageIndex {
         let length = entries_for(pages);
         let mut entries = Vec::with_capacity(length);

@@ -109,6 +109,38 @@ fn a_cut_stands_for_every_version_up_to_its_position_and_no_other() {
     assert_eq!((records(0, 39), records(36, 37)), (vec![255, 114, 115, 116], vec![108, 109, 110]));
 }
 
+/// A copy that missed the cut would give its place to the next record, under the eyes of its readers.
+#[tokio::test]
+async fn a_cut_that_is_made_while_the_directory_is_copied_is_not_written_over() {
+    const PAGES: u64 = 3 * ENTRIES_PER_SLICE as u64;
+    for slices in 1.. {
+        let (layer, mut batch) = (layer(), ParsedBatch::default());
+        (100..PAGES).for_each(|page| batch.push(PageNo(page), Lsn(1), &[1], false));
+        (0..100 * u64::from(LONG_CHAIN))
+            .for_each(|at| batch.push(PageNo(at % 100), Lsn(1), &[1], false));
+        let cuts = layer.insert(&batch);
+        assert_eq!(cuts.len(), 100);
+        let mut copy = Box::pin(layer.reserve_pages(PAGES as usize));
+        for _ in 0..slices {
+            if futures::poll!(&mut copy).is_ready() {
+                return assert!(slices > 3);
+            }
+        }
+        cuts.iter().for_each(|&(page, lsn)| layer.cut(page, lsn, &[255]));
+        let seen = Vec::from_iter(cuts.iter().map(|&(page, _)| layer.history(page)));
+        copy.await;
+        batch.clear();
+        cuts.iter().for_each(|&(page, _)| batch.push(page, Lsn(2), &[2], false));
+        layer.insert(&batch);
+        for (&(page, lsn), seen) in cuts.iter().zip(seen) {
+            for history in [layer.history(page), seen] {
+                let chain = layer.short_chain_in(history, Lsn(0), lsn).ok().flatten().unwrap();
+                assert!(chain.has_base && chain.versions.len() == 1, "after {slices} slices");
+            }
+        }
+    }
+}
+
 #[test]
 fn finding_a_position_among_a_million_versions_of_a_page_takes_under_fifty_steps() {
     const LAST: u64 = 1 << 20;
