@@ -21,26 +21,32 @@ fn tiny_changes(pages: u64) -> Vec<Changes> {
     vec![(0..pages).map(|page| (PageNo(page), Change::Add { offset: 0, value: 1 })).collect()]
 }
 
+/// The more a flush of a slow tenant frees, the sooner it is worth its requests. By size alone, the fast
+/// tenant would be flushed whenever it had a thirty-second of the target: over 60 times.
 #[test]
 fn slow_tenants_do_not_keep_the_memory_for_log_while_a_fast_one_is_flushed_ever_smaller() {
     const TARGET_BYTES: u64 = 2 << 20;
-    simulate(async {
-        let setup = Setup::manual().with(|it| it.max_undurable_age = HOUR);
-        let server = Server::new(setup.with(|it| it.log_memory_bytes = 2 * TARGET_BYTES));
-        let mut slow = Vec::new();
-        for number in 0..2 * TARGET_BYTES / 8192 {
-            let mut checked = Checked::create(&server, &format!("t{number}")).await;
-            checked.fill([0]).await;
-            slow.push(checked);
-        }
-        let mut fast = Checked::create(&server, "fast").await;
-        for page in 0..500 {
-            fast.fill([page]).await;
-            sleep(Duration::from_millis(20)).await;
-        }
-        // By size alone it would be flushed whenever it had a thirty-second of the target: over 60 times.
-        assert!(depth(&fast) <= 40, "4 MB took {} flushes", depth(&fast));
-    });
+    // These slow memtables take 64 KB and 10 KB.
+    for (slow_pages, most_flushes, most_flushes_of_all) in [(7, 20, 520), (1, 32, 400)] {
+        simulate(async {
+            let setup = Setup::manual().with(|it| it.max_undurable_age = HOUR);
+            let server = Server::new(setup.with(|it| it.log_memory_bytes = 2 * TARGET_BYTES));
+            let mut slow = Vec::new();
+            for number in 0..2 * TARGET_BYTES / 8192 {
+                let mut checked = Checked::create(&server, &format!("t{number}")).await;
+                checked.fill(0..slow_pages).await;
+                slow.push(checked);
+            }
+            let mut fast = Checked::create(&server, "fast").await;
+            for page in 0..500 {
+                fast.fill([page]).await;
+                sleep(Duration::from_millis(20)).await;
+            }
+            assert!(depth(&fast) <= most_flushes, "4 MB took {} flushes", depth(&fast));
+            let flushes = server.metric("flushes_total");
+            assert!(flushes <= most_flushes_of_all, "all tenants took {flushes} flushes");
+        });
+    }
 }
 
 #[test]
