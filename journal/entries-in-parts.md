@@ -21,9 +21,10 @@ independent check's `only_copy_lost` are not affected. Whether its fifth is take
 allowance, which was 36 MB when it held 33. With an allowance of all that is free, six are taken.
 
 Two rules replace the loans. A tenant keeps its place in the queue for memory between requests, and an
-upload that has stalled for a minute gives its memory to one that waits. What was given up: beside a stuck
-upload on a small server, each other very large append now waits up to 65 s, where only the first waited,
-for 20 s.
+upload that has stalled for a minute gives its memory to one that waits. Its tenant then stays out of the
+queue until the store has taken an empty layer of it. We first left that probe out. Beside a stuck upload
+whose writer insisted, every other very large append on a small server then waited up to 65 s. Now only
+the first does, where it waited 20 s for a loan.
 
 ## An entry in parts
 

@@ -73,6 +73,8 @@ pub struct Log {
     pub written_through: Option<PendingAppend>,
     /// Its place in the queue for the memory to write one through, with that memory once it is granted.
     pub write_through_turn: Weak<Mutex<Option<Reservation<TenantName>>>>,
+    /// Whether such an upload has stalled in another tenant's way, and the store has taken no layer since.
+    pub has_stalled_upload: bool,
     /// When it was last flushed for want of memory, until the flush timer has taken note.
     pub flushed_for_memory_at: Option<Instant>,
     /// What the next memtable inherits.

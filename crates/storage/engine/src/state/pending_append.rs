@@ -92,6 +92,14 @@ impl PendingAppend {
         self.parts.get(usize::from(part.part.number)) == Some(part)
     }
 
+    /// Whether `other` follows its first parts in the place of one that it has, and it can still be given up.
+    pub fn is_revised_by(&self, other: Part) -> bool {
+        let taken = self.parts.get(usize::from(other.number));
+        taken.is_some_and(|taken| taken.part.after == other.after)
+            && !self.is_awaited()
+            && self.committing().is_none()
+    }
+
     /// The part that `next` names as the one before it, if that is the last that was taken.
     pub fn part_before(&self, next: Part) -> Option<&CheckedPart> {
         let is_next = self.parts.len() == usize::from(next.number);

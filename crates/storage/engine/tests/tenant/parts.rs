@@ -179,6 +179,36 @@ fn other_appends_wait_while_its_writer_is_active_and_never_mix_with_it() {
     });
 }
 
+/// As when a writer has given up, and its user changes the entry's last pages and tries again.
+#[test]
+fn an_entry_that_begins_like_an_abandoned_one_is_taken_when_it_starts_again() {
+    for abandoned_parts in [2, 3] {
+        simulate(async {
+            let server = Server::new(Setup::manual());
+            let mut checked = tenant_with_history(&server).await;
+            let entry = three_parts(&mut checked);
+            let mut abandoned = three_parts(&mut checked);
+            let mut after = entry.previous.digest;
+            abandoned.parts[0] = entry.parts[0].clone();
+            for (part, encoded) in &mut abandoned.parts {
+                part.after = after;
+                after = after.then(encoded);
+            }
+            let outage = server.bucket.hold(is_layer_write);
+            for number in 0..abandoned_parts {
+                _ = abandoned.offer(&checked, number, SECOND).await;
+            }
+            outage.release();
+            entry.send(&checked, [0]).await;
+            assert_eq!(refusal(entry.offer(&checked, 1, WAIT).await), ErrorCode::Conflict);
+            entry.finish(&mut checked, 0).await;
+            checked.check_history().await;
+            checked.tenant.sweep().await.unwrap();
+            server.assert_bucket_is_tidy().await;
+        });
+    }
+}
+
 #[test]
 fn in_an_outage_only_a_few_parts_are_taken_and_the_entry_goes_on_afterwards() {
     simulate(async {

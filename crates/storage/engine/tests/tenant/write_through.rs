@@ -455,8 +455,7 @@ fn contended_server() -> Server {
 }
 
 #[test]
-fn a_stuck_upload_whose_writer_insists_keeps_the_only_memory_for_about_a_minute_and_gets_in_afterwards()
- {
+fn a_stuck_upload_whose_writer_insists_is_in_the_way_once_and_gets_in_afterwards() {
     for wait in [SECOND, WAIT] {
         simulate(async {
             let server = contended_server();
@@ -464,10 +463,10 @@ fn a_stuck_upload_whose_writer_insists_keeps_the_only_memory_for_about_a_minute_
                 (Checked::create(&server, "stuck").await, Checked::create(&server, "large").await);
             let outage = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("stuck"));
             let meanwhile = async {
-                for pause in [MINUTE, SECOND, 5 * SECOND, MINUTE] {
-                    sleep(pause).await;
+                for wait in [MINUTE, SECOND, SECOND, SECOND] {
+                    sleep(MINUTE).await;
                     let entries = oversize(&mut large);
-                    large.try_append_at(entries, 70 * SECOND).await.unwrap();
+                    large.try_append_at(entries, wait).await.unwrap();
                 }
                 outage.release();
                 Instant::now()

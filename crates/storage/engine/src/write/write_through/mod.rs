@@ -118,6 +118,9 @@ fn take(
     part: CheckedPart,
     entries: &(Bytes, u64),
 ) -> Result<(), ThrottleCause> {
+    if log.has_stalled_upload {
+        return Err(ThrottleCause::UndurableLog);
+    }
     let bytes = upload::memory_bytes(part.log_bytes);
     let memory = match log.written_through.as_ref().map(|it| Arc::strong_count(&it.uploading) - 1) {
         None | Some(0) => turn::reserve_or_queue(attachment, log, bytes),

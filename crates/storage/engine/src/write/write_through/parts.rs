@@ -81,9 +81,11 @@ async fn check(
     Ok(CheckedPart { part, end, pages, unix_ms, log_bytes: entry.len() as u64 })
 }
 
-/// Fails unless `next` continues the pending append of `log`.
+/// Fails unless `next`, which has not been taken, continues the pending append of `log`.
 pub fn check_next(log: &mut Log, next: &CheckedPart) -> Result<(), Error> {
     let number = next.part.number;
+    // Its writer will start again, and must not find the first parts taken as copies once more.
+    log.written_through.take_if(|pending| pending.is_revised_by(next.part));
     let pending = log.written_through.as_mut();
     let Some((before, pending)) = pending.and_then(|it| Some((*it.part_before(next.part)?, it)))
     else {

@@ -66,8 +66,27 @@ pub async fn upload(
     tokio::select! {
         biased;
         uploaded = upload => uploaded,
-        () = in_the_way => None,
+        () = in_the_way => {
+            stand_aside(&attachment, start, part.end.lsn);
+            None
+        }
     }
+}
+
+/// Keeps the tenant out of the queue for memory until the store has taken an empty layer of it, which
+/// a sweep removes. A writer that insists would otherwise be in the way for a minute at every turn.
+fn stand_aside(attachment: &Arc<Attachment>, start: Lsn, end: Lsn) {
+    if std::mem::replace(&mut attachment.writer.log.lock().has_stalled_upload, true) {
+        return;
+    }
+    drop(attachment.spawn(|attachment| async move {
+        let mut output = RunWriter::new(&attachment, Destination::Store, 0);
+        output.reach(PageNo(0)).await;
+        output.finish(start, end).await;
+        attachment.writer.log.lock().has_stalled_upload = false;
+        attachment.wake.sweeper.notify_one();
+        Ok(())
+    }));
 }
 
 /// Also tells whether the layers have a long chain.
