@@ -71,10 +71,14 @@ async fn write_at_random(server: &Server, other: &Server, name: String, seed: u6
 
 #[test]
 fn whatever_writers_and_the_store_have_done_all_log_is_saved_unasked_and_nothing_stays_charged() {
-    for seed in 0..9 {
+    // With memory for one written-through append at a time, a reservation that leaks stops the last appends.
+    for (seed, is_contended) in (0..9).flat_map(|seed| [(seed, false), (seed, true)]) {
         simulate(async {
             let setup = Setup::manual().without_disk().with(|config| {
                 config.log_memory_bytes = LOG_MEMORY_BYTES;
+                if is_contended {
+                    config.write_through_memory_bytes = 1;
+                }
                 // The two largest kinds of append are above the smaller limit.
                 config.max_undurable_bytes =
                     if seed < 6 { LOG_MEMORY_BYTES << (seed % 3) } else { LOG_MEMORY_BYTES / 8 };

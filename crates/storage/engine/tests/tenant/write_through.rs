@@ -426,6 +426,18 @@ fn an_append_that_was_only_ever_overloaded_is_never_applied_and_any_other_at_mos
 
 #[test]
 fn a_large_append_gets_in_beside_one_whose_upload_is_stuck() {
+    append_beside_a_stuck_upload(server, SECOND);
+    append_beside_a_stuck_upload(contended_server, 70 * SECOND);
+}
+
+/// A known issue: an upload is given up only after a minute, since its entry may have many parts.
+#[test]
+#[should_panic(expected = "it waits for another tenant's upload")]
+fn a_stuck_upload_gives_up_the_only_memory_within_fifteen_seconds() {
+    append_beside_a_stuck_upload(contended_server, 15 * SECOND);
+}
+
+fn append_beside_a_stuck_upload(server: fn() -> Server, wait: Duration) {
     simulate(async {
         let server = server();
         let (mut stuck, mut large) =
@@ -434,7 +446,7 @@ fn a_large_append_gets_in_beside_one_whose_upload_is_stuck() {
         let entries = oversize(&mut stuck);
         assert_eq!(refusal(stuck.try_append_at(entries, SECOND).await), ErrorCode::Overloaded);
         let entries = oversize(&mut large);
-        large.try_append_at(entries, WAIT).await.expect("it waits for another tenant's upload");
+        large.try_append_at(entries, wait).await.expect("it waits for another tenant's upload");
     });
 }
 
