@@ -13,6 +13,8 @@ const LEAST_OUTPUT_BYTES: u64 = 4 * EXTENT_BYTES;
 /// A job uploads one layer at a time for each so much of its memory. One at a time, small layers would
 /// be written at 25 a second, and their tenant would outrun its compaction.
 const BYTES_PER_UPLOAD: u64 = 4 << 20;
+/// A job has one more request in flight for each input for each so much of its memory.
+const BYTES_PER_LAYER_AHEAD: u64 = 8 << 20;
 
 /// The most that each part of a job may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +27,8 @@ pub struct Buffers {
     pub output_bytes: u64,
     /// How many finished layers may be on their way to the store, within `output_bytes`.
     pub uploads: usize,
+    /// How many small layers of each input may be loaded ahead, within its windows.
+    pub layers_ahead: usize,
 }
 
 impl Buffers {
@@ -45,6 +49,7 @@ impl Buffers {
             windows_bytes: if is_cut { for_input } else { MOST_INPUT_BYTES } / 4 * 3,
             beneath_bytes: if is_cut { for_input } else { MOST_INPUT_BYTES } / 4,
             output_bytes: share_bytes.saturating_sub(for_input).max(2 * EXTENT_BYTES),
+            layers_ahead: (share_bytes / BYTES_PER_LAYER_AHEAD) as usize,
             uploads: (share_bytes / BYTES_PER_UPLOAD).max(1) as usize,
         }
     }

@@ -10,6 +10,7 @@ use tidewell_layer::{Layer, Stratum, Version};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pack};
 
 use super::from_tails::FromTails;
+use super::readahead::Readahead;
 use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Turn, Unreadable};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
@@ -48,11 +49,14 @@ pub async fn write_images(
     // No layer has been begun at `page` yet, so the next turn can begin one there.
     let stops_at = |output: &RunWriter, page, after| page > after && turn.ends_before(output, page);
 
-    for (pages, old_layer) in spans_of(base).into_iter().filter(|(it, _)| *it.end() >= from) {
+    let (spans, mut readahead) = (spans_of(base), Readahead::default());
+    let mut spans = spans[spans.partition_point(|(it, _)| *it.end() < from)..].iter();
+    while let Some(&(ref pages, old_layer)) = spans.next() {
         let first = from.max(*pages.start());
         let changed = changes.next_page().is_some_and(|page| pages.contains(&page));
         // An earlier turn may have rewritten the start of this stretch.
         if let Some(layer) = old_layer.filter(|_| !changed && first == *pages.start()) {
+            readahead.skip();
             writer.output.share(first, layer).await;
             continue;
         }
@@ -61,8 +65,14 @@ pub async fn write_images(
         }
         writer.output.reach(first).await;
         let end = base.map_or(lsn, Stratum::end);
-        let layers = vec![ScanInput { layers: old_layer.into_iter().cloned().collect(), end }];
-        let mut old = Scan::open(turn, layers, from, turn.buffers.beneath_bytes).await?;
+        let (ahead, bytes) = (turn.buffers.layers_ahead, turn.buffers.beneath_bytes);
+        let following = Vec::from_iter(spans.clone().take(ahead).filter_map(|it| it.1));
+        let loaded = match old_layer {
+            Some(layer) => readahead.advance(turn, layer, following.into_iter(), bytes / 2).await,
+            None => None,
+        };
+        let input = ScanInput { layers: old_layer.into_iter().cloned().collect(), end };
+        let mut old = Scan::open_one(turn, input, loaded, from, bytes).await?;
         while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
             && pages.contains(&page)
         {

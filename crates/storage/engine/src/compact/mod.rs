@@ -17,6 +17,7 @@ pub mod inline_run;
 mod job;
 mod merge;
 mod plan;
+mod readahead;
 mod refusal;
 mod scan;
 pub mod scheduler;

@@ -19,6 +19,7 @@ use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Lsn, Malformed, PageNo, Record};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::readahead::{Readahead, WholeLayer};
 use super::turn::{Turn, Unreadable};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 
@@ -54,13 +55,26 @@ impl<'a> Scan<'a> {
         memory_bytes: u64,
     ) -> Result<Self, Unreadable> {
         let window_bytes = LARGEST_WINDOW_BYTES.min(memory_bytes / 2 / inputs.len().max(1) as u64);
-        let open = |layers| Input::open(turn, layers, from, window_bytes);
+        let open = |layers| Input::open(turn, layers, None, from, window_bytes);
         // Newest first, so that a failure tells how high the next job must begin.
         let opens: Vec<_> = inputs.into_iter().rev().map(open).collect();
         let mut inputs: Vec<_> =
             stream::iter(opens).buffered(CONCURRENT_OPENS).try_collect().await?;
         inputs.reverse();
         Ok(Scan { inputs, current: 0 })
+    }
+
+    /// The same for one input, whose first layer may have been `loaded` already.
+    pub async fn open_one(
+        turn: &'a Turn<'a>,
+        input: ScanInput,
+        loaded: Option<WholeLayer>,
+        from: PageNo,
+        memory_bytes: u64,
+    ) -> Result<Self, Unreadable> {
+        let window_bytes = LARGEST_WINDOW_BYTES.min(memory_bytes / 2);
+        let input = Input::open(turn, input, loaded, from, window_bytes).await?;
+        Ok(Scan { inputs: vec![input], current: 0 })
     }
 
     /// Takes the time list of each input whose first layer was small, and has been read whole.
@@ -114,6 +128,7 @@ struct Input<'a> {
     end: Lsn,
     window_bytes: u64,
     unopened: std::vec::IntoIter<Arc<Layer>>,
+    readahead: Readahead,
     open: Option<OpenLayer>,
     times: Option<TimeWindow>,
     window: VecDeque<Block>,
@@ -132,6 +147,7 @@ impl<'a> Input<'a> {
     async fn open(
         turn: &'a Turn<'a>,
         ScanInput { layers, end }: ScanInput,
+        loaded: Option<WholeLayer>,
         from: PageNo,
         window_bytes: u64,
     ) -> Result<Self, Unreadable> {
@@ -141,6 +157,7 @@ impl<'a> Input<'a> {
             end,
             window_bytes,
             unopened: layers.into_iter(),
+            readahead: Readahead::default(),
             open: None,
             times: None,
             window: VecDeque::new(),
@@ -151,6 +168,11 @@ impl<'a> Input<'a> {
             scratch: Vec::new(),
             versions_this_turn: 0,
         };
+        if let Some(whole) = loaded
+            && let Some(layer) = input.unopened.next()
+        {
+            input.take_whole(layer, whole);
+        }
         input.refill().await?;
         Ok(input)
     }
@@ -198,6 +220,14 @@ impl<'a> Input<'a> {
                 self.window = turn.load(layer, load).await?.into();
                 self.ask_for_next_window();
             } else if let Some((layer, next)) = self.next_stretch() {
+                if next == 0 {
+                    let (following, bytes) = (self.unopened.as_slice().iter(), self.window_bytes);
+                    let ahead = self.readahead.advance(turn, &layer, following, bytes);
+                    if let Some(whole) = ahead.await {
+                        self.take_whole(layer, whole);
+                        continue;
+                    }
+                }
                 let load = || context.cache.table_and_times_for_scan(&layer);
                 let (table, times) = turn.load(&layer, load).await?;
                 turn.note_read(if next == 0 { layer.tail_bytes as usize } else { 0 });
@@ -220,6 +250,14 @@ impl<'a> Input<'a> {
             Some(open) if open.next < open.blocks => Some((open.layer.clone(), open.next)),
             _ => Some((self.unopened.next()?, 0)),
         }
+    }
+
+    /// Opens `layer` with all of its blocks as the window.
+    fn take_whole(&mut self, layer: Arc<Layer>, WholeLayer { excerpt, blocks }: WholeLayer) {
+        self.turn.note_read(layer.tail_bytes as usize);
+        self.window = blocks.into();
+        let blocks = excerpt.numbers().end;
+        self.open = Some(OpenLayer { layer, excerpt: Arc::new(excerpt), next: blocks, blocks });
     }
 
     /// Opens `layer` at its first wanted block from `next` on. The excerpt takes a quarter of a window.

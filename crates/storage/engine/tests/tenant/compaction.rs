@@ -6,9 +6,10 @@ use std::time::Duration;
 use tidewell_index::testing::Hold;
 use tidewell_layer::StratumKind;
 use tidewell_types::{Change, ErrorCode, PAGE_BYTES, PageNo, TenantSettings};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, refusal};
+use crate::long_jobs::{delay_requests, pile_up};
 use crate::server::{SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate};
 
 /// How many strata of deltas lie above the newest image.
@@ -61,6 +62,27 @@ fn compaction_reads_each_remote_input_once_while_the_disk_is_full_and_eviction_r
         let fetched: u64 = ranges.map(|range| range.end - range.start).sum();
         assert!(fetched <= input_bytes + input_bytes / 10, "{fetched} of {input_bytes}");
         assert!(server.host.usage().disk_bytes <= 256 << 10);
+        assert_eq!(depth(&checked), 0);
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_job_does_not_wait_for_the_store_for_each_of_its_small_inputs() {
+    simulate(async {
+        let server =
+            Server::new(Setup::manual().layers_of(32 << 10).without_cache().without_disk());
+        let mut checked = Checked::create(&server, "a").await;
+        pile_up(&mut checked, 1, 400).await;
+        checked.compact().await;
+        pile_up(&mut checked, 1, 400).await;
+        let inputs = 200;
+        checked.tenant.evict().await;
+        delay_requests(&server, 20);
+        let began = Instant::now();
+        checked.compact().await;
+        // One after another, each would take a request for its table and one for its blocks.
+        assert!(began.elapsed() < inputs * Duration::from_millis(20), "{:?}", began.elapsed());
         assert_eq!(depth(&checked), 0);
         checked.check_history().await;
     });
