@@ -35,3 +35,12 @@ controllers and etcd names each caller by searching `/proc/PID/fd`, and searched
 for a caller that had given up. Each timeout brought a new connection, so one relay stayed behind even
 after the load had fallen, with 11,000 sockets and 90% of its system time in `readlink`. It now skips
 closed sockets, and remembers what a search has seen.
+
+## Objects that no index named
+
+`heavy` reported 1,749 objects that outlived 90 s of sweeps. None had leaked: they were the uploads of one
+image job, which a move had made start again, and which then ran for 78 s. The tenant had layers of 64 KiB
+and was cold. A scan read ahead only within a layer, so the job waited for a table and then for the
+blocks of each of thousands of layers in turn. The check is unchanged. Jobs now load small layers ahead,
+one for each 8 MiB of their memory. With a store of 20 ms and a server of 500 MB, compacting a cold
+tenant of 2,000 rewritten pages in such layers takes 2.8 s, and took 20.2 s.
