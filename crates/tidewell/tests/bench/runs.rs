@@ -68,6 +68,14 @@ fn every_event_and_every_kind_of_read_passes_with_tokens_and_tls() {
 }
 
 #[test]
+fn a_server_whose_kill_outlasts_the_phases_is_still_started_again() {
+    let event = "event = [{ name = 'late', at_s = 0.9999, action = 'kill', server = 0 }]";
+    let finished = Bench::new(&format!("{SMALL}{ONE_SECOND}{event}")).run();
+    assert_eq!(finished.failures(), [""; 0]);
+    assert!(finished.figure("event.late.served_s") < 60.0);
+}
+
+#[test]
 fn another_process_can_take_the_servers_cores_and_disk() {
     let events = "event = [
         { name = 'spin', at_s = 0, for_s = 9, action = 'busy_cores', server = 0, count = 1 },

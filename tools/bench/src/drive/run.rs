@@ -56,9 +56,10 @@ impl Run {
         }
     }
 
-    /// Waits for `at_s`, or says at once that the phases end first.
+    /// Waits for `at_s`, or says at once that the phases end first. It goes by the schedule and not
+    /// by the clock, because a fault that began late must still be ended.
     pub(super) async fn reach(&self, at_s: f64) -> bool {
-        let in_time = at_s < self.plan.end_s() && self.elapsed_s() < self.plan.end_s();
+        let in_time = at_s < self.plan.end_s();
         if in_time {
             self.sleep_until(at_s).await;
         }
