@@ -419,8 +419,7 @@ impl Tenant {
         let previous = Some(self.previous());
         let is_fenced =
             takeover.expects_no_owner || self.ended == previous || context.revoked >= previous;
-        let needs_loan = self.awaits_loan() && head.incarnation.is_none();
-        if !is_fenced || self.has_receipts_to_test() || needs_loan {
+        if !is_fenced || self.has_receipts_to_test() || self.awaits_loan() {
             return;
         }
         let (head, loan) = (head.clone(), takeover.loan);

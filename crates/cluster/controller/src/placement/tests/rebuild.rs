@@ -2,7 +2,8 @@
 
 use serde_json::{from_value, json};
 use tidewell_protocol::control::Held;
-use tidewell_protocol::http::Duty;
+use tidewell_protocol::http::{BranchSource, Duty};
+use tidewell_types::Lsn;
 
 use super::failover::Seems::{Dead, Well};
 use super::*;
@@ -327,4 +328,23 @@ fn a_restored_removal_of_a_silent_server_is_void_for_a_run_that_started_after_it
     world.pass_in_silence(HOUR);
     world.restore(backup);
     assert_eq!(world.come_back(102, started), Some(Duty::Serving));
+}
+
+#[test]
+fn a_branch_whose_name_turns_out_to_have_a_tenant_asks_for_no_loan() {
+    let mut world = World::with_a(2);
+    world.restore(Records { tenants: Vec::new(), ..world.records() });
+    world.reconnect(1);
+    let source = BranchSource { tenant: name("parent"), incarnation: Incarnation(1), lsn: Lsn(0) };
+    let branch = Request::Branch(source);
+    world.placement.create(&a(), &branch, Some(ServerId(1)), world.now).unwrap();
+    world.answer(&a(), Some(Outcome::Contended));
+    while world.next_call(&a()).is_some() {
+        world.obey(&a());
+    }
+    let tenant = &world.placement.tenants[&a()];
+    assert!(tenant.is_between_owners() && tenant.job().is_some());
+    assert!(!tenant.awaits_loan());
+    world.converge(&a());
+    assert_eq!(world.placement.tenants[&a()].incarnation(), Some(Incarnation(1)));
 }
