@@ -188,6 +188,27 @@ async fn a_change_of_settings_that_loses_its_version_after_the_deadline_can_be_r
 }
 
 #[tokio::test]
+async fn the_attempts_at_a_change_of_settings_share_one_deadline() {
+    const DEADLINE: Duration = Duration::from_secs(2);
+    // The second attempt would succeed within a deadline of its own.
+    let attempts = Arc::new(AtomicUsize::new(0));
+    let answer = async move || {
+        tokio::time::sleep(DEADLINE * 3 / 4).await;
+        match attempts.fetch_add(1, SeqCst) {
+            0 => refusal(Error::conflict("t has version 4, not 3")),
+            _ => state(1, Lsn(0)).into_response(),
+        }
+    };
+    let paths = Router::new().route("/v1/tenants/t/settings", post(answer));
+    let (owner, _serving) = serve_http(paths).await;
+    let controller = Controller::start(Router::new()).await;
+    controller.set(route("t", &owner, 1));
+    let client = controller.client(ClientOptions::default()).with_deadline(DEADLINE);
+    let refused = client.tenant(&name("t")).set_settings(Default::default()).await.unwrap_err();
+    assert_eq!(refused.code, ErrorCode::Unavailable, "{refused}");
+}
+
+#[tokio::test]
 async fn what_is_not_a_controller_gives_a_clear_error_and_no_verdict_on_any_tenant() {
     let refused = Client::new("localhost:7400", ClientOptions::default()).unwrap_err();
     assert_eq!(refused.code, ErrorCode::Invalid);
