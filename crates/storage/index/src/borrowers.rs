@@ -4,6 +4,9 @@
 //! A tenant gains foreign layers only in its first commit, and from an index that lists it. So a
 //! layer that no descendant names, while none is waiting for that commit, can never be named again,
 //! and the verdict stays true however late anybody acts on it.
+//!
+//! The walk needs no receipts. A head that has gone back either looks pending, or names every foreign
+//! layer that the lost indexes named, and so all that they can have lent on.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -272,6 +272,61 @@ async fn a_branch_whose_head_is_unreadable_stops_its_parents_sweep() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_branch_that_loses_its_newest_indexes_costs_its_own_branch_no_layer() {
+    // It has kept its attach index, the loan, and the two commits of a rewrite.
+    for lost in 1..=4 {
+        let bucket = TestBucket::new(1);
+        let mut parent = parent(&bucket).await;
+        let mut child = branch(&bucket, &mut parent, "child", 105).await;
+        branch(&bucket, &mut child, "grandchild", 105).await;
+        rewrite(&mut child).await;
+        rewrite(&mut parent).await;
+        assert_eq!(bucket.index_numbers(&name("child")).len(), 4);
+        (0..lost).for_each(|_| bucket.lose(&bucket.head_key(&name("child"))));
+        sweep(&parent.committer).await;
+        assert!(!parent.committer.sweeper().has_borrowers_to_drop());
+        assert_whole(&bucket);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_middle_generation_that_is_deleted_by_force_still_leads_the_walk_to_its_branch() {
+    let bucket = TestBucket::new(1);
+    let mut root = branch(&bucket, &mut parent(&bucket).await, "root", 3020).await;
+    root.flush(2).await;
+    change(&bucket, "t", PURGE).await;
+    let mut middle = branch(&bucket, &mut root, "t", 3040).await;
+    branch(&bucket, &mut middle, "last", 3040).await;
+    rewrite(&mut root).await;
+    bucket.lose(&bucket.head_key(&tenant()));
+    let forced = force(&bucket.store(), 1000 * bucket.seconds(), &[middle.receipt()]).await;
+    assert!(sweep(&root.committer).await > 0, "a damaged head must stop the walk");
+    let tombstone = forced.unwrap().change(PURGE, None).await.unwrap();
+    sweep(&root.committer).await;
+    sweep(&tombstone).await;
+    assert_whole(&bucket);
+
+    change(&bucket, "last", PURGE).await;
+    sweep(&root.committer).await;
+    assert_eq!(sweep(&tombstone).await, 0);
+    assert_eq!((objects_of(&bucket, "root"), objects_of(&bucket, "t")), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_that_is_restored_keeps_what_it_lent_from_the_history_that_it_gave_up() {
+    let bucket = TestBucket::new(1);
+    branch(&bucket, &mut parent(&bucket).await, "child", 3020).await;
+    let for_good = TenantChange::Rewind { to: Rewind::To(Lsn(15)), grace: None };
+    let mut parent = change(&bucket, "t", for_good).await;
+    rewrite(&mut parent).await;
+    // Only the index that the branch's own restore retires names the later layers now.
+    rewrite(&mut change(&bucket, "child", rewind(Rewind::To(Lsn(5)))).await).await;
+    sweep(&parent.committer).await;
+    assert_eq!(change(&bucket, "child", rewind(Rewind::Undo)).await.durable(), 3020);
+    assert_whole(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_forced_deletion_keeps_the_branches_that_only_the_lost_index_listed() {
     for is_unreadable in [true, false] {
         let bucket = TestBucket::new(1);
