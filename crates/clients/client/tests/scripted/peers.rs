@@ -38,6 +38,20 @@ pub async fn soon<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(PATIENCE, future).await.expect("it never happened")
 }
 
+/// Lets the runtime's clock follow the real one, except while the process is not running.
+#[expect(clippy::disallowed_methods, reason = "it drives Tokio's clock by the real one")]
+pub fn stop_the_clock_during_stalls() -> AbortOnDropHandle<()> {
+    const LONGEST_STEP: Duration = Duration::from_millis(5);
+    tokio::time::pause();
+    AbortOnDropHandle::new(tokio::spawn(async {
+        let mut last = std::time::Instant::now();
+        loop {
+            let before = std::mem::replace(&mut last, std::time::Instant::now());
+            tokio::time::advance((last - before).min(LONGEST_STEP)).await;
+        }
+    }))
+}
+
 /// A request that a [`Server`] has received.
 pub struct Asked {
     pub target: Target,

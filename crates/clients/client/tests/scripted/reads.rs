@@ -11,7 +11,7 @@ use tidewell_protocol::wire::{Operation, Pages, Response};
 use tidewell_types::{Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::task::JoinHandle;
 
-use crate::peers::{Scene, Server, marks, name, route, soon};
+use crate::peers::{Scene, Server, marks, name, route, soon, stop_the_clock_during_stalls};
 
 type Read = JoinHandle<Result<Batch, ReadError>>;
 
@@ -221,6 +221,8 @@ async fn cached_routes_work_while_the_controller_is_down() {
 
 #[tokio::test]
 async fn thousands_of_tenants_are_rerouted_in_a_few_lookups() {
+    // Routes are checked again by the clock, so every stall of the process would add lookups.
+    let _clock = stop_the_clock_during_stalls();
     let mut scene = Scene::new().await;
     let names: Vec<_> = (0..4000).map(|number| format!("t{number}")).collect();
     names.iter().for_each(|tenant| scene.controller.set(route(tenant, &scene.server.address, 1)));
