@@ -327,6 +327,19 @@ async fn a_parent_that_is_restored_keeps_what_it_lent_from_the_history_that_it_g
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_scrub_finds_the_loss_of_a_layer_that_only_a_branch_names() {
+    // The first layer is inline, and the second is not.
+    for stratum in 0..2 {
+        let bucket = TestBucket::new(1);
+        let child = branch(&bucket, &mut parent(&bucket).await, "child", 105).await;
+        change(&bucket, "t", PURGE).await;
+        bucket.lose(&child.strata()[stratum].tiles()[0].layer.key());
+        let report = scrub(&bucket.store(), &ScrubOptions::default(), |_, _| ()).await.unwrap();
+        assert!(!report.is_sound(), "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_forced_deletion_keeps_the_branches_that_only_the_lost_index_listed() {
     for is_unreadable in [true, false] {
         let bucket = TestBucket::new(1);
