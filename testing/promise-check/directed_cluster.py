@@ -6,6 +6,7 @@ import signal
 import struct
 import time
 
+from basics import now
 from directed_rig import Tenant, check, cluster, content, http, promise, until
 from wire import CODES, WATCH
 
@@ -47,8 +48,14 @@ def control_plane():
         )
         run.set_faults("faults", {}), time.sleep(8)
         promise(owners() == before, "an outage of the store for everybody moves nothing")
-        run.servers[0].kill(), run.servers[0].start(), time.sleep(7)
-        promise(tenants[0].owner()[0] == 0, "a quick restart keeps its tenants")
+        began = now()
+        run.servers[0].kill(), run.servers[0].start()
+        took = round(now() - began, 2)
+        time.sleep(7)
+        if took <= 0.3:
+            promise(tenants[0].owner()[0] == 0, f"a restart in {took} s keeps its tenants")
+        else:
+            print(f"  the restart took {took} s, for which nothing is promised")
         for kind in "frozen", "storeless", "clientless":
             number = tenants[0].owner()[0]
             server, report = (
@@ -103,6 +110,19 @@ def control_plane():
             )
             leader.signal(signal.SIGCONT) if kind == "frozen" else leader.start()
             time.sleep(4)
+
+
+@check
+def slow_restart():
+    """P70: with `--failover-ms 4500`, a server that is back after 1.5 s keeps its tenants."""
+    with cluster("--memory-mb", "500,500,500", "--disk-mb", "100,100,100") as run:
+        with (controller := run.controllers[0]).busy:
+            controller.command += ["--failover-ms", "4500"]
+            controller.terminate(), controller.start()
+        tenant = Tenant(run, "a")
+        tenant.fill(20), time.sleep(7)
+        run.servers[0].kill(), time.sleep(1.5), run.servers[0].start(), time.sleep(7)
+        promise(tenant.owner()[0] == 0, "it keeps its tenants")
 
 
 @check

@@ -269,7 +269,9 @@ class Cluster:
                 # A port that is bound to a source address can be shared with no other connection.
                 # Thousands in TIME_WAIT would use the machine's up, and a reset leaves none.
                 if link.sock:
-                    link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                    link.sock.setsockopt(
+                        socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+                    )
             except (OSError, http.client.HTTPException):
                 return "disconnected", b""
             finally:
