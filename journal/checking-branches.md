@@ -44,3 +44,9 @@ and was cold. A scan read ahead only within a layer, so the job waited for a tab
 blocks of each of thousands of layers in turn. The check is unchanged. Jobs now load small layers ahead,
 one for each 8 MiB of their memory. With a store of 20 ms and a server of 500 MB, compacting a cold
 tenant of 2,000 rewritten pages in such layers takes 2.8 s, and took 20.2 s.
+
+## A tenant that took no log
+
+`heavy` also reported a tenant that took no log for 165 s, on either server. Its writer had drawn an append of
+71.7 MB, which is over the largest frame, and had sent it again 200 times. Each copy rightly ended its
+connection. The writer now cuts such an append down to 64 MiB.

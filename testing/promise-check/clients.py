@@ -37,6 +37,8 @@ from wire import (
     named_version,
 )
 
+MOST_APPEND_BYTES = 64 << 20
+
 
 async def pause(seconds):
     await asyncio.sleep(seconds * random.uniform(0.3, 1.7))
@@ -176,6 +178,10 @@ class Life:
         )
         entries = entries_of(seed, self.shape, previous[0])
         data, digest = encode(entries, previous[1], dated)
+        # A longer frame ends its connection, and a writer that resends would never get past it.
+        while len(data) > MOST_APPEND_BYTES:
+            entries = entries[: len(entries) * 9 // 10]
+            data, digest = encode(entries, previous[1], dated)
         mark = entries[-1][0], digest
         if self.last_child.get(previous) != (seed, dated):
             self.note("sent", previous=previous, mark=mark, seed=seed, dated=dated, began=now())

@@ -72,7 +72,7 @@ class Model:
             for lsn, changes in (
                 entries_of(node.seed, shape, node.parent.lsn) if node.parent else ()
             ):
-                if lsn > node.lsn:  # a branch point, or the one entry that was sent in parts
+                if lsn > node.lsn:  # it was cut off: by a branch, into parts, or to fit a frame
                     if node.lsn not in node.positions:  # it is dated like the entry after it
                         node.positions.append(node.lsn)
                     break
