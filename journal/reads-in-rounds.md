@@ -64,6 +64,10 @@ With one miss in ten, the misses' p90 is the reads' p99. Ingest now asks for tur
 [An earlier design](serving-without-collapse.md) confined the background, and lost to fixed weights while the server was short of cores. This one reserves only the
 cores of threads that are busy, at most half of all, and none while flushes are behind.
 
+That was not enough. In a full soak on Zen 3 cores, of which the host withheld 1.7, ingest waited 1.6 to 2.3 s a second for the unreserved cores, compaction starved and the
+server collapsed. Reservations are now given up while the other cores are idle for less than a quarter of their time. The soak has not been timed with that rule.
+Keeping the idlest read thread's core for the ring's workers is commit `b474777e`, which has not been timed either.
+
 On 32 Zen 3 cores, in one run each of 39 s of the soak, moving the workers and reserving cores together took the p99 from 3.3 to 1.4 ms. The read threads'
 wait for a core fell from 0.8 to 0.04 s a second, and their cores from 7.1 to 6.8. The host withheld some time from the slower run.
 
