@@ -45,6 +45,9 @@ and deletes tenants in one seed of ten. It caught each of four planted bugs:
 | A sweep passes a pending branch | 388 | 32 |
 | A sweep does not read the grandchildren | 581 | 45 |
 
+The walk reads a borrower's head without the leader's receipts, which the first design demanded. It needs none: a tenant
+only ever loses foreign layers, so a head that has gone back names all that the lost ones did, or else looks pending.
+
 ## What the design had missed
 
 - A shortened stratum keeps its parent's range of times, and `lsn-at` skipped lists on the strength of such

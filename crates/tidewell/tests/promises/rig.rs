@@ -92,7 +92,12 @@ impl Rig {
 
     /// Server 0 goes on answering for a tenant after it has been replaced, until it reads the index.
     pub async fn start_with_stale_owner(servers: u32) -> Rig {
-        Rig::start_with_untold_owner(servers, ignore_lease).await
+        let adjust = |options: &mut Options| {
+            ignore_lease(options);
+            // Server 0 must keep its tenants through a restart, which is slow on a busy machine.
+            options.controller.args.push("--failover-ms=4500".into());
+        };
+        Rig::start_with_untold_owner(servers, adjust).await
     }
 
     /// A client that has cached no route and seen no generation.
