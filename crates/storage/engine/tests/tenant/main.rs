@@ -43,6 +43,7 @@ mod stratum_end;
 mod stress;
 mod tails;
 mod tails_races;
+mod tails_turns;
 mod threads;
 mod timed_disk;
 mod times;
