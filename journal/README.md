@@ -13,7 +13,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Reusing the heap, and keeping the cache's memory for the cache](reusing-the-heap.md)
 - [Sharing the memory for log in an outage](sharing-the-log.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
-- [Bases and tails: built, and not merged yet](bases-and-tails.md)
+- [Bases and tails](bases-and-tails.md)
+- [Images on demand](images-on-demand.md)
 - [The disk's queue, and reusing the cache's files](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)

@@ -1,6 +1,7 @@
 # Bases and tails
 
-This design is in the product, together with [images on demand](images-on-demand.md). The results and the last section are from before that.
+The engine serves the tip from cached bases and from tails in memory. This page measures that design by itself, before
+[images on demand](images-on-demand.md) and the savings in [reads](reads-in-rounds.md) and [ingest](memtable-segments.md) that were merged with it.
 
 ## The problem
 
@@ -12,7 +13,7 @@ read all its deltas again. A miss did the same as a cut once the record cache ha
 
 The page cache holds only immutable bases. The records above each base, its *tail*, stay in memory
 until images cover them. Reads, cuts and image jobs then need only the base, and none of them is put
-off for a busy disk. That commit's `docs/architecture.md` has the rules under
+off for a busy disk. [The architecture](../docs/architecture.md#bases-and-tails) has the rules under
 which cuts and images may use memory.
 
 ## Results
@@ -103,7 +104,7 @@ Reading showed two more costs, which were not measured. Each retirement copies t
 ranges in one step, and that map is large for a tenant with widely scattered pages. A fold holds the
 old tails and the trimmed ones at once, so for a moment they can exceed their share. Both are counted.
 
-## Why it is not merged
+## By itself, it lost at the peak
 
 `peak.toml` ran three times each, in turns and on new seeds, on 32 AMD EPYC cores. The second column
 also has four arenas for the allocator and the client's ordered deadlines. No answer was wrong.
@@ -116,12 +117,12 @@ also has four arenas for the allocator and the client's ordered deadlines. No an
 | Cores in the peak | 13.6, 13.9, 13.5 | 14.2, 14.4, 14.4 |
 | Withheld, s | 1, 10, 1 | 3, 11, 59 |
 
-It takes the log sooner, but does in the peak the work that the present engine puts off, and this
-machine has no cores for that. It failed more reads, so the savings in cores have to come with it.
+It takes the log sooner, but does in the peak the work that the earlier engine put off, and this
+machine had no cores for that. It failed more reads, so it was merged only together with savings in cores.
 
 - One run of `hot-restart.toml` was no better: 39,000 reads failed after the crash.
 - The `heavy` part of the independent check failed in its one run: 4,191 objects that no index named
-  outlived 90 s of sweeps, and one tenant committed nothing for 113 s. The cause has not been traced.
+  outlived 90 s of sweeps, and one tenant committed nothing for 113 s. See [the likely cause](bug-a-tenant-is-held-for-a-whole-compaction.md).
 - Of 20,000 seeds of the simulation, five failed, none with a wrong page. Four were faults of the
   client and of the grace period, which are fixed. The fifth, which was not replayed, looks like a
   damaged footer in a local copy, which is fixed too.

@@ -242,7 +242,6 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [Log still counted as undurable after it had been reported durable](bug-durable-log-counted-as-undurable.md)
 - [One valid append took a server past its memory](bug-one-append-passed-the-memory-budget.md)
 - [Large appends took undurable log past its limit](bug-large-appends-passed-the-undurable-limit.md)
-- [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md)
 - [One tenant's stuck upload kept the overdraft from all others](bug-a-stuck-upload-kept-the-overdraft.md)
 - [A lent memtable whose upload was stuck kept the overdraft from all others](bug-a-stuck-memtable-kept-the-overdraft.md)
 - [A second loan in an outage of the store got modest tenants refused](bug-a-second-loan-held-modest-tenants.md)
@@ -301,6 +300,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [A log that hung stopped a server's heartbeats](bug-a-hung-log-stopped-heartbeats.md)
 - [Cuts that were begun again and again kept a disk busy](bug-repeated-cuts-kept-the-disk-busy.md)
 - [A chain that grew long during a burst of reads was never cut](bug-a-burst-left-chains-uncut.md)
+- [A cut raced the copy of a memtable's directory](bug-a-cut-raced-the-directorys-copy.md)
 - [The chains of very hot pages went uncut, and their readers passed the memory budget](bug-hot-pages-went-uncut.md)
 - A drain took 31 s while a detach waited for a hung disk's unlinks. The server already answers before them, and now no eviction waits for a disk that has stalled
   (`an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later`).
