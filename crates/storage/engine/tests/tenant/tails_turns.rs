@@ -27,7 +27,7 @@ fn keys_of(checked: &Checked, kind: StratumKind) -> BTreeSet<String> {
 }
 
 /// Tenants that are due for images, with all their pages cached, on a slow store. Their new layers will
-/// be much smaller than the old ones, so most turns begin within the stretch of an old layer.
+/// be much smaller than the old ones, so a turn can begin within the stretch of an old layer.
 async fn due_for_images() -> (Server, Vec<Checked>) {
     let setup = Setup::manual().without_disk().without_inline_layers().layers_of(64 << 10);
     let server = Server::new(setup.with(|config| config.compaction_memory_bytes = 2));
