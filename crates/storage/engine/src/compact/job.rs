@@ -264,6 +264,11 @@ impl<'a> Job<'a> {
                 return permit;
             }
             self.permit = try_admit(self.attachment, self.plan, self.requester, due_at).await;
+            // Shedding cannot free these, and would take other tenants' tails instead.
+            let context = &self.attachment.context;
+            if context.tail_memory.bytes() > context.tail_target_bytes.load(Relaxed) {
+                self.tails = None;
+            }
         }
     }
 
