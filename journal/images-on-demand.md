@@ -34,7 +34,8 @@ also has other changes,** to the disk's queue in the second and to reads, the me
 
 In the last run compaction took 0.49 cores, and retirement 0.28. A job for 139 MB of images took 1.0 to 2.0 s. Typically 0.5 s of that was the upload, 0.35 computing,
 0.1 to 0.3 the disk, 0.1 yielding and 0.05 the missing bases. Seconds in which the load tool was on time had a p99 of about 0.65 ms while up to 330 MB/s were
-written, and 1.15 to 1.6 ms at 500 to 700. The disk's target was therefore raised from three quarters to thirteen sixteenths. That was not measured.
+written, and 1.15 to 1.6 ms at 500 to 700. The disk's target was therefore raised from three quarters to thirteen sixteenths. In two runs of 75 s on Zen 3 the backlog then overshot to 9 GB while the middling tenants came due together, and
+reads at the tip went to the store. The target is three quarters again.
 
 The planner alone, on sixty days of sizes (`cargo test -p tidewell-engine --lib stays_cheap -- --nocapture`), at a depth of 16 and with no demand for room:
 

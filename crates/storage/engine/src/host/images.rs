@@ -3,7 +3,7 @@
 //! | Resource | Taken by | Target |
 //! |---|---|---|
 //! | Memory | [Tails](crate::tails) | A third of their limit, and up to half while the cache has no use for the rest |
-//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Thirteen sixteenths. The rest is for jobs in progress. |
+//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Three quarters. The rest is for jobs in progress. |
 //!
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
 //! which the log grows, and none are made while there is room.
@@ -62,7 +62,7 @@ impl Host {
             let flushed_bytes = context.metrics.flushed_bytes.get();
             if disk_bytes > 0 && flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE {
                 reviewed_bytes = flushed_bytes;
-                self.ask_for_images(disk_bytes / 16 * 13, disk_of);
+                self.ask_for_images(disk_bytes / 4 * 3, disk_of);
             }
             sleep(REVIEW_PERIOD).await;
             context.memory_was_divided.notified().await;
