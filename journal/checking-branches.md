@@ -45,6 +45,27 @@ blocks of each of thousands of layers in turn. The check is unchanged. Jobs now 
 one for each 8 MiB of their memory. With a store of 20 ms and a server of 500 MB, compacting a cold
 tenant of 2,000 rewritten pages in such layers takes 2.8 s, and took 20.2 s.
 
+That was not enough. With seed 103427007, `heavy` reported 1,572 objects of the same kind of tenant. Its new
+owner had uploaded 24 layers a second since the move, and made its first commit after 97 s, 31 s after the report.
+The wrong guess was that a job has few inputs, as it had in the measurement above. A job divides its windows
+among its deltas, and loaded a layer ahead only if it fitted in one window together with the open one. At 500 MB
+that fails from about 50 deltas on, and a tenant that has outrun its compaction brings 128. The record does not
+say how many this job had, but such a job is as slow as it was.
+
+Now an input that has reached the last window of a layer loads the table and the first window of the next. That
+takes the place of the window that it would otherwise load ahead, so the job needs no more memory or requests.
+These are single runs on a busy AMD EPYC, with a cold tenant of 5,000 pages and deltas of 200 pages each:
+
+| Deltas | Store | Before | After |
+|---|---|---|---|
+| 128 | 5 ms, and 60 ms at p99 | 68.1 s | 13.4 s |
+| 128 | The same, with the check's errors and stalls of 15 s | 75.4 s | 21.7 s |
+| 40 | 5 ms, and 60 ms at p99 | 6.2 s | 5.7 s |
+| 40 | The same, with the check's errors and stalls of 15 s | 7.9 s | 15.0 s |
+
+The last row probably met a stalled request, since a job's requests are not hedged. That was not confirmed.
+Nothing bounds how long a job's uploads stay unnamed, so a job that is large enough would still fail this rule.
+
 ## A tenant that took no log
 
 `heavy` also reported a tenant that took no log for 165 s, on either server. Its writer had drawn an append of

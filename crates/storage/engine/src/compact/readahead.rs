@@ -1,7 +1,8 @@
 //! Loads the small layers that a job will open next, several at once.
 //!
 //! A scan's windows overlap the reads within one layer. A small layer has only one window, so without
-//! this a job would wait for the store once or twice for each of thousands of layers.
+//! this a job would wait for the store once or twice for each of thousands of layers. If a job has so
+//! many inputs that no whole layer fits beside the open one, each still loads the start of its next.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,8 +17,8 @@ use super::turn::Turn;
 /// A larger layer takes longer to transfer than to ask for.
 const SMALL_LAYER_BYTES: u64 = 1 << 20;
 
-/// All blocks of a layer.
-pub struct WholeLayer {
+/// The offsets of all blocks of a layer, and its first blocks or all of them.
+pub struct LoadedLayer {
     pub excerpt: TableExcerpt,
     pub blocks: Vec<Block>,
 }
@@ -25,7 +26,7 @@ pub struct WholeLayer {
 /// The loads that have been begun, in the order of the layers.
 #[derive(Default)]
 pub struct Readahead {
-    loads: VecDeque<AbortOnDropHandle<Option<WholeLayer>>>,
+    loads: VecDeque<AbortOnDropHandle<Option<LoadedLayer>>>,
     /// How many layers in a row have been opened, which bounds what may be loaded in vain.
     opened: usize,
 }
@@ -39,7 +40,7 @@ impl Readahead {
         layer: &Layer,
         following: impl Iterator<Item = &'a Arc<Layer>>,
         memory_bytes: u64,
-    ) -> Option<WholeLayer> {
+    ) -> Option<LoadedLayer> {
         let load = self.loads.pop_front();
         let mut held_bytes = layer.bytes;
         let wanted =
@@ -48,12 +49,22 @@ impl Readahead {
                 next.bytes <= SMALL_LAYER_BYTES && held_bytes <= memory_bytes
             });
         for next in wanted.skip(self.loads.len()) {
-            let load =
-                tokio::spawn(load_whole(turn.attachment.context.cache.clone(), next.clone()));
-            self.loads.push_back(AbortOnDropHandle::new(load));
+            self.begin(turn, next, next.bytes);
         }
         self.opened += 1;
         load?.await.ok()?
+    }
+
+    /// Loads about `window_bytes` of the layer that will be opened `next`, unless that has been begun.
+    pub fn load_start(&mut self, turn: &Turn<'_>, next: &Arc<Layer>, window_bytes: u64) {
+        if self.loads.is_empty() && next.bytes <= SMALL_LAYER_BYTES {
+            self.begin(turn, next, window_bytes);
+        }
+    }
+
+    fn begin(&mut self, turn: &Turn<'_>, layer: &Arc<Layer>, bytes: u64) {
+        let load = load(turn.attachment.context.cache.clone(), layer.clone(), bytes);
+        self.loads.push_back(AbortOnDropHandle::new(tokio::spawn(load)));
     }
 
     /// To be called instead of [`Readahead::advance`] for a layer that is not read.
@@ -63,13 +74,18 @@ impl Readahead {
     }
 }
 
-async fn load_whole(cache: Arc<LayerCache>, layer: Arc<Layer>) -> Option<WholeLayer> {
+/// Loads the table, and the blocks up to the one with which they have `bytes`.
+async fn load(cache: Arc<LayerCache>, layer: Arc<Layer>, bytes: u64) -> Option<LoadedLayer> {
     PROCESS_MEMORY.wait_for_room().await;
     let (table, _) = cache.table_and_times_for_scan(&layer).await.ok()?;
     let excerpt = TableExcerpt::new(&table, 0..table.blocks());
-    let blocks = match table.blocks() {
+    let is_full = |&end: &u32| {
+        let span = excerpt.span(0..end);
+        span.end - span.start >= bytes
+    };
+    let blocks = match (1..table.blocks()).find(is_full).unwrap_or(table.blocks()) {
         0 => Vec::new(),
         count => cache.blocks_for_scan(&layer, &excerpt, 0..count).await.ok()?,
     };
-    Some(WholeLayer { excerpt, blocks })
+    Some(LoadedLayer { excerpt, blocks })
 }

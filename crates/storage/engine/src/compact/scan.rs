@@ -19,7 +19,7 @@ use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Lsn, Malformed, PageNo, Record};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::readahead::{Readahead, WholeLayer};
+use super::readahead::{LoadedLayer, Readahead};
 use super::turn::{Turn, Unreadable};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 
@@ -68,7 +68,7 @@ impl<'a> Scan<'a> {
     pub async fn open_one(
         turn: &'a Turn<'a>,
         input: ScanInput,
-        loaded: Option<WholeLayer>,
+        loaded: Option<LoadedLayer>,
         from: PageNo,
         memory_bytes: u64,
     ) -> Result<Self, Unreadable> {
@@ -147,7 +147,7 @@ impl<'a> Input<'a> {
     async fn open(
         turn: &'a Turn<'a>,
         ScanInput { layers, end }: ScanInput,
-        loaded: Option<WholeLayer>,
+        loaded: Option<LoadedLayer>,
         from: PageNo,
         window_bytes: u64,
     ) -> Result<Self, Unreadable> {
@@ -168,10 +168,10 @@ impl<'a> Input<'a> {
             scratch: Vec::new(),
             versions_this_turn: 0,
         };
-        if let Some(whole) = loaded
+        if let Some(loaded) = loaded
             && let Some(layer) = input.unopened.next()
         {
-            input.take_whole(layer, whole);
+            input.take_loaded(layer, loaded);
         }
         input.refill().await?;
         Ok(input)
@@ -223,8 +223,8 @@ impl<'a> Input<'a> {
                 if next == 0 {
                     let (following, bytes) = (self.unopened.as_slice().iter(), self.window_bytes);
                     let ahead = self.readahead.advance(turn, &layer, following, bytes);
-                    if let Some(whole) = ahead.await {
-                        self.take_whole(layer, whole);
+                    if let Some(loaded) = ahead.await {
+                        self.take_loaded(layer, loaded);
                         continue;
                     }
                 }
@@ -252,12 +252,14 @@ impl<'a> Input<'a> {
         }
     }
 
-    /// Opens `layer` with all of its blocks as the window.
-    fn take_whole(&mut self, layer: Arc<Layer>, WholeLayer { excerpt, blocks }: WholeLayer) {
+    /// Opens `layer` with the blocks that were loaded ahead as the window.
+    fn take_loaded(&mut self, layer: Arc<Layer>, LoadedLayer { excerpt, blocks }: LoadedLayer) {
         self.turn.note_read(layer.tail_bytes as usize);
+        let next = blocks.len() as u32;
         self.window = blocks.into();
         let blocks = excerpt.numbers().end;
-        self.open = Some(OpenLayer { layer, excerpt: Arc::new(excerpt), next: blocks, blocks });
+        self.open = Some(OpenLayer { layer, excerpt: Arc::new(excerpt), next, blocks });
+        self.ask_for_next_window();
     }
 
     /// Opens `layer` at its first wanted block from `next` on. The excerpt takes a quarter of a window.
@@ -269,8 +271,13 @@ impl<'a> Input<'a> {
         self.open = Some(OpenLayer { layer, excerpt, next, blocks });
     }
 
-    /// Starts to load the blocks that follow, unless the excerpt has no more.
+    /// Starts to load the blocks that follow, in this excerpt or at the start of the next layer.
     fn ask_for_next_window(&mut self) {
+        if self.open.as_ref().is_some_and(|it| it.next == it.blocks)
+            && let Some(next) = self.unopened.as_slice().first()
+        {
+            return self.readahead.load_start(self.turn, next, self.window_bytes);
+        }
         let Some(OpenLayer { layer, excerpt, next, .. }) =
             self.open.as_mut().filter(|it| it.next < it.excerpt.numbers().end)
         else {

@@ -89,6 +89,25 @@ fn a_job_does_not_wait_for_the_store_for_each_of_its_small_inputs() {
 }
 
 #[test]
+fn a_job_with_windows_smaller_than_its_layers_does_not_wait_for_the_store_for_each() {
+    simulate(async {
+        let setup = Setup::manual().layers_of(64 << 10).without_cache().without_disk();
+        let server = Server::new(setup.with(|config| config.compaction_memory_bytes = 2));
+        let mut checked = Checked::create(&server, "a").await;
+        pile_up(&mut checked, 64, 80).await;
+        let inputs = checked.tenant.layers().len() as u32;
+        checked.tenant.evict().await;
+        delay_requests(&server, 20);
+        let began = Instant::now();
+        checked.compact().await;
+        assert!(began.elapsed() < inputs * Duration::from_millis(10), "{:?}", began.elapsed());
+        assert_eq!(depth(&checked), 0);
+        delay_requests(&server, 0);
+        checked.check_history().await;
+    });
+}
+
+#[test]
 fn images_of_pages_that_have_not_changed_are_shared_and_outlive_their_first_stratum() {
     simulate(async {
         let mut server = Server::new(Setup::manual().layers_of(32 << 10));
