@@ -57,7 +57,8 @@ impl Readahead {
 
     /// Loads about `window_bytes` of the layer that will be opened `next`, unless that has been begun.
     pub fn load_start(&mut self, turn: &Turn<'_>, next: &Arc<Layer>, window_bytes: u64) {
-        if self.loads.is_empty() && next.bytes <= SMALL_LAYER_BYTES {
+        if turn.buffers.layers_ahead > 0 && self.loads.is_empty() && next.bytes <= SMALL_LAYER_BYTES
+        {
             self.begin(turn, next, window_bytes);
         }
     }

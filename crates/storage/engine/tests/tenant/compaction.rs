@@ -92,9 +92,10 @@ fn a_job_does_not_wait_for_the_store_for_each_of_its_small_inputs() {
 fn a_job_with_windows_smaller_than_its_layers_does_not_wait_for_the_store_for_each() {
     simulate(async {
         let setup = Setup::manual().layers_of(64 << 10).without_cache().without_disk();
-        let server = Server::new(setup.with(|config| config.compaction_memory_bytes = 2));
+        // As on a server of 500 MB.
+        let server = Server::new(setup.with(|config| config.compaction_memory_bytes = 100_000_000));
         let mut checked = Checked::create(&server, "a").await;
-        pile_up(&mut checked, 64, 80).await;
+        pile_up(&mut checked, 128, 80).await;
         let inputs = checked.tenant.layers().len() as u32;
         checked.tenant.evict().await;
         delay_requests(&server, 20);
