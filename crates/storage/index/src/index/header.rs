@@ -232,9 +232,11 @@ impl Header {
         if self.retired.len() >= MOST_RETIRED {
             return Err(TooManyRetired);
         }
-        // If an earlier deletion outlasted this one, an undelete would bring back the wrong tenant.
-        let earlier = self.undeletable(None).filter(|_| reason == RetiredFor::Deletion);
-        let expires_seconds = expires_seconds.max(earlier.map_or(0, |it| it.expires_seconds));
+        // An undelete or an undo takes the newest state that is still kept. If an earlier one
+        // outlasted this, it would bring back the wrong tenant or the wrong history.
+        let is_state = |reason| reason != RetiredFor::Backup;
+        let earlier = self.retired.iter().filter(|it| is_state(reason) && is_state(it.reason));
+        let expires_seconds = earlier.map(|it| it.expires_seconds).fold(expires_seconds, u64::max);
         // An attach index names nothing of its own generation.
         let highest = previous.generation.0.saturating_sub(previous.is_attach_index().into());
         self.retired.push(Retired {
@@ -348,5 +350,17 @@ mod tests {
         header.retire(&previous, RetiredFor::Backup, 200).unwrap();
         let expiries = Vec::from_iter(header.retired.iter().map(|it| it.expires_seconds));
         assert_eq!(expiries, [5000, 5000, 9000, 200]);
+    }
+
+    #[test]
+    fn no_state_expires_before_one_that_an_earlier_restore_replaced() {
+        let previous = Header::unused("shop".parse().unwrap());
+        let mut header = previous.clone();
+        header.retire(&previous, RetiredFor::Restore, 5000).unwrap();
+        header.retire(&previous, RetiredFor::Backup, 9000).unwrap();
+        header.retire(&previous, RetiredFor::Restore, 300).unwrap();
+        header.retire(&previous, RetiredFor::Deletion, 100).unwrap();
+        let expiries = Vec::from_iter(header.retired.iter().map(|it| it.expires_seconds));
+        assert_eq!(expiries, [5000, 9000, 5000, 5000]);
     }
 }
