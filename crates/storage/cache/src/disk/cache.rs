@@ -163,10 +163,12 @@ impl DiskCache {
         self.metrics.disk_reads.inc();
         let (key, bytes) = (file.key, range.end - range.start);
         let class = match priority {
-            Priority::Reader => (bytes > SMALL_READ_BYTES).then_some(Class::Deep),
-            _ => Some(Class::of_background_read(bytes)),
+            Priority::Reader if bytes <= SMALL_READ_BYTES => Class::Read,
+            Priority::Reader => Class::Deep,
+            _ => Class::of_background_read(bytes),
         };
-        let outcome = match class.is_none().then(|| self.disk.read_on_ring(&file, range.clone())) {
+        let is_small = matches!(class, Class::Read);
+        let outcome = match is_small.then(|| self.disk.read_on_ring(&file, range.clone())) {
             Some(Some(outcome)) => {
                 drop(file);
                 outcome.await
@@ -183,12 +185,11 @@ impl DiskCache {
         read
     }
 
-    /// A read without a class waits for nothing but a thread of the pool.
     async fn read_on_pool(
         &self,
         file: Arc<ExtentFile>,
         range: Range<u64>,
-        class: Option<Class>,
+        class: Class,
     ) -> io::Result<Bytes> {
         let (tenant, bytes) = (file.tenant.clone(), range.end - range.start);
         let (disk, (reply, read)) = (self.disk.clone(), oneshot::channel());
@@ -197,10 +198,7 @@ impl DiskCache {
                 let _ = reply.send(disk.read(&file, range, turn));
             }
         };
-        match class {
-            Some(class) => self.queue.submit(Request::new(class, tenant, bytes), work),
-            None => self.queue.run_read(&Handle::current(), work),
-        }
+        self.queue.submit(Request::new(class, tenant, bytes), work);
         let read = self.queue.watchdog().unless(Watchdog::have_reads_stalled, read).await;
         read.and_then(Result::ok).unwrap_or_else(|| Err(Errno::CANCELED.into()))
     }

@@ -1,4 +1,4 @@
-//! The disk's queue: everything but a reader's small read waits here for a share of the device.
+//! The disk's queue: everything but a small read on a reader's own ring waits here for a share of the device.
 //!
 //! A device serves what it has been given roughly in order, so each party's share of the bytes in
 //! flight is its share of the device's time. The queue therefore bounds what each [`Class`] has in
@@ -35,12 +35,16 @@ const LARGEST_PIECE_BYTES: usize = 8 * PIECE_BYTES;
 const DOUBLING_TIME: Duration = Duration::from_millis(200);
 /// A small read takes a device about as long as transferring this much.
 const READ_WORTH_BYTES: usize = 24 << 10;
+/// Of small reads without a ring. More would finish no sooner, and every other call would wait behind them.
+const READS_IN_FLIGHT: usize = 32;
 /// Readers are absent once so many pieces have gone by without a read.
 const IDLE_PIECES: u32 = 256;
 
 /// Who a call is for. If all are busy, readers get half of the device and writes a quarter.
 #[derive(Clone, Copy)]
 pub enum Class {
+    /// Small reads of readers that cannot use a ring.
+    Read,
     /// Large writes and removals.
     Change,
     /// Small ones, and renames. They make room for the large, and should not wait for those.
@@ -94,6 +98,8 @@ struct Job {
     /// What it has in flight at a time, before its pieces grow.
     weight_bytes: usize,
     since: Instant,
+    /// Whose blocking threads run it.
+    runtime: Handle,
     work: Box<dyn FnOnce(&mut Turn) + Send>,
 }
 
@@ -106,7 +112,7 @@ struct Share {
 
 pub struct DiskQueue {
     files: Arc<dyn FileSystem>,
-    shares: [Mutex<Share>; 5],
+    shares: [Mutex<Share>; 6],
     /// Counts the readers' small reads that are in flight, and not bytes.
     reads: Meter,
     pieces_since_a_read: AtomicU32,
@@ -118,7 +124,7 @@ pub struct DiskQueue {
 pub struct Turn {
     queue: Arc<DiskQueue>,
     call: Call,
-    /// Its class, and since when it has waited. A reader's small read has none.
+    /// Its class, and since when it has waited, if it goes in pieces.
     queued: Option<(Class, Instant)>,
 }
 
@@ -142,24 +148,10 @@ impl DiskQueue {
         &self.watchdog
     }
 
-    /// Counts a reader's small read, which does not wait here, for as long as the result lives.
+    /// Counts a reader's small read for as long as the result lives.
     pub fn count_read(&self) -> Charge {
         self.pieces_since_a_read.store(0, Relaxed);
         self.reads.charge(1)
-    }
-
-    /// Runs a reader's small read at once, on a blocking thread of `runtime`.
-    pub fn run_read(
-        self: &Arc<Self>,
-        runtime: &Handle,
-        work: impl FnOnce(&mut Turn) + Send + 'static,
-    ) {
-        let (counted, mut turn) = (self.count_read(), self.turn(Lane::Reads));
-        let read = move || {
-            let _counted = counted;
-            work(&mut turn);
-        };
-        self.files.run_read(runtime, Box::new(read));
     }
 
     /// Runs `work` when its turn has come.
@@ -173,10 +165,13 @@ impl DiskQueue {
             Class::Change | Class::SmallChange => {
                 2 * PIECE_BYTES / concurrent_changes(&self.background)
             }
-            Class::Scan | Class::Lookup | Class::Deep => READ_WORTH_BYTES,
+            Class::Read | Class::Scan | Class::Lookup | Class::Deep => READ_WORTH_BYTES,
         };
-        let weight_bytes = (bytes as usize).clamp(least_bytes, PIECE_BYTES);
-        let job = Job { weight_bytes, since, work: Box::new(work) };
+        let (weight_bytes, runtime) = match class {
+            Class::Read => (least_bytes, Handle::current()),
+            _ => ((bytes as usize).clamp(least_bytes, PIECE_BYTES), self.background.clone()),
+        };
+        let job = Job { weight_bytes, since, runtime, work: Box::new(work) };
         self.shares[class as usize].lock().waiting.push(tenant, job);
         self.dispatch(class);
     }
@@ -186,13 +181,17 @@ impl DiskQueue {
         while let Some(job) = self.take_next(class) {
             let lane = match class {
                 Class::Change | Class::SmallChange => Lane::Changes,
-                Class::Scan | Class::Lookup | Class::Deep => Lane::Reads,
+                Class::Read | Class::Scan | Class::Lookup | Class::Deep => Lane::Reads,
             };
-            let turn = self.turn(lane);
-            let run = Box::new(move || turn.run(class, job));
+            let (turn, runtime) = (self.turn(lane), job.runtime.clone());
+            let counted = matches!(class, Class::Read).then(|| self.count_read());
+            let run = Box::new(move || {
+                let _counted = counted;
+                turn.run(class, job);
+            });
             match lane {
-                Lane::Reads => self.files.run_read(&self.background, run),
-                Lane::Changes => self.files.run(&self.background, run),
+                Lane::Reads => self.files.run_read(&runtime, run),
+                Lane::Changes => self.files.run(&runtime, run),
             }
         }
     }
@@ -200,7 +199,10 @@ impl DiskQueue {
     /// At most two large jobs of a class run at once. Beyond that, their pieces grow.
     fn take_next(&self, class: Class) -> Option<Job> {
         let Share { waiting, running_bytes } = &mut *self.shares[class as usize].lock();
-        let room_bytes = |job: &Job| self.allowance_bytes(class, job.since).min(2 * PIECE_BYTES);
+        let room_bytes = |job: &Job| match class {
+            Class::Read => READS_IN_FLIGHT * READ_WORTH_BYTES,
+            _ => self.allowance_bytes(class, job.since).min(2 * PIECE_BYTES),
+        };
         let job = waiting.pop_if(|job| *running_bytes + job.weight_bytes <= room_bytes(job))?;
         *running_bytes += job.weight_bytes;
         Some(job)
@@ -247,8 +249,8 @@ impl Turn {
     /// A lookup costs less than waking a thread does, so one thread goes on with those that wait.
     fn run(mut self, class: Class, first: Job) {
         let mut next = Some(first);
-        while let Some(Job { weight_bytes, since, work }) = next {
-            self.queued = Some((class, since));
+        while let Some(Job { weight_bytes, since, work, .. }) = next {
+            self.queued = (!matches!(class, Class::Read)).then_some((class, since));
             work(&mut self);
             self.queue.shares[class as usize].lock().running_bytes -= weight_bytes;
             next = matches!(class, Class::Lookup).then(|| self.queue.take_next(class)).flatten();
