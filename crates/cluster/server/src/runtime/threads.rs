@@ -73,6 +73,8 @@ impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
         let AffinityPlan { readers, http, ingest, background, memory, disk, is_tied } =
             AffinityPlan::here(shares_cores)?;
+        let most_threads = setting("TIDEWELL_LOG_THREADS").map_or(usize::MAX, |it| it as usize);
+        let ingest = Vec::from_iter(ingest.into_iter().take(most_threads));
         let stop = CancellationToken::new();
         let running = Running {
             readers: stop.clone().drop_guard(),
@@ -152,6 +154,23 @@ impl Running {
     }
 }
 
+fn setting(variable: &str) -> Option<u64> {
+    std::env::var(variable).ok()?.parse().ok().filter(|&value| value > 0)
+}
+
+/// A hook for a thread that is about to wait for its sockets. If its last round was recent, it first
+/// sleeps until the next tick, so that one round serves all that arrives meanwhile.
+fn paced(tick_us: u64) -> impl Fn() {
+    thread_local!(static LAST_TICK: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+    let origin = tokio::time::Instant::now();
+    move || {
+        let now_us = origin.elapsed().as_micros() as u64;
+        if now_us / tick_us <= LAST_TICK.replace(now_us / tick_us) + 1 {
+            std::thread::sleep(Duration::from_micros(tick_us - now_us % tick_us));
+        }
+    }
+}
+
 /// A runtime whose blocking threads are for the disk alone.
 fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
     Builder::new_current_thread()
@@ -190,6 +209,9 @@ fn reader(
 fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::Result<Runtime> {
     let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
     builder.worker_threads(workers.len()).thread_name(name);
+    if let Some(tick_us) = setting("TIDEWELL_LOG_TICK_US").filter(|_| name == "ingest") {
+        builder.on_thread_park(paced(tick_us));
+    }
     builder.on_thread_start(move || {
         workers.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).apply();
     });
