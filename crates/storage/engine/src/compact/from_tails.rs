@@ -88,22 +88,25 @@ impl FromTails<'_> {
         true
     }
 
-    /// Writes all the pages. If the turn is over first, it returns the page to go on with.
+    /// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
     pub async fn write(
         &self,
         writer: &mut ImageWriter<'_, '_>,
+        from: PageNo,
     ) -> Result<Option<PageNo>, Unreadable> {
-        for (span, old_layer) in spans_of(self.old) {
-            let first = *span.start();
+        for (whole, old_layer) in spans_of(self.old).into_iter().filter(|it| *it.0.end() >= from) {
+            let first = from.max(*whole.start());
+            let span = first..=*whole.end();
             let has_changed = self.tails.changed(span.clone()).any(|page| {
                 let (anchor, tail) = self.tail_of(page);
                 anchor.max(tail.last_change(self.tails.end())) > self.start()
             });
-            if let Some(layer) = old_layer.filter(|_| !has_changed) {
+            // An earlier turn may have rewritten the start of this stretch.
+            if let Some(layer) = old_layer.filter(|_| !has_changed && span == whole) {
                 writer.output.share(first, layer).await;
                 continue;
             }
-            if first > PageNo(0) && self.turn.ends_before(writer.output, first) {
+            if first > from && self.turn.ends_before(writer.output, first) {
                 return Ok(Some(first));
             }
             writer.output.reach(first).await;

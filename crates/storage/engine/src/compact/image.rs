@@ -24,7 +24,7 @@ const PAGE_WORK: usize = 64;
 const MOST_PACKED_ZEROS_BYTES: usize = 128;
 
 /// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
-/// Only the first turn may have `tails`, which must cover the deltas and end with them.
+/// The `tails` must cover the deltas and end with them.
 pub async fn write_images(
     turn: &Turn<'_>,
     output: &mut RunWriter<'_>,
@@ -40,8 +40,8 @@ pub async fn write_images(
     if let Some((tails, bases)) = tails.zip(bases) {
         let from_tails = FromTails { turn, tails, bases, old: base, deltas };
         if from_tails.is_cheaper().await {
-            turn.attachment.context.metrics.images_from_tails.inc();
-            return from_tails.write(&mut writer).await;
+            turn.attachment.context.metrics.images_from_tails.inc_by((from == PageNo(0)).into());
+            return from_tails.write(&mut writer, from).await;
         }
     }
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();

@@ -1,6 +1,6 @@
 //! Carries out one plan, in as many [turns](super::turn) as it takes, and commits the result.
 //!
-//! Between turns a job holds no buffer, only the layers that it has uploaded. Those cover all the
+//! Between turns a job holds no buffer, only its tails and the layers that it has uploaded. Those cover all the
 //! pages below some page, and the next turn opens the inputs at that page. So a turn that fails or is
 //! cut short loses two layers at most. If the store loses a layer's parts, the next turn begins there.
 //!
@@ -55,7 +55,8 @@ struct Job<'a> {
     stalls: u32,
     /// For the first turn, if it was admitted as it was planned.
     permit: Option<JobPermit<'a>>,
-    /// For the first turn of an image job, if memory has all the changes of its deltas.
+    /// For an image job, if memory has all the changes of its deltas. A job that has failed or stalled may
+    /// wait for long, so it lets go of them.
     tails: Option<Arc<Tails>>,
 }
 
@@ -216,6 +217,7 @@ impl<'a> Job<'a> {
                     STALL
                 }
             };
+            self.tails = None;
             sleep(pause.mul_f64(1.0 + self.attachment.context.jitter())).await;
         }
     }
@@ -229,12 +231,11 @@ impl<'a> Job<'a> {
         let turn = &Turn::begin(self.attachment, self.requester, permit.bytes(), self.progress);
         self.output.hold_at_most(turn.buffers.output_bytes, turn.buffers.uploads);
         let (output, from) = (&mut self.output, self.next_page);
-        let tails = self.tails.take();
+        let tails = self.tails.as_deref();
         let work = Box::pin(async {
             let next = match self.plan {
                 Plan::Image { base, deltas } => {
-                    image::write_images(turn, output, base.as_ref(), deltas, tails.as_deref(), from)
-                        .await?
+                    image::write_images(turn, output, base.as_ref(), deltas, tails, from).await?
                 }
                 plan => {
                     let deltas = Vec::from_iter(plan.inputs());
