@@ -73,7 +73,15 @@ impl AffinityPlan {
             readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
             http: vec![affinity(own, READER_NICENESS, SHORT_TURN); usable.div_ceil(4)],
             ingest: vec![affinity(rest, 0, INGEST_TURN); for_log],
-            background: vec![affinity(cores, BACKGROUND_NICENESS, Duration::ZERO); usable.max(2)],
+            background: vec![
+                affinity(
+                    cores,
+                    std::env::var("TIDEWELL_BGNICE")
+                        .map_or(BACKGROUND_NICENESS, |it| it.parse().unwrap()),
+                    Duration::ZERO
+                );
+                usable.max(2)
+            ],
             memory: affinity(rest, 0, Duration::ZERO),
             disk: affinity(cores, READER_NICENESS, SHORT_TURN),
             is_tied,

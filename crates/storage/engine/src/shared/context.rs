@@ -190,10 +190,16 @@ impl Context {
     /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
         // Yielding the core costs the background some of its share, which flushes may need.
-        if !self.flushes_are_behind() {
+        static MODE: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
+            std::env::var("TIDEWELL_NOYIELD").map_or(0, |it| it.parse().unwrap())
+        });
+        if *MODE == 0 && !self.flushes_are_behind() {
             yield_core();
         }
-        tokio::task::yield_now().await;
+        thread_local!(static CALLS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+        if *MODE < 2 || CALLS.replace(CALLS.get().wrapping_add(1)) % 8 == 0 {
+            tokio::task::yield_now().await;
+        }
         PROCESS_MEMORY.wait_for_room().await;
     }
 
