@@ -179,7 +179,7 @@ impl Pool {
             let mut shortest = (u64::MAX, 0);
             for (index, slot) in self.slots.iter().enumerate() {
                 shortest = shortest.min((slot.lock().queue(), index));
-                if shortest.0 < SHORT_QUEUE {
+                if shortest.0 < knob(1) {
                     break;
                 }
             }
@@ -256,4 +256,19 @@ impl Slot {
         let connection = self.connection.insert(open(self.suspicion.is_some()));
         self.suspicion.clone().map_or_else(|| Ok(connection.clone()), Err)
     }
+}
+
+/// Switches for timing variants, which are read from the environment once.
+fn knob(at: usize) -> u64 {
+    const SWITCHES: [(&str, u64); 5] = [
+        ("TIDEWELL_WORKERS", 1),
+        ("TIDEWELL_SHORT_QUEUE", 16),
+        ("TIDEWELL_RESERVE", 1),
+        ("TIDEWELL_READ_TICK_US", 0),
+        ("TIDEWELL_READ_THREADS", 1000),
+    ];
+    static VALUES: std::sync::LazyLock<[u64; 5]> = std::sync::LazyLock::new(|| {
+        SWITCHES.map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap()))
+    });
+    VALUES[at]
 }

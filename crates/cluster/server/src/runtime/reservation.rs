@@ -34,12 +34,12 @@ impl CoreReservations {
         let mut reserved = Vec::new();
         loop {
             sleep(PERIOD).await;
-            let most = if flushes_are_behind() { 0 } else { most_cores };
+            let most = if knob(2) == 0 || flushes_are_behind() { 0 } else { most_cores };
             let now = Instant::now();
             let shares = self.readers.iter().map(|(core, load)| (*core, load.share(now)));
             let next = choose(shares, &reserved, most);
             // Threads start at any time, the kernel's workers among them.
-            let is_needed = !reserved.is_empty() || !next.is_empty();
+            let is_needed = knob(0) != 1 || !reserved.is_empty() || !next.is_empty();
             if is_needed && self.confine_others(&next).is_ok() {
                 reserved = next;
             }
@@ -56,6 +56,22 @@ impl CoreReservations {
             let thread = entry.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
             // It may have ended since.
             let Some(Ok(own)) = thread.map(|id| sched_getaffinity(Some(id))) else { continue };
+            let comm = (knob(0) != 1)
+                .then(|| fs::read_to_string(entry.path().join("comm")).ok())
+                .flatten()
+                .unwrap_or_default();
+            if let Some(parent) = comm.trim().strip_prefix("iou-wrk-") {
+                let mut set = shared;
+                let parent = sched_getaffinity(Pid::from_raw(parent.parse().unwrap()))?;
+                match knob(0) {
+                    0 => set = parent,
+                    1 => {}
+                    2 => self.all.iter().filter(|it| !is_readers(it)).for_each(|&it| set.unset(it)),
+                    _ => self.all.iter().filter(|it| is_readers(it)).for_each(|&it| set.unset(it)),
+                }
+                let _ = sched_setaffinity(thread, &set);
+                continue;
+            }
             let cores = || self.all.iter().filter(|&&core| own.is_set(core));
             if own != shared && cores().any(is_readers) && !cores().all(is_readers) {
                 let _ = sched_setaffinity(thread, &shared);
@@ -89,4 +105,19 @@ mod tests {
         assert_eq!(choose(shares(), &[2, 3], 2), [2, 3]);
         assert!(choose(shares(), &[2, 3], 0).is_empty());
     }
+}
+
+/// Switches for timing variants, which are read from the environment once.
+fn knob(at: usize) -> u64 {
+    const SWITCHES: [(&str, u64); 5] = [
+        ("TIDEWELL_WORKERS", 1),
+        ("TIDEWELL_SHORT_QUEUE", 16),
+        ("TIDEWELL_RESERVE", 1),
+        ("TIDEWELL_READ_TICK_US", 0),
+        ("TIDEWELL_READ_THREADS", 1000),
+    ];
+    static VALUES: std::sync::LazyLock<[u64; 5]> = std::sync::LazyLock::new(|| {
+        SWITCHES.map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap()))
+    });
+    VALUES[at]
 }

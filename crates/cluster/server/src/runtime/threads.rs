@@ -84,7 +84,7 @@ impl Threads {
         };
         let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
         // Each has a few descriptors of its own.
-        let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
+        let readers = readers.into_iter().take(open_files.div_ceil(128).min(knob(4)) as usize);
         let readers = readers.map(|own| reader(own, disk.clone(), &stop).map(ReadThread::on));
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
@@ -157,6 +157,7 @@ fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
     Builder::new_current_thread()
         .thread_name("disk")
         .on_thread_start(move || disk.apply())
+        .on_thread_park(crate::runtime::pacing::wait_for_next_round)
         .max_blocking_threads(threads)
         .enable_all()
         .build()
@@ -179,6 +180,7 @@ fn reader(
     });
     let run = move || {
         own.apply();
+        let _ = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1000));
         runtime.block_on(stop.cancelled());
     };
     thread::Builder::new().name("reader".into()).spawn(run)?;
@@ -195,4 +197,19 @@ fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::R
     });
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
+}
+
+/// Switches for timing variants, which are read from the environment once.
+fn knob(at: usize) -> u64 {
+    const SWITCHES: [(&str, u64); 5] = [
+        ("TIDEWELL_WORKERS", 1),
+        ("TIDEWELL_SHORT_QUEUE", 16),
+        ("TIDEWELL_RESERVE", 1),
+        ("TIDEWELL_READ_TICK_US", 0),
+        ("TIDEWELL_READ_THREADS", 1000),
+    ];
+    static VALUES: std::sync::LazyLock<[u64; 5]> = std::sync::LazyLock::new(|| {
+        SWITCHES.map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap()))
+    });
+    VALUES[at]
 }

@@ -107,6 +107,7 @@ struct Connection {
     /// The read thread that it will move to with its next read.
     next_thread: Option<ReadThread>,
     busy: BusyShare,
+    pacer: crate::runtime::pacing::Pacer,
 }
 
 impl Connection {
@@ -121,6 +122,7 @@ impl Connection {
             thread: None,
             next_thread: None,
             busy: BusyShare::idle(Instant::now()),
+            pacer: crate::runtime::pacing::Pacer::new(Instant::now()),
         }
     }
 
@@ -254,6 +256,9 @@ impl Connection {
                         let first = || server.threads.least_connected().clone();
                         let thread = self.next_thread.take().unwrap_or_else(first);
                         return Some(Turn::MoveWith(frame, thread));
+                    }
+                    if is_read {
+                        self.pacer.record_read(now);
                     }
                     self.requests.admit(&frame, lease, now);
                 }
