@@ -27,8 +27,8 @@ const RECENT_FAILURE: Duration = Duration::from_secs(1);
 /// However many tenants wait for a server that is lost, they try it no more often than this.
 const SHORTEST_TURN: Duration = Duration::from_millis(2);
 /// A connection takes more while the server has yet to reach fewer pages than this on it. They take a
-/// thread about 0.15 ms, and each costs it less if they come together.
-const SHORT_QUEUE: u64 = 16;
+/// thread about 0.3 ms, and each costs it less if they come together.
+const SHORT_QUEUE: u64 = 32;
 /// These take a thread about half a millisecond.
 const FLOOD_PAGES: usize = 64;
 /// A writer that has more than this to send at once is behind already.

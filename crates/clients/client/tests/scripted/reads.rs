@@ -373,7 +373,7 @@ async fn reads_pass_over_a_connection_that_is_held_up() {
     let read_connections = ReadConnections::PerServer(2);
     let mut scene = Scene::with(ClientOptions { read_connections, ..Default::default() }).await;
     let (mut held, mut served) = (Vec::new(), 0);
-    for _ in 0..30 {
+    for _ in 0..46 {
         let (waiting, asked) = (read(&scene.tenant), scene.server.next().await);
         if asked.connection == 0 && served > 1 {
             held.push((waiting, asked));
@@ -383,7 +383,7 @@ async fn reads_pass_over_a_connection_that_is_held_up() {
             served += 1;
         }
     }
-    assert_eq!((held.len(), served), (16, 14));
+    assert_eq!((held.len(), served), (32, 14));
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 pub mod affinity;
 pub mod balancer;
 pub mod memory_limit;
+pub mod pacing;
 pub mod reclaimer;
 pub mod reservation;
 pub mod threads;

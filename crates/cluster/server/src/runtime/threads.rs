@@ -1,12 +1,14 @@
 //! The server's kinds of threads, which keep a read from ever queueing behind other work.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use rustix::thread::set_current_timer_slack;
 use tidewell_cache::serve_disk_reads;
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -16,6 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
 use crate::runtime::balancer::{BusyShare, ThreadLoad};
+use crate::runtime::pacing::wait_for_next_round;
 use crate::runtime::reservation::CoreReservations;
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
@@ -157,6 +160,7 @@ fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
     Builder::new_current_thread()
         .thread_name("disk")
         .on_thread_start(move || disk.apply())
+        .on_thread_park(wait_for_next_round)
         .max_blocking_threads(threads)
         .enable_all()
         .build()
@@ -179,6 +183,8 @@ fn reader(
     });
     let run = move || {
         own.apply();
+        // By default the kernel may prolong a sleep by half a round.
+        let _ = set_current_timer_slack(NonZeroU64::new(1000));
         runtime.block_on(stop.cancelled());
     };
     thread::Builder::new().name("reader".into()).spawn(run)?;

@@ -35,6 +35,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;
 use crate::runtime::balancer::BusyShare;
+use crate::runtime::pacing::Pacer;
 use crate::runtime::threads::ReadThread;
 use crate::server::{Server, ServerRef};
 use crate::wire::handler::refusal;
@@ -107,6 +108,7 @@ struct Connection {
     /// The read thread that it will move to with its next read.
     next_thread: Option<ReadThread>,
     busy: BusyShare,
+    pacer: Pacer,
 }
 
 impl Connection {
@@ -121,6 +123,7 @@ impl Connection {
             thread: None,
             next_thread: None,
             busy: BusyShare::idle(Instant::now()),
+            pacer: Pacer::new(Instant::now()),
         }
     }
 
@@ -254,6 +257,9 @@ impl Connection {
                         let first = || server.threads.least_connected().clone();
                         let thread = self.next_thread.take().unwrap_or_else(first);
                         return Some(Turn::MoveWith(frame, thread));
+                    }
+                    if is_read {
+                        self.pacer.record_read(now);
                     }
                     self.requests.admit(&frame, lease, now);
                 }
