@@ -70,8 +70,22 @@ impl AffinityPlan {
         AffinityPlan {
             readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
             http: vec![affinity(own, READER_NICENESS, SHORT_TURN); usable.div_ceil(4)],
-            ingest: vec![affinity(rest, 0, SHORT_TURN); for_log],
-            background: vec![affinity(cores, BACKGROUND_NICENESS, Duration::ZERO); usable.max(2)],
+            ingest: vec![
+                affinity(
+                    rest,
+                    0,
+                    Duration::from_micros(switch("TIDEWELL_INGEST_TURN_US", 100))
+                );
+                for_log
+            ],
+            background: vec![
+                affinity(
+                    cores,
+                    BACKGROUND_NICENESS,
+                    Duration::from_micros(switch("TIDEWELL_BACKGROUND_TURN_US", 0))
+                );
+                usable.max(2)
+            ],
             memory: affinity(rest, 0, Duration::ZERO),
             disk: affinity(cores, READER_NICENESS, SHORT_TURN),
             is_tied,
@@ -100,6 +114,11 @@ impl ThreadAffinity {
         // SAFETY: the kernel only reads `attributes`, which has the size that it states.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }
+}
+
+/// A switch for timing variants.
+fn switch(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
 
 #[cfg(test)]

@@ -30,25 +30,35 @@ pub struct CoreReservations {
 impl CoreReservations {
     /// Follows the load for ever.
     pub async fn maintain(self, flushes_are_behind: impl Fn() -> bool) {
-        let most_cores = (self.all.len() / 2).min(self.readers.len() - 1);
-        let mut reserved = Vec::new();
+        let worker_count = switch("TIDEWELL_WORKER_CORES", 0) as usize;
+        let most_cores =
+            (self.all.len() / 2).min(self.readers.len().saturating_sub(1 + worker_count));
+        let (mut reserved, mut for_workers) = (Vec::new(), Vec::new());
         loop {
             sleep(PERIOD).await;
             let most = if flushes_are_behind() { 0 } else { most_cores };
             let now = Instant::now();
             let shares = self.readers.iter().map(|(core, load)| (*core, load.share(now)));
-            let next = choose(shares, &reserved, most);
+            let next = choose(shares.clone(), &reserved, most);
+            let weigh = |(core, share): (usize, f32)| {
+                (core, if for_workers.contains(&core) { share / 2.0 } else { share + 0.02 })
+            };
+            let mut idlest = Vec::from_iter(shares.filter(|it| !next.contains(&it.0)).map(weigh));
+            idlest.sort_by(|a, b| a.1.total_cmp(&b.1));
+            let count = if next.is_empty() { 0 } else { worker_count };
+            let next_for_workers = Vec::from_iter(idlest.iter().take(count).map(|it| it.0));
             // Threads start at any time, the kernel's workers among them.
             let is_needed = !reserved.is_empty() || !next.is_empty();
-            if is_needed && self.confine_others(&next).is_ok() {
-                reserved = next;
+            let both = [&next[..], &next_for_workers].concat();
+            if is_needed && self.confine_others(&both, &next_for_workers).is_ok() {
+                (reserved, for_workers) = (next, next_for_workers);
             }
         }
     }
 
     /// Gives the cores that are not `reserved` to each thread that has both some of the read threads'
     /// and some of the log's. Fewer are reserved than there are read threads, so it remains such a thread.
-    fn confine_others(&self, reserved: &[usize]) -> io::Result<()> {
+    fn confine_others(&self, reserved: &[usize], for_workers: &[usize]) -> io::Result<()> {
         let is_readers = |core: &usize| self.readers.iter().any(|(own, _)| own == core);
         let mut shared = CpuSet::new();
         self.all.iter().filter(|core| !reserved.contains(core)).for_each(|&core| shared.set(core));
@@ -56,6 +66,14 @@ impl CoreReservations {
             let thread = entry.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
             // It may have ended since.
             let Some(Ok(own)) = thread.map(|id| sched_getaffinity(Some(id))) else { continue };
+            if fs::read(entry.path().join("comm")).is_ok_and(|name| name.starts_with(b"iou-wrk")) {
+                let mut wanted = if for_workers.is_empty() { shared } else { CpuSet::new() };
+                for_workers.iter().for_each(|&core| wanted.set(core));
+                if own != wanted {
+                    let _ = sched_setaffinity(thread, &wanted);
+                }
+                continue;
+            }
             let cores = || self.all.iter().filter(|&&core| own.is_set(core));
             if own != shared && cores().any(is_readers) && !cores().all(is_readers) {
                 let _ = sched_setaffinity(thread, &shared);
@@ -75,6 +93,11 @@ fn choose(
     let mut busy: Vec<(_, f32)> = shares.map(weigh).filter(|it| it.1 >= BUSY).collect();
     busy.sort_by(|a, b| b.1.total_cmp(&a.1));
     busy.into_iter().take(most).map(|(core, _)| core).collect()
+}
+
+/// A switch for timing variants.
+fn switch(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
 
 #[cfg(test)]
