@@ -83,7 +83,7 @@ impl Config {
             // The rest is for the process itself, and for the other budgets once they are cut. A server
             // of under 500 MB cannot keep to its memory anyway.
             index_memory_bytes: percent(70).max(350_000_000) - 100_000_000,
-            compaction_memory_bytes: percent(6).max(two_jobs_bytes.unwrap_or(0)),
+            compaction_memory_bytes: percent(3).max(two_jobs_bytes.unwrap_or(0)),
             compaction_depth: 12..=20,
             compaction_delay: Duration::from_secs(5),
             concurrent_attaches: 512,
