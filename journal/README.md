@@ -15,6 +15,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The cost of a request outside the engine](cost-of-a-request.md)
 - [Bases and tails](bases-and-tails.md)
 - [Images on demand](images-on-demand.md)
+- [Holding the soak](holding-the-soak.md)
+- [Measurements before bases and tails](measurements-before-tails.md)
 - [The disk's queue, and reusing the cache's files](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)

@@ -21,4 +21,4 @@ or refused, and no read thread was in the kernel.
 
 ## What the fix cost
 
-Speed. Each read of the disk wakes a worker thread, and each open takes one more system call. That was not measured by itself. [All the fixes together](../docs/performance.md#what-the-fixes-cost) lose the peak on the slower machine.
+Speed. Each read of the disk wakes a worker thread, and each open takes one more system call. That was not measured by itself. [All the fixes together](measurements-before-tails.md#what-the-fixes-cost) lose the peak on the slower machine.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A developer found it while tracing why `outage.toml` [misses its bound](../docs/performance.md#why-outagetoml-misses-its-bound).
+A developer found it while tracing why `outage.toml` [misses its bound](measurements-before-tails.md#why-outagetoml-misses-its-bound).
 In a smaller copy of that workload, a further group read the same tenants at positions that had been ingested before the outage.
 A few of those reads took 5 to 7 s, although their pages were local. The documents promise that cached reads go on. No answer was wrong.
 

@@ -99,7 +99,7 @@ bound. Memory has to be taken from the cache *before* the log uses it, which is 
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#overload-and-recovery) has the runs of `dcd28da`. Taking turns with
+[docs/performance.md](measurements-before-tails.md#overload-and-recovery) has the runs of `dcd28da`. Taking turns with
 `ccf4777`, it failed 109,000 to 176,000 reads in `stall.toml` against 1.1 to 2.2 million, and it recovered where the old
 code did not. It was no faster in `peak.toml`, and three older workloads each missed one run of three. The runs below were
 made on the way, at different commits and once each. No answer was wrong in any of them.
