@@ -54,6 +54,11 @@ The soak needs about 150 MB/s of images. In every collapse they came at under ha
 
 A short soak with `cores = 12` on Zen 3, or 8 on Zen 5, shows steps 1 to 3 within a minute.
 
+One full soak at `2d821c8f` on Zen 5 showed a slower way to fall behind. It failed 118,000 of 90 million reads, and the host withheld
+0.1 to 1.5 cores. It recovered from a stall at 80 s, in which the load tool ran 1.1 s late, and most seconds then had a p99 of 1 to 5 ms.
+But its backlog grew from 6 to 24 GB, although compaction wrote 120 to 150 MB/s, and its last 20 s had a p99 of seconds. The growth
+is about the busiest tenant's rate of flushes, so my guess is that this tenant got no images after the stall. That was not checked.
+
 ## What was tried against it
 
 Commit `6b7ddda9` has the switches. These are 60 s of the soak on 12 Zen 3 cores, which is fewer than it needs.
