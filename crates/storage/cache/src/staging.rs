@@ -24,7 +24,7 @@ use tidewell_resources::{Charge, Meter};
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -33,6 +33,7 @@ pub use self::provisional::Provisional;
 pub(crate) use self::write_behind::WriteBehind;
 use crate::disk::cache::DiskCache;
 use crate::extent::{Extent, ExtentKey};
+use crate::io::queue::{Class, Request};
 use crate::memory::cache::MemoryCache;
 
 /// A disk that takes longer than this to write one extent will not work off a backlog.
@@ -140,7 +141,8 @@ impl Staging {
         } else {
             join_all(self.writes.drain(..)).await;
             self.stage.disk_cache.extent_table().hold_new(key, data.clone(), false);
-            let write = self.stage.disk_cache.keep(self.tenant.clone(), key, data);
+            let request = Request::new(Class::Compaction, self.tenant.clone(), data.len() as u64);
+            let write = self.stage.disk_cache.keep_as(request, key, data);
             self.writes.push(self.activity.users.spawn_on(write.map(drop), &self.stage.background));
         }
     }
@@ -158,8 +160,8 @@ impl Staging {
         self.pinned.push(pinned.clone());
         self.unuploaded.add(bytes);
         let charges = (stage.unwritten.charge(bytes), stage.held.charge(WRITE_OVERHEAD_BYTES));
-        let (tenant, activity, since) =
-            (self.tenant.clone(), self.activity.clone(), Instant::now());
+        let request = Request::new(Class::Change, self.tenant.clone(), bytes);
+        let activity = self.activity.clone();
         self.writes.push(self.stage.background.spawn(async move {
             let _charges = charges;
             let turn = stage.write_behind.turn(bytes + WRITE_OVERHEAD_BYTES, &activity.uploaded);
@@ -168,7 +170,7 @@ impl Staging {
                 return;
             };
             let data = pinned.data.clone();
-            let mut write = pin!(stage.disk_cache.keep_waiting_since(tenant, key, data, since));
+            let mut write = pin!(stage.disk_cache.keep_as(request, key, data));
             if timeout(SLOW_WRITE, &mut write).await.is_err() {
                 let _slow = stage.slow.charge(bytes);
                 write.await;

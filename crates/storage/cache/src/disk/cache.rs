@@ -225,20 +225,19 @@ impl DiskCache {
         key: ExtentKey,
         data: Bytes,
     ) -> impl Future<Output = bool> + use<> {
-        self.keep_waiting_since(tenant, key, data, Instant::now())
+        self.keep_as(Request::new(Class::Change, tenant, data.len() as u64), key, data)
     }
 
-    /// As [`DiskCache::keep`], for an extent that has already waited, and so gets more of the disk.
-    pub fn keep_waiting_since(
+    /// As [`DiskCache::keep`], with the place in the disk's queue that `request` gives.
+    pub fn keep_as(
         self: &Arc<Self>,
-        tenant: TenantName,
+        request: Request,
         key: ExtentKey,
         data: Bytes,
-        since: Instant,
     ) -> impl Future<Output = bool> + use<> {
         let disk_cache = self.clone();
         let task = self.background.spawn(async move {
-            let kept = disk_cache.put(&tenant, key, data, since).await;
+            let kept = disk_cache.put(&request, key, data).await;
             disk_cache.extent_table().release(key);
             kept
         });
@@ -260,19 +259,15 @@ impl DiskCache {
         }
     }
 
-    async fn put(
-        self: &Arc<Self>,
-        tenant: &TenantName,
-        key: ExtentKey,
-        data: Bytes,
-        since: Instant,
-    ) -> bool {
+    async fn put(self: &Arc<Self>, request: &Request, key: ExtentKey, data: Bytes) -> bool {
         let bytes = data.len() as u64;
         while let Some(site) =
-            self.unless_stalled(self.make_room(tenant, key, bytes)).await.flatten()
+            self.unless_stalled(self.make_room(&request.tenant, key, bytes)).await.flatten()
         {
             let joins_a_bundle = site.neighbour.is_some();
-            let Some(written) = self.write(site, data.clone(), since).await else { break };
+            let Some(written) = self.write(site, data.clone(), request.clone()).await else {
+                break;
+            };
             match written {
                 Ok(()) => return true,
                 // The bundle may have been erased. It is closed now, so the next try goes elsewhere.
@@ -325,10 +320,10 @@ impl DiskCache {
         self: &Arc<Self>,
         site: Site,
         data: Bytes,
-        since: Instant,
+        request: Request,
     ) -> Option<io::Result<()>> {
         let (key, data) = (site.file.key, Arc::new(Payload::new(data)));
-        let mut write = Box::pin(self.clone().write_payload(site, data.clone(), since));
+        let mut write = Box::pin(self.clone().write_payload(site, data.clone(), request));
         let written = self.unless_stalled(&mut write).await;
         if written.is_none() {
             data.withdraw();
@@ -347,16 +342,11 @@ impl DiskCache {
         self: Arc<Self>,
         site: Site,
         data: Arc<Payload>,
-        since: Instant,
+        request: Request,
     ) -> io::Result<()> {
         let (file, tenant) = (site.file.clone(), site.file.tenant.clone());
         let write = move |disk: &Disk, turn: &mut Turn| disk.write(&site, &data, turn);
-        let request = Request {
-            class: Class::of_change(file.bytes),
-            tenant: tenant.clone(),
-            bytes: file.bytes,
-            since,
-        };
+        let request = Request { class: request.class.for_write(file.bytes), ..request };
         let written = self.change(request, write).await.flatten();
         match written {
             Ok(()) => self.extent_table().written(file),
@@ -464,7 +454,7 @@ impl DiskCache {
         let spare = is_kept.then(|| self.extent_table().name_spare(&removal));
         // A removal may discard the file's blocks.
         let bytes = if is_kept { 0 } else { file.bytes };
-        let request = Request::new(Class::of_change(bytes), file.tenant.clone(), bytes);
+        let request = Request::new(Class::SmallChange, file.tenant.clone(), bytes);
         let dispose = move |disk: &Disk, _: &mut Turn| match spare {
             Some(spare) if disk.set_aside(&file, &spare).is_ok() => Ok(Some(spare)),
             _ => disk.remove(&file).map(|()| None),

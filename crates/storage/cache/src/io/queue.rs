@@ -38,12 +38,14 @@ const READ_WORTH_BYTES: usize = 24 << 10;
 /// Readers are absent once so many pieces have gone by without a read.
 const IDLE_PIECES: u32 = 256;
 
-/// Who a call is for. If all are busy, readers get half of the device and writes a quarter.
+/// Who a call is for. Each class of large writes may have half as much of the device as readers have.
 #[derive(Clone, Copy)]
 pub enum Class {
-    /// Large writes and removals.
+    /// Large writes of flushes and downloads.
     Change,
-    /// Small ones, and renames. They make room for the large, and should not wait for those.
+    /// Large writes of compaction. They free more than they take, so they must not wait for the others.
+    Compaction,
+    /// Small writes, renames and removals. They make room for the large, and should not wait for those.
     SmallChange,
     /// Large reads of background work.
     Scan,
@@ -54,8 +56,9 @@ pub enum Class {
 }
 
 impl Class {
-    pub fn of_change(bytes: u64) -> Class {
-        if bytes < PIECE_BYTES as u64 { Class::SmallChange } else { Class::Change }
+    /// The class of a write that belongs to this one if it is large.
+    pub fn for_write(self, bytes: u64) -> Class {
+        if bytes < PIECE_BYTES as u64 { Class::SmallChange } else { self }
     }
 
     pub fn of_background_read(bytes: u64) -> Class {
@@ -66,7 +69,9 @@ impl Class {
     fn allowance_bytes(self, waited: Duration, reads: usize) -> usize {
         // Other processes may fill the device's queue too, and a flush that waits too long is dropped.
         let share_bytes = match self {
-            Class::Change => (reads * READ_WORTH_BYTES / 2).max(LARGEST_PIECE_BYTES),
+            Class::Change | Class::Compaction => {
+                (reads * READ_WORTH_BYTES / 2).max(LARGEST_PIECE_BYTES)
+            }
             _ => (reads * READ_WORTH_BYTES / 4).max(2 * PIECE_BYTES),
         };
         let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
@@ -75,6 +80,7 @@ impl Class {
 }
 
 /// What is asked of the disk.
+#[derive(Clone)]
 pub struct Request {
     pub class: Class,
     pub tenant: TenantName,
@@ -106,7 +112,7 @@ struct Share {
 
 pub struct DiskQueue {
     files: Arc<dyn FileSystem>,
-    shares: [Mutex<Share>; 5],
+    shares: [Mutex<Share>; 6],
     /// Counts the readers' small reads that are in flight, and not bytes.
     reads: Meter,
     pieces_since_a_read: AtomicU32,
@@ -170,7 +176,7 @@ impl DiskQueue {
     ) {
         let Request { class, tenant, bytes, since } = request;
         let least_bytes = match class {
-            Class::Change | Class::SmallChange => {
+            Class::Change | Class::Compaction | Class::SmallChange => {
                 2 * PIECE_BYTES / concurrent_changes(&self.background)
             }
             Class::Scan | Class::Lookup | Class::Deep => READ_WORTH_BYTES,
@@ -185,7 +191,7 @@ impl DiskQueue {
     fn dispatch(self: &Arc<Self>, class: Class) {
         while let Some(job) = self.take_next(class) {
             let lane = match class {
-                Class::Change | Class::SmallChange => Lane::Changes,
+                Class::Change | Class::Compaction | Class::SmallChange => Lane::Changes,
                 Class::Scan | Class::Lookup | Class::Deep => Lane::Reads,
             };
             let turn = self.turn(lane);

@@ -4,6 +4,7 @@
 //! A read at the tip does not depend on the depth, so that limit only protects the index and cold reads.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use tidewell_layer::StratumKind;
 
@@ -11,20 +12,35 @@ use super::plan::{Strata, above_damage};
 use crate::state::attachment::Attachment;
 
 /// No job goes further ahead in the queue than that of a tenant this deep.
-pub const URGENT_DEPTH: usize = 24;
+const URGENT_DEPTH: usize = 24;
 /// From this depth on, a tenant's appends are delayed.
 pub const SLOWING_DEPTH: usize = 144;
 /// At this depth they are held.
 pub const STOPPING_DEPTH: usize = 240;
+/// Each delta of a tenant counts as much as having waited this long. So the job that would unblock a
+/// writer runs first, and no job waits for ever.
+const HEAD_START_PER_DELTA: Duration = Duration::from_secs(20);
+/// The jobs that the host or readers are waiting for are spread over this much of the queue.
+const PAYOFF_SPREAD: Duration = Duration::from_secs(300);
 
-/// What the tenant's jobs are ordered by. A job that memory or readers are waiting for is urgent.
-pub fn urgency(attachment: &Attachment) -> usize {
+/// How long after it became due a job of this tenant has its place in the queue.
+///
+/// Jobs that the host or readers are waiting for go by their payoff. So when compaction is behind, it
+/// spends its time where that frees most, and the further behind it is, the more each job frees.
+pub fn handicap(attachment: &Attachment) -> Duration {
     let view = attachment.reader.view.load();
-    if attachment.demand().is_pressing(view.compactable()) {
-        return URGENT_DEPTH;
-    }
     let sound = above_damage(view.compactable(), attachment.damage.highest());
-    sound.take(URGENT_DEPTH).take_while(|it| it.kind() == StratumKind::Delta).count()
+    let depth = sound.take(URGENT_DEPTH).take_while(|it| it.kind() == StratumKind::Delta).count();
+    match attachment.demand().payoff(view.compactable()) {
+        _ if depth == URGENT_DEPTH => Duration::ZERO,
+        Some(payoff) => PAYOFF_SPREAD.div_f64(1.0 + payoff),
+        None => PAYOFF_SPREAD + HEAD_START_PER_DELTA * (URGENT_DEPTH - depth) as u32,
+    }
+}
+
+/// Whether the host, readers or soon a writer wait for the tenant's jobs.
+pub fn is_urgent(attachment: &Attachment) -> bool {
+    handicap(attachment) <= PAYOFF_SPREAD
 }
 
 /// The depth that back-pressure goes by. While compaction is paused there is none. The inline run

@@ -103,7 +103,7 @@ async fn try_admit<'a>(
     due_at: Instant,
 ) -> Option<JobPermit<'a>> {
     let bytes = Buffers::wanted_bytes(plan.input_bytes());
-    let turn = attachment.context.compactions.admit(bytes, due_at, requester.urgency(attachment));
+    let turn = attachment.context.compactions.admit(bytes, due_at, requester.handicap(attachment));
     timeout(REVIEW_PERIOD, turn).await.ok()
 }
 
@@ -327,8 +327,8 @@ async fn commit(
 }
 
 /// Whether only reads of the past will need what `plan` makes.
-fn is_under_an_image(view: &View, plan: &Plan) -> bool {
-    let end = plan.inputs().map(Stratum::end).max();
+pub fn is_under_an_image(view: &View, plan: &Plan) -> bool {
+    let end = plan.end();
     let mut above = view.index.map().iter().rev().take_while(|stratum| Some(stratum.end()) >= end);
     above.any(|stratum| stratum.kind() == StratumKind::Image)
 }

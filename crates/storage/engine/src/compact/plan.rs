@@ -32,6 +32,8 @@ const JOB_BYTES: u64 = 1 << 20;
 pub const BYTES_PER_READ: u64 = 16 << 10;
 /// The most strata that one job reads, which bounds its memory.
 const MAX_INPUTS: usize = 128;
+/// A history of fewer strata takes little memory, and may expire before merging it has paid.
+const LONG_HISTORY: usize = 128;
 /// Small files collect near the top, so only this many strata are searched for them.
 const SEARCHED: usize = 4 * MAX_INPUTS;
 /// A commit does not yield, so a collection ends at the first image above this many layers.
@@ -69,6 +71,11 @@ impl Plan {
     pub fn deltas_saved(&self) -> usize {
         let deltas = self.inputs().filter(|it| is_delta(it)).count();
         deltas.saturating_sub(matches!(self, Plan::Merge(_)).into())
+    }
+
+    /// The position up to which it reads, unless it reads nothing.
+    pub fn end(&self) -> Option<Lsn> {
+        self.inputs().last().map(Stratum::end)
     }
 
     /// What it reads and writes, at most.
@@ -112,10 +119,15 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// Whether memory or readers are waiting for a job.
-    pub fn is_pressing<'a>(self, strata: impl Strata<'a>) -> bool {
-        (self.wants_images || self.has_paid_for(JOB_BYTES))
-            && demanded(&Interval::top(strata.rev()), self).is_some()
+    /// If the host or readers are waiting for a job, the bytes that images would free or spare for
+    /// each byte that they cost.
+    pub fn payoff<'a>(self, strata: impl Strata<'a>) -> Option<f64> {
+        let top = (self.wants_images || self.has_paid_for(JOB_BYTES))
+            .then(|| Interval::top(strata.rev()))?;
+        demanded(&top, self)?;
+        let spared_bytes = self.excess_reads.saturating_mul(BYTES_PER_READ);
+        let gain_bytes = bytes(&top.deltas).max(spared_bytes);
+        Some(gain_bytes as f64 / top.sizes().image_cost_bytes() as f64)
     }
 
     fn has_paid_for(self, cost_bytes: u64) -> bool {
@@ -133,7 +145,7 @@ pub fn plan<'a>(
     collect(strata.clone(), horizon)
         .or_else(|| flatten_top(strata.clone(), demand))
         .or_else(|| fold(strata.clone(), horizon))
-        .or_else(|| merge_small(strata, horizon, layer_bytes))
+        .or_else(|| merge_small(strata, horizon, layer_bytes, LONG_HISTORY))
 }
 
 /// The sizes of a tenant's newest images, and of the deltas above them that one job could cover.
@@ -148,6 +160,11 @@ impl TopSizes {
         Interval::top(strata.rev()).sizes()
     }
 
+    /// What reading the deltas would cost.
+    pub fn scan_cost_bytes(self) -> u64 {
+        JOB_BYTES + self.delta_bytes
+    }
+
     /// What writing new images would cost.
     pub fn image_cost_bytes(self) -> u64 {
         JOB_BYTES + self.image_bytes
@@ -158,6 +175,11 @@ impl TopSizes {
 pub fn are_images_due<'a>(strata: impl Strata<'a>, end: Lsn, demand: Demand) -> bool {
     let reaches = |deltas: &[Stratum]| deltas.last().is_some_and(|it| it.end() >= end);
     matches!(flatten_top(strata, demand), Some(Plan::Image { deltas, .. }) if reaches(&deltas))
+}
+
+/// Whether an image at or below the horizon covers the deltas up to `end`.
+pub fn is_garbage<'a>(strata: impl Strata<'a>, end: Lsn, horizon: Lsn) -> bool {
+    strata.take_while(|it| it.end() <= horizon).any(|it| !is_delta(it) && it.end() >= end)
 }
 
 /// As [`plan`], but reading nothing at or below `damaged`.
@@ -178,7 +200,7 @@ pub fn plan_around<'a>(
     };
     collect(strata, horizon)
         .or_else(flatten)
-        .or_else(|| merge_small(sound.clone(), horizon, layer_bytes))
+        .or_else(|| merge_small(sound.clone(), horizon, layer_bytes, LONG_HISTORY))
 }
 
 /// The strata, newest first, that compaction can keep few although it has met damage up to `damaged`.
@@ -207,7 +229,7 @@ pub fn plan_thorough<'a>(
     collect(strata.clone(), horizon)
         .or_else(|| Interval::expired(strata.clone(), horizon).image())
         .or_else(|| top.image())
-        .or_else(|| merge_small(strata, horizon, layer_bytes))
+        .or_else(|| merge_small(strata, horizon, layer_bytes, 0))
 }
 
 /// A merge of up to `most_bytes` of deltas above `floor`, which can run beside a long job below it.
@@ -350,14 +372,22 @@ fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
     expired.image().filter(|_| freed >= worthwhile && !can_wait())
 }
 
-fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
+/// Until the history has `long_history` strata, only files that cost less than a job are small.
+fn merge_small<'a>(
+    strata: impl Strata<'a>,
+    horizon: Lsn,
+    layer_bytes: u64,
+    long_history: usize,
+) -> Option<Plan> {
+    let is_long = strata.clone().nth(long_history).is_some();
+    let small_bytes = if is_long { layer_bytes / 8 } else { JOB_BYTES.min(layer_bytes / 8) };
     // What the horizon has reached is about to go anyway.
     let under_newest_image = strata.rev().skip_while(|stratum| is_delta(stratum)).skip(1);
     let retained = under_newest_image.take_while(|stratum| stratum.start() >= horizon);
     let mut history: Vec<&Stratum> = retained.take(SEARCHED).collect();
     history.reverse();
 
-    let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < layer_bytes / 8;
+    let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < small_bytes;
     if let Some(run) = history.rsplit(|it| !is_small(it)).find(|run| run.len() > 1)
         && let Some(merge) = Plan::merge(&run[run.len().saturating_sub(MAX_INPUTS)..])
     {

@@ -1,7 +1,7 @@
 //! The one queue in which all tenants' compactions wait for memory, most urgent first.
 //!
-//! A job's place is the time at which it became due, less a head start for its tenant's
-//! [depth](super::depth). The first job in the queue starts as soon as the memory that it needs is free, and no job
+//! A job's place is the time at which it became due, plus its tenant's
+//! [handicap](super::depth::handicap). The first job in the queue starts as soon as the memory that it needs is free, and no job
 //! passes it. A job holds its memory for one [turn](super::turn), and then queues again.
 
 use std::collections::BTreeMap;
@@ -13,11 +13,6 @@ use tidewell_resources::PROCESS_MEMORY;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::depth::URGENT_DEPTH;
-
-/// Each delta of a tenant counts as much as having waited this long. So the job that would unblock a
-/// writer runs first, and no job waits for ever.
-const HEAD_START_PER_DELTA: Duration = Duration::from_secs(20);
 /// No job counts for less than this share of the memory, which bounds how many run at once.
 const MOST_JOBS: u64 = 32;
 
@@ -65,13 +60,13 @@ impl CompactionScheduler {
 
     /// Waits for the turn of a job that needs `bytes` and has been due since `due_at`. No job counts
     /// for more than half of the memory, so any job fits, and one that is stuck stops no other.
-    pub async fn admit(&self, bytes: u64, due_at: Instant, depth: usize) -> JobPermit<'_> {
+    pub async fn admit(&self, bytes: u64, due_at: Instant, handicap: Duration) -> JobPermit<'_> {
         let bytes = bytes.clamp(self.memory_bytes.div_ceil(MOST_JOBS), self.share_bytes());
         let wake = Arc::new(Notify::new());
         let queued = {
             let mut state = self.state.lock();
             state.serial += 1;
-            let rank = (due_at + handicap(depth), state.serial);
+            let rank = (due_at + handicap, state.serial);
             state.waiting.insert(rank, Waiter { wake: wake.clone() });
             Queued(self, rank)
         };
@@ -87,9 +82,9 @@ impl CompactionScheduler {
         self.memory_bytes / 2
     }
 
-    /// Whether a waiting job would start before one with this depth that came now.
-    pub fn has_waiter_before(&self, depth: usize) -> bool {
-        let place = Instant::now() + handicap(depth);
+    /// Whether a waiting job would start before one with this handicap that came now.
+    pub fn has_waiter_before(&self, handicap: Duration) -> bool {
+        let place = Instant::now() + handicap;
         self.state.lock().waiting.keys().next().is_some_and(|&(first, _)| first <= place)
     }
 
@@ -106,10 +101,6 @@ impl CompactionScheduler {
         state.used_bytes += if may_start { bytes } else { 0 };
         may_start
     }
-}
-
-fn handicap(depth: usize) -> Duration {
-    HEAD_START_PER_DELTA * URGENT_DEPTH.saturating_sub(depth) as u32
 }
 
 impl JobPermit<'_> {
@@ -157,14 +148,15 @@ mod tests {
     async fn a_deep_tenant_passes_thousands_that_were_due_earlier_but_not_one_that_is_long_overdue()
     {
         let (scheduler, began) = (CompactionScheduler::new(100), Instant::now());
-        let running = [(); 2].map(|()| scheduler.admit(50, began, 0).now_or_never());
+        let running = [(); 2].map(|()| scheduler.admit(50, began, Duration::ZERO).now_or_never());
         let order = Mutex::new(Vec::new());
-        let job = async |name, due_s, depth| {
-            let _permit = scheduler.admit(50, began + Duration::from_secs(due_s), depth).await;
+        let job = async |name, due_s, handicap_s| {
+            let [due, handicap] = [due_s, handicap_s].map(Duration::from_secs);
+            let _permit = scheduler.admit(50, began + due, handicap).await;
             order.lock().push(name);
         };
-        let small = (0..2000).map(|_| job("small", 1000, 0));
-        let jobs = join_all(small.chain([job("deep", 1060, 6), job("overdue", 0, 0)]));
+        let small = (0..2000).map(|_| job("small", 1000, 120));
+        let jobs = join_all(small.chain([job("deep", 1060, 0), job("overdue", 0, 120)]));
         tokio::join!(jobs, async {
             tokio::time::sleep(Duration::from_secs(1)).await;
             assert_eq!(scheduler.waiting_jobs(), 2002);
@@ -176,9 +168,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_job_that_leaves_the_head_of_the_queue_lets_the_next_one_start() {
         let (scheduler, now) = (CompactionScheduler::new(100), Instant::now());
-        let _running = [50, 40].map(|bytes| scheduler.admit(bytes, now, 0).now_or_never());
-        let large = tokio::time::timeout(Duration::from_secs(1), scheduler.admit(50, now, 9));
-        let (large, _small) = tokio::join!(biased; large, scheduler.admit(10, now, 0));
+        let _running =
+            [50, 40].map(|bytes| scheduler.admit(bytes, now, Duration::ZERO).now_or_never());
+        let large =
+            tokio::time::timeout(Duration::from_secs(1), scheduler.admit(50, now, Duration::ZERO));
+        let (large, _small) =
+            tokio::join!(biased; large, scheduler.admit(10, now, Duration::from_secs(180)));
         assert!(large.is_err() && now.elapsed() == Duration::from_secs(1));
     }
 }

@@ -17,7 +17,7 @@ use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
 use super::buffers::Buffers;
-use super::depth::{JobProgress, URGENT_DEPTH, urgency};
+use super::depth::{JobProgress, is_urgent};
 use super::scheduler::JobPermit;
 use super::{REVIEW_PERIOD, Requester};
 use crate::state::attachment::Attachment;
@@ -125,7 +125,7 @@ impl<'a> Turn<'a> {
     fn is_over(&self) -> bool {
         let scheduler = &self.attachment.context.compactions;
         self.elapsed() >= SHORTEST_TURN
-            && scheduler.has_waiter_before(self.requester.urgency(self.attachment))
+            && scheduler.has_waiter_before(self.requester.handicap(self.attachment))
     }
 
     /// Whether it may load more layers beneath its inputs in order to cut chains, when it has `spent`
@@ -139,7 +139,7 @@ impl<'a> Turn<'a> {
 
     /// Whether the work that is optional would now delay somebody.
     fn is_in_a_hurry(&self) -> bool {
-        urgency(self.attachment) >= URGENT_DEPTH || self.is_over()
+        is_urgent(self.attachment) || self.is_over()
     }
 
     pub fn note_progress(&self) {

@@ -3,7 +3,7 @@
 //! | Resource | Taken by | Target |
 //! |---|---|---|
 //! | Memory | [Tails](crate::tails) | A third of their limit, and up to half while the cache has no use for the rest |
-//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Three quarters. The rest is for jobs in progress. |
+//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Thirteen sixteenths. The rest is for jobs in progress. |
 //!
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
 //! which the log grows, and none are made while there is room.
@@ -12,6 +12,7 @@
 //! tenant's misses then read every delta until its next images. So the limit lies far above the target:
 //! images that are late free more for the same work, and catch up by themselves.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -48,22 +49,24 @@ impl Host {
     /// A standing job.
     pub(super) async fn ask_for_images_when_short(self: Arc<Self>) {
         let (context, mut reviewed_bytes) = (&self.context, 0);
+        let mut is_disk_late = false;
         loop {
             let limit_bytes = context.tail_target_bytes.load(Relaxed);
             let tail_bytes = context.tail_memory.bytes();
             if tail_bytes > limit_bytes {
-                self.shed_largest_tails(tail_bytes - limit_bytes / 16 * 15);
+                self.shed_tails(tail_bytes - limit_bytes / 16 * 15);
             }
             let target_bytes = tail_target_bytes(limit_bytes, context.cache.cache_taken_bytes());
-            if tail_bytes > target_bytes {
-                self.ask_for_images(target_bytes, memory_of);
-            }
+            let is_memory_late =
+                tail_bytes > target_bytes && self.ask_for_images(target_bytes, memory_of);
             let disk_bytes = context.cache.disk_limit_bytes();
             let flushed_bytes = context.metrics.flushed_bytes.get();
-            if disk_bytes > 0 && flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE {
+            let has_news = flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE;
+            if disk_bytes > 0 && (has_news || is_disk_late) {
                 reviewed_bytes = flushed_bytes;
-                self.ask_for_images(disk_bytes / 4 * 3, disk_of);
+                is_disk_late = self.ask_for_images(disk_bytes / 16 * 13, disk_of);
             }
+            context.images_are_late.store(is_memory_late || is_disk_late, Relaxed);
             sleep(REVIEW_PERIOD).await;
             context.memory_was_divided.notified().await;
         }
@@ -72,12 +75,15 @@ impl Host {
     /// Asks those first that have held the most for longest, relative to the cost of their images. A
     /// tenant's period then goes with one over the square root of its rate of log, which writes the
     /// fewest bytes for a given target.
-    fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) {
-        let (mut all_fixed_bytes, mut staying_bytes) = (0, 0);
+    ///
+    /// Returns whether images are late, which is when some are wanted and the room is overdrawn by a quarter.
+    fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) -> bool {
+        let (mut all_fixed_bytes, mut all_freed_bytes, mut staying_bytes) = (0, 0, 0);
         let mut candidates = Vec::new();
         for Tenant(attachment) in self.tenants() {
             let Holding { fixed_bytes, freed_bytes, cost_bytes } = holding_of(&attachment);
             all_fixed_bytes += fixed_bytes;
+            all_freed_bytes += freed_bytes;
             if !attachment.wants_images.load(Relaxed) {
                 staying_bytes += freed_bytes;
                 let worth = cost_bytes.map(|cost| worth(&attachment, freed_bytes, cost));
@@ -94,16 +100,22 @@ impl Host {
             attachment.wake.compactor.notify_one();
             staying_bytes -= bytes;
         }
+        all_freed_bytes > staying_bytes.max(room_bytes) / 4 * 5
     }
 
-    /// Those that nobody reads go first, and then the largest.
-    fn shed_largest_tails(&self, mut excess_bytes: u64) {
+    /// Those that nobody reads go first, and then those that take the least reading to get back. Last
+    /// come those that are about to get images, whose jobs would have to scan their deltas instead.
+    fn shed_tails(&self, mut excess_bytes: u64) {
         let weigh = |Tenant(attachment): Tenant| {
             let bytes = attachment.reader.view.load().tails.as_ref()?.bytes();
             (bytes > 0).then_some((bytes, attachment))
         };
         let mut holders: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
-        holders.sort_by_cached_key(|(bytes, attachment)| (!attachment.reader.is_in_use(), *bytes));
+        holders.sort_by_cached_key(|(bytes, attachment)| {
+            let scan_bytes = attachment.reader.view.load().index_load.top.scan_cost_bytes();
+            let is_due = attachment.wants_images.load(Relaxed);
+            (Reverse((attachment.reader.is_in_use(), is_due, scan_bytes / bytes)), *bytes)
+        });
         while excess_bytes > 0
             && let Some((bytes, attachment)) = holders.pop()
         {

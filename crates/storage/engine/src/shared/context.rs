@@ -61,6 +61,8 @@ pub struct Context {
     pub tail_memory: Meter,
     /// Above this much of it, the largest tails are shed. It follows the room for the cache.
     pub tail_target_bytes: AtomicU64,
+    /// Whether tails or deltas are far above their target, and wait for images.
+    pub images_are_late: AtomicBool,
     /// Tells the host to look at the tails and the deltas again.
     pub memory_was_divided: Notify,
     /// Log that has been admitted and is not durable.
@@ -115,6 +117,7 @@ impl Context {
             carry_over_memory: Meter::default(),
             tail_memory: Meter::default(),
             tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
+            images_are_late: AtomicBool::new(false),
             memory_was_divided: Notify::new(),
             undurable: Meter::default(),
             load_memory: LoadMemory::new(config.load_memory_bytes),
@@ -178,10 +181,12 @@ impl Context {
         self.allow_for_log(log_memory_bytes.min(with_uploads))
     }
 
-    /// Whether flushes in progress have used up a quarter of the room that is kept for them. This
-    /// must come before back-pressure does, or a busy tenant would be slowed for compaction's sake.
-    pub fn flushes_are_behind(&self) -> bool {
-        self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
+    /// Whether background work needs its whole share of the cores: images are late, or flushes in
+    /// progress have used up a quarter of the room that is kept for them. This must come before
+    /// back-pressure does, or a busy tenant would be slowed for compaction's sake.
+    pub fn is_behind(&self) -> bool {
+        self.images_are_late.load(Relaxed)
+            || self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
             || self.log_memory_bytes() > self.config.log_memory_bytes
     }
 
@@ -189,8 +194,8 @@ impl Context {
     /// hundred microseconds, since the kernel would leave a reader waiting until its next tick.
     /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
-        // Yielding the core costs the background some of its share, which flushes may need.
-        if !self.flushes_are_behind() {
+        // Yielding the core costs the background some of its share, which it may need.
+        if !self.is_behind() {
             yield_core();
         }
         tokio::task::yield_now().await;
