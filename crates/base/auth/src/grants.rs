@@ -97,7 +97,7 @@ impl Grants {
     pub fn check(&self, tenant: &TenantName, operation: &Operation) -> Result<Duration, Error> {
         let is_write = match operation {
             Operation::Read { .. } | Operation::Watch { .. } => false,
-            Operation::Append { .. } | Operation::Flush { .. } => true,
+            Operation::Append { .. } | Operation::Flush { .. } | Operation::Lock { .. } => true,
         };
         let Expiry { read, write } = self.tenants.get(tenant).copied().unwrap_or_default();
         let expiry = self.admin_expiry.max(if is_write { write } else { read });

@@ -34,6 +34,7 @@ pub(crate) mod kind {
     pub const WATCH: u8 = 5;
     pub const TOKEN: u8 = 6;
     pub const APPEND_PART: u8 = 7;
+    pub const LOCK: u8 = 9;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -115,6 +116,15 @@ pub enum Operation {
         /// Entries as [`Entry::encode`](tidewell_types::Entry::encode) writes them.
         entries: Bytes,
     },
+    /// Takes, renews or releases the advisory write lock. Answered with [`Response::Marks`].
+    Lock {
+        /// A random number by which the server knows the writer.
+        writer: u64,
+        /// For how long the lock is to be held. 0 releases it.
+        hold_ms: u32,
+        /// The request is a `conflict` once one other writer has held the lock for this long.
+        patience_ms: u32,
+    },
     /// Makes a history durable now. Answered with [`Response::Marks`] once it is.
     Flush {
         /// The mark that an append was acknowledged with.
@@ -190,6 +200,7 @@ impl Request {
             Operation::Read { .. } => (kind::READ, 0),
             Operation::Append { part: None, .. } => (kind::APPEND, 0),
             Operation::Append { .. } => (kind::APPEND_PART, 0),
+            Operation::Lock { .. } => (kind::LOCK, 0),
             Operation::Flush { .. } => (kind::FLUSH, 0),
             Operation::Watch { .. } => (kind::WATCH, 0),
         };
@@ -206,6 +217,11 @@ impl Request {
                     out.put_u64_le(end_digest.0);
                     part.inspect(|&part| put_part(out, part));
                     out.put_slice(entries);
+                }
+                Operation::Lock { writer, hold_ms, patience_ms } => {
+                    out.put_u64_le(*writer);
+                    out.put_u32_le(*hold_ms);
+                    out.put_u32_le(*patience_ms);
                 }
                 Operation::Flush { through } => put_mark(out, *through),
                 Operation::Watch { durable_above } => out.put_u64_le(durable_above.0),
@@ -259,6 +275,11 @@ impl Request {
                 let entries = frame.body.slice_ref(fields.take(fields.rest().len())?);
                 Operation::Append { previous, end_digest, part, entries }
             }
+            kind::LOCK => Operation::Lock {
+                writer: fields.u64()?,
+                hold_ms: fields.u32()?,
+                patience_ms: fields.u32()?,
+            },
             kind::FLUSH => Operation::Flush { through: take_mark(&mut fields)? },
             kind::WATCH => Operation::Watch { durable_above: Lsn(fields.u64()?) },
             _ => return Err(Malformed("its kind is not that of a request")),

@@ -47,6 +47,11 @@ fn request() -> impl Strategy<Value = Request> {
                 Operation::Append { previous, end_digest: Digest(end), part, entries: log.into() }
             }
         ),
+        any::<(u64, u32, u32)>().prop_map(|(writer, hold_ms, patience_ms)| Operation::Lock {
+            writer,
+            hold_ms,
+            patience_ms
+        }),
         mark().prop_map(|through| Operation::Flush { through }),
         any::<u64>().prop_map(|lsn| Operation::Watch { durable_above: Lsn(lsn) }),
     ];

@@ -63,4 +63,6 @@ pub use read::{Batch, PageRead, Position, ReadError};
 pub use route_check::RouteCheck;
 pub use tenant::Tenant;
 pub use tidewell_auth::{Credentials, Token, trusting};
-pub use writer::{LargeEntry, LogBudget, LogWriter, OnProgress, Progress, WriterOptions};
+pub use writer::{
+    LargeEntry, LogBudget, LogWriter, OnProgress, Progress, WriteLock, WriterOptions,
+};

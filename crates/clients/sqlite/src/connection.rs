@@ -2,7 +2,7 @@
 //!
 //! | SQLite | Here |
 //! |---|---|
-//! | takes a shared lock | move to the newest commit, and stay there |
+//! | takes a shared lock | move to the newest commit, and stay there; a writer first waits for the write lock |
 //! | takes a reserved lock | take the write lock, or say "busy" |
 //! | writes, truncates | change the draft |
 //! | is about to sync | commit the draft, or only prepare to: see [`Turn`] |
@@ -19,10 +19,11 @@ use std::mem;
 use tidewell_types::Lsn;
 
 use crate::address::Address;
-use crate::database::{Confirm, Database};
+use crate::database::{Database, Intent};
 use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode, shift_schema_cookie};
+use crate::pen::Confirm;
 use crate::process::Process;
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
@@ -79,9 +80,6 @@ pub struct Connection {
     stage: Stage,
     /// The open write transaction has made an entry, which proves that its snapshot was the newest.
     has_entry: bool,
-    /// SQLite trusts its cache while the version in the header stays the same, but two histories
-    /// can have the same version. So SQLite is shown a false one whenever its cache may be wrong.
-    is_cache_stale: bool,
     pub confirm: Confirm,
 }
 
@@ -100,7 +98,6 @@ impl Connection {
             is_doomed: false,
             stage: Stage::Open,
             has_entry: false,
-            is_cache_stale: false,
             confirm: Confirm::Durable,
         })
     }
@@ -109,8 +106,9 @@ impl Connection {
         self.runtime.block_on(self.database.close())
     }
 
-    pub fn lock(&mut self, to: Lock) -> Result<(), Failure> {
-        self.refresh_unless_locked()?;
+    /// `intent` matters only when a transaction begins.
+    pub fn lock(&mut self, to: Lock, intent: Intent) -> Result<(), Failure> {
+        self.begin_unless_locked(intent)?;
         if to == Lock::Write && self.lock < Lock::Write {
             self.check()?;
             self.runtime.block_on(self.database.lock())?;
@@ -120,18 +118,18 @@ impl Connection {
     }
 
     pub fn unlock(&mut self, to: Lock) {
-        if self.lock == Lock::Write && to < Lock::Write {
+        if (self.lock == Lock::Write || self.database.is_writing()) && to < Lock::Write {
             self.end_writing();
         }
         if to == Lock::None {
-            self.is_cache_stale |= mem::take(&mut self.is_doomed);
+            self.database.is_cache_stale |= mem::take(&mut self.is_doomed);
         }
         self.lock = self.lock.min(to);
     }
 
     /// The position that the open transaction reads, or that the next one would.
     pub fn lsn(&mut self) -> Result<Lsn, Failure> {
-        self.refresh_unless_locked()?;
+        self.begin_unless_locked(Intent::Read)?;
         Ok(self.database.snapshot.lsn())
     }
 
@@ -161,9 +159,13 @@ impl Connection {
         // program got into exclusive mode amid a transaction, and rolled back without a journal.
         self.is_doomed |= is_version && !self.draft.is_empty();
         self.check()?;
-        if is_version && mem::take(&mut self.is_cache_stale) {
+        if is_version && mem::take(&mut self.database.is_cache_stale) {
             buffer.fill(NO_VERSION);
             return Ok(VERSION_BYTES);
+        }
+        // A writer reads only the first page before it asks for the write lock, so this is a reader.
+        if self.lock == Lock::Read && offset > VERSION_OFFSET && self.database.is_writing() {
+            self.runtime.block_on(self.database.end_writing())?;
         }
         let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
@@ -180,7 +182,7 @@ impl Connection {
         // A restore or a pragma may ask for WAL mode. SQLite must then read the header again.
         if offset == 0 && is_in_wal_mode(&data) {
             data.to_mut()[WAL_FLAGS].fill(1);
-            self.is_cache_stale = true;
+            self.database.is_cache_stale = true;
         }
         let data = &*data;
         self.change(|this| {
@@ -301,12 +303,13 @@ impl Connection {
 
     fn end_writing(&mut self) {
         self.forget_transaction();
-        self.runtime.block_on(self.database.unlock());
+        // SQLite ignores an error here. The next transaction does what is left to do.
+        _ = self.runtime.block_on(self.database.end_writing());
     }
 
-    fn refresh_unless_locked(&mut self) -> Result<(), Failure> {
+    fn begin_unless_locked(&mut self, intent: Intent) -> Result<(), Failure> {
         if self.lock == Lock::None {
-            self.is_cache_stale |= self.runtime.block_on(self.database.refresh())?;
+            self.runtime.block_on(self.database.begin(intent))?;
         }
         Ok(())
     }

@@ -32,7 +32,7 @@ pub enum Failure {
          with others before it; open the database again"
     )]
     Lost(Lsn),
-    #[error("a rollback of the tenant has given up the history that was being read")]
+    #[error("a crash or a rollback of the tenant has given up the history that was being read")]
     Replaced,
     #[error("the transaction may have happened in other databases, but in this one: {0}")]
     AfterOthers(Box<Failure>),

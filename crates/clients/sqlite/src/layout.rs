@@ -3,20 +3,15 @@
 //! The file is pages 1 and up, so that SQLite's numbers are the tenant's. Its length is not stored:
 //! SQLite's own header gives it. Page 0 holds the *stamp*, which every entry rewrites.
 //!
-//! Commits are at multiples of 100. The entries between them only take, renew or give up the write
-//! lock. So the marks alone tell a reader whether the database has changed.
+//! Commits are at multiples of 100. An entry between them changes only the stamp, so the marks alone
+//! tell a reader whether the database has changed.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use tidewell_types::{Cursor, Lsn, PAGE_BYTES, Page, PageNo};
 
 pub const STAMP_PAGE: PageNo = PageNo(0);
 pub const HEADER_PAGE: PageNo = PageNo(1);
-/// How long a lock outlives its last renewal.
-pub const LEASE: Duration = Duration::from_secs(5);
-/// No stamp adds more than this to the lease, whatever it says.
-const MOST_GRACE: Duration = Duration::from_secs(600);
 
 const COMMIT_STRIDE: u64 = 100;
 const STAMP_MAGIC: &[u8; 8] = b"TWSQLite";
@@ -78,39 +73,29 @@ pub fn is_same_but_for_counters(one: &Page, other: &Page) -> bool {
     [0..24, 28..92, 100..PAGE_BYTES].into_iter().all(|part| one[part.clone()] == other[part])
 }
 
-/// Who wrote an entry, and whether they kept the write lock.
+/// Who wrote an entry, and how much of the log a reader must see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// Drawn at random by each pen, so that no two of them ever write the same entry.
     pub pen: u64,
     pub lsn: Lsn,
-    /// When the lock was taken or renewed, or 0 if it is free.
-    pub locked_at_unix_ms: u64,
-    /// Added to the lease before a large entry, since no renewal can pass that on its way.
-    pub grace_ms: u64,
+    /// No commit above this position, up to `lsn`, is confirmed before it is durable.
+    pub confirmed_early: Lsn,
 }
 
 impl Stamp {
-    /// Earlier builds write only the first three fields, so the grace says which position it is for.
+    /// The last field is a distance, so that 0 means the cautious case.
     pub fn encode(self) -> Vec<u8> {
-        let fields = [self.pen, self.lsn.0, self.locked_at_unix_ms, self.grace_ms, self.lsn.0];
+        let fields = [self.pen, self.lsn.0, self.lsn.0 - self.confirmed_early.0];
         [STAMP_MAGIC, fields.map(u64::to_le_bytes).as_flattened()].concat()
     }
 
     pub fn decode(page: &[u8]) -> Option<Stamp> {
         let mut fields = Cursor::new(page.strip_prefix(STAMP_MAGIC)?);
         let mut field = || fields.u64().ok();
-        let (pen, lsn, locked_at_unix_ms) = (field()?, field()?, field()?);
-        let (grace_ms, grace_lsn) = (field()?, field()?);
-        let grace_ms = if grace_lsn == lsn { grace_ms } else { 0 };
-        Some(Stamp { pen, lsn: Lsn(lsn), locked_at_unix_ms, grace_ms })
-    }
-
-    /// A lock from the future counts no more than an old one, or a wrong clock could lock for ever.
-    pub fn is_locked(self, now_unix_ms: u64) -> bool {
-        let age = Duration::from_millis(now_unix_ms.abs_diff(self.locked_at_unix_ms));
-        let grace_ms = if now_unix_ms > self.locked_at_unix_ms { self.grace_ms } else { 0 };
-        self.locked_at_unix_ms != 0 && age < LEASE + Duration::from_millis(grace_ms).min(MOST_GRACE)
+        let (pen, lsn, distance) = (field()?, field()?, field()?);
+        let confirmed_early = Lsn(lsn.checked_sub(distance).unwrap_or(lsn));
+        Some(Stamp { pen, lsn: Lsn(lsn), confirmed_early })
     }
 }
 
@@ -119,28 +104,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_lock_holds_only_near_its_own_time() {
-        let stamp = Stamp { pen: 7, lsn: Lsn(101), locked_at_unix_ms: 60_000, grace_ms: 0 };
-        assert_eq!(Stamp::decode(&stamp.encode()), Some(stamp));
-        let held = [55_000, 55_001, 64_999, 65_000].map(|now| stamp.is_locked(now));
-        assert_eq!(held, [false, true, true, false]);
-    }
-
-    #[test]
-    fn grace_lengthens_a_lock_only_forwards_and_only_so_far() {
-        let stamp = Stamp { pen: 7, lsn: Lsn(101), locked_at_unix_ms: 60_000, grace_ms: 9000 };
-        assert_eq!(Stamp::decode(&stamp.encode()), Some(stamp));
-        assert_eq!([55_000, 73_999, 74_000].map(|now| stamp.is_locked(now)), [false, true, false]);
-        assert!(!Stamp { grace_ms: u64::MAX, ..stamp }.is_locked(665_000));
-    }
-
-    #[test]
-    fn the_stamp_of_an_earlier_build_does_not_inherit_the_grace_that_it_leaves_in_the_page() {
-        let killed = Stamp { pen: 7, lsn: Lsn(101), locked_at_unix_ms: 60_000, grace_ms: 9000 };
-        let earlier = Stamp { pen: 8, lsn: Lsn(102), locked_at_unix_ms: 80_000, grace_ms: 0 };
-        let mut page = killed.encode();
-        page[..32].copy_from_slice(&earlier.encode()[..32]);
-        assert_eq!(Stamp::decode(&page), Some(earlier));
+    fn a_stored_stamp_with_the_time_of_a_lock_hides_no_commit() {
+        let stamp = Stamp { pen: 7, lsn: Lsn(301), confirmed_early: Lsn(100) };
+        let mut page = stamp.encode();
+        assert_eq!(Stamp::decode(&page), Some(stamp));
+        for locked_at_unix_ms in [0, 1_800_000_000_000_u64] {
+            page[24..].copy_from_slice(&locked_at_unix_ms.to_le_bytes());
+            assert_eq!(Stamp::decode(&page), Some(Stamp { confirmed_early: Lsn(301), ..stamp }));
+        }
     }
 
     #[test]

@@ -4,10 +4,9 @@
 //!
 //! 1. **A transaction is one log entry,** and an append names the history that it continues. So a
 //!    commit is whole or absent, and never rests on pages that someone else has changed.
-//! 2. **Pages are read only at durable positions.** Log above that can be lost and written
-//!    differently, so a connection reads its own from memory, and has anyone else's saved first.
-//! 3. **The write lock is a courtesy.** It lives in the log and runs out by the clock. It lets a
-//!    second writer hear "busy" before it starts, but rule 1 holds without it.
+//! 2. **Only a write transaction reads others' log above durable,** and it does not end before that log
+//!    is durable. A reader starts at the durable end, once every confirmed commit lies within it.
+//! 3. **The write lock is a courtesy.** It makes writers take turns, but rule 1 holds without it.
 //!
 //! From the outside in: `ffi` speaks C, `connection` follows SQLite's locks and pragmas, `database`
 //! decides which history is read and continued, `pen` writes the log, and `snapshot` reads pages.

@@ -1,35 +1,40 @@
 //! The pages of the database as of one commit.
 //!
-//! They are those at a durable position, overlaid with what this connection has committed above
-//! it. Nothing that a server holds above durable is ever read, so a snapshot cannot mix two
-//! histories, whatever is lost. The cache holds only pages of this very snapshot.
+//! They are those at a *base* position, overlaid with what this connection has committed above it.
+//! The cache holds only pages of this very snapshot.
 //!
-//! A rollback of the bucket that the cluster does not notice replaces even durable log, and begins a
-//! new generation. So pages from a new generation are taken only once it has shown that it has the
-//! snapshot's [`Witness`]. A tenant that is created anew after its bucket was lost can even have the
-//! same generation, so every read brings the stamp with it.
+//! A reader's base is durable. A writer's may not be, so a crash can replace it, and a rollback of the
+//! bucket that the cluster does not notice replaces even durable log. Both begin a new generation. So
+//! pages from a new generation are taken only once it has shown that it has the snapshot's [`Witness`].
+//! A tenant that is created anew after its bucket was lost can even have the same generation, so every
+//! read brings the stamp with it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
 use tidewell_client::{PageRead, Position, Tenant};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn, Page, PageNo};
+use tokio::time::sleep;
 
 use crate::failure::Failure;
 use crate::layout::{HEADER_PAGE, STAMP_PAGE, Stamp, file_bytes, last_page};
 use crate::read_ahead::ReadAhead;
 
+/// How often a slow read checks that the log still reaches its position.
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+
 pub struct Snapshot {
     tenant: Tenant,
     /// Its generation is the last that is known to have this snapshot's history.
-    durable: Position,
-    /// No commit lies above it and at or below `durable`. `None` until a page of this history is read.
+    base: Position,
+    /// No commit lies above it and at or below `base`. `None` until a page of this history is read.
     witness: Option<Witness>,
-    /// The newest commit of this connection's own, or else `durable`.
+    /// The newest commit of this connection's own, or else `base`.
     lsn: Lsn,
-    /// Each with the position of its last change, which is above `durable`.
+    /// Each with the position of its last change, which is above `base`.
     unsaved: HashMap<PageNo, (Lsn, Arc<Page>)>,
     cache: Cache<PageNo, Arc<Page>>,
     file_bytes: Option<u64>,
@@ -37,7 +42,7 @@ pub struct Snapshot {
     pub fetched: Fetched,
 }
 
-/// The last entry at a saved position. A pen continues only one history, and writes each position
+/// The last entry at a position. A pen continues only one history, and writes each position
 /// once, so a log that has this entry is the same up to there.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Witness {
@@ -48,7 +53,11 @@ pub struct Witness {
 
 impl Witness {
     fn new(at: Lsn, stamp: &PageRead) -> Witness {
-        Witness { at, entry: Stamp::decode(&stamp.bytes).map(|stamp| (stamp.pen, stamp.lsn)) }
+        Witness::of(at, Stamp::decode(&stamp.bytes))
+    }
+
+    pub fn of(at: Lsn, stamp: Option<Stamp>) -> Witness {
+        Witness { at, entry: stamp.map(|stamp| (stamp.pen, stamp.lsn)) }
     }
 }
 
@@ -63,7 +72,7 @@ impl Snapshot {
     pub fn new(tenant: Tenant, durable: Position, cache_pages: usize) -> Self {
         Snapshot {
             tenant,
-            durable,
+            base: durable,
             witness: None,
             lsn: durable.lsn,
             unsaved: HashMap::new(),
@@ -82,15 +91,15 @@ impl Snapshot {
         self.unsaved.len()
     }
 
-    /// Moves to a durable position in a history that includes this connection's commits, and
-    /// drops the cache if the database `has_changed` there.
-    pub fn move_to(&mut self, durable: Position, witness: Option<Witness>, has_changed: bool) {
+    /// Moves to a position in a history that includes this connection's commits, and drops the cache
+    /// if the database `has_changed` there.
+    pub fn move_to(&mut self, base: Position, witness: Option<Witness>, has_changed: bool) {
         if has_changed {
             self.cache.clear();
             self.file_bytes = None;
         }
         self.unsaved.clear();
-        (self.durable, self.lsn, self.witness) = (durable, durable.lsn, witness);
+        (self.base, self.lsn, self.witness) = (base, base.lsn, witness);
     }
 
     /// The witness of the log at `at`.
@@ -109,7 +118,7 @@ impl Snapshot {
         match self.read_witness(Position { lsn: witness.at, generation }).await {
             Err(error) if error.code == ErrorCode::BelowHorizon => {
                 // A later owner than was asked for may have answered.
-                Ok(generation.max(self.tenant.generation()) == self.durable.generation)
+                Ok(generation.max(self.tenant.generation()) == self.base.generation)
             }
             found => Ok(found? == witness),
         }
@@ -117,9 +126,9 @@ impl Snapshot {
 
     /// Notes how far the log is saved, when nobody else has written since this snapshot.
     pub fn note_saved(&mut self, durable: Position) {
-        if (durable.lsn, durable.generation) > (self.durable.lsn, self.durable.generation) {
+        if (durable.lsn, durable.generation) > (self.base.lsn, self.base.generation) {
             self.unsaved.retain(|_, (lsn, _)| *lsn > durable.lsn);
-            self.durable = durable;
+            self.base = durable;
         }
     }
 
@@ -183,37 +192,49 @@ impl Snapshot {
             let generation = self.tenant.generation();
             let known = self.witness;
             if let Some(witness) = known
-                && generation != self.durable.generation
+                && generation != self.base.generation
                 && Witness::new(witness.at, &self.read(witness.at, &[STAMP_PAGE]).await?[0])
                     != witness
             {
                 return Err(Failure::Replaced);
             }
-            self.durable.generation = generation;
-            let mut pages = self.read(self.durable.lsn, &wanted).await?;
+            self.base.generation = generation;
+            let mut pages = self.read(self.base.lsn, &wanted).await?;
             if self.tenant.generation() == generation {
-                let shown = pages.pop().map(|stamp| Witness::new(self.durable.lsn, &stamp));
+                let shown = pages.pop().map(|stamp| Witness::new(self.base.lsn, &stamp));
                 let is_same_history = match known {
-                    Some(known) if known.at == self.durable.lsn => shown == Some(known),
+                    Some(known) if known.at == self.base.lsn => shown == Some(known),
                     Some(_) => self.is_witnessed_in(generation).await?,
                     None => true,
                 };
                 if !is_same_history {
                     return Err(Failure::Replaced);
                 }
-                self.note_witness(
-                    shown.filter(|_| known.is_none_or(|it| it.at <= self.durable.lsn)),
-                );
+                self.note_witness(shown.filter(|_| known.is_none_or(|it| it.at <= self.base.lsn)));
                 return Ok(pages);
             }
         }
     }
 
-    /// Reads at a position that was durable.
+    /// Reads at a position that the log has reached. If it no longer does, the server would wait for it.
     async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<PageRead>, Failure> {
-        match self.tenant.read(Position { lsn, ..self.durable }, pages).await.map_err(Error::from) {
-            Err(error) if error.code == ErrorCode::NotYetIngested => Err(Failure::Replaced),
-            read => Ok(read?.pages),
+        let lost = async {
+            loop {
+                sleep(LOSS_CHECK_INTERVAL).await;
+                if self.tenant.marks().await.is_ok_and(|marks| marks.ingested.lsn < lsn) {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            read = self.tenant.read(Position { lsn, ..self.base }, pages) => {
+                match read.map_err(Error::from) {
+                    Err(error) if error.code == ErrorCode::NotYetIngested => Err(Failure::Replaced),
+                    read => Ok(read?.pages),
+                }
+            }
+            () = lost => Err(Failure::Replaced),
         }
     }
 

@@ -488,6 +488,19 @@ impl Tenant {
         Ok(self.progress())
     }
 
+    /// Takes or renews the advisory write lock for `hold`, or releases it if that is zero. It is a
+    /// `conflict` once another writer has held the lock for `patience`.
+    pub async fn lock(
+        &self,
+        writer: u64,
+        hold: Duration,
+        patience: Duration,
+        wait: Duration,
+    ) -> Result<Progress, Error> {
+        let outcome = self.0.writer.write_lock.request(writer, hold, patience, wait).await;
+        self.0.check_live().and(outcome).map(|()| self.progress())
+    }
+
     /// A commit shows a mark in the view before it takes it out of the log, hence this order.
     fn holds(&self, mark: Mark) -> bool {
         let is_undurable = self.0.writer.log.lock().has_mark(mark);

@@ -20,7 +20,9 @@ fn needed_for(request: &Request) -> Right {
         Request::Ping | Request::Token(_) => Right::None,
         Request::Tenant { operation, .. } => match operation {
             Operation::Read { .. } | Operation::Watch { .. } => Right::Read,
-            Operation::Append { .. } | Operation::Flush { .. } => Right::Write,
+            Operation::Append { .. } | Operation::Flush { .. } | Operation::Lock { .. } => {
+                Right::Write
+            }
         },
     }
 }
@@ -45,6 +47,7 @@ async fn samples(rig: &Rig) -> Vec<Request> {
         Operation::Watch { durable_above: Lsn(0) },
         Operation::Flush { through: tip },
         Operation::append(tip, entries).unwrap(),
+        Operation::Lock { writer: 1, hold_ms: 1000, patience_ms: 0 },
         Operation::append(middle, more).unwrap(),
         Operation::Append { previous: end, end_digest, part, entries: last.into() },
     ] {

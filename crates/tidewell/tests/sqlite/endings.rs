@@ -30,9 +30,7 @@ async fn a_program_that_writes_and_closes_in_an_exit_handler_saves_its_commits()
     }
 }
 
-/// Still open: the marks alone do not tell a lock at a commit's position from a commit.
 #[tokio::test]
-#[should_panic(expected = "the reader waited for the store")]
 async fn many_commits_that_change_nothing_fail_no_reader_in_an_outage() {
     let rig = Rig::for_sqlite(1).await;
     let mut writer = rig.open("shop").await;

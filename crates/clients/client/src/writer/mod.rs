@@ -5,6 +5,7 @@
 //! `journal/who-keeps-the-log.md` says why this is the client's job.
 
 mod budget;
+mod lock;
 mod parts;
 mod resend_buffer;
 mod send_task;
@@ -23,6 +24,7 @@ use crate::read::Position;
 use crate::routes::Owner;
 use crate::tenant::{Retries, Tenant, Timing};
 pub use budget::LogBudget;
+pub use lock::WriteLock;
 pub use parts::LargeEntry;
 pub use resend_buffer::Progress;
 use resend_buffer::ResendBuffer;
@@ -114,10 +116,19 @@ impl Tenant {
                 _ => return Err(not_saved()),
             };
         }
-        let state = Arc::new(WriterState::new(ResendBuffer::new(marks.generation, start), options));
+        Ok(self.open_writer_at(Marks { ingested: start, ..marks }, options))
+    }
+
+    /// Opens a writer that continues the log at `marks.ingested` without saving that first, so that
+    /// writers which take turns under a [`WriteLock`] share their flushes.
+    ///
+    /// If the server loses the earlier log, this writer waits about two seconds for that log's own
+    /// writers to send it again, and then fails with `conflict`.
+    pub fn open_writer_at(&self, marks: Marks, options: WriterOptions) -> LogWriter {
+        let state = Arc::new(WriterState::new(ResendBuffer::continuing(marks), options));
         let task = || SendTask::new(self.clone(), state.clone());
         let tasks = [tokio::spawn(task().send_log()), tokio::spawn(task().see_to_durability())];
-        Ok(LogWriter { tenant: self.clone(), state, _tasks: tasks.map(AbortOnDropHandle::new) })
+        LogWriter { tenant: self.clone(), state, _tasks: tasks.map(AbortOnDropHandle::new) }
     }
 }
 

@@ -8,6 +8,9 @@
 //! Everything above `durable` is held. An append is always a run of whole segments, and a server's
 //! marks are always ends of appends, so a mark is on this history exactly if it is `durable` or
 //! the end of a segment. No other mark is ever believed.
+//!
+//! A writer may begin above `durable`, on other writers' log. That *foreign* log is a first segment
+//! without entries. It cannot be sent again, and the marks within it are ignored.
 
 use std::collections::VecDeque;
 
@@ -21,6 +24,8 @@ use crate::read::Position;
 pub(super) const APPEND_BYTES: usize = 4 << 20;
 /// The open segment's buffer is used again unless it has grown beyond this.
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
+/// A writer gives up after this many answers that lack its foreign log, which take about two seconds.
+const MAX_ANSWERS_WITHOUT_FOREIGN_LOG: u32 = 24;
 
 /// Where a writer's log stands: `durable <= ingested <= appended`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +83,7 @@ pub(super) struct ResendBuffer {
     flush_wanted: Lsn,
     /// The start and the end of the last entry that was sent [in parts](super::parts), which it does not hold.
     in_parts: Option<[Mark; 2]>,
+    answers_without_foreign_log: u32,
 }
 
 impl ResendBuffer {
@@ -94,7 +100,23 @@ impl ResendBuffer {
             flush_due: durable.lsn,
             flush_wanted: durable.lsn,
             in_parts: None,
+            answers_without_foreign_log: 0,
         }
+    }
+
+    /// A buffer that continues all the log that a server has ingested.
+    pub fn continuing(marks: Marks) -> Self {
+        let mut buffer = ResendBuffer::new(marks.generation, marks.durable);
+        if marks.ingested != marks.durable {
+            buffer.segments.push_back(Segment { entries: Bytes::new(), end: marks.ingested });
+            (buffer.ingested_segments, buffer.appended) = (1, marks.ingested);
+        }
+        buffer
+    }
+
+    /// The end of the foreign log, until that is durable.
+    fn foreign_end(&self) -> Option<Mark> {
+        self.segments.front().filter(|first| first.entries.is_empty()).map(|first| first.end)
     }
 
     pub fn progress(&self) -> Progress {
@@ -165,6 +187,7 @@ impl ResendBuffer {
             _ => fitting.map(|entries| &entries[..]).collect::<Vec<_>>().concat().into(),
         };
         let end = self.segments[sent + count - 1].end;
+        let previous = self.foreign_end().filter(|_| sent == 0).unwrap_or(previous);
         Some((Operation::Append { previous, end_digest: end.digest, part: None, entries }, end))
     }
 
@@ -245,7 +268,9 @@ impl ResendBuffer {
             let saved = self.segments_through(marks.durable)?;
             self.held_bytes -= self.segments.drain(..saved).map(|s| s.entries.len()).sum::<usize>();
             self.ingested_segments = self.ingested_segments.saturating_sub(saved);
-            self.durable = marks.durable;
+            if saved > 0 {
+                self.durable = marks.durable;
+            }
             self.advance_flush();
         } else if is_new {
             return Err(Error::corrupt(format!(
@@ -264,6 +289,14 @@ impl ResendBuffer {
         if marks.ingested.lsn >= self.ingested().lsn {
             self.ingested_segments = self.segments_through(marks.ingested)?;
         }
+        if let Some(end) = self.foreign_end().filter(|_| self.ingested_segments == 0) {
+            self.answers_without_foreign_log += 1;
+            if self.answers_without_foreign_log > MAX_ANSWERS_WITHOUT_FOREIGN_LOG {
+                return Err(Error::conflict(format!(
+                    "it continued another writer's log at {end}, which was lost before it was saved"
+                )));
+            }
+        }
         Ok(())
     }
 
@@ -277,7 +310,7 @@ impl ResendBuffer {
 
     /// How many segments lead up to a mark.
     fn segments_through(&self, mark: Mark) -> Result<usize, Error> {
-        if mark == self.durable {
+        if mark == self.durable || self.foreign_end().is_some_and(|end| mark.lsn < end.lsn) {
             return Ok(0);
         }
         // Nearly every mark is that of the newest append, which is found without a search.

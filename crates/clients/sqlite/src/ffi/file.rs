@@ -16,6 +16,7 @@ use super::pragma::Pragma;
 use super::schema::Schema;
 use super::{host, pragma, super_journal};
 use crate::connection::{Connection, Lock, Turn};
+use crate::database::Intent;
 use crate::failure::Failure;
 
 /// Our own operation for `xFileControl`. SQLite reserves the numbers below 100.
@@ -235,8 +236,11 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         let is_last_chance = level == SQLITE_LOCK_EXCLUSIVE
             && schema(file).is_some_and(|it| it.is_between_transactions() && it.follows_another());
         keep_normal_mode(file);
+        let will_write = level == SQLITE_LOCK_SHARED
+            && schema(file).is_some_and(|it| it.is_about_to_be_written());
         with(file, SQLITE_IOERR_LOCK, |connection| {
-            connection.lock(lock_of(level))?;
+            connection
+                .lock(lock_of(level), if will_write { Intent::Write } else { Intent::Unknown })?;
             if is_last_chance {
                 connection.renew_lock()?;
             }

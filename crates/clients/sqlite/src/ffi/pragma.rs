@@ -7,7 +7,7 @@ use libsqlite3_sys::SQLITE_IOERR;
 use super::guard::Guarded;
 use super::schema::Schema;
 use crate::connection::Connection;
-use crate::database::Confirm;
+use crate::pen::Confirm;
 
 pub enum Pragma {
     Lsn,

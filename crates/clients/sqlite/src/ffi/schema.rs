@@ -4,9 +4,9 @@
 //! is assumed if the file is not in that list.
 
 use std::ffi::{CString, c_char, c_int, c_void};
-use std::io;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
+use std::{io, iter};
 
 use libsqlite3_sys::*;
 
@@ -31,6 +31,9 @@ struct Routines {
     prepare:
         unsafe extern "C" fn(*mut sqlite3, Text, c_int, *mut *mut sqlite3_stmt, *mut Text) -> c_int,
     sql: unsafe extern "C" fn(*mut sqlite3_stmt) -> Text,
+    next_stmt: unsafe extern "C" fn(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt,
+    stmt_busy: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
+    stmt_readonly: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
 }
 
@@ -50,6 +53,9 @@ pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
             db_name: (*api).db_name?,
             prepare: (*api).prepare_v2?,
             sql: (*api).sql?,
+            next_stmt: (*api).next_stmt?,
+            stmt_busy: (*api).stmt_busy?,
+            stmt_readonly: (*api).stmt_readonly?,
             finalize: (*api).finalize?,
         }
     });
@@ -75,6 +81,21 @@ impl Schema {
     pub fn is_between_transactions(&self) -> bool {
         // SAFETY: see `new`.
         unsafe { (self.routines.get_autocommit)(self.handle) != 0 }
+    }
+
+    /// Whether the statement that is locking this database is sure to write to it: every running
+    /// statement writes, and the connection has no other database open.
+    pub fn is_about_to_be_written(&self) -> bool {
+        let Routines { next_stmt, stmt_busy, stmt_readonly, .. } = self.routines;
+        // SAFETY: see `new`. No statement is finalized while SQLite is calling the file.
+        let all_write = unsafe {
+            let after = |&last: &_| Some(next_stmt(self.handle, last)).filter(|it| !it.is_null());
+            let statements = iter::successors(after(&null_mut()), after);
+            let mut running = statements.filter(|&it| stmt_busy(it) != 0).peekable();
+            running.peek().is_some() && running.all(|it| stmt_readonly(it) == 0)
+        };
+        let mut files = self.names().map(|name| self.file_of(name, SQLITE_FCNTL_FILE_POINTER));
+        all_write && files.all(|file| file.is_null() || file == self.file)
     }
 
     pub fn is_main(&self) -> bool {

@@ -146,6 +146,11 @@ pub async fn answer_log_request(
             let end_digest = Some(end_digest);
             tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait).await
         }
+        Operation::Lock { writer, hold_ms, patience_ms } => {
+            let [hold, patience] =
+                [hold_ms, patience_ms].map(|ms| Duration::from_millis(ms.into()));
+            Box::pin(tenant.lock(writer, hold, patience, wait)).await
+        }
         Operation::Flush { through } => Box::pin(tenant.flush(Some(through), wait)).await,
         Operation::Watch { durable_above } => {
             // A writer that has not heard of this attachment may have log to send again.

@@ -17,4 +17,5 @@ pub mod read_watermark;
 pub mod reader;
 pub mod traffic;
 pub mod view;
+pub mod write_lock;
 pub mod writer;

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::state::lag::Lag;
 use crate::state::lease::Lease;
 use crate::state::log::Log;
+use crate::state::write_lock::WriteLock;
 
 pub struct Writer {
     /// Readers' threads take this lock, so it is never held for work that grows with an append.
@@ -25,6 +26,7 @@ pub struct Writer {
     pub committer: tokio::sync::Mutex<Committer>,
     /// Changes of strata that the next commit takes along.
     pub deferred_edit: Mutex<Option<Box<Edit>>>,
+    pub write_lock: WriteLock,
     pub names: Names,
     pub sweeper: Sweeper,
     pub lease: Arc<Lease>,
@@ -63,6 +65,7 @@ impl Writer {
             bookkeeping: Meter::default(),
             lag: Lag::default(),
             deferred_edit: Mutex::default(),
+            write_lock: WriteLock::default(),
             names: committer.names(),
             sweeper: committer.sweeper(),
             head_checker: committer.head_checker(),

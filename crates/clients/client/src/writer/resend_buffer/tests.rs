@@ -199,3 +199,33 @@ proptest! {
         prop_assert_eq!((buffer.held_bytes(), buffer.next_action()), (0, NextAction::Rest));
     }
 }
+
+/// A buffer with an entry at 3 on top of foreign entries at 1 and 2, and the marks of all three.
+fn on_foreign_log() -> (ResendBuffer, [Mark; 3]) {
+    let mut other = empty();
+    let (first, second) = (ingest(&mut other, 1), ingest(&mut other, 2));
+    let mut buffer = ResendBuffer::continuing(marks(1, second, Mark::default()));
+    let own = ingest(&mut buffer, 3);
+    (buffer, [first, second, own])
+}
+
+#[test]
+fn log_on_top_of_foreign_log_is_sent_again_only_as_its_continuation() {
+    let (mut buffer, [first, second, own]) = on_foreign_log();
+    buffer.observe(marks(2, first, first)).unwrap();
+    assert_eq!(buffer.progress().durable, Mark::default());
+    assert_eq!(next(&mut buffer).map(|(previous, end, _)| (previous, end)), Some((second, own)));
+    buffer.observe(marks(2, own, second)).unwrap();
+    assert_eq!((buffer.progress().ingested, buffer.progress().durable), (own, second));
+}
+
+#[test]
+fn a_writer_fails_if_its_foreign_log_is_replaced_or_never_comes_back() {
+    let (mut buffer, [first, second, _]) = on_foreign_log();
+    let rival = Mark { digest: first.digest, ..second };
+    assert_eq!(buffer.observe(marks(2, rival, first)).unwrap_err().code, ErrorCode::Conflict);
+
+    let (mut buffer, _) = on_foreign_log();
+    let failure = (0..100).find_map(|_| buffer.observe(marks(2, first, first)).err());
+    assert_eq!(failure.unwrap().code, ErrorCode::Conflict);
+}

@@ -1,0 +1,287 @@
+//! Which history a connection reads. [`writing`] continues that history.
+//!
+//! - A reader's snapshot has every commit that was confirmed before it began. It has no other
+//!   connection's commit that is not durable.
+//! - A writer's snapshot is the end of the log. If others' commits in it are not durable, it is
+//!   *tentative*, and none of those commits has been confirmed.
+
+mod writing;
+
+use std::mem;
+use std::time::Duration;
+
+use tidewell_client::{Position, WriteLock};
+use tidewell_protocol::wire::Marks;
+use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark};
+use tokio::time::{Instant, timeout};
+
+use crate::address::Address;
+use crate::failure::Failure;
+use crate::layout::{STAMP_PAGE, Stamp, last_commit};
+use crate::link::Link;
+use crate::past;
+use crate::pen::{Pen, random};
+use crate::process::Process;
+use crate::snapshot::{Snapshot, Witness};
+
+/// A stamp above durable may have been lost since the marks were read, and would never come.
+const STAMP_WAIT: Duration = Duration::from_secs(2);
+/// A witness may lie in a layer that only the store has. To do without it costs only the caches.
+const WITNESS_WAIT: Duration = Duration::from_secs(10);
+
+/// What a transaction is going to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    Read,
+    /// It begins as a reader, and may ask for the write lock later.
+    Unknown,
+    Write,
+}
+
+pub struct Database {
+    link: Link,
+    timeout: Duration,
+    is_past: bool,
+    /// False if it was opened at a time from before entries had times, and so may be too old.
+    pub is_exact: bool,
+    pub snapshot: Snapshot,
+    is_tentative: bool,
+    /// The end of the snapshot's history, and who reported it, while there is no pen.
+    seen: (Generation, Mark),
+    /// The last stamp that was read above durable, with the end of its entry.
+    tip: Option<(Mark, Stamp)>,
+    lock: WriteLock,
+    /// When a transaction that began as a reader was last refused as a writer.
+    refused_at: Option<Instant>,
+    /// Whether the write transaction found another connection's commit that was not durable.
+    is_contended: bool,
+    pen: Option<Pen>,
+    /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
+    confirmed: Option<Lsn>,
+    in_doubt: Option<Lsn>,
+    /// SQLite trusts its cache while the version in the header stays the same, but two histories
+    /// can have the same version. So SQLite is shown a false one whenever its cache may be wrong.
+    pub is_cache_stale: bool,
+    /// SQLite trusts its parsed schema while the schema cookie stays the same, and two histories count
+    /// that up alike. So it is shown one that is higher by this, which is drawn anew for each history.
+    pub cookie_shift: u32,
+}
+
+impl Database {
+    pub async fn open(
+        process: &Process,
+        address: &Address,
+        may_create: bool,
+    ) -> Result<Database, Failure> {
+        let (link, marks) = Link::open(process, address, may_create).await?;
+        let (at, is_exact) = match address.past {
+            None => (durable(marks), true),
+            Some(past) => past::find(&link, past, address.timeout).await?,
+        };
+        Ok(Database {
+            snapshot: Snapshot::new(link.tenant.clone(), at, address.cache_pages),
+            lock: WriteLock::new(link.tenant.clone(), random()?),
+            link,
+            timeout: address.timeout,
+            is_exact,
+            is_past: address.past.is_some(),
+            seen: (marks.generation, marks.durable),
+            pen: None,
+            is_tentative: false,
+            tip: None,
+            refused_at: None,
+            is_contended: false,
+            is_cache_stale: false,
+            confirmed: None,
+            in_doubt: None,
+            cookie_shift: 0,
+        })
+    }
+
+    /// Moves the snapshot to where a new transaction starts.
+    pub async fn begin(&mut self, intent: Intent) -> Result<(), Failure> {
+        self.link.keep_fresh().await;
+        self.is_contended = false;
+        match intent {
+            _ if self.is_past => Ok(()),
+            Intent::Write => self.begin_writing(true).await,
+            Intent::Unknown if self.begin_retry().await? => Ok(()),
+            _ => self.begin_reading().await,
+        }
+    }
+
+    async fn begin_reading(&mut self) -> Result<(), Failure> {
+        let marks = self.link.tenant.marks().await?;
+        let Some(marks) = self.leave_own_log(marks).await? else { return Ok(()) };
+        // The token may be replaced while the save is under way.
+        let was_reader = self.link.has_read_token();
+        let newest = match self.save_confirmed_commits(marks).await {
+            // One who may only read sees a commit when its writer or the server has saved it.
+            // Any other token is refused because it has run out, which is no reason for an old snapshot.
+            Err(error)
+                if error.code == ErrorCode::Unauthorized
+                    && (was_reader || self.link.has_read_token()) =>
+            {
+                marks
+            }
+            newest => newest?,
+        };
+        self.move_to(newest.generation, newest.durable, None).await
+    }
+
+    /// Returns `None` if the log ends with the pen's entries, so that the snapshot is the newest.
+    /// Otherwise it puts the pen down, and returns marks that include whatever that has saved.
+    async fn leave_own_log(&mut self, marks: Marks) -> Result<Option<Marks>, Failure> {
+        let Some(pen) = &self.pen else { return Ok(Some(marks)) };
+        let progress = pen.progress();
+        if self.in_doubt.is_none() && !self.is_tentative && marks.ingested == progress.appended {
+            self.note_saved_by_pen();
+            return Ok(None);
+        }
+        self.put_down_pen().await?;
+        if marks.generation == progress.generation && marks.durable.lsn >= progress.appended.lsn {
+            return Ok(Some(marks));
+        }
+        Ok(Some(self.link.tenant.marks().await?))
+    }
+
+    /// Moves the snapshot to `mark`, which is durable unless its `stamp` is given.
+    async fn move_to(
+        &mut self,
+        generation: Generation,
+        mark: Mark,
+        stamp: Option<Stamp>,
+    ) -> Result<(), Failure> {
+        let to = Position { lsn: mark.lsn, generation };
+        let given = stamp.map(|stamp| Witness::of(mark.lsn, Some(stamp)));
+        let (is_continued, witness) = self.follow(generation, mark, given).await;
+        let has_changed = !is_continued || !self.is_unchanged_at(generation, mark);
+        if !is_continued {
+            // The two highest bits stay clear, so that `PRAGMA schema_version` stays positive.
+            self.cookie_shift = random()? as u32 >> 2;
+        }
+        self.snapshot.move_to(to, given.or(witness), has_changed);
+        self.is_cache_stale |= has_changed;
+        (self.seen, self.is_tentative) = ((generation, mark), stamp.is_some());
+        Ok(())
+    }
+
+    /// Has the snapshot read at the newest durable position, if the database is the same there.
+    /// The horizon may have passed only fences, or commits of this connection's own.
+    pub async fn catch_up(&mut self) -> Result<(), Failure> {
+        match &self.pen {
+            Some(_) if self.in_doubt.is_some() => {}
+            // A rival's commit may have the position of ours, so only the pen can tell what is saved.
+            Some(pen) => {
+                _ = pen.save().await;
+                self.note_saved_by_pen();
+            }
+            None if self.is_past => {}
+            None => {
+                let marks = self.link.tenant.marks().await?;
+                if self.is_unchanged_at(marks.generation, marks.durable) {
+                    self.snapshot.note_saved(durable(marks));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the snapshot has every commit that a new one could have.
+    pub async fn is_newest(&self) -> Result<bool, Failure> {
+        let Marks { generation, ingested, .. } = self.link.tenant.marks().await?;
+        Ok(self.is_past || self.is_unchanged_at(generation, ingested))
+    }
+
+    fn note_saved_by_pen(&mut self) {
+        if let Some(pen) = &self.pen {
+            let saved = pen.durable();
+            self.snapshot.note_saved(saved);
+            self.snapshot.note_witness(pen.witness(saved.lsn));
+        }
+    }
+
+    /// Whether a log that ends at `mark` has the snapshot's pages. After a rollback of the bucket, a
+    /// later generation may have another commit at the same position, which only the digest shows.
+    fn is_unchanged_at(&self, generation: Generation, mark: Mark) -> bool {
+        last_commit(mark.lsn) == last_commit(self.snapshot.lsn())
+            && (generation == self.seen.0 || mark == self.seen.1)
+    }
+
+    /// Whether a log that ends at `mark` has the snapshot's witness. No, if that cannot be read.
+    async fn is_continued_by(&self, generation: Generation, mark: Mark) -> bool {
+        self.snapshot.witness().is_none_or(|witness| witness.at <= mark.lsn)
+            && (mark == self.seen.1
+                || self.briefly(self.snapshot.is_witnessed_in(generation)).await == Some(true))
+    }
+
+    /// Whether the log that ends at `mark` is known to continue the snapshot's, and if so its witness.
+    /// That is read first unless it is `given`, so it is of no later history than the one that was judged.
+    async fn follow(
+        &self,
+        generation: Generation,
+        mark: Mark,
+        given: Option<Witness>,
+    ) -> (bool, Option<Witness>) {
+        let mut witness = given.or(self.snapshot.witness());
+        if given.is_none() && witness.is_some() && mark != self.seen.1 {
+            let at = Position { lsn: mark.lsn, generation };
+            witness = self.briefly(self.snapshot.read_witness(at)).await;
+            if witness.is_none() {
+                return (false, None);
+            }
+        }
+        let is_continued = self.is_continued_by(generation, mark).await;
+        (is_continued, witness.filter(|_| is_continued))
+    }
+
+    async fn briefly<T>(&self, read: impl Future<Output = Result<T, Error>>) -> Option<T> {
+        timeout(WITNESS_WAIT.min(self.timeout / 2), read).await.ok()?.ok()
+    }
+
+    /// The stamp of the last entry in `marks`, unless that may have been lost.
+    async fn tip_stamp(&mut self, marks: Marks) -> Option<Stamp> {
+        if self.tip.is_none_or(|(mark, _)| mark != marks.ingested) {
+            let tenant = &self.link.tenant;
+            let tip = Position { lsn: marks.ingested.lsn, generation: marks.generation };
+            let read = tenant.read_until(tip, &[STAMP_PAGE], Instant::now() + STAMP_WAIT).await;
+            // A later generation may have another entry at that position.
+            let page =
+                read.ok().filter(|_| tenant.generation() == marks.generation)?.pages.pop()?;
+            self.tip = Some((marks.ingested, Stamp::decode(&page.bytes)?));
+        }
+        self.tip.map(|(_, stamp)| stamp)
+    }
+
+    /// Marks in which the snapshot is durable, and every commit of `marks` that may have been confirmed.
+    async fn save_confirmed_commits(&mut self, marks: Marks) -> Result<Marks, Error> {
+        if last_commit(marks.ingested.lsn) <= marks.durable.lsn {
+            return Ok(marks);
+        }
+        let stamp = self.tip_stamp(marks).await;
+        let confirmed = stamp.map_or(marks.ingested.lsn, |stamp| stamp.confirmed_early);
+        self.save_through(confirmed.max(self.snapshot.lsn()), marks).await
+    }
+
+    /// Marks in which the log of `marks` is durable through `lsn` or to its end. If it was lost, they are
+    /// later marks of which that holds.
+    async fn save_through(&self, lsn: Lsn, mut marks: Marks) -> Result<Marks, Error> {
+        let deadline = Instant::now() + self.timeout;
+        while marks.durable.lsn < lsn.min(marks.ingested.lsn) {
+            match self.link.tenant.save(marks.ingested).await {
+                Err(error) if error.code == ErrorCode::Conflict && Instant::now() < deadline => {}
+                saved => return saved,
+            }
+            let asked = mem::replace(&mut marks, self.link.tenant.marks().await?);
+            // A server forgets a mark soon after it has saved it.
+            if marks.generation == asked.generation && marks.durable.lsn >= asked.ingested.lsn {
+                break;
+            }
+        }
+        Ok(marks)
+    }
+}
+
+fn durable(marks: Marks) -> Position {
+    Position { lsn: marks.durable.lsn, generation: marks.generation }
+}

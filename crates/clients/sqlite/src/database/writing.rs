@@ -1,0 +1,336 @@
+//! How a connection takes its turn as a writer, and commits.
+//!
+//! - While there is a pen, its entries follow the snapshot's history with none of anyone else's in
+//!   between. So the server's check of each append is a check that the snapshot is still the newest.
+//! - A pen is put down only once the fate of its last commit is known. If one that was confirmed
+//!   cannot be shown to be saved, the snapshot is of a history that never was, and all use ends.
+//! - A commit is reported as busy only if it can never become part of the log.
+//! - The write lock is passed on once a commit is ingested, so that the next writers' commits share
+//!   its flush. `journal/sqlite-group-commit.md` says why that is safe.
+
+use std::time::Duration;
+
+use tidewell_client::{Progress, WriteLock};
+use tidewell_protocol::wire::Marks;
+use tidewell_types::{Error, ErrorCode, Lsn};
+use tokio::time::{Instant, sleep};
+
+use super::{Database, durable};
+use crate::draft::Draft;
+use crate::failure::Failure;
+use crate::pen::{Confirm, Fate, Pen, may_pass, random};
+
+/// Past this many pages that only memory holds for us, a commit waits until they are saved.
+const MOST_UNSAVED_PAGES: usize = 8192;
+/// A writer waits in the queue until one other has held the lock for this long. It is then busy, and
+/// SQLite's `busy_timeout` takes over.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A transaction that begins this soon after one was refused is taken for its retry.
+const RETRY_WINDOW: Duration = Duration::from_secs(1);
+/// How long such a retry may read before it writes. This is under [`PATIENCE`], so that it makes
+/// nobody busy if it only reads.
+const RETRY_HEAD_START: Duration = Duration::from_millis(100);
+const FENCE_RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+impl Database {
+    /// Whether [`Database::end_writing`] has anything to do.
+    pub fn is_writing(&self) -> bool {
+        self.lock.is_held() || self.is_tentative
+    }
+
+    /// Waits for the write lock, and moves the snapshot to the end of the log.
+    pub(super) async fn begin_writing(&mut self, may_be_tentative: bool) -> Result<(), Failure> {
+        let begin = async {
+            if self.in_doubt.is_some() {
+                self.put_down_pen().await?;
+            }
+            let marks = self.lock.acquire(PATIENCE).await?.ok_or(Failure::Locked)?;
+            let Some(marks) = self.leave_own_log(marks).await? else { return Ok(()) };
+            self.is_contended = marks.durable != marks.ingested;
+            let mut marks = self.save_confirmed_commits(marks).await?;
+            let tip = self.tip.filter(|(mark, stamp)| {
+                may_be_tentative
+                    && *mark == marks.ingested
+                    && (stamp.confirmed_early..mark.lsn).contains(&marks.durable.lsn)
+            });
+            if tip.is_none() {
+                marks = self.save_through(marks.ingested.lsn, marks).await?;
+            }
+            let (mark, stamp) = tip.unzip();
+            self.move_to(marks.generation, mark.unwrap_or(marks.durable), stamp).await?;
+            self.pick_up_pen(marks).await
+        };
+        let outcome = begin.await;
+        if outcome.is_err() {
+            self.lock.release().await;
+        }
+        outcome
+    }
+
+    /// Begins a transaction under the write lock if it looks like the retry of one that was refused.
+    /// It would otherwise never win against writers that queue. Returns whether it has begun.
+    pub(super) async fn begin_retry(&mut self) -> Result<bool, Failure> {
+        if self.refused_at.take().is_none_or(|at| at.elapsed() > RETRY_WINDOW) {
+            return Ok(false);
+        }
+        match self.begin_writing(false).await {
+            Ok(()) => self.lock.release_after(RETRY_HEAD_START).await,
+            Err(Failure::Locked | Failure::Overtaken) => return Ok(false),
+            Err(failure) => return Err(failure),
+        }
+        Ok(true)
+    }
+
+    /// Takes the write lock unless it is held, provided that the snapshot is still the newest.
+    pub async fn lock(&mut self) -> Result<(), Failure> {
+        if self.lock.is_held() && self.pen.is_some() { Ok(()) } else { self.renew_lock().await }
+    }
+
+    /// Makes sure of the write lock, and that the snapshot is still the newest.
+    pub async fn renew_lock(&mut self) -> Result<(), Failure> {
+        if self.is_past {
+            return Err(Failure::ReadOnly);
+        }
+        let renew = async {
+            let marks = self.lock.acquire(Duration::ZERO).await?.ok_or(Failure::Locked)?;
+            if self.pen.as_ref().is_some_and(|pen| pen.progress().appended == marks.ingested) {
+                return Ok(());
+            }
+            match self.leave_own_log(marks).await? {
+                Some(marks) => self.pick_up_pen(marks).await,
+                None => Ok(()),
+            }
+        };
+        let outcome = renew.await;
+        if let Err(failure) = &outcome {
+            self.lock.release().await;
+            self.refused_at =
+                matches!(failure, Failure::Locked | Failure::Overtaken).then(Instant::now);
+        }
+        outcome
+    }
+
+    /// Checks that the draft could be committed now, and renews the lock so that it stays so. It
+    /// changes no page. Returns whether there is anything to commit.
+    pub async fn prepare(&mut self, draft: &Draft) -> Result<bool, Failure> {
+        if !draft.has_changes() {
+            return Ok(false);
+        }
+        self.renew_lock().await.map(|()| true)
+    }
+
+    /// Gives up the write lock, and then waits until all that the transaction has read is durable.
+    pub async fn end_writing(&mut self) -> Result<(), Failure> {
+        self.lock.release().await;
+        // A commit in doubt has had its wait.
+        if self.is_tentative && self.in_doubt.is_none() {
+            self.put_down_pen().await?;
+            let marks = self.link.tenant.marks().await?;
+            let saved = self.save_through(self.snapshot.lsn(), marks).await?;
+            if !self.is_continued_by(saved.generation, saved.durable).await {
+                return Err(Failure::Replaced);
+            }
+            self.is_tentative = false;
+        }
+        Ok(())
+    }
+
+    /// Ends a write transaction that changed no byte. On a newer snapshot it might have changed
+    /// some, so it too fails if it was overtaken.
+    pub async fn commit_nothing(&mut self) -> Result<(), Failure> {
+        self.renew_lock().await?;
+        self.end_writing().await
+    }
+
+    /// Makes the draft one entry, and gives up the write lock. Returns whether it needed an entry.
+    pub async fn commit(&mut self, draft: Draft, mut confirm: Confirm) -> Result<bool, Failure> {
+        if !draft.has_changes() {
+            return Ok(false);
+        }
+        // Under contention, the next writer would have to save an early confirmation while all others wait.
+        if self.is_tentative
+            || self.is_contended
+            || self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES
+        {
+            confirm = Confirm::Durable;
+        }
+        self.lock().await?;
+        let (pen, lock) = (self.pen.as_mut().ok_or(Failure::Overtaken)?, &mut self.lock);
+        let send = async {
+            if let Some(spill) = draft.spill() {
+                return pen.commit_in_parts(spill).await;
+            }
+            let lsn = pen.commit(draft.changes(), confirm).await?;
+            let ingested = async {
+                pen.ingested(lsn).await?;
+                lock.release().await;
+                Ok(())
+            };
+            match confirm {
+                Confirm::Ingested => Ok((lsn, ingested.await)),
+                Confirm::Durable => Ok((lsn, tokio::join!(biased; pen.save(), ingested).0)),
+            }
+        };
+        let sent = send.await;
+        lock.release().await;
+        let mut saved = pen.durable();
+        let (lsn, outcome) = match sent {
+            Ok(sent) => sent,
+            Err(error) => return Err(self.refused(error).await),
+        };
+        if let Err(error) = outcome {
+            self.in_doubt = Some(lsn);
+            if error.code != ErrorCode::Conflict {
+                return Err(Failure::InDoubt(lsn, error));
+            }
+            match self.put_down_pen().await {
+                Ok(Some(Fate::Saved)) => saved.lsn = lsn,
+                Ok(Some(Fate::Displaced)) => return Err(Failure::Overtaken),
+                Ok(_) => return Err(Failure::InDoubt(lsn, error)),
+                Err(Failure::Cluster(why) | Failure::Gone(why)) => {
+                    return Err(Failure::InDoubt(lsn, why));
+                }
+                Err(failure) => return Err(failure),
+            }
+        } else {
+            self.confirmed = Some(lsn);
+        }
+        if draft.spill().is_some() {
+            self.snapshot.forget_pages();
+        }
+        self.is_tentative = false;
+        self.snapshot.apply(lsn, draft.into_pages());
+        self.snapshot.note_saved(saved);
+        self.note_saved_by_pen();
+        Ok(true)
+    }
+
+    /// No later call could repeat the wait, so this one outlasts refusals that may pass.
+    pub async fn close(&mut self) -> Result<(), Failure> {
+        self.link.renew_token();
+        self.lock.release().await;
+        if let (Some(pen), Some(lsn)) = (&self.pen, self.confirmed)
+            && let Err(error) = pen.save_despite_refusals(lsn).await
+            && error.code.is_retryable()
+        {
+            return Err(error.into());
+        }
+        self.save_confirmed().await
+    }
+
+    /// Saves the commits that only this process could send again.
+    pub async fn save_confirmed(&mut self) -> Result<(), Failure> {
+        if self.pen.as_ref().is_some_and(|pen| self.confirmed > Some(pen.durable().lsn)) {
+            self.lock.release().await;
+            self.put_down_pen().await?;
+        }
+        Ok(())
+    }
+
+    /// Opens a pen at the end of the log in `marks`, provided that the snapshot has all its commits.
+    async fn pick_up_pen(&mut self, mut marks: Marks) -> Result<(), Failure> {
+        let Marks { generation, ingested, .. } = marks;
+        if !self.is_unchanged_at(generation, ingested)
+            || !self.is_continued_by(generation, ingested).await
+        {
+            return Err(Failure::Overtaken);
+        }
+        if !self.is_tentative {
+            marks = Marks { ingested, ..self.save_through(ingested.lsn, marks).await? };
+            if marks.durable != ingested {
+                return Err(Failure::Overtaken);
+            }
+        }
+        let witness = match self.snapshot.witness().filter(|witness| witness.entry.is_some()) {
+            Some(witness) => witness,
+            None => self.snapshot.read_witness(durable(marks)).await?,
+        };
+        if ingested.lsn > Lsn(0) && witness.entry.is_none() {
+            return Err(Failure::NotADatabase);
+        }
+        self.pen = Some(Pen::open(&self.link.tenant, marks, self.timeout)?);
+        Ok(())
+    }
+
+    /// The failure to report for an entry that the writer never took.
+    async fn refused(&mut self, error: Error) -> Failure {
+        // After any other error the writer has stopped, or must not send the entry later.
+        if !error.code.is_retryable()
+            && let Err(failure) = self.put_down_pen().await
+        {
+            return failure;
+        }
+        if error.code == ErrorCode::Conflict { Failure::Overtaken } else { error.into() }
+    }
+
+    /// Saves what the pen wrote, if it still can be, and tells the fate of the commit in doubt.
+    /// If the cluster is out of reach the pen stays, and this is tried again.
+    pub(super) async fn put_down_pen(&mut self) -> Result<Option<Fate>, Failure> {
+        let Some(pen) = &self.pen else { return Ok(None) };
+        let mut has_met_conflict = false;
+        if let Err(error) = pen.save().await {
+            has_met_conflict = error.code == ErrorCode::Conflict;
+            let has_only_copy = self.confirmed > Some(pen.durable().lsn);
+            if error.code.is_retryable() || may_pass(&error) && has_only_copy {
+                return Err(error.into());
+            }
+        }
+        if let Some(lsn) = self.confirmed
+            && self.fate(pen, lsn).await? != Fate::Saved
+        {
+            return Err(Failure::Lost(lsn));
+        }
+        let fate = match self.in_doubt {
+            Some(lsn) if has_met_conflict => Some(self.settle(pen, lsn).await?),
+            Some(lsn) => Some(self.fate(pen, lsn).await?),
+            None => None,
+        };
+        let Progress { generation, durable, .. } = pen.progress();
+        if pen.has_durable_start() {
+            self.seen = (generation, durable);
+        }
+        let last_commit = self.in_doubt.filter(|_| fate == Some(Fate::Saved)).or(self.confirmed);
+        self.snapshot.note_witness(pen.witness(durable.lsn.max(last_commit.unwrap_or_default())));
+        (self.pen, self.confirmed, self.in_doubt) = (None, None, None);
+        Ok(fate)
+    }
+
+    async fn fate(&self, pen: &Pen, lsn: Lsn) -> Result<Fate, Error> {
+        if pen.durable().lsn >= lsn {
+            return Ok(Fate::Saved);
+        }
+        let saved = self.save_through(lsn, self.link.tenant.marks().await?).await?;
+        pen.fate(lsn, &self.link.tenant, durable(saved)).await
+    }
+
+    /// The fate of a commit whose writer has met a conflict. If the log ends below the commit, it is
+    /// extended by a fence, after which no copy of the commit can arrive.
+    async fn settle(&self, pen: &Pen, lsn: Lsn) -> Result<Fate, Error> {
+        let (tenant, deadline) = (&self.link.tenant, Instant::now() + self.timeout);
+        let mut lock = WriteLock::new(tenant.clone(), random()?);
+        loop {
+            let fate = self.fate(pen, lsn).await?;
+            if fate != Fate::Open || Instant::now() >= deadline {
+                return Ok(fate);
+            }
+            let Some(marks) = lock.acquire(PATIENCE).await? else {
+                sleep(FENCE_RETRY_PAUSE).await;
+                continue;
+            };
+            let fence = async {
+                let marks = self.save_through(lsn, marks).await?;
+                if marks.durable.lsn >= lsn || marks.durable != marks.ingested {
+                    return Ok(());
+                }
+                let fence = Pen::open(tenant, marks, self.timeout)?;
+                fence.fence(lsn).await?;
+                fence.ingested(lsn).await
+            };
+            let outcome = fence.await;
+            lock.release().await;
+            if let Some(error) = outcome.err().filter(|error| error.code != ErrorCode::Conflict) {
+                return Err(error);
+            }
+        }
+    }
+}
