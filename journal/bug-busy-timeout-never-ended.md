@@ -21,7 +21,7 @@ asks only once.
 
 ## The test
 
-`attached::a_commit_beside_a_file_in_wal_mode_does_not_wait…` and `tokens::a_writer_that_is_overtaken_at_every_try…`, in `crates/tidewell/tests/sqlite`.
+`attached::a_commit_beside_a_file_in_wal_mode_does_not_wait…`, in `crates/tidewell/tests/sqlite`.
 
 ## What it cost
 

@@ -114,7 +114,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [A SQLite connection that outlived an accepted rollback corrupted the database](bug-sqlite-built-on-a-commit-that-was-given-up.md)
 - [Such a connection kept the schema that was given up, and erased another table](bug-sqlite-kept-a-schema-that-was-given-up.md)
 - [A SQLite connection that outlived its cluster corrupted the next tenant of the name](bug-sqlite-mixed-two-tenants-of-a-name.md)
-- [A hundred SQLite locks pass for a commit, and readers then wait for the store](bug-sqlite-locks-pass-for-a-commit.md) (open)
+- [A hundred SQLite locks pass for a commit, and readers then wait for the store](bug-sqlite-locks-pass-for-a-commit.md)
 - [The check of a SQLite connection's history failed sound statements, and missed one rollback](bug-sqlite-witness-failed-sound-statements.md)
 - [An exclusive SQLite connection confirmed commits that had no effect](bug-exclusive-commit-had-no-effect.md)
 - [An exclusive SQLite connection failed every read once the horizon had passed its snapshot](bug-sqlite-snapshot-expired-for-good.md)

@@ -50,7 +50,7 @@ build on it. "Busy" would then have the program make the transfer twice. So ever
 name, and after a conflict the writer reads the saved history at its own position.
 
 Writers do not queue. In the first run of the bank, a `NORMAL` writer that rested for 10 ms on average made
-2,808 commits while two `FULL` ones made 253, since they must first save its log. That is not solved.
+2,808 commits while two `FULL` ones made 253, since they must first save its log. [The lock has since moved to the server](sqlite-group-commit.md).
 
 ## Wrong guesses
 

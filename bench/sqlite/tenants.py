@@ -4,11 +4,11 @@ import os
 import signal
 import statistics
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 from cluster import connect, seconds_for
 from large import import_script, measure
+from writers import processes
 
 
 def cold_lookups(cluster):
@@ -31,11 +31,12 @@ def dropped_data(cluster):
     yield "What is kept of 120 MB that were dropped, past the horizon, KB", state["layer_bytes"] / 1000
 
 
-def many_databases(cluster):
-    def create(uri):
-        with closing(connect(uri)) as db:
-            db.execute("CREATE TABLE t AS SELECT 1 AS x")
+def create_table(uri):
+    with closing(connect(uri)) as db:
+        db.execute("CREATE TABLE t AS SELECT 1 AS x")
 
+
+def many_databases(cluster):
     def mean_query_ms():
         def query(db):
             assert db.execute("SELECT x FROM t").fetchall() == [(1,)]
@@ -43,11 +44,11 @@ def many_databases(cluster):
         return 1000 * statistics.mean(seconds_for(query, db) for db in databases)
 
     uris = [cluster.tenant(f"db{number}") for number in range(1000)]
+    with processes(16) as pool:
+        list(pool.map(create_table, uris))
     databases = [connect(uri) for uri in uris]
     yield "1,000 open databases: file descriptors", len(os.listdir("/proc/self/fd"))
     yield "1,000 open databases: threads", len(os.listdir("/proc/self/task"))
-    with ThreadPoolExecutor(16) as pool:
-        list(pool.map(create, uris))
     mean_query_ms()
     yield "A query in each: mean, ms", mean_query_ms()
     cluster.controller.send_signal(signal.SIGSTOP)

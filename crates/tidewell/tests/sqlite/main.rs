@@ -8,6 +8,7 @@ mod endings;
 mod exclusive;
 mod expiry;
 mod garbled;
+mod group_commit;
 mod large;
 mod many;
 mod past;

@@ -67,9 +67,8 @@ async fn a_past_that_is_not_kept_is_refused_and_the_present_still_opens() {
     let rig = Rig::for_sqlite(1).await;
     let mut now = rig.open("shop").await;
     now.ok("CREATE TABLE a(x); CREATE TABLE b(x); BEGIN IMMEDIATE; ROLLBACK;").await;
-    // The log now ends in a lock that was given up, above the last commit.
     let tip = rig.tenant("shop").state().await.unwrap().ingested_lsn;
-    assert!(tip > Lsn(200));
+    assert_eq!(tip, Lsn(200), "a rollback has left an entry");
     rig.tenant("shop").raise_horizon(tip).await.unwrap();
 
     for name in ["shop?lsn=100", "shop?lsn=9000", "shop?at=1h ago", "shop?lns=200", "none?lsn=0"] {

@@ -87,7 +87,7 @@ async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_
 }
 
 #[tokio::test]
-async fn a_writer_that_is_overtaken_at_every_try_gives_up_after_its_busy_timeout() {
+async fn a_write_with_a_read_token_is_refused_and_not_retried_although_its_snapshot_is_behind() {
     let (rig, shop) = start().await;
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
     writer
@@ -95,7 +95,7 @@ async fn a_writer_that_is_overtaken_at_every_try_gives_up_after_its_busy_timeout
         .await;
     // It may not have that commit saved, so each of its snapshots is behind.
     let mut behind = rig.open(&issue(&rig, "read", Scope::Read(shop), AN_HOUR)).await;
-    behind.fails(".timeout 1000\nUPDATE t SET n = 0;", BUSY).await;
+    behind.fails(".timeout 1000\nUPDATE t SET n = 0;", REFUSED).await;
 }
 
 #[tokio::test]

@@ -13,24 +13,24 @@ use crate::rig::Rig;
 use crate::shell::{BUSY, Shell};
 
 const SERVER: Node = Node::Server(0);
-const NAMES: &str = "SELECT group_concat(name, ' ') FROM guests;";
+pub const NAMES: &str = "SELECT group_concat(name, ' ') FROM guests;";
 /// Outlasts the lock of a writer that has stopped.
-const WAIT_FOR_THE_LOCK: &str = ".timeout 120000";
+pub const WAIT_FOR_THE_LOCK: &str = ".timeout 120000";
 
 /// A database with one saved row, and the shell that made it.
-async fn start() -> (Rig, Shell) {
+pub async fn start() -> (Rig, Shell) {
     let rig = Rig::for_sqlite(1).await;
     let mut first = rig.open("inn").await;
     first.ok("CREATE TABLE guests(name); INSERT INTO guests VALUES ('ann');").await;
     (rig, first)
 }
 
-fn admit(name: &str) -> String {
+pub fn admit(name: &str) -> String {
     format!("INSERT INTO guests VALUES ('{name}');")
 }
 
 /// What the store alone holds.
-async fn assert_saved(rig: &Rig, names: &str) {
+pub async fn assert_saved(rig: &Rig, names: &str) {
     rig.wipe(SERVER).await;
     let mut shell = rig.open("inn").await;
     shell.checked_contents().await;

@@ -1,0 +1,50 @@
+# SQLite's writers take turns and share PUTs
+
+## The problem
+
+Every connection had the commit before its own saved first, and only then read a page. With a store of
+20 ms, 16 writers therefore made 43 commits a second in all. They polled for the lock, so the unluckiest
+made a hundredth of the luckiest one's commits, and the p99 was 4.7 s. A point query beside one writer took
+24 ms, because it waited for a commit that nobody had been told of.
+
+## The design
+
+1. The owner keeps an advisory FIFO lock in memory. It replaces the lock entries in the log.
+2. A writer takes the lock before it reads, and reads at the end of the *ingested* log.
+3. It passes the lock on when its commit is ingested, and waits for the flush after that.
+4. Each entry's stamp names the last commit that may be confirmed before it is durable, which only `NORMAL` does.
+   A reader has that commit saved, and otherwise reads at the durable end.
+
+SQLite takes its shared lock and validates its cache before it says that it wants to write. The extension
+finds out earlier, by asking whether the running statements are read-only. That is certain only if the connection
+has no other database open, so other connections begin as readers.
+
+## Why it is safe
+
+| Promise | Argument |
+|---|---|
+| A `FULL` commit, and all that it read, is durable when it returns. | Its append names the position and digest of the log that it read, and the log becomes durable in order. The commit returns once its own mark is durable, or once its stamp has been read in the durable history. |
+| A write transaction that changed nothing has read nothing that can be lost. | Its `COMMIT` saves the log through its snapshot, and must then find the snapshot's stamp in the durable history. |
+| A reader sees every commit that was confirmed before it began. | It reads the marks after it began. A commit that was confirmed as durable is within their durable end. Any other is at or below `confirmed_early` in the last stamp: a pen carries that field forward, and a new pen starts only when all such commits are durable. If the stamp cannot be read, the whole log is saved. |
+| A reader sees nothing that can be lost. | It reads at a durable position, apart from its own `NORMAL` commits. |
+| A writer never mixes two histories. | It reads the last stamp in the generation that gave the marks, and every later read brings that stamp along. A random pen writes each position once, so an equal stamp means an equal history. |
+| "Busy" means that the commit never happens. | It is said only when the durable history has another pen's entry after the commit's start and at or below its position. If the log ends too early to show that, the writer appends a *fence* at that position. |
+| A `NORMAL` commit is as safe as before. | Nobody builds on it before it is durable, so its writer can still send it again. A commit that rests on others' unsaved log is never confirmed early. |
+
+None of these uses the lock. After a crash, each waiting writer sends its commit again as soon as the one below
+it is back, and gives up after about two seconds.
+
+What is weaker: statements *inside* a write transaction can see a commit that is later lost. Its `COMMIT` then
+fails. Its `ROLLBACK` waits for the same flush, but SQLite ignores an error there.
+
+## Options
+
+Only the chosen design was built.
+
+| Option | Why not |
+|---|---|
+| A queue of waiters in the log | Each waiter's entry would conflict with the holder's commit. |
+| A mutex in the process | It does nothing for several processes. |
+| Say "busy" at the reserved lock, and move to the end of the log at the retry | SQLite sleeps for a millisecond while the lock is held, and a program without a `busy_timeout` fails. A variant remains for transactions that begin as readers. |
+| Wait in the queue for a fixed time | SQLite's handler sleeps for up to 100 ms between tries. Once the queue is longer than the fixed time, each turn would begin with such a sleep, and keep it long. So a writer gives up only when the queue has stopped moving. |
+| Confirm contended `NORMAL` commits early | Either the next writer saves each under the lock, at 45 commits a second, or a commit's survival depends on another process. |
