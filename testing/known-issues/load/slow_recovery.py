@@ -16,6 +16,8 @@ with tempfile.TemporaryDirectory() as directory:
         verdict(2, "the workload did not run: " + run.stderr[-500:])
     figures = json.load(open(report))
 
+if figures["run.crashes"] > 0:
+    verdict(2, "a process crashed, which is another bug: " + run.stderr[-4000:])
 if figures["phase.before.reads_failed"] > 0:
     verdict(2, "this machine cannot serve the usual load even before the overload")
 failed = figures["phase.after.reads_failed"] / figures["phase.after.reads_due"]

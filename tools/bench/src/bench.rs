@@ -197,16 +197,22 @@ async fn perform(
     report.set("run.scale", options.scale);
     report.set("run.pinned", cores.pinned().into());
 
-    let mut prepared = set_up(&stage, &mut report).await?;
-    let mut phases = run_phases(&stage, readers, &mut prepared, start_at, &mut report).await?;
+    let driven = async {
+        let mut prepared = set_up(&stage, &mut report).await?;
+        let phases = run_phases(&stage, readers, &mut prepared, start_at, &mut report).await?;
+        Ok::<_, Error>((prepared, phases))
+    }
+    .await;
+    // A crash is reported even after an error, which it may have caused.
     if let Some(own) = &stage.own {
         let crashes = own.servers.crashes().await;
-        crashes.iter().for_each(|crash| run.progress.note(crash, "the run fails"));
+        crashes.iter().for_each(|(crash, log)| run.progress.note(crash, log));
         report.set("run.crashes", crashes.len() as f64);
         if let Some(dir) = &options.diagnostics_dir {
             keep_metrics(&own.servers.cluster, dir).await?;
         }
     }
+    let (mut prepared, mut phases) = driven?;
     let mut audited = audit(&stage, &mut report).await?;
 
     phases.receipts = run.receipts();

@@ -10,6 +10,9 @@ use crate::Error;
 use crate::machine::DiskThrottle;
 use crate::observe::{ResidentPeak, Usage};
 
+/// How much of a crashed process's log is reported.
+const LAST_LINES: usize = 20;
+
 pub struct Servers {
     pub cluster: Cluster,
     /// Locked while a server is signalled, erased or started.
@@ -82,8 +85,8 @@ impl Servers {
         if holds.down + holds.still == 0 { self.cluster.resume(node(server)) } else { Ok(()) }
     }
 
-    /// Each process that has ended by itself, and how.
-    pub async fn crashes(&self) -> Vec<String> {
+    /// For each process that has ended by itself, how it ended and the end of its log.
+    pub async fn crashes(&self) -> Vec<(String, String)> {
         let mut crashes = Vec::new();
         for node in self.cluster.nodes().collect::<Vec<_>>() {
             let holds = match node {
@@ -94,9 +97,8 @@ impl Servers {
                 && self.cluster.pid(node).is_none()
             {
                 let log = std::fs::read_to_string(self.cluster.log_of(node)).unwrap_or_default();
-                let last_line = log.lines().next_back().unwrap_or_default();
                 let how = self.cluster.ended(node).await;
-                crashes.push(format!("{node} ended by itself ({how}) after \"{last_line}\""));
+                crashes.push((format!("{node} ended by itself ({how})"), last_words(&log)));
             }
         }
         crashes
@@ -142,5 +144,26 @@ impl Servers {
             }
         }
         total
+    }
+}
+
+/// The first panic in `log`, which a backtrace or other threads' lines may follow, or else its end.
+fn last_words(log: &str) -> String {
+    let lines = Vec::from_iter(log.lines());
+    let panic = lines.iter().position(|line| line.contains("panicked at"));
+    let first = panic.unwrap_or(lines.len().saturating_sub(LAST_LINES));
+    lines[first..].iter().take(LAST_LINES).flat_map(|line| ["\n    ", line]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_is_reported_with_its_message_however_much_follows_it() {
+        let rest = "a frame\n".repeat(100);
+        let words = last_words(&format!("ready\nthread 'a' panicked at b.rs:1:\noverflow\n{rest}"));
+        assert!(words.starts_with("\n    thread 'a' panicked at b.rs:1:\n    overflow\n"));
+        assert!(last_words(&format!("{rest}the end\n")).ends_with("a frame\n    the end"));
     }
 }

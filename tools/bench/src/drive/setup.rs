@@ -53,7 +53,7 @@ async fn breakdown(stage: &Stage) -> Error {
     let Some(own) = &stage.own else { return std::future::pending().await };
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
-        if let Some(crash) = own.servers.crashes().await.pop() {
+        if let Some((crash, _)) = own.servers.crashes().await.pop() {
             return Error::Setup(crash);
         }
         if own.store.stats().await.is_ok_and(|stats| stats.outgrew_limit) {
