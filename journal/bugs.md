@@ -271,6 +271,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [A compaction held the table of each input, beside the memory that it counted for](bug-a-compaction-held-every-table.md)
 - [One tenant's slow reads kept flushed memtables, and held every other tenant's appends](bug-slow-reads-kept-memtables.md)
 - [A cut that waited for the store kept the overdraft from other tenants](bug-a-waiting-cut-kept-the-overdraft.md)
+- [A flush met a directory that was growing, and left two meters wrong](bug-a-flush-met-a-growing-directory.md)
 
 ### The local disk
 

@@ -183,7 +183,8 @@ impl Memtable {
             }
             self.directory.store(Arc::new(larger));
             copied.release(directory.memory_bytes() as u64);
-            writer.memory.absorb(copied);
+            // A flush may have moved the memtable to another meter meanwhile.
+            writer.memory.add(copied.bytes());
         }
     }
 

@@ -141,6 +141,19 @@ async fn a_cut_that_is_made_while_the_directory_is_copied_is_not_written_over() 
     }
 }
 
+#[tokio::test]
+async fn a_memtable_that_is_flushed_while_its_directory_is_copied_leaves_no_charge() {
+    let (layer, [open, flushed]) = (layer(), <[Meter; 2]>::default());
+    layer.charge_to(&open);
+    let mut copy = Box::pin(layer.reserve_pages(2 * ENTRIES_PER_SLICE));
+    assert!(futures::poll!(&mut copy).is_pending());
+    layer.charge_to(&flushed);
+    copy.await;
+    assert_eq!([open.bytes(), flushed.bytes()], [0, layer.memory_bytes()]);
+    drop(layer);
+    assert_eq!(flushed.bytes(), 0);
+}
+
 #[test]
 fn finding_a_position_among_a_million_versions_of_a_page_takes_under_fifty_steps() {
     const LAST: u64 = 1 << 20;
