@@ -414,6 +414,7 @@ impl Tenant {
                 self.0.reader.traffic.record_depth(stats.files);
             }
         }
+        compact::load_tails::record_read(&self.0, view, lsn, stats.files);
         stats.uncut_at.inspect(|&at| compact::uncut::cut_if_inherited(&self.0, view, at));
         self.0.context.metrics.reads.record_read(&stats, wait);
         *waited_on_store = stats.waited_on_store;

@@ -9,9 +9,10 @@
 //! the engine's business.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewell_resources::PrefetchBatch;
-use tidewell_resources::sync::RwLock;
+use tidewell_resources::sync::{AtomicU64, RwLock};
 use tidewell_types::{Lsn, PageNo};
 
 use crate::memory::cache::{MemoryCache, Owner};
@@ -25,8 +26,23 @@ const LSN_BYTES: usize = size_of::<Lsn>();
 #[derive(Clone)]
 pub struct PageCache {
     memory: Arc<MemoryCache>,
-    owner: Arc<Owner>,
+    set: Arc<Set>,
     floor: Arc<RwLock<Lsn>>,
+    /// How often the floor had been [lowered](PageCache::with_lower_floor) when this handle was made.
+    epoch: u64,
+}
+
+struct Set {
+    owner: Owner,
+    /// The highest epoch of any handle that has offered a base. The lock of that base's place orders
+    /// this with the base itself.
+    epoch: AtomicU64,
+}
+
+impl Set {
+    fn new(memory: &MemoryCache) -> Arc<Set> {
+        Arc::new(Set { owner: memory.new_owner(), epoch: AtomicU64::new(0) })
+    }
 }
 
 /// One version of a page.
@@ -44,7 +60,8 @@ pub struct CachedBase<'a> {
 impl PageCache {
     pub(crate) fn new(memory: Arc<MemoryCache>, floor: Lsn) -> PageCache {
         PageCache {
-            owner: Arc::new(memory.new_owner()),
+            set: Set::new(&memory),
+            epoch: 0,
             memory,
             floor: Arc::new(RwLock::new(floor)),
         }
@@ -62,7 +79,16 @@ impl PageCache {
     /// A set with no pages, whose floor moves with this one's.
     #[must_use]
     pub fn emptied(&self) -> PageCache {
-        PageCache { owner: Arc::new(self.memory.new_owner()), ..self.clone() }
+        PageCache { set: Set::new(&self.memory), ..self.clone() }
+    }
+
+    /// A new handle on the same pages, with a lower floor of its own. Once that has taken a base, the
+    /// earlier handles find nothing, because their users lack the records that such a base needs.
+    ///
+    /// Raise this handle's floor to the highest position before the new floor is first raised.
+    #[must_use]
+    pub fn with_lower_floor(&self, floor: Lsn) -> PageCache {
+        PageCache { floor: Arc::new(RwLock::new(floor)), epoch: self.epoch + 1, ..self.clone() }
     }
 
     /// The lowest position at which an [offered](PageCache::offer) base must be current.
@@ -72,7 +98,7 @@ impl PageCache {
 
     /// How many pages it has.
     pub fn pages(&self) -> u64 {
-        self.owner.items().into()
+        self.set.owner.items().into()
     }
 
     /// Hints that a page will be read soon. The steps count from 0, and each needs what the one before
@@ -80,14 +106,14 @@ impl PageCache {
     #[inline]
     pub fn prefetch(&self, page: PageNo, step: usize, batch: &mut PrefetchBatch) {
         let part = match step {
-            0 => return batch.add(&*self.owner),
-            1 => return self.owner.prefetch(batch),
+            0 => return batch.add(&*self.set),
+            1 => return self.set.owner.prefetch(batch),
             2 => ItemPart::Entry,
             3 => ItemPart::ChunkAddresses,
             4 => ItemPart::Cells,
             _ => return,
         };
-        self.memory.prefetch(&self.owner, page.0, part, batch);
+        self.memory.prefetch(&self.set.owner, page.0, part, batch);
     }
 
     /// The [`CachedBase::changed_at`] of a page, if it is cached.
@@ -117,6 +143,9 @@ impl PageCache {
     ) -> Option<T> {
         let mut place = self.place(page);
         let changed_at = place.lsn().filter(|&changed_at| changed_at <= lsn)?;
+        if self.set.epoch.load(Relaxed) > self.epoch {
+            return None;
+        }
         if is_hit {
             place.record_hit();
         }
@@ -139,6 +168,9 @@ impl PageCache {
     pub fn offer(&self, page: PageNo, current_at: Lsn, base: CachedBase) {
         let floor = self.floor.read();
         if *floor <= current_at {
+            if self.set.epoch.load(Relaxed) < self.epoch {
+                self.set.epoch.fetch_max(self.epoch, Relaxed);
+            }
             put_unless_older(self.place(page), base);
         }
     }
@@ -171,7 +203,7 @@ impl PageCache {
     }
 
     fn place(&self, page: PageNo) -> Place<'_> {
-        self.memory.place(&self.owner, page.0)
+        self.memory.place(&self.set.owner, page.0)
     }
 }
 

@@ -15,6 +15,7 @@ mod from_tails;
 mod image;
 pub mod inline_run;
 mod job;
+pub mod load_tails;
 mod merge;
 mod plan;
 mod readahead;
@@ -52,7 +53,7 @@ pub enum Requester {
     Server,
     /// Somebody is waiting for the answer.
     Operator,
-    /// The merge of an inline run, which does not queue.
+    /// The merge of an inline run, or a load of tails. Neither queues.
     InlineRun,
 }
 

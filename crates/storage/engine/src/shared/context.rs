@@ -28,6 +28,8 @@ use crate::shared::revocations::RevocationCache;
 const CONCURRENT_HEAT_READS: usize = 16;
 /// Cuts that wait for the disk or the store. Each holds a page, and the blocks that it has read.
 const CONCURRENT_COLD_CUTS: usize = 256;
+/// More would only share the same disk and cores, and all finish later.
+pub const CONCURRENT_TAIL_LOADS: usize = 4;
 
 pub struct Context {
     pub config: Config,
@@ -80,6 +82,7 @@ pub struct Context {
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
     pub cold_cut_turns: Semaphore,
+    pub tail_load_turns: Semaphore,
     /// Whether the tenants' tallies of heat take all the memory that they may.
     pub heat_is_crowded: AtomicBool,
     /// The leader's clock when it last answered a heartbeat, or 0.
@@ -127,6 +130,7 @@ impl Context {
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
             cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
+            tail_load_turns: Semaphore::new(CONCURRENT_TAIL_LOADS),
             heat_is_crowded: AtomicBool::new(false),
             leader_unix_ms: AtomicU64::new(0),
             random: Mutex::new(fastrand::Rng::with_seed(config.seed)),

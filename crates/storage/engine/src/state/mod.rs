@@ -15,6 +15,7 @@ pub mod pending_append;
 pub mod read_failure;
 pub mod read_watermark;
 pub mod reader;
+pub mod tail_load;
 pub mod traffic;
 pub mod view;
 pub mod writer;

@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 use crate::shared::context::Context;
 use crate::state::lsn_waiters::LsnWaiters;
 use crate::state::read_watermark::ReadWatermark;
+use crate::state::tail_load::TailLoad;
 use crate::state::traffic::TrafficCounter;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
@@ -40,6 +41,7 @@ pub struct Reader {
     pub traffic: TrafficCounter,
     /// Whether the host wants the memory of its tails.
     pub must_shed_tails: AtomicBool,
+    pub tail_load: TailLoad,
     /// The reads that are waiting for the disk or the store.
     pub storage_reads: TaskTracker,
     /// Its receivers are not woken by appends.
@@ -60,6 +62,7 @@ impl Reader {
             watermark: ReadWatermark::new(Instant::now(), durable.lsn),
             traffic: TrafficCounter::default(),
             must_shed_tails: AtomicBool::new(false),
+            tail_load: TailLoad::default(),
             storage_reads: TaskTracker::new(),
             progress: watch::Sender::new(progress),
             lsn_waiters: LsnWaiters::new(durable.lsn),

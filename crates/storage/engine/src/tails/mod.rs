@@ -7,6 +7,7 @@
 //! page ranges and the groups that have not changed.
 
 mod group;
+mod load;
 #[cfg(all(test, not(feature = "loom")))]
 mod tests;
 
@@ -21,6 +22,7 @@ use tidewell_types::{Lsn, PageNo, Record};
 
 pub use self::group::{DamagedTail, Tail};
 use self::group::{GROUP_PAGES, Group, TailWriter};
+pub use self::load::TailsBuilder;
 use crate::memtable::{ChainTooLong, Memtable, VersionList};
 
 /// A page range has this many groups, and so 1,024 pages.

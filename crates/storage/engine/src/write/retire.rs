@@ -16,7 +16,9 @@
 //! page cache's *floor*, so that no older base can slip in behind it, and then brings the cached bases
 //! forward. After new images it finds most of that done, since their job has cached what it wrote.
 //!
-//! One task does both, so only an eviction or a written-through append can change the tails beside it.
+//! [Loaded tails](crate::compact::load_tails) lower their start again, and the floor with it.
+//!
+//! One task does all three, so only an eviction or a written-through append can change the tails beside it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,6 +54,10 @@ const HAS_CACHES: &str = "an attachment's view has a page cache and tails";
 pub async fn retire_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
     loop {
         let woken = attachment.wake.retire.notified();
+        let loaded = attachment.reader.tail_load.loaded.lock().take();
+        if let Some(earlier) = loaded {
+            Box::pin(take_loaded(&attachment, &earlier)).await;
+        }
         if let Some(lsn) = fold_due(&attachment.reader) {
             Box::pin(fold(&attachment, lsn)).await;
         }
@@ -100,6 +106,18 @@ async fn fold(Attachment { context, reader, .. }: &Attachment, lsn: Lsn) {
         context.metrics.record_damaged_tail();
         reader.view.rcu(|view| view.without_cached_pages());
     }
+}
+
+async fn take_loaded(Attachment { context, reader, .. }: &Attachment, earlier: &Tails) {
+    match prepend_tails(&reader.view, earlier, || context.give_way()).await {
+        Ok(true) => {
+            context.metrics.loaded_tails.inc();
+            reader.traffic.forget_excess_reads(u64::MAX);
+        }
+        Ok(false) => {}
+        Err(DamagedTail) => context.metrics.record_damaged_tail(),
+    }
+    reader.tail_load.start_over();
 }
 
 async fn retire(Attachment { context, reader, .. }: &Attachment) {
@@ -160,6 +178,29 @@ pub async fn fold_tails<Pause: Future<Output = ()>>(
         current.rcu(|view| view.with_tails_replaced(&old, &trimmed));
     }
     Ok(())
+}
+
+/// Puts `earlier` beneath the tails of the `current` view. False if those no longer start at its end.
+pub async fn prepend_tails<Pause: Future<Output = ()>>(
+    current: &ArcSwap<View>,
+    earlier: &Tails,
+    give_way: impl Fn() -> Pause,
+) -> Result<bool, DamagedTail> {
+    let old = current.load().tails.clone().expect(HAS_CACHES);
+    if old.start() != earlier.end() {
+        return Ok(false);
+    }
+    let joined = Arc::new(old.with_earlier(earlier, give_way).await?);
+    let mut replaced = None;
+    current.rcu(|view| {
+        let has_old = view.tails.as_ref().is_some_and(|tails| Arc::ptr_eq(tails, &old));
+        // A floor above the start of the tails may stand for log that they lack.
+        replaced = view.page_cache.clone().filter(|it| has_old && it.floor() <= old.start());
+        let Some(bases) = &replaced else { return View::clone(view) };
+        let page_cache = Some(bases.with_lower_floor(joined.start()));
+        View { page_cache, ..view.with_tails_replaced(&old, &joined) }
+    });
+    Ok(replaced.inspect(|bases| bases.raise_floor(Lsn(u64::MAX))).is_some())
 }
 
 /// One pass that brings cached bases forward to a position.

@@ -70,7 +70,7 @@ fn images_keep_what_reads_at_the_tip_need_within_the_disk() {
 }
 
 #[test]
-fn a_tenant_that_has_lost_its_tails_gets_them_back_once_it_is_read() {
+fn a_tenant_whose_tails_are_too_large_to_load_gets_images_once_it_is_read() {
     simulate(async {
         let server = Server::new(deep().without_disk());
         let mut checked = imaged(&server, "a").await;
@@ -80,13 +80,15 @@ fn a_tenant_that_has_lost_its_tails_gets_them_back_once_it_is_read() {
         checked.reattach(&server).await;
         sleep(10 * MINUTE).await;
         assert_eq!(depth(&checked), 4, "nobody has read it");
+        server.host.fit_process(0, 200_000);
         for _ in 0..3 {
             checked.tenant.evict().await;
             checked.check_at(checked.tip()).await;
         }
         settle().await;
-        assert_eq!(depth(&checked), 0);
+        assert_eq!((depth(&checked), server.metric("loaded_tails_total")), (0, 0));
 
+        server.host.fit_process(0, 1 << 30);
         checked.tenant.evict().await;
         checked.try_check(PageNo(PAGES - 1), checked.tip()).await.unwrap();
         for _ in 0..4 {

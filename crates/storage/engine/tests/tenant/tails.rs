@@ -94,8 +94,8 @@ fn a_tenant_that_is_not_read_keeps_no_tails() {
         for _ in 0..3 {
             tenant.add_delta().await;
         }
+        assert_eq!(tenant.server.host.usage().tail_bytes, 0);
         assert_eq!(tenant.layers_read_at(tenant.checked.tip()).await.len(), 4);
-        assert_eq!(tenant.hits(), 0);
     });
 }
 
@@ -199,6 +199,82 @@ fn a_tenant_that_comes_back_uses_no_records_from_before_it_left() {
         tenant.add_cached_deltas(2).await;
         tenant.layers_read_at(tenant.checked.tip()).await;
         assert_eq!(tenant.hits(), CHANGED.end);
+    });
+}
+
+/// A tenant that has just been attached, with six deltas above its images.
+async fn inheriting() -> Missing {
+    let mut tenant = Missing::new().await;
+    tenant.add_cached_deltas(6).await;
+    tenant.checked.reattach(&tenant.server).await;
+    tenant
+}
+
+/// Reads `pages` at the tip, and tells how often tails have been loaded.
+async fn loads_after_reading(tenant: &Missing, pages: Range<u64>) -> u64 {
+    for page in pages.rev() {
+        tenant.checked.try_check(PageNo(page), tenant.checked.tip()).await.unwrap();
+    }
+    settle().await;
+    tenant.server.metric("loaded_tails_total")
+}
+
+#[test]
+fn a_new_owner_loads_tails_once_its_reads_have_cost_as_much_and_makes_images_from_them() {
+    simulate(async {
+        let mut tenant = inheriting().await;
+        assert_eq!(loads_after_reading(&tenant, 62..64).await, 0);
+        tenant.add_cached_deltas(1).await;
+        assert_eq!(loads_after_reading(&tenant, 40..62).await, 1);
+        let tip = tenant.checked.tip();
+        assert!(tenant.checked.tenant.has_cached(tip, &[PageNo(63)]), "a cached page was lost");
+
+        let trace = tenant.checked.tenant.trace(tip, PageNo(5), &mut [0; _], WAIT).await.unwrap();
+        assert_eq!(trace.contributions.len(), 2, "a base and a tail");
+        tenant.checked.check_at(tip).await;
+        add_large_deltas(&mut tenant).await;
+        make_images(&tenant).await;
+        assert_eq!(tenant.server.metric("images_from_tails_total"), 1);
+        tenant.checked.tenant.evict().await;
+        tenant.checked.check_history().await;
+    });
+}
+
+/// The first read has no tail for its last page, so the base that the second has cached is of no use to it.
+#[test]
+fn a_read_that_began_before_tails_were_loaded_takes_no_base_from_below_its_own_tails() {
+    simulate(async {
+        let mut tenant = inheriting().await;
+        tenant.checked.touch([100; 100]).await;
+        let (handle, tip) = (tenant.checked.tenant.clone(), tenant.checked.tip());
+        tenant.checked.try_check(PageNo(100), tip).await.unwrap();
+        let mut buffers = vec![[0xa5; _]; 40];
+        let mut pages = Vec::from_iter(buffers.iter_mut().map(|out| (PageNo(100), out, false)));
+        pages[39].0 = PageNo(5);
+        // Its time slice ends before it has looked for that page.
+        let unfinished = handle.begin_read(tip, &mut pages, &mut []).unwrap().unwrap();
+
+        assert_eq!(loads_after_reading(&tenant, 30..64).await, 1);
+        tenant.checked.try_check(PageNo(5), tip).await.unwrap();
+        handle.finish_read(unfinished, &mut pages, &mut [], WAIT).await.unwrap();
+        assert!(buffers[39][..] == tenant.checked.model.page(PageNo(5), tip));
+    });
+}
+
+#[test]
+fn a_slow_read_from_before_tails_were_loaded_caches_no_stale_page_after_later_images() {
+    simulate(async {
+        let mut tenant = inheriting().await;
+        let (handle, before) = (tenant.checked.tenant.clone(), tenant.checked.tip());
+        let mut contents = [0xa5; _];
+        let mut pages = [(PageNo(5), &mut contents, false)];
+        let unfinished = handle.begin_read(before, &mut pages, &mut []).unwrap().unwrap();
+        assert_eq!(loads_after_reading(&tenant, 30..64).await, 1);
+        tenant.add_delta().await;
+        tenant.checked.compact().await;
+        settle().await;
+        handle.finish_read(unfinished, &mut pages, &mut [], WAIT).await.unwrap();
+        tenant.checked.check_at(tenant.checked.tip()).await;
     });
 }
 

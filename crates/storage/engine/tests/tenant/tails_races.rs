@@ -94,8 +94,8 @@ async fn disturb(server: &Server, checked: &mut Checked, random: &mut Rng) {
     }
 }
 
-/// Returns how often images were made from tails, and how often tails were shed.
-async fn live(setup: Setup, seed: u64) -> [u64; 2] {
+/// Returns how often images were made from tails, and how often tails were shed and loaded.
+async fn live(setup: Setup, seed: u64) -> [u64; 3] {
     let mut server = Server::new(setup.with(|config| config.seed = seed));
     let mut checked = Checked::create(&server, "a").await;
     let mut random = Rng::with_seed(seed);
@@ -109,7 +109,7 @@ async fn live(setup: Setup, seed: u64) -> [u64; 2] {
     checked.check_at(checked.tip()).await;
     checked.flush().await;
     assert_eq!(server.metric("wrong_cached_pages_total"), 0);
-    let reached = ["images_from_tails_total", "shed_tails_total"].map(|it| server.metric(it));
+    let reached = ["images_from_tails_total", "shed_tails_total", "loaded_tails_total"].map(|it| server.metric(it));
     server.wipe();
     checked.reattach(&server).await;
     checked.check_history().await;
@@ -118,11 +118,11 @@ async fn live(setup: Setup, seed: u64) -> [u64; 2] {
 
 fn answers_and_the_bucket_are_exact(setup: Setup) {
     let cases = std::env::var("PROPTEST_CASES").map_or(CASES, |cases| cases.parse().unwrap());
-    let mut totals = [0; 2];
+    let mut totals = [0; 3];
     for seed in 0..cases {
         println!("seed {seed}, after {totals:?}");
         let reached = simulate(live(setup.clone(), seed));
-        totals = [totals[0] + reached[0], totals[1] + reached[1]];
+        totals = std::array::from_fn(|at| totals[at] + reached[at]);
     }
     assert!(totals.iter().all(|&total| total > 0), "{totals:?}");
 }
