@@ -59,12 +59,7 @@ pub struct CachedBase<'a> {
 
 impl PageCache {
     pub(crate) fn new(memory: Arc<MemoryCache>, floor: Lsn) -> PageCache {
-        PageCache {
-            set: Set::new(&memory),
-            epoch: 0,
-            memory,
-            floor: Arc::new(RwLock::new(floor)),
-        }
+        PageCache { set: Set::new(&memory), epoch: 0, memory, floor: Arc::new(RwLock::new(floor)) }
     }
 
     /// An empty set in a small cache of its own, for a model.
@@ -166,11 +161,11 @@ impl PageCache {
     /// Keeps a base that is still the whole page at `current_at`, unless that is below the floor or
     /// the set has a later base.
     pub fn offer(&self, page: PageNo, current_at: Lsn, base: CachedBase) {
+        if self.set.epoch.load(Relaxed) < self.epoch {
+            self.set.epoch.fetch_max(self.epoch, Relaxed);
+        }
         let floor = self.floor.read();
         if *floor <= current_at {
-            if self.set.epoch.load(Relaxed) < self.epoch {
-                self.set.epoch.fetch_max(self.epoch, Relaxed);
-            }
             put_unless_older(self.place(page), base);
         }
     }

@@ -127,7 +127,9 @@ fn join(out: &mut Vec<u8>, page: PageNo, earlier: &[u8], later: &[u8]) -> Result
     }
     let mut writer = match earlier.len() + later.len() <= MAX_TAIL_BYTES {
         true => TailWriter::resume(out, page, earlier),
-        false => TailWriter::begin(out, page, Tail::check(page, earlier)?.last_change(Lsn(u64::MAX))),
+        false => {
+            TailWriter::begin(out, page, Tail::check(page, earlier)?.last_change(Lsn(u64::MAX)))
+        }
     };
     above.records(Lsn(0), Lsn(u64::MAX)).for_each(|record| writer.copy(record));
     writer.finish();

@@ -109,7 +109,8 @@ async fn live(setup: Setup, seed: u64) -> [u64; 3] {
     checked.check_at(checked.tip()).await;
     checked.flush().await;
     assert_eq!(server.metric("wrong_cached_pages_total"), 0);
-    let reached = ["images_from_tails_total", "shed_tails_total", "loaded_tails_total"].map(|it| server.metric(it));
+    let reached = ["images_from_tails_total", "shed_tails_total", "loaded_tails_total"]
+        .map(|it| server.metric(it));
     server.wipe();
     checked.reattach(&server).await;
     checked.check_history().await;
