@@ -68,6 +68,7 @@ async fn a_commit_on_top_of_a_lost_one_is_busy_and_neither_can_arrive_later() {
         assert!(second.answer().await.unwrap_err().contains(BUSY));
         first.process().signal(Signal::CONT);
         assert!(first.answer().await.unwrap_err().contains(BUSY));
+        second.ok("PRAGMA synchronous=FULL;").await;
         assert_eq!(second.ok(&format!("{} {NAMES}", admit("cy"))).await, "ann cy");
         assert_saved(&rig, "ann cy").await;
     }

@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use crate::rig::{Rig, eventually};
-use crate::shell::{BUSY, Shell, extension};
+use crate::shell::{Shell, extension};
 
 const AN_HOUR: Duration = Duration::from_secs(3600);
 const REFUSED: &str = "authorization denied";
