@@ -156,8 +156,9 @@ fn settings<T: Args + FromArgMatches>(line: &str) -> T {
 fn default_config(id: u8, cluster_id: ClusterId, plan: &Plan) -> tidewell_server::Config {
     let address = SocketAddr::from((Host::Server(id).ip(), 0));
     let controllers = controller_urls(plan).join(",");
+    let zone = id.checked_rem(plan.zones).map_or(String::new(), |zone| format!("--zone z{zone}"));
     settings(&format!(
-        "--id {id} --cluster-id {cluster_id} --dir /cache --store {STORE} \
+        "--id {id} --cluster-id {cluster_id} --dir /cache --store {STORE} --capacity-cores 1 {zone} \
          --controller {controllers} --listen {address} --http-listen {address}"
     ))
 }

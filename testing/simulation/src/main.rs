@@ -78,6 +78,9 @@ enum Command {
         /// Runs only those of the seeds in which tenants are branched and restored
         #[arg(long)]
         branching: bool,
+        /// Runs only those of the seeds in which whole zones fail
+        #[arg(long)]
+        zoned: bool,
     },
 }
 
@@ -98,12 +101,14 @@ fn main() -> anyhow::Result<ExitCode> {
             cramped,
             churning,
             branching,
+            zoned,
         } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
             let seeds = seeds.filter(|&seed| !overload || overload::is_overload_seed(seed));
             let seeds = seeds.filter(|&seed| !cramped || plan::is_cramped_seed(seed));
             let seeds = seeds.filter(|&seed| !churning || plan::is_churning_seed(seed));
             let seeds = seeds.filter(|&seed| !branching || plan::is_branching_seed(seed));
+            let seeds = seeds.filter(|&seed| !zoned || plan::is_zoned_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }
     }

@@ -30,9 +30,16 @@ pub fn is_branching_seed(seed: u64) -> bool {
     (176..196).contains(&(seed % 200))
 }
 
+/// Whether its machines are in three zones, which fail as a whole.
+pub fn is_zoned_seed(seed: u64) -> bool {
+    (166..176).contains(&(seed % 200))
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub servers: u8,
+    /// Servers and controllers are dealt to this many zones in turn. With 0 they have none.
+    pub zones: u8,
     pub controllers: u8,
     pub clients: u8,
     pub tenants: Vec<TenantPlan>,
@@ -115,6 +122,7 @@ impl Plan {
         let is_small = matches!(tenants[0].build, Build::Small | Build::Growing);
         Plan {
             servers: one_of(&[1, 2, 2, 3, 3, 3, 4]),
+            zones: 0,
             controllers: one_of(&[1, 1, 2, 2, 3]),
             clients: 2,
             tenants,
@@ -157,6 +165,10 @@ impl Plan {
     pub fn draw_churning() -> Plan {
         let mut plans = std::iter::repeat_with(Plan::draw);
         plans.find(|plan| plan.tenants[0].build == Build::Churning).expect("they never end")
+    }
+
+    pub fn draw_zoned() -> Plan {
+        Plan { servers: number(3..7) as u8, zones: 3, controllers: 3, ..Plan::draw() }
     }
 
     pub fn draw_cramped() -> Plan {
@@ -202,6 +214,14 @@ impl Plan {
 
     pub fn any_server(&self) -> Host {
         Host::Server(number(0..self.servers.into()) as u8)
+    }
+
+    /// The servers and controllers of one zone.
+    pub fn any_zone(&self) -> Vec<Host> {
+        let zone = number(0..self.zones.into()) as u8;
+        let within = |count| (zone..count).step_by(self.zones.into());
+        let servers = within(self.servers).map(Host::Server);
+        servers.chain(within(self.controllers).map(Host::Controller)).collect()
     }
 
     pub fn any_controller(&self) -> Host {

@@ -4,7 +4,7 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::cluster::Cluster;
 use crate::faults::Nemesis;
-use crate::plan::{Plan, is_branching_seed, is_churning_seed, is_cramped_seed};
+use crate::plan::{Plan, is_branching_seed, is_churning_seed, is_cramped_seed, is_zoned_seed};
 use crate::tally::{self, fail, trace};
 use crate::{clients, dice, logs, overload, recovery, world};
 
@@ -32,6 +32,8 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
             Plan::draw_cramped()
         } else if is_branching_seed(seed) {
             Plan::draw_branching()
+        } else if is_zoned_seed(seed) {
+            Plan::draw_zoned()
         } else if is_churning_seed(seed) {
             Plan::draw_churning()
         } else {

@@ -105,6 +105,15 @@ fn the_promises_hold_while_tenants_are_branched_and_restored() {
     }
 }
 
+/// These are 40 seeds.
+#[test]
+fn the_promises_hold_while_whole_zones_fail() {
+    let counts = simulate("seeds 0..800 --zoned");
+    for rare in ["zone: lost", "zone: cut off", "a failover"] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+}
+
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.
 #[test]
 fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {

@@ -1,6 +1,7 @@
 //! The JSON bodies and query strings of the public HTTP API.
 
 mod branches;
+mod capacity;
 mod changes;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use tidewell_types::{
 use utoipa::{IntoParams, ToSchema};
 
 pub use self::branches::*;
+pub use self::capacity::*;
 pub use self::changes::*;
 
 /// How long a read waits for its position unless the request says otherwise.
@@ -501,6 +503,15 @@ pub struct ServerInfo {
     pub tenants: u64,
     /// Their load, in units of one idle tenant.
     pub weight: u64,
+    /// That load as a percentage of its capacity, in the resource of which it has the least left.
+    #[serde(default)]
+    pub load_percent: u64,
+    /// For how many tenants of other servers it is the standby.
+    #[serde(default)]
+    pub standbys: u64,
+    /// Its zone, capacity and version.
+    #[serde(default)]
+    pub profile: ServerProfile,
     /// What its last heartbeat said.
     pub status: ServerStatus,
 }

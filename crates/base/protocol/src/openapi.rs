@@ -14,11 +14,11 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
-    AppendLog, Branch, BranchInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant, DeleteQuery,
-    Deleted, DeletedTenant, ErrorBody, Explanation, Flush, LayerInfo, LayersQuery, Leader, Located,
-    LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery, Migrate, NameVersion, PageQuery, PinnedIndex,
-    Precondition, RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo,
-    ServerStatus, TenantState, Undelete, VersionQuery,
+    AppendLog, Branch, BranchInfo, ClusterInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant,
+    DeleteQuery, Deleted, DeletedTenant, ErrorBody, Explanation, Flush, LayerInfo, LayersQuery,
+    Leader, Located, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery, Migrate, NameVersion,
+    PageQuery, PinnedIndex, Precondition, RaiseHorizon, Removed, Restore, Route, RouteAnswer,
+    RoutesQuery, ServerInfo, ServerStatus, TenantState, Undelete, VersionQuery,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -124,6 +124,8 @@ fn cluster(api: &mut Api) {
     use HttpMethod::{Delete, Get, Post, Put};
     api.tag = "cluster";
     api.add(Get, "/v1/leader", "leader", "The controller that leads").answers::<Leader>();
+    api.add(Get, "/v1/cluster", "cluster", "The load, and whether a loss could be absorbed")
+        .answers::<ClusterInfo>();
     api.add(Get, "/v1/servers", "listServers", "Every server").lists::<ServerInfo>();
     api.add(Post, "/v1/servers/{server}/drain", "drain", "Moves all of a server's tenants away")
         .answers::<ServerInfo>();

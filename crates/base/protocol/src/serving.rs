@@ -13,6 +13,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
 use tidewell_types::{Error, TenantName};
@@ -231,6 +232,15 @@ pub fn exposition(registry: &Registry) -> Result<String, Error> {
         text.replace(&format!("# HELP {name} "), &format!("# HELP {name}_total "))
             .replace(&format!("# TYPE {name} "), &format!("# TYPE {name}_total "))
     }))
+}
+
+/// The version of Tidewell that this process runs.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+/// Adds the gauge `build_info`, which is always 1 and has the [`VERSION`] as a label.
+pub fn register_version(registry: &mut Registry) {
+    let labelled = registry.sub_registry_with_label(("version".into(), VERSION.into()));
+    labelled.register("build_info", "The version that it runs", ConstGauge::new(1));
 }
 
 #[cfg(test)]

@@ -5,7 +5,9 @@ use std::time::Duration;
 use reqwest::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_auth::Credentials;
-use tidewell_protocol::http::{Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus};
+use tidewell_protocol::http::{
+    ClusterInfo, Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus,
+};
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
@@ -108,6 +110,11 @@ impl Client {
     /// Every tenant's route.
     pub async fn list_tenants(&self) -> Result<Vec<Route>, Error> {
         self.ask_controller(Call::new(Method::GET, "/v1/tenants")).await
+    }
+
+    /// The cluster's load, and whether it could absorb the loss of a server or a zone.
+    pub async fn cluster(&self) -> Result<ClusterInfo, Error> {
+        self.ask_controller(Call::new(Method::GET, "/v1/cluster")).await
     }
 
     /// Every server that the controller knows.

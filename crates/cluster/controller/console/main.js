@@ -3,7 +3,7 @@
 import { token, watch } from "./ask.js";
 import { watchBranches } from "./branches.js";
 import { showEvents } from "./events.js";
-import { showServers } from "./servers.js";
+import { showHeadroom, showServers } from "./servers.js";
 import { byId, make, show } from "./show.js";
 import { watchTenant } from "./tenant.js";
 import { offerServers, watchTenants } from "./tenants.js";
@@ -24,7 +24,7 @@ function onServers(servers) {
   showServers(servers);
   showEvents(servers);
   offerServers(servers);
-  if (isFirst) [askTenants, askTenant, askBranches].forEach((ask) => ask());
+  if (isFirst) [askCluster, askTenants, askTenant, askBranches].forEach((ask) => ask());
 }
 
 function onError(error) {
@@ -41,6 +41,7 @@ function onError(error) {
 
 const awaitsToken = () => !byId("login").hidden && !token.get();
 const askServers = watch(() => (awaitsToken() ? null : "/v1/servers"), onServers, onError);
+const askCluster = watch(() => (main.hidden ? null : "/v1/cluster"), showHeadroom, () => show(byId("headroom")));
 const askTenants = watchTenants(() => !main.hidden);
 const askTenant = watchTenant(() => !main.hidden);
 const askBranches = watchBranches(() => !main.hidden);

@@ -27,6 +27,15 @@ export function showServers(servers) {
   show(byId("servers"), make("thead", headings()), make("tbody", [...known.values()].map(row)));
 }
 
+/** Warns of each loss that the other servers could not absorb. */
+export function showHeadroom({ server_loss, zone_loss }) {
+  const warning = ({ of, load_percent }) => {
+    const title = load_percent ? `The others would be at ${load_percent}%` : "No other server could take over";
+    return make("span.pill.warn", { title }, `Could not absorb the loss of ${of}`);
+  };
+  show(byId("headroom"), [server_loss, zone_loss].filter((loss) => loss && !loss.absorbed).map(warning));
+}
+
 function advance(before, info) {
   if (!before) return { info, rates: [] };
   const [old, now] = [before.info.status, info.status];
@@ -100,6 +109,8 @@ function headings() {
     "Memory",
     "Disk",
     "Lag",
+    "Load",
+    "Zone",
   ];
   return make(
     "tr",
@@ -129,7 +140,7 @@ function gauge(parts, budget) {
 }
 
 function row({ info, rates }) {
-  const { server, url, tenants, status } = info;
+  const { server, url, tenants, status, profile } = info;
   const cell = ([text, line]) => make("td", make("div.trend", make("span", text), line));
   const memory = [
     ["memory", status.cache_memory_bytes],
@@ -137,7 +148,7 @@ function row({ info, rates }) {
   ];
   return make(
     info.alive ? "tr" : "tr.silent",
-    { "data-key": server, title: `${url}, up for ${duration(status.uptime_ms / 1000)}` },
+    { "data-key": server, title: `${url}, version ${profile.version}, up for ${duration(status.uptime_ms / 1000)}` },
     make("th", server),
     make("td", state(info), throttling(info)),
     make("td", whole(tenants)),
@@ -148,5 +159,7 @@ function row({ info, rates }) {
     gauge(memory, status.memory_budget_bytes),
     gauge([["disk", status.disk_bytes]], status.disk_budget_bytes),
     make("td", duration(status.durable_lag_ms / 1000)),
+    make("td", `${info.load_percent}%`),
+    make("td", profile.zone ?? "–"),
   );
 }

@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tidewell_protocol::control::{
     Admission, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register, STARTING_PATH,
 };
-use tidewell_protocol::http::{Leader, Removed, ServerInfo, TenantState};
+use tidewell_protocol::http::{ClusterInfo, Leader, Removed, ServerInfo, TenantState};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, ServerId};
 use tokio::sync::Semaphore;
@@ -52,6 +52,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route(STARTING_PATH, post(starting))
         .route(REGISTER_PATH, post(register))
         .route(HEARTBEAT_PATH, post(heartbeat))
+        .route("/v1/cluster", get(cluster))
         .route("/v1/servers", get(servers))
         .route("/v1/servers/{server}", axum::routing::delete(remove))
         .route("/v1/servers/{server}/drain", post(drain))
@@ -112,9 +113,12 @@ async fn heartbeat(api: Shared, body: Body) -> Answer<HeartbeatReply> {
     Ok(Json(api.lifecycle.ledger.without_waiting(|it| it.heartbeat(&heartbeat, Instant::now()))?))
 }
 
+async fn cluster(api: Shared) -> Answer<ClusterInfo> {
+    Ok(Json(api.lifecycle.ledger.with(|it| it.roster().headroom(Instant::now())).await?))
+}
+
 async fn servers(api: Shared) -> Answer<Vec<ServerInfo>> {
-    let servers =
-        api.lifecycle.ledger.with(|placement| placement.roster().describe(Instant::now()));
+    let servers = api.lifecycle.ledger.with(|placement| placement.servers(Instant::now()));
     Ok(Json(servers.await?))
 }
 

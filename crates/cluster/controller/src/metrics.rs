@@ -4,8 +4,8 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tidewell_auth::serving::ServerKeys;
-use tidewell_protocol::http::Health;
-use tidewell_protocol::serving::exposition;
+use tidewell_protocol::http::{Health, Loss};
+use tidewell_protocol::serving::{exposition, register_version};
 use tidewell_types::Error;
 use tokio::time::Instant;
 
@@ -28,19 +28,23 @@ impl Metrics {
     pub(crate) async fn render(&self, ledger: Option<&Ledger>) -> Result<String, Error> {
         let count = |placement: &mut Placement| {
             (
-                placement.roster().describe(Instant::now()),
+                placement.servers(Instant::now()),
+                placement.roster().headroom(Instant::now()),
                 placement.unfinished().len(),
                 placement.unconfirmed_count(),
             )
         };
-        let (servers, unfinished, unconfirmed) = match ledger {
+        let (servers, cluster, unfinished, unconfirmed) = match ledger {
             Some(ledger) => ledger.with(count).await?,
             None => Default::default(),
         };
         let tenants: u64 = servers.iter().map(|server| server.tenants).sum();
         let alive = servers.iter().filter(|server| server.health == Health::Well).count();
+        let standbys: u64 = servers.iter().map(|server| server.standbys).sum();
+        let is_too_much = |loss: Option<Loss>| i64::from(loss.is_some_and(|it| !it.absorbed));
 
         let mut registry = Registry::with_prefix("tidewell_controller");
+        register_version(&mut registry);
         for (name, help, value) in [
             ("leader", "Whether it leads; if not, the other gauges are 0", ledger.is_some().into()),
             ("servers", "Servers that have registered and not been removed", servers.len() as i64),
@@ -52,6 +56,22 @@ impl Metrics {
                 unconfirmed as i64,
             ),
             ("unfinished_tenants", "Tenants that are not yet as wanted", unfinished as i64),
+            ("standbys", "Tenants that have a standby", standbys as i64),
+            (
+                "load_percent",
+                "The load against the capacity of the servers that take tenants",
+                cluster.load_percent.unwrap_or(0) as i64,
+            ),
+            (
+                "cannot_absorb_server_loss",
+                "Whether the loss of some server would overload the others",
+                is_too_much(cluster.server_loss),
+            ),
+            (
+                "cannot_absorb_zone_loss",
+                "Whether the loss of some zone would overload the others",
+                is_too_much(cluster.zone_loss),
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }

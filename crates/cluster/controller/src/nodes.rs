@@ -66,7 +66,7 @@ impl Lifecycle {
     }
 
     async fn describe(&self, id: ServerId) -> Result<ServerInfo, Error> {
-        let all = self.ledger.with(|placement| placement.roster().describe(Instant::now())).await?;
+        let all = self.ledger.with(|placement| placement.servers(Instant::now())).await?;
         let removed = || Error::conflict(format!("another request has removed server {id}"));
         all.into_iter().find(|info| info.server == id).ok_or_else(removed)
     }

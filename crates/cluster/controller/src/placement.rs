@@ -14,7 +14,9 @@ mod room;
 mod routes;
 mod saving;
 mod sessions;
+mod standbys;
 mod survey;
+mod weighing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -28,12 +30,14 @@ pub(crate) use self::revocations::RELIANCE;
 use self::revocations::Revocations;
 use self::room::Room;
 use self::saving::Unsaved;
+use self::standbys::Standbys;
+use self::weighing::Placed;
 use crate::config::Policy;
 use crate::records::{Life, Records};
 use crate::roster::Roster;
 use crate::scheduler::Scheduler;
 use crate::tenant::{Call, Context, Event, Tenant, TenantState};
-use crate::weight::{IDLE, Weight};
+use crate::weight::Weight;
 
 pub(crate) struct Placement {
     policy: Policy,
@@ -47,7 +51,9 @@ pub(crate) struct Placement {
 
     // These follow from `tenants`, and `apply` keeps them so.
     /// The tenants that each server is to own, with their weights.
-    owned: HashMap<ServerId, BTreeMap<TenantName, Weight>>,
+    owned: HashMap<ServerId, BTreeMap<TenantName, Placed>>,
+    /// The tenants that are pinned to another server than their own.
+    displaced: BTreeSet<TenantName>,
     leases: LeaseLists,
     /// The names that need calls or a revocation.
     unfinished: BTreeSet<TenantName>,
@@ -62,6 +68,7 @@ pub(crate) struct Placement {
     /// How many crash loops each tenant has been taken out of lately, and when it left the last.
     crash_loops_left: HashMap<TenantName, (u8, Instant)>,
     room: Room,
+    standbys: Standbys,
 }
 
 impl Placement {
@@ -77,6 +84,7 @@ impl Placement {
             revocations: Revocations::default(),
             unsaved: Unsaved::default(),
             owned: HashMap::new(),
+            displaced: BTreeSet::new(),
             leases: LeaseLists::default(),
             unfinished: BTreeSet::new(),
             alarms: BTreeSet::new(),
@@ -84,6 +92,7 @@ impl Placement {
             reports: BTreeMap::new(),
             crash_loops_left: HashMap::new(),
             room: Room::default(),
+            standbys: Standbys::default(),
         };
         // Nobody relies on the revocations of earlier terms (S5).
         placement.unsaved.removed_revocations = saved.revocations.iter().map(|it| it.id).collect();
@@ -151,16 +160,8 @@ impl Placement {
     }
 
     fn reindex(&mut self, name: &TenantName, old: &Tenant, new: &Tenant) {
-        if old.placed_on() != new.placed_on() {
-            let mut weight = IDLE;
-            if let Some(server) = old.placed_on() {
-                weight = self.owned.entry(server).or_default().remove(name).unwrap_or(IDLE);
-                self.roster.remove_tenant(server, weight);
-            }
-            if let Some(server) = new.placed_on() {
-                self.owned.entry(server).or_default().insert(name.clone(), weight);
-                self.roster.add_tenant(server, weight);
-            }
+        if (old.placed_on(), old.pin) != (new.placed_on(), new.pin) {
+            self.place(name, old.placed_on(), new);
         }
         if let Some(holder) = new.lease_holder().filter(|&it| Some(it) != old.lease_holder()) {
             self.withdraw_revocations_of(name, holder.generation);
@@ -177,13 +178,33 @@ impl Placement {
         }
     }
 
+    /// Counts a tenant against its server, in place of `from`.
+    fn place(&mut self, name: &TenantName, from: Option<ServerId>, tenant: &Tenant) {
+        let (mut placed, to) = (Placed::NEW, tenant.placed_on());
+        if let Some(server) = from {
+            placed = self.owned.entry(server).or_default().remove(name).unwrap_or(placed);
+            self.roster.remove_tenant(server, placed.weight);
+            self.displaced.remove(name);
+            if from != to {
+                placed = placed.after_move();
+                self.standbys.note_move(name, to);
+            }
+        }
+        if let Some(server) = to {
+            placed.is_pinned = tenant.pin.is_some();
+            self.owned.entry(server).or_default().insert(name.clone(), placed);
+            self.roster.add_tenant(server, placed.weight);
+            self.displaced.extend(tenant.pin.filter(|&pin| pin != server).map(|_| name.clone()));
+        }
+    }
+
     /// Where a name goes that has no server. A server that is not well may recover, but one that is
     /// drained may be stopped at any moment, so it is never chosen.
     fn first_server(&self, pin: Option<ServerId>, now: Instant) -> Option<ServerId> {
         let open = Scheduler::among(&self.roster, self.roster.open_servers());
         let takers = Scheduler::among(&self.roster, self.roster.takers(now));
-        let pinned = open.pick(|id| Some(id) == pin);
-        pinned.or_else(|| takers.pick(|_| true)).or_else(|| open.pick(|_| true))
+        let cheapest = || [&takers, &open].iter().find_map(|it| it.pick(Weight::IDLE, |_| true));
+        pin.filter(|&id| open.has(id)).or_else(cheapest)
     }
 
     /// Does whatever has become due by the passing of time, except for failovers.
@@ -207,7 +228,8 @@ impl Placement {
         if let Some(tenant) = self.tenant(name)
             && tenant.can_start_elsewhere()
             && !self.roster.is_well(tenant.server(), now)
-            && let Some(to) = Scheduler::among(&self.roster, self.roster.takers(now)).pick(|_| true)
+            && let Some(to) = Scheduler::among(&self.roster, self.roster.takers(now))
+                .pick(self.weight(name), |_| true)
         {
             self.apply(name, Event::Moved { to, is_planned: false }, now);
         }
@@ -253,11 +275,6 @@ impl Placement {
     /// The names that need calls or a revocation.
     pub(crate) fn unfinished(&self) -> impl ExactSizeIterator<Item = &TenantName> {
         self.unfinished.iter()
-    }
-
-    pub(crate) fn weight(&self, name: &TenantName) -> Weight {
-        let owned = self.tenant(name).and_then(|tenant| self.owned.get(&tenant.server()));
-        owned.and_then(|owned| owned.get(name)).copied().unwrap_or(0)
     }
 }
 

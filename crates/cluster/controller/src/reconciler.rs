@@ -118,7 +118,7 @@ impl Reconciler {
                 let mut revocations = placement.revoke_suspects(now);
                 self.metrics.failed_over.inc_by(placement.fail_over_suspects(now) as u64);
                 let mut names = touched.unwrap_or_else(|| self.review(placement, now));
-                names.sort_by_cached_key(|name| Reverse(placement.weight(name)));
+                names.sort_by_cached_key(|name| Reverse(placement.weight(name).rank()));
                 names.iter().for_each(|name| placement.hand_over_if_stuck(name, now));
                 revocations.extend(placement.make_revocations(&names, now));
                 let with_call = |name| (placement.next_call(&name, now), name);

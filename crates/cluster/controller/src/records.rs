@@ -7,7 +7,7 @@
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tidewell_protocol::control::RetiredIndex;
-use tidewell_protocol::http::Duty;
+use tidewell_protocol::http::{Duty, ServerProfile};
 use tidewell_types::{
     ClusterId, Generation, Incarnation, Receipt, Revocation, RevocationId, ServerId, TenantName,
 };
@@ -120,6 +120,9 @@ pub struct ServerRecord {
     pub address: String,
     /// Its base URL for HTTP.
     pub url: String,
+    /// Its zone, capacity and version.
+    #[serde(default)]
+    pub profile: ServerProfile,
     /// What the operator wants of the server.
     pub duty: Duty,
     /// Whether this run is to be removed once it is drained. That is void for any other run.

@@ -4,22 +4,24 @@
 //! condemns nobody. A server has failed only if others were well all the while that it was not:
 //! when all fall silent or lose the store together, the fault is not theirs.
 
+mod burdens;
 mod suspects;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
 use tidewell_protocol::control::{Heartbeat, Register, Session, StoreReach};
-use tidewell_protocol::http::{Duty, Health, ServerInfo, ServerStatus};
+use tidewell_protocol::http::{Duty, Health, ServerStatus};
 use tidewell_types::{Error, ServerId};
 use tokio::time::Instant;
 
+use self::burdens::Burden;
 use self::suspects::Allowance;
 use crate::config::Timing;
 use crate::health::{Probed, Signs, Suspicion};
 use crate::records::ServerRecord;
-use crate::weight::{IDLE, Weight};
 
 const REPLACED_BOOTS_KEPT: usize = 8;
 
@@ -43,13 +45,6 @@ struct Server {
 struct Registration {
     attempt: u64,
     session: Session,
-}
-
-/// What a server is to own.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Burden {
-    pub(crate) tenants: u64,
-    pub(crate) weight: Weight,
 }
 
 /// One run of a server.
@@ -107,6 +102,9 @@ impl Roster {
                     None => signs.hear(now),
                 }
                 signs.note_store(StoreReach::Untested, now);
+                if mem::replace(&mut record.profile, message.profile.clone()) != message.profile {
+                    self.unsaved.insert(id);
+                }
                 registration.take_if(|it| it.attempt < attempt);
                 return Ok(registration.get_or_insert(fresh).session);
             }
@@ -125,6 +123,7 @@ impl Roster {
             replaced_boots,
             address: message.address.clone(),
             url: message.url.clone(),
+            profile: message.profile.clone(),
             duty: earlier.map_or(Duty::Serving, |record| record.duty),
             is_leaving: earlier.is_some_and(|record| record.is_leaving),
             dismissed_unix_ms: earlier.and_then(|record| record.dismissed_unix_ms),
@@ -359,14 +358,15 @@ impl Roster {
 
     /// The servers whose tenants should go to the others.
     ///
-    /// If more servers are out of sight than in sight, it is likelier that the controller is on the
+    /// If more votes are out of sight than in sight, it is likelier that the controller is on the
     /// wrong side of a cut, and those that it sees could not carry the rest anyway. A cut does not
     /// explain a refused connection or another server's answer, so those need only one server that is well.
     /// A server with a wrong address is in sight, but cannot be the only witness, since it takes no tenants.
     pub(crate) fn failed(&self, now: Instant) -> BTreeMap<ServerId, Health> {
         let is_proven = |it: &Signs| it.is_surely_dead(now) || it.is_only_misaddressed(now);
         let is_doubtful = |signs: &Signs| signs.well_for(now).is_none() && !is_proven(signs);
-        let doubtful = self.owners().filter(|(_, signs)| is_doubtful(signs)).count();
+        let (votes, signs_of) = (self.votes(now), |id| &self.servers[&id].signs);
+        let doubtful = votes.count(|id| self.burden(id).tenants > 0 && is_doubtful(signs_of(id)));
         let verdict = |(id, signs): (ServerId, &Signs)| {
             if signs.suspicion() == Some(Suspicion::Condemned) {
                 return Some((id, Health::Silent));
@@ -374,9 +374,8 @@ impl Roster {
             let failure = signs.failure(now)?;
             let (lack, needed) =
                 if is_proven(signs) { (Health::Well, 1) } else { (failure, doubtful) };
-            let all = || self.members().map(|(_, server)| &server.signs);
-            let in_sight = all().filter(|it| it.is_in_sight_as_witness_to(lack, now)).count();
-            let is_any_well = all().any(|it| it.is_witness_to(lack, now));
+            let in_sight = votes.count(|id| signs_of(id).is_in_sight_as_witness_to(lack, now));
+            let is_any_well = self.members().any(|(_, it)| it.signs.is_witness_to(lack, now));
             (is_any_well && in_sight >= needed).then_some((id, failure))
         };
         self.owners().filter_map(verdict).collect()
@@ -409,8 +408,12 @@ impl Roster {
     pub(crate) fn errand_runs(&self, now: Instant) -> Vec<Run> {
         let mut runs = self.runs();
         runs.retain(|it| self.session(it.server).is_some() && self.may_take_calls(it.server, now));
-        runs.sort_by_key(|it| {
-            (!self.is_well(it.server, now), !self.servers[&it.server].signs.is_prompt(now))
+        // The neighbours of a server that has just gone missing may have gone with it.
+        let missing = self.members().filter(|(_, it)| it.signs.is_overdue(now));
+        let stricken = BTreeSet::from_iter(missing.filter_map(|(id, _)| self.zone(id)));
+        runs.sort_by_cached_key(|&Run { server, .. }| {
+            let is_stricken = self.zone(server).is_some_and(|zone| stricken.contains(zone));
+            (!self.is_well(server, now), !self.servers[&server].signs.is_prompt(now), is_stricken)
         });
         runs
     }
@@ -445,41 +448,6 @@ impl Roster {
     /// Whether every tenant is on a server that is well.
     pub(crate) fn is_calm(&self, now: Instant) -> bool {
         self.owners().all(|(id, _)| self.is_well(id, now))
-    }
-
-    pub(crate) fn burden(&self, id: ServerId) -> Burden {
-        self.burdens.get(&id).copied().unwrap_or_default()
-    }
-
-    /// Old records may call a server removed that proves to have tenants. Nobody watches a removed
-    /// server or moves anything off it, so its removal begins again.
-    pub(crate) fn add_tenant(&mut self, id: ServerId, weight: Weight) {
-        if self.record(id).is_some_and(|record| record.duty == Duty::Removed) {
-            self.set_duty(id, Duty::Draining);
-            self.set_leaving(id, true);
-        }
-        let burden = self.burdens.entry(id).or_default();
-        *burden = Burden { tenants: burden.tenants + 1, weight: burden.weight + weight };
-    }
-
-    pub(crate) fn remove_tenant(&mut self, id: ServerId, weight: Weight) {
-        let burden = self.burdens.entry(id).or_default();
-        *burden = Burden { tenants: burden.tenants - 1, weight: burden.weight - weight };
-    }
-
-    pub(crate) fn describe(&self, now: Instant) -> Vec<ServerInfo> {
-        let describe = |(id, server): (ServerId, &Server)| ServerInfo {
-            server: id,
-            address: server.record.address.clone(),
-            url: server.record.url.clone(),
-            alive: server.signs.health(now) != Health::Silent,
-            health: server.signs.health(now),
-            duty: server.record.duty,
-            tenants: self.burden(id).tenants,
-            weight: self.burden(id).weight / IDLE,
-            status: server.status.clone(),
-        };
-        self.members().map(describe).collect()
     }
 
     /// The records that changed since the last call.

@@ -370,8 +370,8 @@ impl Tenant {
     }
 
     /// Takes in a receipt of the attachment whose receipt it already has, which needs no
-    /// [`Event`]. False if the receipt is of any other.
-    pub(crate) fn advance_receipt(&mut self, receipt: Receipt) -> bool {
+    /// [`Event`]. Says by how many commits it is later, or `None` if it is of any other attachment.
+    pub(crate) fn advance_receipt(&mut self, receipt: Receipt) -> Option<u64> {
         self.receipts.advance(receipt)
     }
 

@@ -1,20 +1,101 @@
-//! One number for what a tenant costs its server.
+//! What a tenant takes of a server's cores, memory and cache.
 //!
-//! A server is sized for 4,000 tenants, 300,000 reads a second, 500 MB of log a second and 200 TB of
-//! layers. A tenant's weight is the sum of its shares of those four, so whichever of them a cluster
-//! is short of is the one that gets evened out.
+//! The costs are fixed estimates that leave some slack. By them, 300,000 reads and 500 MB of log a
+//! second fill 16 cores, 80,000 idle tenants fill 8 GB of memory, and 200 TB of layers fill a cache
+//! of 2 TB.
+
+use std::array;
+use std::iter::Sum;
+use std::ops::{Add, Index, Sub};
 
 use tidewell_protocol::control::Load;
+use tidewell_protocol::http::Capacity;
 
-/// Thousandths of an idle tenant.
-pub(crate) type Weight = u64;
+const READ_CPU_US: u64 = 27;
+const LOG_KB_CPU_US: u64 = 14;
+const COMMIT_CPU_US: f64 = 1000.0;
+/// A hundredth of a tenant's layers is taken to be hot.
+const CACHED_KB_A_STORED_MB: u64 = 10;
 
-pub(crate) const IDLE: Weight = 1000;
-const FULL_SERVER: Weight = 4000 * IDLE;
+#[derive(Clone, Copy)]
+pub(crate) enum Resource {
+    /// In microseconds of one core each second.
+    Cpu,
+    /// In KB.
+    Memory,
+    /// In KB.
+    Cache,
+}
 
-pub(crate) fn weigh(load: Load) -> Weight {
-    let share = |used: u32, of: u64| u64::from(used) * FULL_SERVER / of;
-    IDLE + share(load.reads_per_second, 300_000)
-        + share(load.ingest_kb_per_second, 500_000)
-        + share(load.stored_mb, 200_000_000)
+pub(crate) const RESOURCES: [Resource; 3] = [Resource::Cpu, Resource::Memory, Resource::Cache];
+
+/// An amount of each [`Resource`]: what some tenants take, or what some servers have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Weight([u64; 3]);
+
+impl Weight {
+    pub(crate) const IDLE: Weight = Weight([200, 100, 0]);
+    /// Amounts that matter about equally: 75 reads a second, one tenant, and 50 GB of layers.
+    pub(crate) const UNIT: Weight = Weight([2000, 100, 500_000]);
+
+    pub(crate) fn of_tenant(load: Load, commits_per_second: f64) -> Weight {
+        let cpu_us = u64::from(load.reads_per_second) * READ_CPU_US
+            + u64::from(load.ingest_kb_per_second) * LOG_KB_CPU_US
+            + (commits_per_second * COMMIT_CPU_US) as u64;
+        Weight::IDLE + Weight([cpu_us, 0, u64::from(load.stored_mb) * CACHED_KB_A_STORED_MB])
+    }
+
+    /// No amount is 0.
+    pub(crate) fn of_server(Capacity { cores, memory_mb, disk_mb }: Capacity) -> Weight {
+        let [cores, memory_mb, disk_mb] = [cores.max(1), memory_mb.max(1), disk_mb].map(u64::from);
+        Weight([cores * 1_000_000, memory_mb * 1000, (memory_mb + disk_mb) * 1000])
+    }
+
+    /// One number by which to sort, in thousandths of a [`Weight::UNIT`].
+    pub(crate) fn rank(self) -> u64 {
+        RESOURCES.iter().map(|&it| self[it] * 1000 / Weight::UNIT[it]).sum()
+    }
+
+    pub(crate) fn share_of(self, capacity: Weight, resource: Resource) -> f64 {
+        self[resource] as f64 / capacity[resource] as f64
+    }
+
+    /// The largest share that it takes of any resource, unless there is no capacity at all.
+    pub(crate) fn percent_of(self, capacity: Weight) -> Option<u64> {
+        RESOURCES.iter().filter_map(|&it| (100 * self[it]).checked_div(capacity[it])).max()
+    }
+
+    pub(crate) fn midpoint(self, other: Weight) -> Weight {
+        Weight(array::from_fn(|at| self.0[at].midpoint(other.0[at])))
+    }
+}
+
+impl Index<Resource> for Weight {
+    type Output = u64;
+
+    fn index(&self, resource: Resource) -> &u64 {
+        &self.0[resource as usize]
+    }
+}
+
+impl Add for Weight {
+    type Output = Weight;
+
+    fn add(self, other: Weight) -> Weight {
+        Weight(array::from_fn(|at| self.0[at] + other.0[at]))
+    }
+}
+
+impl Sub for Weight {
+    type Output = Weight;
+
+    fn sub(self, other: Weight) -> Weight {
+        Weight(array::from_fn(|at| self.0[at] - other.0[at]))
+    }
+}
+
+impl Sum for Weight {
+    fn sum<I: Iterator<Item = Weight>>(weights: I) -> Weight {
+        weights.fold(Weight::default(), Weight::add)
+    }
 }

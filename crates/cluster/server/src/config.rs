@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use tidewell_auth::serving::{AccessConfig, HTTP_CONNECTION_BYTES};
 use tidewell_cache::FileSystem;
-use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
+use tidewell_protocol::http::{Capacity, MAX_LOG_BODY_BYTES, ServerProfile};
 use tidewell_protocol::peers::Peers;
+use tidewell_protocol::serving::VERSION;
 use tidewell_types::{ClusterId, ServerId};
 
 use crate::runtime::memory_limit::{MEMORY_LIMIT_BYTES, default_memory_mb};
@@ -38,8 +39,15 @@ pub struct Config {
     #[arg(long, value_name = "ID")]
     pub cluster_id: ClusterId,
     /// The cluster's name, which the bucket's label must then have too
-    #[arg(long, value_name = "NAME", value_parser = cluster_name)]
+    #[arg(long, value_name = "NAME", value_parser = printable_name)]
     pub cluster: Option<String>,
+    /// Its availability zone: servers that can fail together have the same
+    #[arg(long, value_name = "NAME", value_parser = printable_name)]
+    pub zone: Option<String>,
+    /// The cores that placement may count on, beside --memory-mb and --disk-mb [default: all that
+    /// it may run on]
+    #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u32).range(1..))]
+    pub capacity_cores: Option<u32>,
     /// The address to listen on for the binary protocol
     #[arg(long, default_value = "127.0.0.1:0")]
     pub listen: SocketAddr,
@@ -112,7 +120,7 @@ pub struct Config {
     pub access: AccessConfig,
 }
 
-fn cluster_name(text: &str) -> Result<String, &'static str> {
+fn printable_name(text: &str) -> Result<String, &'static str> {
     let is_fit = (1..=200).contains(&text.len()) && text.bytes().all(|it| it.is_ascii_graphic());
     is_fit
         .then(|| text.to_owned())
@@ -122,6 +130,13 @@ fn cluster_name(text: &str) -> Result<String, &'static str> {
 impl Config {
     pub(crate) fn layers_directory(&self) -> PathBuf {
         self.dir.join("layers")
+    }
+
+    pub(crate) fn profile(&self) -> ServerProfile {
+        let usable = || std::thread::available_parallelism().map_or(1, |it| it.get() as u32);
+        let cores = self.capacity_cores.unwrap_or_else(usable);
+        let capacity = Capacity { cores, memory_mb: self.memory_mb(), disk_mb: self.disk_mb };
+        ServerProfile { zone: self.zone.clone(), capacity, version: VERSION.into() }
     }
 
     /// The memory budget, whether or not one was given.

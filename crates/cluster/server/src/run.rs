@@ -306,6 +306,7 @@ pub(crate) fn assemble(
     let background = &threads.background;
     let mut metrics = Registry::with_prefix("tidewell");
     register_limits(&config, &mut metrics);
+    tidewell_protocol::serving::register_version(&mut metrics);
     store.register_metrics(&mut metrics);
     cache.register_metrics(&mut metrics);
     let redo = Arc::new(SyntheticRedo);

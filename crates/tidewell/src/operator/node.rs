@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::json;
 use tidewell_client::Client;
-use tidewell_protocol::http::{Duty, Health, ServerInfo};
+use tidewell_protocol::http::{Capacity, Duty, Health, ServerInfo};
 use tidewell_types::ServerId;
 use tokio::time::sleep;
 
@@ -58,7 +58,9 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
     let changed = match action {
         Action::List => {
             let servers = client.servers().await?;
-            return connect.format.print(&servers, describe(&servers));
+            let version = client.cluster().await?.version;
+            let text = format!("{}\nthe leading controller runs {version}", describe(&servers));
+            return connect.format.print(&servers, text);
         }
         Action::Drain { server } => {
             let client = connect.for_work_on(&client, |all| can_be_emptied(all, server)).await;
@@ -125,7 +127,9 @@ async fn watching<T>(
 
 fn describe(servers: &[ServerInfo]) -> String {
     let rows = servers.iter().map(|info| {
-        let ServerInfo { server, address, url, tenants, weight, .. } = info;
+        let ServerInfo { server, address, url, tenants, weight, profile, .. } = info;
+        let Capacity { cores, memory_mb, disk_mb } = profile.capacity;
+        let [memory, disk] = [memory_mb, disk_mb].map(|mb| size(u64::from(mb) * 1_000_000));
         [
             server.to_string(),
             state(info),
@@ -133,9 +137,18 @@ fn describe(servers: &[ServerInfo]) -> String {
             weight.to_string(),
             address.clone(),
             url.clone(),
+            profile.zone.clone().unwrap_or("-".into()),
+            format!("{}%", info.load_percent),
+            format!("{cores} cores, {memory}, {disk}"),
+            info.standbys.to_string(),
+            profile.version.clone(),
         ]
     });
-    table(["SERVER", "STATE", "TENANTS", "WEIGHT", "ADDRESS", "URL"], rows)
+    let headings = [
+        "SERVER", "STATE", "TENANTS", "WEIGHT", "ADDRESS", "URL", "ZONE", "LOAD", "CAPACITY",
+        "STANDBYS", "VERSION",
+    ];
+    table(headings, rows)
 }
 
 pub(super) fn state(server: &ServerInfo) -> String {

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use tidewell_protocol::http::{ServerInfo, ThrottledTenant};
+use tidewell_protocol::http::{Loss, ServerInfo, ThrottledTenant};
 
 use super::connect::Connect;
 use super::node::state;
@@ -15,7 +15,8 @@ pub struct Args {
 }
 
 pub async fn run(Args { connect }: Args) -> Result<()> {
-    let servers = connect.client().await?.servers().await?;
+    let client = connect.client().await?;
+    let (servers, cluster) = (client.servers().await?, client.cluster().await?);
     let live = || servers.iter().filter(|server| server.alive);
     let tenants: u64 = servers.iter().map(|server| server.tenants).sum();
     let undurable_bytes: u64 = live().map(|server| server.status.undurable_bytes).sum();
@@ -40,10 +41,27 @@ pub async fn run(Args { connect }: Args) -> Result<()> {
         size(undurable_bytes),
         table(headings, servers.iter().map(row)),
     );
+    text.extend(
+        cluster.load_percent.map(|percent| format!("\nthe load is {percent}% of capacity")),
+    );
+    let losses = cluster.server_loss.iter().chain(&cluster.zone_loss);
+    text.extend(losses.filter(|loss| !loss.absorbed).map(warning));
     text.extend(live().flat_map(throttled));
-    let answer =
-        json!({"tenants": tenants, "undurable_bytes": undurable_bytes, "servers": servers});
+    let answer = json!({
+        "tenants": tenants,
+        "undurable_bytes": undurable_bytes,
+        "cluster": cluster,
+        "servers": servers,
+    });
     connect.format.print(&answer, text)
+}
+
+fn warning(Loss { of, load_percent, .. }: &Loss) -> String {
+    let consequence = match load_percent {
+        Some(percent) => format!("the other servers would be at {percent}%"),
+        None => "no other server could take over".into(),
+    };
+    format!("\nthe cluster could not absorb the loss of {of}: {consequence}")
 }
 
 /// A line for each tenant that the server names as throttled, and one for the others.

@@ -51,6 +51,7 @@ const TOUR: [(&str, &str, u16); 52] = [
     ("post /v1/tenants/{tenant}/branch", r#"{"parent": "nobody", "lsn": 10}"#, 404),
     ("get /v1/branches", "", 200),
     ("get /v1/leader", "", 200),
+    ("get /v1/cluster", "", 200),
     ("get /v1/servers", "", 200),
     ("post /v1/servers/{server}/drain", "", 200),
     ("post /v1/servers/{server}/fill", "", 200),

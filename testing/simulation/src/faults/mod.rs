@@ -161,6 +161,21 @@ const FAULTS: &[(&str, Fault)] = &[
     ("store: unfinished uploads lost", |_, _| store::with(|store| store.contents.uploads.clear())),
 ];
 
+const ZONE_FAULTS: &[(&str, Fault)] = &[
+    ("zone: lost", |_, cluster| {
+        let (downtime, loses_power) = (a_while(), chance(0.7));
+        cluster.plan.any_zone().into_iter().for_each(|it| cluster.crash(it, downtime, loses_power));
+    }),
+    ("zone: cut off, perhaps with etcd, the store or a client", |it, cluster| {
+        let mut island = cluster.plan.any_zone();
+        let company = [Host::Etcd, cluster.plan.any_client()];
+        island.extend(company.into_iter().filter(|_| chance(0.5)));
+        let (mut rest, keeps_store) = (everyone(cluster), chance(0.5));
+        rest.retain(|&host| !(island.contains(&host) || keeps_store && host == Host::Store));
+        it.part(&island, &rest, true);
+    }),
+];
+
 const REUSE_CUT_SHORT: (&str, Fault) = ("disk: set to die as it reuses a file", |it, cluster| {
     it.ail(cluster, Health { dies_at_a_reuse: true, ..Health::default() })
 });
@@ -225,6 +240,9 @@ impl Nemesis {
         }
         if cluster.plan.tenants[0].is_deleted_by_force {
             kinds.extend(vec![NO_ROOM; kinds.len() / 2]);
+        }
+        if cluster.plan.zones > 0 {
+            kinds.extend(ZONE_FAULTS.repeat(kinds.len() / 2));
         }
         let (longest_gap, end) =
             (one_of(&[1000, 3000, 3000, 8000]), world::now() + cluster.plan.duration);

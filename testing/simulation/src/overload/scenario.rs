@@ -141,6 +141,7 @@ impl Scenario {
             .then(|| tenant("bulk".into(), BULK_PAGES, 250_000, Build::Churning));
         Plan {
             servers: 1,
+            zones: 0,
             controllers: 1,
             clients: 1,
             tenants: modest.chain(bulk).collect(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_types::{ClusterId, Generation, Incarnation, Receipt, ServerId, TenantName};
 
 use super::Attach;
-use crate::http::ServerStatus;
+use crate::http::{ServerProfile, ServerStatus};
 
 /// On the leader: takes [`Starting`], and answers `null`.
 pub const STARTING_PATH: &str = "/v1/internal/starting";
@@ -22,6 +22,8 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 pub const EAGER_HEARTBEAT_PERIOD: Duration = Duration::from_millis(5);
 /// The time between the heartbeats that carry a [`HealthReport`].
 pub const HEALTH_PERIOD: Duration = Duration::from_secs(1);
+/// The time between the reports that carry [`HealthReport::loads`].
+pub const LOAD_PERIOD: Duration = Duration::from_secs(3);
 
 /// Names one registration of one run with one leader, which chooses the number at random.
 ///
@@ -65,6 +67,12 @@ pub struct Register {
     pub address: String,
     /// Its base URL for HTTP.
     pub url: String,
+    /// Its zone, capacity and version.
+    #[serde(default)]
+    pub profile: ServerProfile,
+    /// The names in the last [`Renewal::standbys`] that it was sent, which a new leader adopts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub standing_by: Vec<TenantName>,
     /// Every attachment that has opened and not ended, whether or not its lease is running.
     pub holding: Vec<Held>,
     /// Every receipt that it has, in memory or in its directory (rule 13).
@@ -150,7 +158,7 @@ pub struct HealthReport {
     pub store: StoreReach,
     /// Whether any client has asked it about a tenant since the report before.
     pub has_clients: bool,
-    /// Every few seconds, the load of each of its tenants that has any.
+    /// Once in each [`LOAD_PERIOD`], the load of each of its tenants that has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loads: Option<Vec<(TenantName, Load)>>,
 }
@@ -220,4 +228,17 @@ pub struct Renewal {
     pub try_store: bool,
     /// The leader's clock. An owner expires a retired index only when both clocks agree (R4).
     pub unix_ms: u64,
+    /// Every tenant for which the server is to be the standby, the heaviest first. Only the answer
+    /// to a heartbeat with [`HealthReport::loads`] has the list, which holds until the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standbys: Option<Vec<Standby>>,
+}
+
+/// A tenant of another server, whose hot data this one should cache because it is next in line.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standby {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
 }

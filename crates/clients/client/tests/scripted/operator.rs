@@ -70,6 +70,9 @@ async fn a_call_to_a_server_waits_until_the_controller_lists_that_server() {
     let status = get(Json(ServerStatus::default()));
     let (url, _serving) = serve_http(Router::new().route("/v1/status", status)).await;
     let listed = ServerInfo {
+        load_percent: 0,
+        standbys: 0,
+        profile: Default::default(),
         server: ServerId(7),
         address: String::new(),
         url,

@@ -3,8 +3,7 @@
 //!
 //! A move costs a tenant a pause and its cache, so rebalancing is reluctant. It begins only after a
 //! large gap has lasted, then goes on until the gap is small. It moves a few tenants at a time, none
-//! twice in a short while, none that is pinned, and none while a server is failing. A tenant moves
-//! only if it weighs at most half the gap, so no move makes another necessary.
+//! twice in a short while, none that is pinned, and none while a server is failing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
@@ -15,17 +14,12 @@ use tidewell_types::{Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Gap, Scheduler};
 use crate::tenant::{Event, Tenant};
-use crate::weight::{IDLE, Weight};
+use crate::weight::{RESOURCES, Weight};
 
 const MOVES_FOR_AN_OPERATOR: usize = 64;
 const MOVES_TO_REBALANCE: usize = 16;
-/// Gaps between the heaviest server and the lightest, in hundredths of the mean weight.
-const LARGE_GAP: Weight = 30;
-const SMALL_GAP: Weight = 10;
-/// However light the servers are, a gap below this is not large.
-const LEAST_LARGE_GAP: Weight = 4 * IDLE;
 /// A tenant rests after a move for this many times as long as a gap must last.
 const REST_FACTOR: u32 = 20;
 const MOVES_FOR_CLIENTS: usize = 256;
@@ -63,7 +57,7 @@ impl Balancer {
         let mut plan = Plan::new(placement, placement.roster.takers(now));
         placement.roster.with_duty(Duty::Draining).into_iter().for_each(|id| plan.drain(id));
         let mut filled = placement.roster.with_duty(Duty::Filling);
-        filled.retain(|&id| plan.scheduler.weights().contains_key(&id) && !plan.fill(id));
+        filled.retain(|&id| plan.scheduler.has(id) && !plan.fill(id));
         let moves = plan.moves;
         filled.into_iter().for_each(|id| placement.roster.set_duty(id, Duty::Serving));
         moves
@@ -88,9 +82,9 @@ impl Balancer {
                 && placement.roster.is_well_but_reported(reported, now)
                 && !self.moved_for_clients_at.contains_key(name)
                 && plan.moves.len() < MOVES_FOR_CLIENTS
-                && let Some(lightest) = plan.lightest_for(name)
+                && let Some(to) = plan.destination(name)
             {
-                plan.choose(name, lightest);
+                plan.choose(name, to);
                 self.moved_for_clients_at.insert(name.clone(), now);
             }
         }
@@ -109,7 +103,7 @@ impl Balancer {
         let settled = settled.filter(|&id| !roster.is_missed(id, now));
         let mut plan = Plan::new(placement, settled);
         let has_lasted = self.uneven_since.is_some_and(|since| now - since >= patience);
-        let is_large = plan.gap() >= plan.share_of_mean(LARGE_GAP).max(LEAST_LARGE_GAP);
+        let is_large = plan.has_large_gap();
         if patience.is_zero() || !roster.is_calm(now) || !(has_lasted || is_large) {
             self.uneven_since = None;
         } else if !has_lasted {
@@ -117,8 +111,7 @@ impl Balancer {
         } else {
             self.moved_at.retain(|_, &mut at| now - at < patience * REST_FACTOR);
             while plan.moves.len() < MOVES_TO_REBALANCE
-                && let Some(lightest) = plan.scheduler.pick(|_| true)
-                && plan.level(lightest, |name| !self.moved_at.contains_key(name))
+                && plan.level(None, |name| !self.moved_at.contains_key(name))
             {}
             self.moved_at.extend(plan.moves.iter().map(|it| (it.tenant.clone(), now)));
             self.uneven_since.take_if(|_| plan.moves.is_empty());
@@ -134,15 +127,15 @@ impl<'a> Plan<'a> {
     }
 
     fn drain(&mut self, id: ServerId) {
-        let mut tenants: Vec<_> = self.placement.owned.get(&id).into_iter().flatten().collect();
-        tenants.retain(|(name, _)| self.placement.tenants[*name].is_movable());
-        tenants.sort_by_key(|&(_, &weight)| Reverse(weight));
+        let placement = self.placement;
+        let mut tenants = Vec::from_iter(placement.owned_by(id));
+        tenants.sort_by_key(|(_, it)| Reverse(it.weight.rank()));
         for (name, _) in tenants {
-            if !self.has_room() {
-                return;
-            }
-            if let Some(lightest) = self.lightest_for(name) {
-                self.choose(name, lightest);
+            if self.has_room()
+                && placement.tenants[name].is_movable()
+                && let Some(to) = self.destination(name)
+            {
+                self.choose(name, to);
             }
         }
     }
@@ -150,38 +143,56 @@ impl<'a> Plan<'a> {
     /// Brings back what is pinned to the server, and then its share. False if it has all that.
     fn fill(&mut self, id: ServerId) -> bool {
         let before = self.moves.len();
-        for (name, tenant) in &self.placement.tenants {
-            let is_away = tenant.pin == Some(id) && tenant.server() != id && tenant.is_movable();
+        for name in &self.placement.displaced {
+            let tenant = &self.placement.tenants[name];
+            let is_away = tenant.pin == Some(id) && tenant.is_movable();
             let may_come = is_away && self.placement.may_have_room(name, id);
             if may_come && self.has_room() && !self.chosen.contains(name) {
                 self.choose(name, id);
             }
         }
-        while self.has_room() && self.level(id, |_| true) {}
+        while self.has_room() && self.level(Some(id), |_| true) {}
         self.moves.len() > before || !self.has_room()
     }
 
-    /// Chooses a tenant for `to` from the heaviest server that can spare one. False if none can.
-    fn level(&mut self, to: ServerId, may_move: impl Fn(&TenantName) -> bool) -> bool {
-        let (placement, own) = (self.placement, self.scheduler.weights()[&to]);
-        let mut donors: Vec<_> =
-            self.scheduler.weights().iter().map(|(&id, &weight)| (Reverse(weight), id)).collect();
-        donors.retain(|&(Reverse(weight), _)| weight > own + self.share_of_mean(SMALL_GAP));
-        donors.sort();
-        let spare = |(Reverse(weight), id)| {
-            let fits = |&(name, &of_tenant): &(&TenantName, &Weight)| {
-                let tenant = &placement.tenants[name];
-                2 * of_tenant <= weight - own
-                    && tenant.pin.is_none()
-                    && tenant.is_at_rest()
-                    && !self.chosen.contains(name)
-                    && placement.may_have_room(name, to)
-                    && may_move(name)
-            };
-            placement.owned.get(&id)?.iter().filter(fits).max_by_key(|&(_, &weight)| weight)
+    /// Chooses one move to `target`, or else to wherever some resource is cheapest. For each resource
+    /// the dearest server that can spare a tenant offers one, and the largest saving wins. False if
+    /// there is no offer.
+    fn level(&mut self, target: Option<ServerId>, may_move: impl Fn(&TenantName) -> bool) -> bool {
+        let offer = |resource| {
+            let by_price = self.scheduler.by_price(resource);
+            let to = target.or(by_price.first().copied())?;
+            let is_dearer = |&from: &_| self.scheduler.has_gap(resource, from, to, Gap::SMALL);
+            let mut donors = by_price.into_iter().rev().take_while(is_dearer);
+            let (saving, name) = donors.find_map(|from| self.spare(from, to, &may_move))?;
+            Some((saving, name, to))
         };
-        let chosen = donors.into_iter().find_map(spare);
-        chosen.map(|(name, _)| self.choose(name, to)).is_some()
+        let best = RESOURCES.into_iter().filter_map(offer).max_by(|a, b| a.0.total_cmp(&b.0));
+        best.map(|(_, name, to)| self.choose(name, to)).is_some()
+    }
+
+    /// The tenant whose move saves most. A move to its standby counts double, since it starts warm.
+    fn spare(
+        &self,
+        from: ServerId,
+        to: ServerId,
+        may_move: impl Fn(&TenantName) -> bool,
+    ) -> Option<(f64, &'a TenantName)> {
+        let (placement, mut best) = (self.placement, None);
+        for (name, placed) in placement.owned_by(from).filter(|(_, it)| !it.is_pinned) {
+            let Some(saving) = self.scheduler.saving(placed.weight, from, to) else { continue };
+            let is_warm = placed.weight != Weight::IDLE && placement.standbys.of(name) == Some(to);
+            let saving = if is_warm { 2.0 * saving } else { saving };
+            if best.is_none_or(|(most, _)| saving > most)
+                && !self.chosen.contains(name)
+                && may_move(name)
+                && placement.tenants[name].is_at_rest()
+                && placement.may_have_room(name, to)
+            {
+                best = Some((saving, name));
+            }
+        }
+        best
     }
 
     fn choose(&mut self, name: &'a TenantName, to: ServerId) {
@@ -200,20 +211,19 @@ impl<'a> Plan<'a> {
         self.moves.len() < MOVES_FOR_AN_OPERATOR
     }
 
-    fn lightest_for(&self, name: &TenantName) -> Option<ServerId> {
-        self.scheduler.pick(|id| self.placement.may_have_room(name, id))
+    /// Where a tenant goes that must leave its server: to its standby, or else where it costs least.
+    fn destination(&self, name: &TenantName) -> Option<ServerId> {
+        let may_take = |id| self.placement.may_have_room(name, id);
+        let standby = self.placement.standbys.of(name);
+        (standby.filter(|&id| self.scheduler.has(id) && may_take(id)))
+            .or_else(|| self.scheduler.pick(self.placement.weight(name), may_take))
     }
 
-    fn gap(&self) -> Weight {
-        self.scheduler.weights().values().max().unwrap_or(&0)
-            - self.scheduler.weights().values().min().unwrap_or(&0)
-    }
-
-    fn share_of_mean(&self, hundredths: Weight) -> Weight {
-        self.scheduler.weights().values().sum::<Weight>()
-            / self.scheduler.weights().len().max(1) as Weight
-            * hundredths
-            / 100
+    fn has_large_gap(&self) -> bool {
+        RESOURCES.into_iter().any(|resource| match self.scheduler.by_price(resource)[..] {
+            [cheap, .., dear] => self.scheduler.has_gap(resource, dear, cheap, Gap::LARGE),
+            _ => false,
+        })
     }
 }
 

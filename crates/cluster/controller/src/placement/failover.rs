@@ -1,16 +1,12 @@
 //! Gives the tenants of failed servers, and of those whose disks have stalled, to the others.
 //!
-//! The busiest go first, each to whichever survivor is then the lightest, which evens out the load
-//! and ends the most waiting soonest.
-//!
-//! No survivor takes more than about twice an even share, however light it is. Taking over costs far
-//! more than serving, so an empty server that got them all would be the slowest way to end the wait.
+//! A tenant that has a standby goes there. The others follow, the busiest first, each to the survivor
+//! on which it then costs least.
 //!
 //! A tenant may be what crashes its server. One that has left two crash loops lately stays in the
 //! third, or it would go round the cluster for ever and take each server down in turn.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -37,27 +33,25 @@ impl Placement {
         let (failed, diskless) = (self.roster.failed(now), self.roster.diskless(now));
         self.crash_loops_left.retain(|_, &mut (_, at)| now - at < CRASH_LOOP_MEMORY);
         let mut stranded: Vec<_> =
-            failed.keys().chain(&diskless).filter_map(|id| self.owned.get(id)).flatten().collect();
+            failed.keys().chain(&diskless).flat_map(|&id| self.owned_by(id)).collect();
         stranded.retain(|&(name, _)| {
             self.crash_loops_left.get(name).is_none_or(|&(left, _)| left < MOST_CRASH_LOOPS_LEFT)
                 || !self.roster.is_in_crash_loop(self.tenants[name].server(), now)
         });
-        stranded.sort_by_key(|&(_, &weight)| Reverse(weight));
-        let batch = stranded.into_iter().map(|(name, &weight)| (name.clone(), weight));
-        let batch: Vec<_> = batch.collect();
-
-        let mut taken: BTreeMap<_, Weight> = self.roster.takers(now).map(|id| (id, 0)).collect();
-        let total: Weight = batch.iter().map(|(_, weight)| weight).sum();
-        let enough = 2 * total / taken.len().max(1) as Weight;
         let mut scheduler = Scheduler::among(&self.roster, self.roster.takers(now));
+        let standby = |name| self.standbys.of(name).filter(|&id| scheduler.has(id));
+        let batch = stranded.into_iter().map(|(name, it)| (name.clone(), it.weight, standby(name)));
+        let mut batch = Vec::from_iter(batch);
+        batch.sort_by_key(|(_, weight, standby)| (standby.is_none(), Reverse(weight.rank())));
+
+        let total: Weight = batch.iter().map(|&(_, weight, _)| weight).sum();
         let mut moved = 0;
-        for (name, weight) in batch {
-            let within_share = scheduler.pick(|id| taken[&id] < enough);
+        for (name, weight, standby) in batch {
+            let survivor = standby.or_else(|| scheduler.pick_within_share(weight, total));
             // If every server that is well is drained, the tenants wait for a fill.
-            let Some(survivor) = within_share.or_else(|| scheduler.pick(|_| true)) else { break };
+            let Some(survivor) = survivor else { break };
             let from = self.tenants[&name].server();
             scheduler.note_move(from, survivor, weight);
-            taken.entry(survivor).and_modify(|taken| *taken += weight);
             if self.roster.is_in_crash_loop(from, now) {
                 let (left, at) = self.crash_loops_left.entry(name.clone()).or_insert((0, now));
                 (*left, *at) = (*left + 1, now);

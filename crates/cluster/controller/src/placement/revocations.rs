@@ -84,7 +84,7 @@ impl Placement {
         let mut made = Vec::new();
         for server in suspects {
             // A tenant that is being moved may have an owner elsewhere, which is still renewed.
-            let owned = self.owned.get(&server).into_iter().flat_map(|owned| owned.keys());
+            let owned = self.owned_by(server).map(|(name, _)| name);
             let at_rest = owned.filter(|&name| self.tenants[name].is_at_rest());
             let wanted = at_rest.map(|name| (name.clone(), self.tenants[name].generation()));
             made.extend(self.revoke(&Vec::from_iter(wanted), Some(server), now));

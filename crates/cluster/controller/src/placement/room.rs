@@ -52,8 +52,7 @@ impl Placement {
 
     /// Gives the tenants that a new run of a server has to take back a head start, if there are any.
     pub(super) fn note_start(&mut self, server: ServerId, now: Instant) {
-        let mut names = self.owned.get(&server).into_iter().flat_map(|owned| owned.keys());
-        if names.any(|name| self.tenants[name].refused_by().is_none()) {
+        if self.owned_by(server).any(|(name, _)| self.tenants[name].refused_by().is_none()) {
             self.room.restarts.insert(server, now);
         }
     }
@@ -88,12 +87,12 @@ impl Placement {
         if tenant.pin.is_some() && tenant.job().is_some_and(Job::is_creation) {
             return;
         }
-        let from = tenant.server();
+        let (from, weight) = (tenant.server(), self.weight(name));
         let may_take = |id| id != from && self.may_have_room(name, id);
         let formers = tenant.former_servers().filter(|&id| self.roster.is_well(id, now));
         let formers = Scheduler::among(&self.roster, formers);
         let takers = Scheduler::among(&self.roster, self.roster.takers(now));
-        if let Some(to) = takers.pick(may_take).or_else(|| formers.pick(may_take)) {
+        if let Some(to) = [takers, formers].iter().find_map(|it| it.pick(weight, may_take)) {
             tracing::warn!(tenant = %name, %from, %to, "a server has no room");
             self.apply(name, Event::Moved { to, is_planned: true }, now);
         }

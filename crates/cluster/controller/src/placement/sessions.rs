@@ -7,14 +7,13 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use tidewell_protocol::control::{
-    Admission, Attach, Heartbeat, HeartbeatReply, Load, Register, Renewal, Session, Starting,
+    Admission, Attach, Heartbeat, HeartbeatReply, Register, Renewal, Session, Starting,
 };
 use tidewell_types::{Error, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
 use crate::tenant::{Action, Call, Event, Owner};
-use crate::weight::{IDLE, weigh};
 
 impl Placement {
     /// Starts a session, and gives a new generation to each of the server's tenants that it lacks.
@@ -27,7 +26,8 @@ impl Placement {
         // A duplicate of the last registration finds its session, and its claims are out of date.
         if session == offered {
             self.take_claims(run, now);
-            self.take_receipts(&run.receipts, now);
+            run.receipts.iter().for_each(|(name, it)| _ = self.take_receipt(name, *it, now));
+            self.adopt_standbys(run.server, &run.standing_by);
         }
         Ok(Admission::Admitted { session, attach: self.pending_attaches(run.server, now) })
     }
@@ -56,7 +56,7 @@ impl Placement {
         if held.is_empty() {
             self.note_start(server, now);
         }
-        let owned = self.owned.get(&server).into_iter().flat_map(|owned| owned.keys());
+        let owned = self.owned_by(server).map(|(name, _)| name);
         let handing_over = self
             .unfinished
             .iter()
@@ -79,23 +79,23 @@ impl Placement {
         }
     }
 
-    fn take_receipts(&mut self, receipts: &[(TenantName, Receipt)], now: Instant) {
-        for (name, receipt) in receipts {
-            let tenant = self.tenants.get_mut(name);
-            if tenant.as_ref().is_some_and(|it| it.receipts().contains(receipt)) {
-                continue;
-            }
-            if tenant.is_some_and(|it| it.advance_receipt(*receipt)) {
-                self.unsaved.queue_receipt(name);
-            } else {
-                self.apply(name, Event::Receipt(*receipt), now);
-            }
+    /// Says how many commits the receipt is ahead of the last one of its attachment.
+    fn take_receipt(&mut self, name: &TenantName, receipt: Receipt, now: Instant) -> u64 {
+        let tenant = self.tenants.get_mut(name);
+        if tenant.as_ref().is_some_and(|it| it.receipts().contains(&receipt)) {
+            return 0;
         }
+        let commits = tenant.and_then(|it| it.advance_receipt(receipt));
+        match commits {
+            Some(_) => self.unsaved.queue_receipt(name),
+            None => self.apply(name, Event::Receipt(receipt), now),
+        }
+        commits.unwrap_or(0)
     }
 
     fn pending_attaches(&self, server: ServerId, now: Instant) -> Vec<Attach> {
-        let mut owned: Vec<_> = self.owned.get(&server).into_iter().flatten().collect();
-        owned.sort_by_key(|&(_, &weight)| Reverse(weight));
+        let mut owned = Vec::from_iter(self.owned_by(server));
+        owned.sort_by_key(|(_, it)| Reverse(it.weight.rank()));
         let order = |(name, _)| self.attach_order(name, &self.next_call(name, now)?);
         owned.into_iter().filter_map(order).collect()
     }
@@ -120,7 +120,10 @@ impl Placement {
             return HeartbeatReply::Unregistered;
         }
         self.end_suspicion(server);
-        self.take_receipts(&heartbeat.receipts, now);
+        for (name, receipt) in &heartbeat.receipts {
+            let commits = self.take_receipt(name, *receipt, now);
+            self.note_commits(name, server, commits);
+        }
         for ended in &heartbeat.ended {
             let owner = Owner { server, generation: ended.generation };
             self.apply(&ended.tenant, Event::Ended { owner, had_opened: ended.had_opened }, now);
@@ -128,22 +131,19 @@ impl Placement {
         for &(ref name, generation) in &heartbeat.checked {
             self.apply(name, Event::Checked(Owner { server, generation }), now);
         }
-        if let Some(loads) = heartbeat.health.as_ref().and_then(|it| it.loads.as_deref()) {
+        let standbys = heartbeat.health.as_ref().and_then(|it| it.loads.as_deref()).map(|loads| {
             self.reweigh(server, loads);
-        }
+            self.choose_standbys(server, now);
+            self.standbys_on(server)
+        });
         let (serial, changes) = self.leases.changes_since(server, heartbeat.serial);
         let try_store = self.roster.wants_store_tried(now);
-        HeartbeatReply::Renewed(Renewal { serial, changes, try_store, unix_ms: self.unix_ms() })
-    }
-
-    fn reweigh(&mut self, server: ServerId, loads: &[(TenantName, Load)]) {
-        let loads: HashMap<_, _> = loads.iter().cloned().collect();
-        for (name, weight) in self.owned.entry(server).or_default() {
-            self.roster.remove_tenant(server, *weight);
-            // Half of the old weight stays, so that one calm or busy moment decides nothing.
-            *weight = weight.midpoint(loads.get(name).map_or(IDLE, |&load| weigh(load)));
-            self.roster.add_tenant(server, *weight);
-        }
-        self.loads.insert(server, loads);
+        HeartbeatReply::Renewed(Renewal {
+            serial,
+            changes,
+            try_store,
+            unix_ms: self.unix_ms(),
+            standbys,
+        })
     }
 }

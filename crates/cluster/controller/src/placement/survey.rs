@@ -7,15 +7,14 @@ use tidewell_protocol::survey::{MOST_TENANTS, Survey, SurveyQuery, TenantLoad};
 use tidewell_types::TenantName;
 
 use super::Placement;
-use crate::weight::Weight;
 
 impl Placement {
     /// It looks once at each tenant, and sorts only as far as the end of the page.
     pub(crate) fn survey(&self, query: &SurveyQuery) -> Survey {
         let servers = self.owned.iter().filter(|(id, _)| query.server.is_none_or(|it| it == **id));
-        let mut found: Vec<(Reverse<Weight>, &TenantName)> = (servers.flat_map(|(_, owned)| owned))
+        let mut found: Vec<(Reverse<u64>, &TenantName)> = (servers.flat_map(|(_, owned)| owned))
             .filter(|(name, _)| name.as_str().contains(&query.text))
-            .map(|(name, &weight)| (Reverse(if query.by_load { weight } else { 0 }), name))
+            .map(|(name, it)| (Reverse(if query.by_load { it.weight.rank() } else { 0 }), name))
             .collect();
         let matching = found.len();
         let end = query.skip.saturating_add(query.limit.unwrap_or(MOST_TENANTS).min(MOST_TENANTS));

@@ -14,6 +14,7 @@ mod sessions;
 mod survey;
 mod suspicion;
 mod transitions;
+mod zones;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -23,7 +24,7 @@ use tidewell_protocol::control::{
     Admission, Attach, Change, Commit, Ended, HealthReport, Heartbeat, HeartbeatReply, Obstacle,
     Outcome, Register, Renewal, Session,
 };
-use tidewell_protocol::http::Migrate;
+use tidewell_protocol::http::{Migrate, ServerProfile};
 use tidewell_types::{ClusterId, ErrorCode, Generation, Incarnation, Receipt, Revocation};
 
 use self::model::Model;
@@ -56,6 +57,7 @@ struct World {
     /// The session that each was last given, and the serial number of its lease list.
     sessions: BTreeMap<u32, (Session, u64)>,
     registrations: u64,
+    profiles: Vec<ServerProfile>,
 }
 
 impl World {
@@ -78,6 +80,7 @@ impl World {
             boots: BTreeMap::new(),
             sessions: BTreeMap::new(),
             registrations: 0,
+            profiles: Vec::new(),
         };
         (0..servers).for_each(|server| _ = world.register(server, 100).unwrap());
         world
@@ -103,6 +106,8 @@ impl World {
             uptime_ms: None,
             address: String::new(),
             url: format!("http://{server}"),
+            profile: self.profiles.get(server as usize).cloned().unwrap_or_default(),
+            standing_by: Vec::new(),
             holding: self.model.register(ServerId(server), has_restarted),
             receipts: Vec::new(),
         }

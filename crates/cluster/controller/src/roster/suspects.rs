@@ -13,29 +13,51 @@ use tokio::time::Instant;
 use super::{Roster, Run, Server};
 use crate::health::{Suspicion, Symptom};
 
-/// At most two silent servers are suspected within this time...
+/// At most two silences lead to a suspicion within this time...
 const SUSPICION_WINDOW: Duration = Duration::from_secs(10);
-/// ...and one is condemned within this.
+/// ...and one leads to a verdict within this.
 const VERDICT_WINDOW: Duration = Duration::from_secs(60);
+/// The servers of one zone that fall silent within this time make one silence.
+const ZONE_WINDOW: Duration = Duration::from_secs(2);
 
-/// When servers were last suspected and condemned for their silence.
+/// The last silences that led to a suspicion, and to a verdict.
 #[derive(Default)]
 pub(super) struct Allowance {
     /// The earlier comes first.
-    suspicions: [Option<Instant>; 2],
-    verdict: Option<Instant>,
+    suspicions: [Option<Silence>; 2],
+    verdict: Option<Silence>,
+}
+
+struct Silence {
+    at: Instant,
+    zone: Option<String>,
+}
+
+impl Silence {
+    fn is_part_of(&self, earlier: &Silence) -> bool {
+        self.zone.is_some() && self.zone == earlier.zone && self.at - earlier.at < ZONE_WINDOW
+    }
 }
 
 impl Allowance {
-    fn allows_verdict(&self, now: Instant) -> bool {
-        self.verdict.is_none_or(|at| now - at >= VERDICT_WINDOW)
+    fn allows_verdict(&self, silence: &Silence) -> bool {
+        let allows = |last| silence.is_part_of(last) || silence.at - last.at >= VERDICT_WINDOW;
+        self.verdict.as_ref().is_none_or(allows)
     }
 
-    fn take_suspicion(&mut self, now: Instant) -> bool {
-        let [earlier, later] = self.suspicions;
-        let is_allowed = earlier.is_none_or(|at| now - at >= SUSPICION_WINDOW);
+    fn take_verdict(&mut self, silence: Silence) {
+        self.verdict.take_if(|last| !silence.is_part_of(last));
+        self.verdict.get_or_insert(silence);
+    }
+
+    fn take_suspicion(&mut self, silence: Silence) -> bool {
+        if self.suspicions.iter().flatten().any(|it| silence.is_part_of(it)) {
+            return true;
+        }
+        let [earlier, later] = &mut self.suspicions;
+        let is_allowed = earlier.as_ref().is_none_or(|it| silence.at - it.at >= SUSPICION_WINDOW);
         if is_allowed {
-            self.suspicions = [later, Some(now)];
+            *earlier = later.replace(silence);
         }
         is_allowed
     }
@@ -70,7 +92,8 @@ impl Roster {
             match (self.suspicion(id), symptom) {
                 (Some(Suspicion::Suspected), None) => self.set_suspicion(id, None),
                 (None, Some(symptom)) => {
-                    if self.is_rationed(id, symptom) && !self.allowance.take_suspicion(now) {
+                    let silence = self.rationed(id, symptom, now);
+                    if silence.is_some_and(|it| !self.allowance.take_suspicion(it)) {
                         continue;
                     }
                     tracing::warn!(server = %id, ?symptom, "a server is suspected");
@@ -94,8 +117,8 @@ impl Roster {
                 && self.may_act_on(id, symptom, now)
                 && is_ready(id)
             {
-                if self.is_rationed(id, symptom) {
-                    self.allowance.verdict = Some(now);
+                if let Some(silence) = self.rationed(id, symptom, now) {
+                    self.allowance.take_verdict(silence);
                 }
                 self.set_suspicion(id, Some(Suspicion::Condemned));
                 has_condemned = true;
@@ -108,8 +131,9 @@ impl Roster {
         self.servers.entry(id).and_modify(|server| server.signs.set_suspicion(suspicion));
     }
 
-    fn is_rationed(&self, id: ServerId, symptom: Symptom) -> bool {
-        symptom == Symptom::Silence && self.burden(id).tenants > 0
+    fn rationed(&self, id: ServerId, symptom: Symptom, now: Instant) -> Option<Silence> {
+        (symptom == Symptom::Silence && self.burden(id).tenants > 0)
+            .then(|| Silence { at: now, zone: self.zone(id).map(String::from) })
     }
 
     /// A server is suspected only if its tenants are about to be attached again.
@@ -119,22 +143,22 @@ impl Roster {
             return self.errand_runs(now).iter().any(|run| run.server != id);
         }
         self.timing.failover.is_none()
-            && (!self.is_rationed(id, symptom) || self.allowance.allows_verdict(now))
+            && self.rationed(id, symptom, now).is_none_or(|it| self.allowance.allows_verdict(&it))
             && self.has_steady_witnesses(id, now)
     }
 
-    /// Whether most other servers are steady, and one of those could take tenants. Servers that
-    /// refuse connections, or are gone and have no tenants, are not counted.
+    /// Whether the steady servers have most of the others' votes, and one of them could take tenants.
+    /// Servers that refuse connections are not counted.
     fn has_steady_witnesses(&self, suspect: ServerId, now: Instant) -> bool {
         let is_witness = |id| self.session(id).is_some() && self.servers[&id].signs.is_steady(now);
-        let counts = |&(id, Server { signs, .. }): &(ServerId, &Server)| {
+        let counts = |id| {
+            let signs = &self.servers[&id].signs;
             id != suspect
-                && (signs.is_heard(now) || self.burden(id).tenants > 0)
                 && signs.symptom(now) != Some(Symptom::Refusal)
                 && !signs.is_surely_dead(now)
         };
-        let others = Vec::from_iter(self.members().filter(counts).map(|(id, _)| id));
-        let witnesses = others.iter().filter(|&&id| is_witness(id)).count();
-        2 * witnesses > others.len() && self.takers(now).any(is_witness)
+        let votes = self.votes(now);
+        2 * votes.count(|id| counts(id) && is_witness(id)) > votes.count(counts)
+            && self.takers(now).any(is_witness)
     }
 }

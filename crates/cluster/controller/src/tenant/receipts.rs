@@ -16,14 +16,18 @@ impl Receipts {
         self.latest.iter().chain(&self.untested).copied().collect()
     }
 
-    /// Takes in a receipt if it is of the same attachment as `latest`, and says whether it is.
-    pub(super) fn advance(&mut self, receipt: Receipt) -> bool {
-        let same = self.latest.as_mut().filter(|it| it.is_of_same_attachment(&receipt));
-        same.map(|latest| latest.number = latest.number.max(receipt.number)).is_some()
+    /// Takes in a receipt if it is of the same attachment as `latest`, and says by how many commits
+    /// it is later.
+    pub(super) fn advance(&mut self, receipt: Receipt) -> Option<u64> {
+        let same = self.latest.as_mut().filter(|it| it.is_of_same_attachment(&receipt))?;
+        let commits = receipt.number.saturating_sub(same.number);
+        same.number += commits;
+        Some(commits)
     }
 
     pub(super) fn add(&mut self, receipt: Receipt) {
-        if !self.advance(receipt) && !self.untested.iter().any(|it| it.replaces(&receipt)) {
+        if self.advance(receipt).is_none() && !self.untested.iter().any(|it| it.replaces(&receipt))
+        {
             self.untested.retain(|it| !receipt.replaces(it));
             self.untested.push(receipt);
         }

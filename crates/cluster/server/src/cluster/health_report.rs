@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewell_engine::{Host, Tenant, Traffic};
-use tidewell_protocol::control::{HEALTH_PERIOD, HealthReport, Load, StoreReach};
+use tidewell_protocol::control::{HEALTH_PERIOD, HealthReport, LOAD_PERIOD, Load, StoreReach};
 use tidewell_store::{Store, Trial};
 use tidewell_types::{ServerId, TenantName};
 use tokio::sync::watch;
@@ -19,7 +19,6 @@ const TRIAL_PAUSE: Duration = Duration::from_millis(500);
 const TRIAL_LIMIT: Duration = Duration::from_secs(2);
 /// A trial that has not passed by then is joined by small requests.
 const SMALL_REQUESTS_AFTER: Duration = Duration::from_millis(250);
-const LOAD_PERIOD: Duration = Duration::from_secs(3);
 
 /// Makes a report every second. That takes the tenants' locks, so it is done apart from the heartbeats.
 pub struct HealthReporter {

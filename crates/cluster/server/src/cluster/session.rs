@@ -115,6 +115,8 @@ impl ClusterLink {
             uptime_ms: self.server.registered.initialized().then_some(uptime_ms),
             address: self.address.clone(),
             url: self.url.clone(),
+            profile: config.profile(),
+            standing_by: Vec::new(),
             holding: host.leave_session(),
             receipts: host.receipts().all(),
         };

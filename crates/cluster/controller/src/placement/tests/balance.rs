@@ -20,7 +20,7 @@ impl World {
         (0..seconds).map(round).collect()
     }
 
-    fn moves_in(&mut self, seconds: u32, servers: &[Seems]) -> usize {
+    pub(super) fn moves_in(&mut self, seconds: u32, servers: &[Seems]) -> usize {
         self.balance(&mut Balancer::default(), seconds, servers).into_iter().sum()
     }
 }

@@ -49,7 +49,7 @@ impl World {
             for tenant in (0..count).map(|number| name(&format!("{server}-{number}"))) {
                 world.create(&tenant, Some(server));
                 world.attach(&tenant);
-                world.placement.tenants.get_mut(&tenant).unwrap().pin.take_if(|_| !pinned);
+                world.placement.set_pin(&tenant, pinned.then_some(ServerId(server)));
             }
         }
         world
@@ -110,7 +110,7 @@ impl World {
     }
 
     pub(super) fn counts(&self) -> Vec<u64> {
-        self.placement.roster.describe(self.now).iter().map(|server| server.tenants).collect()
+        self.placement.servers(self.now).iter().map(|server| server.tenants).collect()
     }
 
     pub(super) fn owner(&self, tenant: &str) -> u32 {

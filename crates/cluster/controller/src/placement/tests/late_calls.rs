@@ -218,7 +218,7 @@ proptest! {
         prop_assert_eq!(placement.unfinished().len(), 0);
         prop_assert_eq!(model.incarnation(&a()), incarnation);
         prop_assert_eq!(placement.settled_route(&a()).map(|it| it.incarnation), incarnation);
-        let load: u64 = placement.roster().describe(now).iter().map(|server| server.tenants).sum();
+        let load: u64 = placement.servers(now).iter().map(|server| server.tenants).sum();
         prop_assert_eq!(load, u64::from(incarnation.is_some()));
     }
 }

@@ -30,7 +30,15 @@ struct Watched {
 impl Watched {
     /// Servers with two tenants each, which have run for a while.
     fn new(servers: usize) -> Watched {
-        let mut world = World::with_tenants(&vec![2; servers], false);
+        Watched::of(World::with_tenants(&vec![2; servers], false))
+    }
+
+    fn in_zones(zones: &str) -> Watched {
+        Watched::of(World::with_tenants(&vec![2; zones.len()], false).in_zones(zones))
+    }
+
+    fn of(mut world: World) -> Watched {
+        let servers = world.boots.len();
         world.placement.policy.timing.failover = None;
         let mut watched = Watched { world, ticks: 0, is_store_up: true, made: Vec::new() };
         watched.change_leader(0..servers as u32);
@@ -249,4 +257,35 @@ fn a_failover_time_that_is_given_replaces_the_early_verdicts() {
     it.change_leader(0..3);
     it.pass(4400, &[Crashed, Up, Up]);
     assert_eq!((it.made.len(), it.tenants_of_first()), (0, 2));
+}
+
+#[test]
+fn a_whole_zone_is_failed_over_as_soon_as_one_server() {
+    for (fault, moved_ms) in [(Crashed, 450), (Frozen, 1250)] {
+        let mut it = Watched::in_zones("aaaabc");
+        it.pass(moved_ms, &[fault, fault, fault, fault, Up, Up]);
+        assert_eq!(it.world.counts(), [0, 0, 0, 0, 6, 6]);
+    }
+}
+
+#[test]
+fn a_zone_that_falls_silent_unevenly_makes_one_silence_and_the_next_zone_another() {
+    let mut it = Watched::in_zones("aabbcc");
+    it.pass(400, &[Frozen, Up, Up, Up, Up, Up]);
+    it.pass(1250, &[Frozen, Frozen, Up, Up, Up, Up]);
+    assert_eq!(it.world.counts(), [0, 0, 3, 3, 3, 3]);
+    it.pass(4000, &[Frozen, Frozen, Frozen, Up, Up, Up]);
+    assert_eq!(it.world.counts(), [0, 0, 3, 3, 3, 3]);
+}
+
+#[test]
+fn no_zone_moves_early_without_the_store_or_for_a_leader_that_is_cut_off() {
+    let mut it = Watched::in_zones("aabbcc");
+    it.is_store_up = false;
+    it.pass(4000, &[Frozen, Frozen, Up, Up, Up, Up]);
+    assert_eq!(it.world.counts(), [2; 6]);
+
+    let mut it = Watched::in_zones("aaaabc");
+    it.pass(60_000, &[Up, Up, Up, Up, Frozen, Frozen]);
+    assert_eq!((it.made.len(), it.world.counts()), (0, vec![2; 6]));
 }
