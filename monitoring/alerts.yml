@@ -20,6 +20,14 @@ groups:
           summary: "A server is silent, unreachable or cut off from the store"
           description: "See `tidewell status`. Repair and `node fill` it, or `node remove` it."
 
+      - alert: TidewellCouldNotAbsorbALoss
+        expr: tidewell_controller_cannot_absorb_server_loss + tidewell_controller_cannot_absorb_zone_loss > 0 and tidewell_controller_servers > 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The loss of a server or a zone would overload the others"
+          description: "`tidewell status` says which. Add servers, in another zone."
+
       - alert: TidewellFailedOver
         expr: increase(tidewell_controller_failed_over_tenants_total[15m]) > 0
         labels: {severity: ticket}

@@ -136,8 +136,10 @@ pub(crate) struct Gap {
 }
 
 impl Gap {
-    /// Only a larger one is worth disturbing a tenant or a standby for.
+    /// Only a larger one is worth disturbing a tenant for.
     pub(crate) const LARGE: Gap = Gap { fraction: 0.3, units: 3.5 };
+    /// A standby is replaced only for a large one that is also worth half a core.
+    pub(crate) const HUGE: Gap = Gap { units: 250.0, ..Gap::LARGE };
     /// Moves that have begun go on down to this one.
     pub(crate) const SMALL: Gap = Gap { fraction: 0.1, units: 0.0 };
 }

@@ -34,7 +34,7 @@ pub(crate) const RESOURCES: [Resource; 3] = [Resource::Cpu, Resource::Memory, Re
 pub(crate) struct Weight([u64; 3]);
 
 impl Weight {
-    pub(crate) const IDLE: Weight = Weight([200, 100, 0]);
+    pub(crate) const IDLE: Weight = Weight([20, 100, 0]);
     /// Amounts that matter about equally: 75 reads a second, one tenant, and 50 GB of layers.
     pub(crate) const UNIT: Weight = Weight([2000, 100, 500_000]);
 

@@ -29,7 +29,14 @@ const MIXED_READ_PATIENCE: Duration = Duration::from_millis(200);
 const READS_AT_ONCE: usize = 16;
 
 pub(super) async fn tenants(api: Shared) -> Answer<Vec<Route>> {
-    Ok(Json(api.lifecycle.ledger.with(|placement| placement.routes()).await?))
+    let (mut all, mut after) = (Vec::new(), None);
+    while let (page, last @ Some(_)) =
+        api.lifecycle.ledger.with(|it| it.routes(after.as_ref())).await?
+    {
+        all.extend(page);
+        after = last;
+    }
+    Ok(Json(all))
 }
 
 pub(super) async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {

@@ -171,7 +171,7 @@ impl<'a> Plan<'a> {
         best.map(|(_, name, to)| self.choose(name, to)).is_some()
     }
 
-    /// The tenant whose move saves most. A move to its standby counts double, since it starts warm.
+    /// The tenant whose move saves most. Its traffic counts double if `to` is its standby.
     fn spare(
         &self,
         from: ServerId,
@@ -181,8 +181,10 @@ impl<'a> Plan<'a> {
         let (placement, mut best) = (self.placement, None);
         for (name, placed) in placement.owned_by(from).filter(|(_, it)| !it.is_pinned) {
             let Some(saving) = self.scheduler.saving(placed.weight, from, to) else { continue };
-            let is_warm = placed.weight != Weight::IDLE && placement.standbys.of(name) == Some(to);
-            let saving = if is_warm { 2.0 * saving } else { saving };
+            let traffic = placed.weight - Weight::IDLE;
+            let is_warm = traffic != Weight::default() && placement.standbys.of(name) == Some(to);
+            let bonus = is_warm.then(|| self.scheduler.saving(traffic, from, to)).flatten();
+            let saving = saving + bonus.unwrap_or(0.0);
             if best.is_none_or(|(most, _)| saving > most)
                 && !self.chosen.contains(name)
                 && may_move(name)

@@ -1,6 +1,7 @@
 //! What clients are told of where tenants are.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use tidewell_protocol::control::Obstacle;
 use tidewell_protocol::http::{DeletedTenant, Route, RouteAnswer};
@@ -9,6 +10,9 @@ use tokio::time::Instant;
 
 use super::Placement;
 use crate::tenant::{Owner, Tenant, TenantState, obstacle_error};
+
+/// Heartbeats wait while a page is listed, which takes about a millisecond.
+const NAMES_A_PAGE: usize = 2000;
 
 impl Placement {
     /// Whether the name has no tenant as far as the leader knows. Only a read can confirm that.
@@ -55,9 +59,12 @@ impl Placement {
         Some(RouteAnswer { route, unconfirmed: tenant.is_unconfirmed() })
     }
 
-    /// Every route, in order of name.
-    pub(crate) fn routes(&self) -> Vec<Route> {
-        self.tenants.keys().filter_map(|name| Some(self.route(name)?.route)).collect()
+    /// The routes of the next few names after `after`, and the last of those names if there are any.
+    pub(crate) fn routes(&self, after: Option<&TenantName>) -> (Vec<Route>, Option<TenantName>) {
+        let range = (after.map_or(Unbounded, Excluded), Unbounded);
+        let page = self.tenants.range::<TenantName, _>(range).take(NAMES_A_PAGE);
+        let routes = page.clone().filter_map(|(name, _)| Some(self.route(name)?.route));
+        (routes.collect(), page.last().map(|(name, _)| name.clone()))
     }
 
     /// Every deleted tenant that is within its grace period, in order of name.

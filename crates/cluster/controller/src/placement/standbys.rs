@@ -97,7 +97,7 @@ impl Placement {
         for (name, weight, present) in worthy {
             let beats = |best, present| {
                 scheduler.saving(weight, present, best).is_some()
-                    && scheduler.has_gap(Resource::Cpu, present, best, Gap::LARGE)
+                    && scheduler.has_gap(Resource::Cpu, present, best, Gap::HUGE)
             };
             let best = scheduler.pick_within_share(weight, batch);
             let better = best.filter(|&best| present.is_none_or(|present| beats(best, present)));

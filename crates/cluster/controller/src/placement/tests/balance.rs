@@ -53,7 +53,7 @@ fn reads_ingest_and_size_each_outweigh_the_count() {
         let loads = Some(["0-0", "0-1", "0-2"].map(|tenant| (name(tenant), load.into())).into());
         world.report(0, HealthReport { loads, ..HealthReport::default() });
         world.moves_in(1000, &[Well; 2]);
-        assert_eq!(world.counts(), [2, 4]);
+        assert_eq!(["0-0", "0-1", "0-2"].map(|tenant| world.owner(tenant)), [1, 0, 0]);
     }
 }
 

@@ -194,7 +194,7 @@ fn the_busiest_go_first_and_are_spread_by_load() {
     world.now += Duration::from_millis(500);
     assert_eq!(world.placement.fail_over(world.now), 1500);
     assert_eq!((world.owner("0-999"), world.owner("0-998")), (1, 2));
-    assert_eq!(world.counts(), [0, 1, 1499]);
+    assert_eq!(world.counts(), [0, 687, 813]);
 }
 
 #[test]

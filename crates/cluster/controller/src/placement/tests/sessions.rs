@@ -58,12 +58,12 @@ fn a_replaced_run_cannot_disturb_its_living_replacement() {
     let mut world = World::with_a(1);
     let of_old_run = world.plain_heartbeat(0);
     world.register(0, 7).unwrap();
-    let before = world.placement.routes();
+    let before = world.placement.routes(None);
 
     assert_eq!(world.register(0, 100).unwrap_err().code, ErrorCode::Unavailable);
     let ended = vec![Ended { tenant: a(), generation: Generation(2), had_opened: true }];
     assert_eq!(world.send(Heartbeat { ended, ..of_old_run }), None);
-    assert_eq!(world.placement.routes(), before);
+    assert_eq!(world.placement.routes(None), before);
     assert!(world.heartbeat(0));
 }
 

@@ -44,3 +44,12 @@ fn forty_thousand_tenants_are_paged_searched_and_ranked() {
     assert_eq!(world.placement.survey(&busiest).tenants[0].reads_per_second, 63);
     assert_eq!(numbers(&world, busiest).1, [63, 53, 43, 33, 23, 13, 3, 0, 1]);
 }
+
+#[test]
+fn the_pages_of_a_listing_have_every_route_once() {
+    let world = World::with_tenants(&[2100], false);
+    let (first, after) = world.placement.routes(None);
+    let (second, after) = world.placement.routes(after.as_ref());
+    assert!(first.iter().chain(&second).map(|it| &it.tenant).eq(world.placement.tenants.keys()));
+    assert_eq!(world.placement.routes(after.as_ref()), (Vec::new(), None));
+}
