@@ -5,7 +5,6 @@ use std::io::ErrorKind;
 use anyhow::Result;
 use tidewell_emulator::{Emulator, StartError};
 use tidewell_net::acquire_when_released;
-use tidewell_protocol::serving::VERSION;
 
 use crate::output::announce_ready;
 use crate::panics::abort_on_panic;
@@ -13,14 +12,12 @@ use crate::signals::shutdown_token;
 
 pub fn server(config: tidewell_server::Config) -> Result<()> {
     abort_on_panic();
-    tracing::info!(version = VERSION, server = %config.id, zone = config.zone, "starting a server");
     crate::allocator::fit_to(config.memory_mb());
     Ok(tidewell_server::run(config, crate::allocator::HEAP, announce_ready, shutdown_token()?)?)
 }
 
 pub async fn controller(config: tidewell_controller::Config) -> Result<()> {
     abort_on_panic();
-    tracing::info!(version = VERSION, "starting a controller");
     crate::allocator::do_without_huge_pages();
     Ok(tidewell_controller::run(config, announce_ready, shutdown_token()?).await?)
 }

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use tidewell_local::{Cluster, Node, Store};
+use futures::future::OptionFuture;
+use tidewell_local::{Cluster, Etcd, Node, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
@@ -84,11 +85,14 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
     }
     let contention = Contention::prepare(&run.plan.workload, &cores, data.path())?;
     let throttles = DiskThrottle::for_servers(&run.plan.workload.cluster, data.path())?;
-    let launch = launch_options(&run.plan, &cores, own, data.path(), store.path());
+    let mut launch = launch_options(&run.plan, &cores, own, data.path(), store.path());
     let results = execute(&run, &cores, {
         let (run, cores, options) = (run.clone(), cores.clone(), options.clone());
         async move {
             let readers = deal(&run, &cores, &options).await?;
+            let etcd = (launch.controllers > 1).then(|| Etcd::launch(&launch.dir, 1));
+            let etcd = OptionFuture::from(etcd).await.transpose().map_err(Error::System)?;
+            launch.etcd = etcd.as_ref().map(Etcd::urls);
             let cluster = Cluster::launch(launch).await?;
             let reach = Reach::of(&cluster);
             let own = OwnCluster::new(cluster, &run.plan.workload, contention, throttles).await?;
@@ -166,14 +170,17 @@ fn launch_options(
     let cluster = &plan.workload.cluster;
     let mut launch = tidewell_local::Options::new(&own.executable, data, cluster.servers as u32);
     launch.store = Store::Emulator { dir: Some(store.into()) };
-    launch.secure = own.secure;
+    launch.secure = own.secure || cluster.tls_clients;
+    launch.controllers = cluster.controllers;
     launch.memory_mb = Some(cluster.memory_mb as u64);
     launch.disk_mb = Some(cluster.disk_mb as u64);
     launch.emulator.args = vec!["--seed".into(), plan.seed.named("store").0.to_string()];
     launch.emulator.cpus.clone_from(&cores.others);
     launch.controller.cpus.clone_from(&cores.others);
-    for (server, cpus) in launch.servers.iter_mut().zip(&cores.servers) {
-        server.cpus.clone_from(cpus);
+    for (number, server) in launch.servers.iter_mut().enumerate() {
+        server.cpus.clone_from(&cores.servers[number]);
+        server.env.push(("TIDEWELL_SHARED_CORES".into(), (!cores.pinned()).to_string()));
+        server.args.extend(number.checked_rem(cluster.zones).map(|zone| format!("--zone=z{zone}")));
     }
     launch
 }

@@ -178,6 +178,7 @@ pub struct Totals {
     pub disk_read_bytes: u64,
     pub disk_write_bytes: u64,
     pub cpu_s: f64,
+    pub controller_cpu_s: f64,
 }
 
 /// A histogram of a server's, or the sum of several.

@@ -67,6 +67,8 @@ impl Target {
                 Action::Kill
                 | Action::Wipe
                 | Action::Pause
+                | Action::KillLeader
+                | Action::Roll
                 | Action::Damage
                 | Action::Store
                 | Action::BusyCores
@@ -77,6 +79,9 @@ impl Target {
         }
         if workload.cluster.disk_iops > 0.0 || workload.cluster.disk_mb_s > 0.0 {
             return Err(Error::NeedsOwnCluster("a limit on the disk's speed".into()));
+        }
+        if workload.cluster.idle_tenants > 0 {
+            return Err(Error::NeedsOwnCluster("idle_tenants".into()));
         }
         // It takes pausing the compactions of every tenant on the server.
         if workload.groups.iter().any(|group| group.history_files > 0) {

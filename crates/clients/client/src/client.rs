@@ -6,7 +6,7 @@ use reqwest::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_auth::Credentials;
 use tidewell_protocol::http::{
-    ClusterInfo, Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus,
+    ClusterInfo, Compaction, CreateTenant, Located, Migrate, Route, ServerInfo, ServerStatus,
 };
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ServerId, TenantName};
@@ -105,6 +105,11 @@ impl Client {
     pub async fn route(&self, name: &TenantName) -> Result<Route, Error> {
         let deadline = Instant::now() + self.context.deadline;
         Ok(self.tenant(name).look_up(deadline).await?.route.clone())
+    }
+
+    /// Where the controller has these tenants now. It leaves out the names that have no tenant.
+    pub async fn locate(&self, names: &[&TenantName]) -> Result<Vec<Located>, Error> {
+        self.ask_controller(Call::new(Method::POST, "/v1/routes").with_body(&names)).await
     }
 
     /// Every tenant's route.

@@ -11,6 +11,7 @@ use tidewell_auth::serving::{
     AccessError, AuthMiddleware, Budget, ConnectionLimiter, HTTP_CONNECTION_BYTES, ServerKeys,
 };
 use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
+use tidewell_protocol::serving::VERSION;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -62,6 +63,7 @@ pub async fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
+    tracing::info!(version = VERSION, "starting a controller");
     let (keys, network) =
         ServerKeys::open(&config.access, &[config.listen], config.advertise_url.as_deref())?;
     keys.check_urls(&config.advertise_url)?;

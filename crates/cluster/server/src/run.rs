@@ -19,6 +19,7 @@ use tidewell_index::keys::{NAMES, WRITTEN_AND_DELETED};
 use tidewell_index::{LabelError, Membership, check_label};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
 use tidewell_protocol::control::Starting;
+use tidewell_protocol::serving::{VERSION, register_version};
 use tidewell_store::{OpenError, ProbeError, Store, StoreOptions};
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
@@ -121,6 +122,7 @@ pub fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
+    tracing::info!(version = VERSION, server = %config.id, zone = config.zone, "starting a server");
     // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
     let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
@@ -306,7 +308,7 @@ pub(crate) fn assemble(
     let background = &threads.background;
     let mut metrics = Registry::with_prefix("tidewell");
     register_limits(&config, &mut metrics);
-    tidewell_protocol::serving::register_version(&mut metrics);
+    register_version(&mut metrics);
     store.register_metrics(&mut metrics);
     cache.register_metrics(&mut metrics);
     let redo = Arc::new(SyntheticRedo);

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::confirm::Confirm;
 use super::connect::Connect;
-use crate::output::{bar, spinner, table};
+use crate::output::{bar, size, spinner, table};
 
 #[derive(clap::Args)]
 pub struct Args {

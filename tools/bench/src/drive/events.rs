@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use tidewell_protocol::http::Migrate;
+use tidewell_protocol::http::{Located, Migrate};
 use tidewell_types::{Generation, ServerId};
 use tokio::time::timeout_at;
 
@@ -19,6 +19,7 @@ use crate::report::Report;
 use crate::workload::{Action, Event};
 
 const EVICTION_INTERVAL_S: f64 = 0.1;
+const NAMES_A_LOOKUP: usize = 10_000;
 const CALLS_AT_ONCE: usize = 256;
 /// How long before a fault the tenants of its server are listed, so that listing delays nothing.
 const LISTING_LEAD_S: f64 = 0.5;
@@ -63,6 +64,8 @@ pub(super) async fn play(stage: Arc<Stage>, index: usize) -> Result<Played, Erro
     let action = async {
         match event.action {
             Action::Kill | Action::Wipe | Action::Pause => strike(&stage, event, &mut played).await,
+            Action::KillLeader => kill_leader(&stage, event).await,
+            Action::Roll => roll(&stage, event, &mut played).await,
             Action::Damage => damage(&stage, event, &mut played).await,
             Action::Migrate | Action::Split => relocate(&stage, event, &mut played).await,
             Action::Evict => evict(&stage, event).await,
@@ -102,30 +105,39 @@ async fn probe(stage: &Stage, tenant: usize, at_s: f64) -> (Sheet, f64) {
 
 async fn tenants_on(stage: &Stage, server: usize) -> Result<BTreeSet<usize>, Error> {
     let numbers: HashMap<_, _> = stage.run.plan.tenants.iter().map(|t| &t.name).zip(0..).collect();
-    let routes = stage.client.list_tenants().await?.into_iter();
-    let routes = routes.filter(|route| route.server == ServerId(server as u32));
-    Ok(routes.filter_map(|route| numbers.get(&route.tenant).copied()).collect())
+    let mut found = BTreeSet::new();
+    for names in Vec::from_iter(numbers.keys().copied()).chunks(NAMES_A_LOOKUP) {
+        found.extend(stage.client.locate(names).await?.iter().filter_map(
+            |located| match located {
+                Located::At(it) if it.route.server.0 as usize == server => {
+                    numbers.get(&it.route.tenant)
+                }
+                _ => None,
+            },
+        ));
+    }
+    Ok(found)
 }
 
 async fn strike(stage: &Arc<Stage>, event: &Event, played: &mut Played) -> Result<(), Error> {
     let (run, servers) = (&stage.run, &stage.own_for(event)?.servers);
     let &Event { at_s, for_s, server, action, .. } = event;
     run.sleep_until(at_s - LISTING_LEAD_S).await;
-    let mut tenants = tenants_on(stage, server).await?;
+    let tenants = tenants_on(stage, server).await?;
     run.sleep_until(at_s).await;
     match action {
         Action::Pause => servers.pause(server).await?,
         _ => servers.kill(server).await,
     }
-    let probes = async {
-        // Some may have arrived since. By now others may have left, for a peer that took over.
-        tenants.extend(tenants_on(stage, server).await?);
-        let probes = tenants.iter().map(|&tenant| {
+    let probe_all = |tenants: BTreeSet<usize>| {
+        let probes = tenants.into_iter().map(|tenant| {
             let stage = stage.clone();
             async move { Ok(probe(&stage, tenant, at_s).await) }
         });
-        run_all(usize::MAX, probes.collect::<Vec<_>>()).await
+        run_all(usize::MAX, probes.collect::<Vec<_>>())
     };
+    // Some may have arrived since. This lookup waits for a leader, which the other probes must not.
+    let latecomers = async { probe_all(&tenants_on(stage, server).await? - &tenants).await };
     let recovery = async {
         if action != Action::Pause {
             let dir = servers.cluster.dir_of(node(server));
@@ -142,8 +154,30 @@ async fn strike(stage: &Arc<Stage>, event: &Event, played: &mut Played) -> Resul
             (true, _) => Ok::<_, Error>(servers.release(server).await?),
         }
     };
-    let (probes, ()) = tokio::try_join!(probes, recovery)?;
-    played.served(probes);
+    let (probes, late, ()) = tokio::try_join!(probe_all(tenants.clone()), latecomers, recovery)?;
+    played.served(probes.into_iter().chain(late));
+    Ok(())
+}
+
+async fn kill_leader(stage: &Stage, event: &Event) -> Result<(), Error> {
+    let (run, servers) = (&stage.run, &stage.own_for(event)?.servers);
+    run.sleep_until(event.at_s - LISTING_LEAD_S).await;
+    let vacant = || tidewell_types::Error::unavailable("no controller leads");
+    let leader = servers.leader().await.ok_or_else(vacant)?;
+    run.sleep_until(event.at_s).await;
+    servers.kill_controller(leader).await;
+    Ok(())
+}
+
+async fn roll(stage: &Stage, event: &Event, played: &mut Played) -> Result<(), Error> {
+    let (run, servers) = (&stage.run, &stage.own_for(event)?.servers);
+    run.sleep_until(event.at_s).await;
+    for server in 0..run.plan.workload.cluster.servers {
+        stage.client.drain(ServerId(server as u32)).await?;
+        servers.restart(server).await?;
+        stage.client.fill(ServerId(server as u32)).await?;
+    }
+    played.figures.push(("seconds", run.elapsed_s() - event.at_s));
     Ok(())
 }
 

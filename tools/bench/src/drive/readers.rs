@@ -4,7 +4,7 @@
 //! phases run it takes no shared lock, draws no page and grows no list.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -72,7 +72,8 @@ impl Readers {
     ) -> Readers {
         let mut tenants_on = vec![0; plan.workload.cluster.servers];
         plan.tenants.iter().for_each(|tenant| tenants_on[tenant.first_server] += 1);
-        let one_each = connections >= tenants_on.into_iter().max();
+        let one_each =
+            plan.workload.cluster.tls_clients || connections >= tenants_on.into_iter().max();
         let connections =
             connections.unwrap_or(cpus.len().max(CONNECTIONS_A_CORE * plan.workload.cluster.cores));
         let (threads, arrivals) = (cpus.len().min(connections), Arrivals::new(plan));
@@ -119,7 +120,7 @@ impl Readers {
                 seed: run.plan.seed.named("readers").at(number as u64).0,
                 ..ClientOptions::default()
             };
-            let client = reach.client(options)?;
+            let clients = Clients::new(reach, options, &run.plan, &share.sheet)?;
             let line = Line { ready, go: go.subscribe(), ended: ended.clone(), done };
             let run = run.clone();
             let work = move || {
@@ -127,7 +128,7 @@ impl Readers {
                 // Queries share one queue with the connections, so pages are used as they arrive.
                 let mut runtime = tokio::runtime::Builder::new_current_thread();
                 match runtime.enable_all().build_local(Default::default()) {
-                    Ok(runtime) => runtime.block_on(read_share(run, client, share, line)),
+                    Ok(runtime) => runtime.block_on(read_share(run, clients, share, line)),
                     Err(why) => drop(line.ready.send(Err(Error::System(why)))),
                 }
             };
@@ -152,6 +153,39 @@ fn lost(_: oneshot::error::RecvError) -> Error {
     Error::System(io::Error::other("a thread that reads has ended"))
 }
 
+/// The clients of one thread.
+struct Clients {
+    shared: Client,
+    /// With `tls_clients`, one for each tenant that the thread reads.
+    own: BTreeMap<u32, Client>,
+}
+
+impl Clients {
+    fn new(
+        reach: &Reach,
+        options: ClientOptions,
+        plan: &Plan,
+        sheet: &Sheet,
+    ) -> Result<Clients, Error> {
+        let mut own = BTreeMap::new();
+        if plan.workload.cluster.tls_clients {
+            for tenant in BTreeSet::from_iter(sheet.queries.iter().map(|query| query.tenant)) {
+                let seed = options.seed.wrapping_add(tenant.into());
+                own.insert(tenant, reach.client(ClientOptions { seed, ..options.clone() })?);
+            }
+        }
+        Ok(Clients { shared: reach.client(options)?, own })
+    }
+
+    fn of(&self, tenant: u32) -> &Client {
+        self.own.get(&tenant).unwrap_or(&self.shared)
+    }
+
+    fn open_connections(&self) -> usize {
+        self.own.values().chain([&self.shared]).map(Client::open_connections).sum()
+    }
+}
+
 /// A reading thread's ends of its channels.
 struct Line {
     ready: oneshot::Sender<Result<(), Error>>,
@@ -160,8 +194,8 @@ struct Line {
     done: oneshot::Sender<(Sheet, usize)>,
 }
 
-async fn read_share(run: Arc<Run>, client: Client, share: Share, mut line: Line) {
-    let reader = match Reader::connect(run, &client, share).await {
+async fn read_share(run: Arc<Run>, clients: Clients, share: Share, mut line: Line) {
+    let reader = match Reader::connect(run, &clients, share).await {
         Ok(reader) => Rc::new(reader),
         Err(error) => return drop(line.ready.send(Err(error))),
     };
@@ -169,12 +203,12 @@ async fn read_share(run: Arc<Run>, client: Client, share: Share, mut line: Line)
     if line.go.changed().await.is_err() {
         return;
     }
-    let (at_first, other) = (client.open_connections(), reader.clone());
+    let (at_first, other) = (clients.open_connections(), reader.clone());
     spawn_local(reader.clone().publish(line.ended));
     spawn_local(async move { other.backlog.serve().await });
     // As a task it takes turns with the queries, and cannot outrun them.
     if spawn_local(reader.clone().run_queries()).await.is_ok() {
-        _ = line.done.send((reader.sheet.take(), at_first.max(client.open_connections())));
+        _ = line.done.send((reader.sheet.take(), at_first.max(clients.open_connections())));
     }
 }
 
@@ -191,9 +225,10 @@ struct Reader {
 
 impl Reader {
     /// Looks up the routes and opens the connections, as a compute that is running has done.
-    async fn connect(run: Arc<Run>, client: &Client, share: Share) -> Result<Reader, Error> {
+    async fn connect(run: Arc<Run>, clients: &Clients, share: Share) -> Result<Reader, Error> {
         let tenants = &run.plan.tenants;
-        let handles: Vec<_> = tenants.iter().map(|tenant| client.tenant(&tenant.name)).collect();
+        let handles = (0..).zip(tenants).map(|(number, it)| clients.of(number).tenant(&it.name));
+        let handles = Vec::from_iter(handles);
         let mut routes = futures::stream::iter(&handles).map(Tenant::route).buffer_unordered(2048);
         while routes.next().await.transpose()?.is_some() {}
         drop(routes);

@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
+use tidewell_local::Node;
 
 use super::effort::follow_effort;
 use super::run::{Run, blocking};
@@ -86,6 +87,7 @@ async fn follow_totals(run: &Run, own: &OwnCluster, times: &[f64]) -> Result<Vec
             disk_read_bytes: read_bytes,
             disk_write_bytes: write_bytes,
             cpu_s,
+            controller_cpu_s: own.servers.usage_of(Node::is_controller).cpu_s,
         };
         samples.push(Sample { at_s, totals, ..Sample::default() });
     }

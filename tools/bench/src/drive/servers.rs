@@ -3,6 +3,8 @@
 //! A server runs when no kill or wipe holds it down, and moves when no pause holds it still. A
 //! process that is gone for any other reason has crashed.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use parking_lot::Mutex;
 use tidewell_local::{Cluster, LaunchError, Node};
 
@@ -14,8 +16,9 @@ pub struct Servers {
     pub cluster: Cluster,
     /// Locked while a server is signalled, erased or started.
     holds: Vec<tokio::sync::Mutex<Holds>>,
-    /// For each server, the last reading of each process that it has had.
-    meters: Mutex<Vec<Vec<(u32, Usage)>>>,
+    /// The last reading of each process that each node has had, by its id.
+    meters: Mutex<BTreeMap<(Node, u32), Usage>>,
+    killed_controllers: Mutex<BTreeSet<Node>>,
     peaks: Vec<Mutex<ResidentPeak>>,
     /// One for each server, or none. They are dropped after `cluster`, whose processes are in them.
     throttles: Vec<DiskThrottle>,
@@ -35,7 +38,8 @@ impl Servers {
     pub(super) fn new(cluster: Cluster, count: usize, throttles: Vec<DiskThrottle>) -> Servers {
         let holds = (0..count).map(|_| Default::default()).collect();
         let peaks = (0..count).map(|_| Default::default()).collect();
-        Servers { cluster, holds, peaks, throttles, meters: Mutex::new(vec![Vec::new(); count]) }
+        let (meters, killed_controllers) = Default::default();
+        Servers { cluster, holds, peaks, throttles, meters, killed_controllers }
     }
 
     /// Kills a server, which stays down until [`Servers::release`].
@@ -45,6 +49,33 @@ impl Servers {
         self.usage();
         self.observe_memory(server);
         self.cluster.kill(node(server)).await;
+    }
+
+    /// Asks a server to stop, and returns once its next run is ready.
+    pub(super) async fn restart(&self, server: usize) -> Result<(), Error> {
+        self.holds[server].lock().await.down += 1;
+        self.usage();
+        self.observe_memory(server);
+        self.cluster.stop(node(server)).await;
+        self.release(server).await?;
+        Ok(self.cluster.wait_ready(node(server)).await?)
+    }
+
+    /// The controller that leads now.
+    pub(super) async fn leader(&self) -> Option<Node> {
+        for node in Vec::from_iter(self.cluster.nodes().filter(|node| node.is_controller())) {
+            let metrics = self.cluster.get(node, "/metrics").await.unwrap_or_default();
+            if metrics.lines().any(|line| line == "tidewell_controller_leader 1") {
+                return Some(node);
+            }
+        }
+        None
+    }
+
+    /// It stays down for the rest of the run.
+    pub(super) async fn kill_controller(&self, controller: Node) {
+        self.killed_controllers.lock().insert(controller);
+        self.cluster.kill(controller).await;
     }
 
     pub(super) async fn release(&self, server: usize) -> Result<(), Error> {
@@ -92,6 +123,7 @@ impl Servers {
             };
             if holds.as_ref().is_none_or(|holds| holds.down == 0)
                 && self.cluster.pid(node).is_none()
+                && !self.killed_controllers.lock().contains(&node)
             {
                 let log = std::fs::read_to_string(self.cluster.log_of(node)).unwrap_or_default();
                 let last_line = log.lines().next_back().unwrap_or_default();
@@ -128,18 +160,19 @@ impl Servers {
 
     /// What every process of every server has used so far.
     pub(super) fn usage(&self) -> Usage {
-        let mut total = Usage::default();
-        for (server, processes) in self.meters.lock().iter_mut().enumerate() {
-            let pid = self.cluster.pid(node(server));
-            if let Some((pid, usage)) = pid.zip(pid.and_then(Usage::of)) {
-                processes.pop_if(|(last, _)| *last == pid);
-                processes.push((pid, usage));
-            }
-            for (_, usage) in processes {
-                total.cpu_s += usage.cpu_s;
-                total.read_bytes += usage.read_bytes;
-                total.write_bytes += usage.write_bytes;
-            }
+        self.usage_of(|node| matches!(node, Node::Server(_)))
+    }
+
+    pub(super) fn usage_of(&self, is_meant: fn(Node) -> bool) -> Usage {
+        let (mut meters, mut total) = (self.meters.lock(), Usage::default());
+        for node in self.cluster.nodes().filter(|&node| is_meant(node)) {
+            let pid = self.cluster.pid(node);
+            meters.extend(pid.and_then(|pid| Some(((node, pid), Usage::of(pid)?))));
+        }
+        for (_, usage) in meters.iter().filter(|((node, _), _)| is_meant(*node)) {
+            total.cpu_s += usage.cpu_s;
+            total.read_bytes += usage.read_bytes;
+            total.write_bytes += usage.write_bytes;
         }
         total
     }

@@ -19,6 +19,7 @@ use crate::report::Report;
 use crate::workload::MB;
 
 const TENANTS_AT_ONCE: usize = 256;
+const CREATIONS_AT_ONCE: usize = 1024;
 const WARMING_READS_AT_ONCE: usize = 64;
 const PAGES_A_WARMING_READ: u32 = 32;
 
@@ -66,6 +67,11 @@ async fn prepare(stage: &Arc<Stage>) -> Result<Prepared, Error> {
     let (plan, progress) = (&stage.run.plan, &stage.run.progress);
     let tenants = 0..plan.tenants.len();
     hold_compaction(stage, true).await?;
+    let idle = 0..plan.workload.cluster.idle_tenants;
+    if !idle.is_empty() {
+        progress.stage("setup: idle tenants", idle.len());
+        run_all(CREATIONS_AT_ONCE, idle.map(|number| create_idle(stage.clone(), number))).await?;
+    }
     progress.stage("setup: writing", tenants.len());
     let jobs = tenants.clone().map(|tenant| fill_in_time(stage.clone(), tenant));
     let writers = run_all(TENANTS_AT_ONCE, jobs).await?;
@@ -118,6 +124,13 @@ pub(super) async fn hold_compaction(stage: &Stage, paused: bool) -> Result<(), E
             stage.client.set_compaction(ServerId(server as u32), Compaction { paused }).await?;
         }
     }
+    Ok(())
+}
+
+async fn create_idle(stage: Arc<Stage>, number: usize) -> Result<(), Error> {
+    let name = format!("idle{number}").parse().expect("it is a valid name");
+    stage.client.create_tenant(&name, &CreateTenant::default()).await?;
+    stage.run.progress.step();
     Ok(())
 }
 

@@ -63,8 +63,12 @@ impl Cores {
         let (servers, each) = (workload.cluster.servers, workload.cluster.cores);
         let readers = |most: usize| readers_wanted(workload).clamp(1, most.max(1));
         if cpus.len() < Cores::needed(workload) {
+            // A server starts several threads for each core that it may use, and a crowd has too many.
+            let turn = |server| cpus.iter().copied().cycle().skip(server * each).take(each);
+            let share =
+                |server| if servers > cpus.len() { turn(server).collect() } else { Vec::new() };
             return Cores {
-                servers: vec![Vec::new(); servers],
+                servers: (0..servers).map(share).collect(),
                 readers: vec![Vec::new(); readers(cpus.len() / 4)],
                 others: Vec::new(),
                 writers: (cpus.len() / 4).clamp(2, MOST_WRITERS),

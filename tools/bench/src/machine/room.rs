@@ -17,6 +17,8 @@ const COPIES: f64 = 2.5;
 const SAVING_OF_ROWS: f64 = 0.25;
 /// What the tool keeps of a read and of a query until they are checked, generously.
 const RECORD_BYTES: f64 = 120.0;
+/// What an empty tenant takes in its server, and again in the store.
+const IDLE_TENANT_MB: f64 = 0.03;
 const SLACK_MB: f64 = 100.0;
 
 /// Where the servers' directories go by default: somewhere temporary, and on a real disk.
@@ -58,7 +60,8 @@ struct Needs {
 impl Needs {
     fn of(plan: &Plan) -> Needs {
         let (workload, cluster) = (&plan.workload, &plan.workload.cluster);
-        let (mut log, mut stored) = (0.0, SLACK_MB);
+        let idle = cluster.idle_tenants as f64 * IDLE_TENANT_MB;
+        let (mut log, mut stored) = (idle, SLACK_MB);
         for tenant in 0..plan.tenants.len() {
             let mb = plan.tip(tenant, plan.end_s()).0 as f64 / MB;
             log += mb;
@@ -76,7 +79,7 @@ impl Needs {
         let of_tool = SLACK_MB + reads.sum::<f64>() * RECORD_BYTES / MB + of_servers / 2.0;
         Needs {
             servers_disk: (servers * cluster.disk_mb).min(stored),
-            store: workload.store.max_mb.min(stored),
+            store: workload.store.max_mb.min(stored) + idle,
             servers_memory: of_servers,
             tool_memory: of_tool,
         }

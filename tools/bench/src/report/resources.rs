@@ -8,7 +8,7 @@ const USD_A_GET: f64 = 0.0004 / 1000.0;
 const USD_A_PUT_OR_LIST: f64 = 0.005 / 1000.0;
 
 /// What was used from the sample `first` to the last of `samples`, which hold the peaks.
-pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 24] {
+pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 25] {
     let last = samples.last().unwrap_or(first);
     let (from, to, seconds) = (first.totals, last.totals, last.at_s - first.at_s);
     let grown = |from: u64, to: u64| to.saturating_sub(from) as f64;
@@ -36,6 +36,7 @@ pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 24] 
         ("disk_read_mb", grown(from.disk_read_bytes, to.disk_read_bytes) / MB),
         ("disk_write_mb", grown(from.disk_write_bytes, to.disk_write_bytes) / MB),
         ("cpu_cores", (to.cpu_s - from.cpu_s) / seconds),
+        ("controller_cores", (to.controller_cpu_s - from.controller_cpu_s) / seconds),
         ("read_layers_mean", effort.layers.mean()),
         ("read_layers_p99", effort.layers.p99()),
         ("read_records_mean", effort.records.mean()),

@@ -41,6 +41,14 @@ pub struct Cluster {
     pub disk_iops: f64,
     #[serde(default)]
     pub disk_mb_s: f64,
+    #[serde(default)]
+    pub zones: usize,
+    #[serde(default = "one")]
+    pub controllers: u32,
+    #[serde(default)]
+    pub idle_tenants: usize,
+    #[serde(default)]
+    pub tls_clients: bool,
 }
 
 fn one<T: From<u8>>() -> T {
@@ -271,6 +279,8 @@ pub enum Action {
     Kill,
     Wipe,
     Pause,
+    KillLeader,
+    Roll,
     Damage,
     Migrate,
     Split,
@@ -286,6 +296,7 @@ impl Action {
     pub(super) fn needs(self) -> &'static [&'static str] {
         match self {
             Action::Kill | Action::Wipe | Action::Pause => &["server"],
+            Action::KillLeader | Action::Roll => &[],
             Action::Damage => &["server", "count"],
             Action::Migrate | Action::Split => &["group", "to"],
             Action::Evict => &["group"],

@@ -21,6 +21,9 @@ pub(super) fn validate(workload: &Workload, written: &toml::Table) -> Checked {
     within(&[
         ("servers", cluster.servers as f64, 1.0..=1000.0),
         ("cores", cluster.cores as f64, 1.0..=1024.0),
+        ("zones", cluster.zones as f64, 0.0..=cluster.servers as f64),
+        ("controllers", cluster.controllers.into(), 1.0..=9.0),
+        ("idle_tenants", cluster.idle_tenants as f64, NOT_NEGATIVE),
         ("disk_mb", cluster.disk_mb, 1.0..=HUGE),
         ("memory_mb", cluster.memory_mb, 1.0..=HUGE),
         ("timeout_ms", cluster.timeout_ms, 1.0..=3_600_000.0),
@@ -134,6 +137,10 @@ fn event(workload: &Workload, event: &Event, has: impl Fn(&str) -> bool) -> Chec
         Action::BusyCores => {
             within(&[("count", event.count as f64, 1.0..=workload.cluster.cores as f64)])?;
         }
+        Action::KillLeader => {
+            require(workload.cluster.controllers > 1, "its action needs several controllers")?;
+        }
+        Action::Roll => require(workload.cluster.servers > 1, "its action needs several servers")?,
         Action::BusyDisk => {
             require(event.readers + event.writers > 0, "its action needs readers or writers")?;
         }
