@@ -63,7 +63,6 @@ pub async fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
-    tracing::info!(version = VERSION, "starting a controller");
     let (keys, network) =
         ServerKeys::open(&config.access, &[config.listen], config.advertise_url.as_deref())?;
     keys.check_urls(&config.advertise_url)?;
@@ -84,6 +83,7 @@ pub async fn run(
     let listener = listener.map_err(|why| RunError::Listen(config.listen, why))?;
     let url = config.advertise_url.unwrap_or_else(|| keys.url_of(listener.address()));
     on_ready(&url);
+    tracing::info!(version = VERSION, "the controller has started");
     let policy = Policy {
         timing: config.timing,
         store: config.store,

@@ -122,7 +122,6 @@ pub fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    tracing::info!(version = VERSION, server = %config.id, zone = config.zone, "starting a server");
     // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
     let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
@@ -255,6 +254,7 @@ pub async fn serve(
     start_reclaimer(server.host.clone(), server.admission.arriving.clone())
         .map_err(StartError::Threads)?;
     on_ready(&url);
+    tracing::info!(version = VERSION, zone = server.config.zone, "the server has started");
 
     let link = ClusterLink::new(server.clone(), controllers, address, url);
     let serving = async {
