@@ -11,6 +11,7 @@ use tidewell_auth::serving::{
     AccessError, AuthMiddleware, Budget, ConnectionLimiter, HTTP_CONNECTION_BYTES, ServerKeys,
 };
 use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
+use tidewell_protocol::serving::VERSION;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -82,6 +83,7 @@ pub async fn run(
     let listener = listener.map_err(|why| RunError::Listen(config.listen, why))?;
     let url = config.advertise_url.unwrap_or_else(|| keys.url_of(listener.address()));
     on_ready(&url);
+    tracing::info!(version = VERSION, "the controller has started");
     let policy = Policy {
         timing: config.timing,
         store: config.store,
