@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -412,6 +413,16 @@ impl LayerCache {
     /// The part of [`LayerCache::staged_bytes`] which waits to be written to the disk.
     pub fn unwritten_bytes(&self) -> u64 {
         self.stage.unwritten.bytes()
+    }
+
+    /// Says whether compaction is late, and so gets its whole share of the disk.
+    pub fn set_compaction_late(&self, is_late: bool) {
+        self.disk_cache.queue.is_compaction_late.store(is_late, Relaxed);
+    }
+
+    /// What [`LayerCache::set_compaction_late`] last said.
+    pub fn is_compaction_late(&self) -> bool {
+        self.disk_cache.queue.is_compaction_late.load(Relaxed)
     }
 
     /// Whether the disk has stopped answering. Nothing waits for it meanwhile.

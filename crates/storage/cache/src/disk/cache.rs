@@ -61,7 +61,7 @@ pub struct Arrival {
 pub struct DiskCache {
     extent_table: Mutex<ExtentTable<Arrival>>,
     disk: Arc<Disk>,
-    queue: Arc<DiskQueue>,
+    pub queue: Arc<DiskQueue>,
     /// Files that readers have found in the extent table, so that they need not lock it again.
     /// One is added only under that lock, and so not once its removal has begun.
     readable: SharedMap<ExtentKey, Arc<ExtentFile>>,

@@ -7,13 +7,15 @@
 //! - A transfer goes in pieces, one after another on one thread, and a class begins with one piece in
 //!   flight. So it slows down when readers lengthen the device's queue, and its bursts are spread out.
 //! - The longer its work has waited, the more a class puts in flight, up to its share. None can be starved.
+//! - A compaction waits for each of its calls, so none of them waits for long. While compaction is late,
+//!   its classes therefore have their whole share at once.
 //! - What a class leaves unused goes to the others, and pieces are largest while nobody reads.
 //! - Within a class, tenants take turns.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -67,15 +69,18 @@ impl Class {
 
     /// What it may have in flight for work that has `waited`, beside so many `reads` of readers.
     fn allowance_bytes(self, waited: Duration, reads: usize) -> usize {
+        let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
+        self.share_bytes(reads).min(wanted_bytes as usize)
+    }
+
+    fn share_bytes(self, reads: usize) -> usize {
         // Other processes may fill the device's queue too, and a flush that waits too long is dropped.
-        let share_bytes = match self {
+        match self {
             Class::Change | Class::Compaction => {
                 (reads * READ_WORTH_BYTES / 2).max(LARGEST_PIECE_BYTES)
             }
             _ => (reads * READ_WORTH_BYTES / 4).max(2 * PIECE_BYTES),
-        };
-        let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
-        share_bytes.min(wanted_bytes as usize)
+        }
     }
 }
 
@@ -116,6 +121,7 @@ pub struct DiskQueue {
     /// Counts the readers' small reads that are in flight, and not bytes.
     reads: Meter,
     pieces_since_a_read: AtomicU32,
+    pub is_compaction_late: AtomicBool,
     watchdog: Arc<Watchdog>,
     background: Handle,
 }
@@ -140,8 +146,16 @@ impl DiskQueue {
         watchdog: Arc<Watchdog>,
         background: Handle,
     ) -> Arc<DiskQueue> {
-        let (shares, reads, pieces_since_a_read) = Default::default();
-        Arc::new(DiskQueue { files, shares, reads, pieces_since_a_read, watchdog, background })
+        let (shares, reads, pieces_since_a_read, is_compaction_late) = Default::default();
+        Arc::new(DiskQueue {
+            files,
+            shares,
+            reads,
+            pieces_since_a_read,
+            is_compaction_late,
+            watchdog,
+            background,
+        })
     }
 
     pub fn watchdog(&self) -> &Arc<Watchdog> {
@@ -206,7 +220,9 @@ impl DiskQueue {
     /// At most two large jobs of a class run at once. Beyond that, their pieces grow.
     fn take_next(&self, class: Class) -> Option<Job> {
         let Share { waiting, running_bytes } = &mut *self.shares[class as usize].lock();
-        let room_bytes = |job: &Job| self.allowance_bytes(class, job.since).min(2 * PIECE_BYTES);
+        let pieces = if matches!(class, Class::Lookup) { 3 } else { 2 };
+        let room_bytes =
+            |job: &Job| self.allowance_bytes(class, job.since).min(pieces * PIECE_BYTES);
         let job = waiting.pop_if(|job| *running_bytes + job.weight_bytes <= room_bytes(job))?;
         *running_bytes += job.weight_bytes;
         Some(job)
@@ -217,9 +233,14 @@ impl DiskQueue {
     }
 
     fn allowance_bytes(&self, class: Class, since: Instant) -> usize {
-        match self.pieces_since_a_read.load(Relaxed) >= IDLE_PIECES {
-            true => 2 * LARGEST_PIECE_BYTES,
-            false => class.allowance_bytes(since.elapsed(), self.reads.bytes() as usize),
+        let reads = self.reads.bytes() as usize;
+        let is_compactions = matches!(class, Class::Compaction | Class::Scan | Class::Lookup);
+        if self.pieces_since_a_read.load(Relaxed) >= IDLE_PIECES {
+            2 * LARGEST_PIECE_BYTES
+        } else if is_compactions && self.is_compaction_late.load(Relaxed) {
+            class.share_bytes(reads).max(LARGEST_PIECE_BYTES)
+        } else {
+            class.allowance_bytes(since.elapsed(), reads)
         }
     }
 

@@ -30,11 +30,12 @@ const PAYOFF_SPREAD: Duration = Duration::from_secs(300);
 pub fn handicap(attachment: &Attachment) -> Duration {
     let view = attachment.reader.view.load();
     let sound = above_damage(view.compactable(), attachment.damage.highest());
-    let depth = sound.take(URGENT_DEPTH).take_while(|it| it.kind() == StratumKind::Delta).count();
+    let depth =
+        sound.take(SLOWING_DEPTH / 2).take_while(|it| it.kind() == StratumKind::Delta).count();
     match attachment.demand().payoff(view.compactable()) {
-        _ if depth == URGENT_DEPTH => Duration::ZERO,
-        Some(payoff) => PAYOFF_SPREAD.div_f64(1.0 + payoff),
-        None => PAYOFF_SPREAD + HEAD_START_PER_DELTA * (URGENT_DEPTH - depth) as u32,
+        Some(payoff) if depth < SLOWING_DEPTH / 2 => PAYOFF_SPREAD.div_f64(1.0 + payoff),
+        _ if depth >= URGENT_DEPTH => Duration::ZERO,
+        _ => PAYOFF_SPREAD + HEAD_START_PER_DELTA * (URGENT_DEPTH - depth) as u32,
     }
 }
 

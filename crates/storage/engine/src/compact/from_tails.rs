@@ -15,6 +15,7 @@ use itertools::Itertools;
 use tidewell_cache::{CachedBase, PageCache, TableExcerpt};
 use tidewell_layer::{Layer, Stratum};
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
+use tokio::sync::Semaphore;
 
 use super::image::{ImageWriter, PageImage, spans_of};
 use super::scan::{Scan, ScanInput};
@@ -28,7 +29,11 @@ use crate::tails::{Tail, Tails};
 const DISK_READ_BYTES: u64 = 32 << 10;
 const STORE_READ_BYTES: u64 = 256 << 10;
 /// How many missing bases are read at once.
-const CONCURRENT_READS: usize = 32;
+pub const CONCURRENT_READS: usize = 64;
+/// How far ahead of their use bases are taken.
+const MOST_PAGES_AHEAD: usize = 512;
+/// Of many pages, one in this many is looked at for an estimate. A prime seldom falls in step with a tenant's writes.
+const SAMPLE_STRIDE: usize = 13;
 /// How many blocks of one page's chain are loaded at once.
 const WINDOW_BLOCKS: u32 = 16;
 /// Looking at this many pages takes a few hundred microseconds.
@@ -70,22 +75,17 @@ pub struct FromTails<'a> {
     pub bases: PageCache,
     pub old: Option<&'a Stratum>,
     pub deltas: &'a [Stratum],
+    /// Has [`CONCURRENT_READS`] permits.
+    pub reads: Semaphore,
 }
 
 impl FromTails<'_> {
     /// Whether fetching the bases that only the deltas have costs less than scanning the deltas.
     pub async fn is_cheaper(&self) -> bool {
         let layers = self.deltas.iter().flat_map(Stratum::tiles);
-        let mut affordable: u64 = layers.map(|tile| self.reads_worth_a_scan(&tile.layer)).sum();
-        for (at, page) in self.tails.changed(PageNo(0)..=PageNo(u64::MAX)).enumerate() {
-            let (anchor, _) = self.tail_of(page);
-            if anchor > self.start() && !self.seems_cached(page, anchor) {
-                let Some(left) = affordable.checked_sub(1) else { return false };
-                affordable = left;
-            }
-            self.give_way_after(at).await;
-        }
-        true
+        let affordable: u64 = layers.map(|tile| self.reads_worth_a_scan(&tile.layer)).sum();
+        let changed = self.tails.changed(PageNo(0)..=PageNo(u64::MAX));
+        self.estimate_missing(changed, |anchor| anchor > self.start()).await <= affordable
     }
 
     /// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
@@ -129,18 +129,18 @@ impl FromTails<'_> {
         let is_scanning = scan.is_some();
         let pages =
             Vec::from_iter(old_pages.into_iter().merge(self.tails.changed(span.clone())).dedup());
-        let is_scanned = |anchor| is_scanning && anchor == self.start();
-        // The reads run ahead by themselves, since few of any 32 neighbours may need one.
-        let mut missing = Vec::new();
-        for (at, &page) in pages.iter().enumerate() {
-            let anchor = self.tail_of(page).0;
-            missing
-                .extend((!is_scanned(anchor) && !self.seems_cached(page, anchor)).then_some(page));
-            self.give_way_after(at).await;
-        }
-        let read = |page| self.read(page, self.tail_of(page).0);
-        let mut reads = stream::iter(missing.clone()).map(read).buffered(CONCURRENT_READS).boxed();
-        let mut missing = missing.into_iter().peekable();
+        // Bases are taken well ahead of their use. The longer a job runs, the more of them newer ones replace
+        // in the cache, and reading those one at a time would make it longer still.
+        let take_base = async |page| {
+            let (anchor, tail) = self.tail_of(page);
+            let is_scanned = is_scanning && anchor == self.start();
+            (anchor, tail, if is_scanned { None } else { Some(self.base_of(page, anchor).await) })
+        };
+        let ahead =
+            (turn.buffers.windows_bytes as usize / PAGE_BYTES / 2).clamp(1, MOST_PAGES_AHEAD);
+        let mut bases = stream::iter(pages.clone()).map(take_base).buffered(ahead).boxed();
+        let share_bytes = turn.input_bytes() / self.old.map_or(1, |it| it.tiles().len()) as u64;
+        let bytes_per_page = share_bytes as usize / pages.len().max(1);
         for page in pages {
             if page > *span.start() && turn.ends_before(writer.output, page) {
                 return Ok(Some(page));
@@ -153,18 +153,13 @@ impl FromTails<'_> {
             {
                 scanned.apply(redo, version).map_err(|why| Unreadable::corrupt(layer, why))?;
             }
-            let (anchor, tail) = self.tail_of(page);
-            let mut image = match missing.next_if_eq(&page) {
-                Some(_) => reads.next().await.expect("each missing base is read")?,
-                None if is_scanned(anchor) => scanned,
-                None => self.base_of(page, anchor).await?,
-            };
+            let (anchor, tail, base) = bases.next().await.expect("each page has one");
+            let mut image = base.unwrap_or(Ok(scanned))?;
             let above = anchor.max(image.changed_at)..self.tails.end();
             if tail.visit(page, above, |version| image.apply(redo, version)).is_err() {
                 image = Box::pin(self.read(page, self.tails.end())).await?;
             }
-            // About what a packed page takes in a layer.
-            turn.note_read(PAGE_BYTES / 2);
+            turn.note_read(bytes_per_page);
             writer.add(page, image).await;
         }
         Ok(None)
@@ -182,12 +177,8 @@ impl FromTails<'_> {
             turn.load(layer, || turn.attachment.context.cache.table_for_scan(layer)).await?;
         let pages = Vec::from_iter(table.pages().filter(|page| span.contains(page)));
         drop(table);
-        let mut missing = 0;
-        for (at, &page) in pages.iter().enumerate() {
-            let is_cached = self.seems_cached(page, self.start());
-            missing += u64::from(!is_cached && self.tail_of(page).0 == self.start());
-            self.give_way_after(at).await;
-        }
+        let missing =
+            self.estimate_missing(pages.iter().copied(), |anchor| anchor == self.start()).await;
         if missing <= self.reads_worth_a_scan(layer) {
             return Ok((pages, None));
         }
@@ -232,6 +223,7 @@ impl FromTails<'_> {
     async fn read(&self, page: PageNo, lsn: Lsn) -> Result<PageImage, Unreadable> {
         let turn = self.turn;
         let context @ Context { cache, redo, .. } = &*turn.attachment.context;
+        let _reading = self.reads.acquire().await;
         context.metrics.image_base_reads.inc();
         let deltas = &self.deltas[..self.deltas.partition_point(|it| it.start() < lsn)];
         let mut chains = Vec::new();
@@ -275,10 +267,25 @@ impl FromTails<'_> {
         layer.bytes.div_ceil(if is_local { DISK_READ_BYTES } else { STORE_READ_BYTES })
     }
 
-    async fn give_way_after(&self, pages: usize) {
-        if (pages + 1).is_multiple_of(PAGES_PER_TURN) {
-            self.turn.note_progress();
-            self.turn.attachment.context.give_way().await;
+    /// About how many of `pages` have an anchor that `counts`, and no base in the cache.
+    async fn estimate_missing(
+        &self,
+        pages: impl Iterator<Item = PageNo>,
+        counts: impl Fn(Lsn) -> bool,
+    ) -> u64 {
+        let mut missing = 0;
+        for (at, page) in pages.enumerate() {
+            let stride = if at < PAGES_PER_TURN { 1 } else { SAMPLE_STRIDE };
+            if at.is_multiple_of(stride) {
+                let (anchor, _) = self.tail_of(page);
+                missing +=
+                    if counts(anchor) && !self.seems_cached(page, anchor) { stride } else { 0 };
+            }
+            if (at + 1).is_multiple_of(PAGES_PER_TURN * stride) {
+                self.turn.note_progress();
+                self.turn.attachment.context.give_way().await;
+            }
         }
+        missing as u64
     }
 }

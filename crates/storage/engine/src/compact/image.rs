@@ -8,8 +8,9 @@ use std::sync::Arc;
 use tidewell_cache::CachedBase;
 use tidewell_layer::{Layer, Stratum, Version};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pack};
+use tokio::sync::Semaphore;
 
-use super::from_tails::FromTails;
+use super::from_tails::{CONCURRENT_READS, FromTails};
 use super::readahead::Readahead;
 use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Turn, Unreadable};
@@ -38,7 +39,8 @@ pub async fn write_images(
     let mut writer = ImageWriter { output, attachment: turn.attachment, lsn, work: 0 };
     let bases = turn.attachment.reader.view.load().page_cache.clone();
     if let Some((tails, bases)) = tails.zip(bases) {
-        let from_tails = FromTails { turn, tails, bases, old: base, deltas };
+        let reads = Semaphore::new(CONCURRENT_READS);
+        let from_tails = FromTails { turn, tails, bases, old: base, deltas, reads };
         if from_tails.is_cheaper().await {
             turn.attachment.context.metrics.images_from_tails.inc_by((from == PageNo(0)).into());
             return from_tails.write(&mut writer, from).await;

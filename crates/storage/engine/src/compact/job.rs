@@ -16,7 +16,7 @@ use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::buffers::Buffers;
+use super::buffers::{Buffers, FROM_TAILS_JOB_BYTES};
 use super::depth::JobProgress;
 use super::from_tails::Snapshot;
 use super::plan::{BYTES_PER_READ, Plan};
@@ -88,21 +88,26 @@ pub async fn plan_first_turn(
             }
             _ => None,
         };
-        if let Some(permit) = try_admit(attachment, &plan, Requester::Server, due_at).await {
+        let bytes = wanted_bytes(&plan, snapshot.is_some());
+        if let Some(permit) = try_admit(attachment, bytes, Requester::Server, due_at).await {
             return Some((plan, FirstTurn { permit: Some(permit), snapshot }));
         }
     }
+}
+
+fn wanted_bytes(plan: &Plan, has_tails: bool) -> u64 {
+    let most_bytes = if has_tails { FROM_TAILS_JOB_BYTES } else { u64::MAX };
+    Buffers::wanted_bytes(plan.input_bytes()).min(most_bytes)
 }
 
 /// Gives up after a short time. Asking again with the same `due_at` keeps the job's place in the
 /// queue, or moves it up if its tenant's depth has grown.
 async fn try_admit<'a>(
     attachment: &'a Attachment,
-    plan: &Plan,
+    bytes: u64,
     requester: Requester,
     due_at: Instant,
 ) -> Option<JobPermit<'a>> {
-    let bytes = Buffers::wanted_bytes(plan.input_bytes());
     let turn = attachment.context.compactions.admit(bytes, due_at, requester.handicap(attachment));
     timeout(REVIEW_PERIOD, turn).await.ok()
 }
@@ -258,15 +263,19 @@ impl<'a> Job<'a> {
     /// Waits for its turn. Each stall in a row doubles how far back it queues, so a job that stays
     /// stuck yields to all that can work.
     async fn admit(&mut self) -> JobPermit<'a> {
-        let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
+        let began = Instant::now();
+        let due_at = began + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
         loop {
             if let Some(permit) = self.permit.take() {
                 return permit;
             }
-            self.permit = try_admit(self.attachment, self.plan, self.requester, due_at).await;
+            let bytes = wanted_bytes(self.plan, self.tails.is_some());
+            self.permit = try_admit(self.attachment, bytes, self.requester, due_at).await;
             // Shedding cannot free these, and would take other tenants' tails instead.
             let context = &self.attachment.context;
-            if context.tail_memory.bytes() > context.tail_target_bytes.load(Relaxed) {
+            if began.elapsed() > STALL
+                && context.tail_memory.bytes() > context.tail_target_bytes.load(Relaxed)
+            {
                 self.tails = None;
             }
         }

@@ -116,6 +116,8 @@ pub struct Demand {
     pub wants_images: bool,
     /// The reads of files that a job would have spared. A tenant without tails gets them back by these.
     pub excess_reads: u64,
+    /// Whether its tails reach down to its newest images, so that new ones need no scan of the deltas.
+    pub has_tails: bool,
 }
 
 impl Demand {
@@ -127,7 +129,9 @@ impl Demand {
         demanded(&top, self)?;
         let spared_bytes = self.excess_reads.saturating_mul(BYTES_PER_READ);
         let gain_bytes = bytes(&top.deltas).max(spared_bytes);
-        Some(gain_bytes as f64 / top.sizes().image_cost_bytes() as f64)
+        let sizes = top.sizes();
+        let scanned_bytes = if self.has_tails { 0 } else { sizes.delta_bytes };
+        Some(gain_bytes as f64 / (sizes.image_cost_bytes() + scanned_bytes) as f64)
     }
 
     fn has_paid_for(self, cost_bytes: u64) -> bool {
@@ -280,7 +284,17 @@ impl<'a> Interval<'a> {
     }
 
     fn image(&self) -> Option<Plan> {
-        let deltas = owned(&self.deltas[..self.deltas.len().min(MAX_INPUTS)]);
+        self.image_of(MAX_INPUTS)
+    }
+
+    /// Tails give images only at the tip. If they fail, the job scans with smaller windows.
+    fn image_for(&self, demand: Demand) -> Option<Plan> {
+        let reaches_the_tip = demand.has_tails && self.deltas.len() <= 4 * MAX_INPUTS;
+        self.image_of(if reaches_the_tip { usize::MAX } else { MAX_INPUTS })
+    }
+
+    fn image_of(&self, most_deltas: usize) -> Option<Plan> {
+        let deltas = owned(&self.deltas[..self.deltas.len().min(most_deltas)]);
         (!deltas.is_empty()).then(|| Plan::Image { base: self.base.cloned(), deltas })
     }
 
@@ -328,7 +342,7 @@ fn demanded(top: &Interval, demand: Demand) -> Option<Plan> {
     let is_paid = |plan: &Plan| demand.has_paid_for(plan.cost_bytes());
     // Only images bring the tails back, so a merge must be far cheaper to go before them.
     let is_cheap = |merge: &Plan| 3 * merge.input_bytes() < top.base_bytes();
-    (top.image().filter(|image| demand.wants_images || is_paid(image)))
+    (top.image_for(demand).filter(|image| demand.wants_images || is_paid(image)))
         .or_else(|| top.merge_similar().filter(|merge| is_cheap(merge) && is_paid(merge)))
 }
 
@@ -339,7 +353,7 @@ fn flatten_top<'a>(strata: impl Strata<'a>, demand: Demand) -> Option<Plan> {
     let is_heavy = top.deltas.len() >= LEAST_INPUTS
         && delta_bytes / DELTAS_PER_IMAGE >= sizes.image_cost_bytes();
     if is_heavy || is_deep && 2 * delta_bytes >= image_bytes {
-        return top.image();
+        return top.image_for(demand);
     }
     if let plan @ Some(_) = demanded(&top, demand) {
         return plan;

@@ -75,9 +75,13 @@ impl<'a> Turn<'a> {
         memory_bytes: u64,
         job: &'a JobProgress<'a>,
     ) -> Self {
+        let is_cut =
+            requester == Requester::Server && memory_bytes < Buffers::wanted_bytes(job.input_bytes);
+        let share_bytes =
+            if is_cut { memory_bytes } else { attachment.context.compactions.share_bytes() };
         Turn {
             attachment,
-            buffers: Buffers::within(attachment.context.compactions.share_bytes(), job.input_bytes),
+            buffers: Buffers::within(share_bytes, job.input_bytes),
             requester,
             memory_bytes,
             began: Instant::now(),
@@ -92,6 +96,10 @@ impl<'a> Turn<'a> {
 
     pub fn memory_bytes(&self) -> u64 {
         self.memory_bytes
+    }
+
+    pub fn input_bytes(&self) -> u64 {
+        self.job.input_bytes
     }
 
     pub fn elapsed(&self) -> Duration {

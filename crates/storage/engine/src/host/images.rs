@@ -66,7 +66,7 @@ impl Host {
                 reviewed_bytes = flushed_bytes;
                 is_disk_late = self.ask_for_images(disk_bytes / 16 * 13, disk_of);
             }
-            context.images_are_late.store(is_memory_late || is_disk_late, Relaxed);
+            context.cache.set_compaction_late(is_memory_late || is_disk_late);
             sleep(REVIEW_PERIOD).await;
             context.memory_was_divided.notified().await;
         }

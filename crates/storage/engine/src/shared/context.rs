@@ -30,6 +30,8 @@ const CONCURRENT_HEAT_READS: usize = 16;
 const CONCURRENT_COLD_CUTS: usize = 256;
 /// More would only share the same disk and cores, and all finish later.
 pub const CONCURRENT_TAIL_LOADS: usize = 4;
+/// So many steps of background work take about two milliseconds.
+const LATE_STEPS_PER_YIELD: u64 = 8;
 
 pub struct Context {
     pub config: Config,
@@ -63,8 +65,6 @@ pub struct Context {
     pub tail_memory: Meter,
     /// Above this much of it, the largest tails are shed. It follows the room for the cache.
     pub tail_target_bytes: AtomicU64,
-    /// Whether tails or deltas are far above their target, and wait for images.
-    pub images_are_late: AtomicBool,
     /// Tells the host to look at the tails and the deltas again.
     pub memory_was_divided: Notify,
     /// Log that has been admitted and is not durable.
@@ -90,6 +90,8 @@ pub struct Context {
     /// The leader's clock when it last answered a heartbeat, or 0.
     pub leader_unix_ms: AtomicU64,
 
+    /// Counts the calls of [`Context::give_way`] while compaction is late.
+    late_steps: AtomicU64,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -120,7 +122,7 @@ impl Context {
             carry_over_memory: Meter::default(),
             tail_memory: Meter::default(),
             tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
-            images_are_late: AtomicBool::new(false),
+            late_steps: AtomicU64::new(0),
             memory_was_divided: Notify::new(),
             undurable: Meter::default(),
             load_memory: LoadMemory::new(config.load_memory_bytes),
@@ -189,7 +191,7 @@ impl Context {
     /// progress have used up a quarter of the room that is kept for them. This must come before
     /// back-pressure does, or a busy tenant would be slowed for compaction's sake.
     pub fn is_behind(&self) -> bool {
-        self.images_are_late.load(Relaxed)
+        self.cache.is_compaction_late()
             || self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
             || self.log_memory_bytes() > self.config.log_memory_bytes
     }
@@ -202,7 +204,12 @@ impl Context {
         if !self.is_behind() {
             yield_core();
         }
-        tokio::task::yield_now().await;
+        // A task that yields may wait for a thread that has lost its core, so late work yields seldom.
+        if !self.cache.is_compaction_late()
+            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(LATE_STEPS_PER_YIELD)
+        {
+            tokio::task::yield_now().await;
+        }
         PROCESS_MEMORY.wait_for_room().await;
     }
 

@@ -7,7 +7,9 @@ use tokio::time::sleep;
 use crate::checked::{Checked, WAIT};
 use crate::compaction::depth;
 use crate::long_jobs::{assert_all_is_exact, cold, delay_requests, keys, pile_up, reads_of};
-use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, simulate, simulate_for};
+use crate::server::{
+    HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate, simulate_for,
+};
 
 #[test]
 fn images_that_are_due_do_not_wait_for_a_merge_that_they_would_cover() {
@@ -28,6 +30,98 @@ fn images_that_are_due_do_not_wait_for_a_merge_that_they_would_cover() {
         assert_eq!(depth(&checked), 0, "the next images wait for the merge");
         drop(merge);
         assert_all_is_exact(&server, &[checked]).await;
+    });
+}
+
+/// A tenant that has images of so many `pages`, all of them cached. Compaction is paused.
+async fn warm(server: &Server, pages: u64) -> Checked {
+    let mut checked = Checked::create(server, "a").await;
+    checked.fill(0..pages).await;
+    checked.compact().await;
+    settle().await;
+    checked.tenant.evict().await;
+    checked.check_at(checked.tip()).await;
+    checked
+}
+
+fn diskless() -> Setup {
+    Setup::manual().without_disk().without_inline_layers()
+}
+
+/// Its expired deltas are worth a fold, which could never end here.
+#[test]
+fn a_tenant_that_fell_far_behind_catches_up_and_stays_there_without_reading_its_backlog() {
+    simulate(async {
+        let server = Server::new(diskless());
+        let mut checked = warm(&server, 20).await;
+        pile_up(&mut checked, 200, 20).await;
+        checked.tenant.raise_horizon(Lsn(checked.tip().0 - 1), WAIT).await.unwrap();
+        settle().await;
+        let (backlog, written) = (keys(&checked), server.metric("compacted_bytes_total"));
+        let reads = server.bucket.hold(reads_of(backlog.clone()));
+        server.host.pause_compaction(false);
+        sleep(5 * SECOND).await;
+        assert_eq!(depth(&checked), 0, "its images need the backlog");
+
+        for _ in 0..30 {
+            pile_up(&mut checked, 1, 20).await;
+            settle().await;
+            assert!(depth(&checked) < 12, "the fold postpones its images");
+        }
+        checked.tenant.raise_horizon(Lsn(checked.tip().0 - 1), WAIT).await.unwrap();
+        sleep(5 * SECOND).await;
+        let index = checked.tenant.index();
+        let mut named = index.map().iter().flat_map(|it| it.tiles()).map(|it| it.layer.key());
+        assert!(!named.any(|key| backlog.contains(&key)), "the fold postpones the collection");
+        assert!(server.metric("compacted_bytes_total") - written <= 7 * written);
+        drop((named, reads));
+        checked.tenant.evict().await;
+        checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn a_merge_that_began_first_does_not_postpone_images() {
+    simulate(async {
+        let server = Server::new(diskless());
+        let mut checked = warm(&server, 100).await;
+        pile_up(&mut checked, 6, 1).await;
+        let merge = server.hold_next_upload();
+        server.host.pause_compaction(false);
+        merge.caught(1).await;
+        pile_up(&mut checked, 1, 100).await;
+        sleep(5 * SECOND).await;
+        assert_eq!(depth(&checked), 0, "the images wait for the merge");
+        drop(merge);
+        assert_all_is_exact(&server, &[checked]).await;
+    });
+}
+
+#[test]
+fn bases_that_are_replaced_during_an_image_job_are_not_read_one_at_a_time() {
+    simulate(async {
+        let server = Server::new(Setup { part_bytes: 1 << 20, ..diskless() }.layers_of(64 << 20));
+        let mut checked = warm(&server, 3000).await;
+        for _ in 0..6 {
+            pile_up(&mut checked, 1, 300).await;
+        }
+        settle().await;
+        let end = checked.tip();
+        let upload = server.hold_next_upload();
+        server.host.pause_compaction(false);
+        upload.caught(1).await;
+        server.host.pause_compaction(true);
+        checked.fill(2000..3000).await;
+        checked.flush().await;
+        settle().await;
+        delay_requests(&server, 100);
+        drop(upload);
+        sleep(20 * SECOND).await;
+        assert!(server.metric("image_base_reads_total") >= 1000);
+        assert!(checked.tenant.index().map().iter().any(|it| (it.start(), it.end()) == (end, end)));
+        delay_requests(&server, 0);
+        checked.tenant.evict().await;
+        checked.check_at(end).await;
     });
 }
 
