@@ -386,14 +386,14 @@ fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
     expired.image().filter(|_| freed >= worthwhile && !can_wait())
 }
 
-/// Until the history has `long_history` strata, only files that cost less than a job are small.
+/// While the horizon keeps the history to `long_history` strata, only files that cost less than a job are small.
 fn merge_small<'a>(
     strata: impl Strata<'a>,
     horizon: Lsn,
     layer_bytes: u64,
     long_history: usize,
 ) -> Option<Plan> {
-    let is_long = strata.clone().nth(long_history).is_some();
+    let is_long = horizon == Lsn(0) || strata.clone().nth(long_history).is_some();
     let small_bytes = if is_long { layer_bytes / 8 } else { JOB_BYTES.min(layer_bytes / 8) };
     // What the horizon has reached is about to go anyway.
     let under_newest_image = strata.rev().skip_while(|stratum| is_delta(stratum)).skip(1);

@@ -57,7 +57,7 @@ fn a_tenant_that_fell_far_behind_catches_up_and_stays_there_without_reading_its_
         pile_up(&mut checked, 200, 20).await;
         checked.tenant.raise_horizon(Lsn(checked.tip().0 - 1), WAIT).await.unwrap();
         settle().await;
-        let (backlog, written) = (keys(&checked), server.metric("compacted_bytes_total"));
+        let backlog = keys(&checked);
         let reads = server.bucket.hold(reads_of(backlog.clone()));
         server.host.pause_compaction(false);
         sleep(5 * SECOND).await;
@@ -73,7 +73,7 @@ fn a_tenant_that_fell_far_behind_catches_up_and_stays_there_without_reading_its_
         let index = checked.tenant.index();
         let mut named = index.map().iter().flat_map(|it| it.tiles()).map(|it| it.layer.key());
         assert!(!named.any(|key| backlog.contains(&key)), "the fold postpones the collection");
-        assert!(server.metric("compacted_bytes_total") - written <= 7 * written);
+        assert_eq!(server.metric("images_from_tails_total"), 1 + 30 / 6);
         drop((named, reads));
         checked.tenant.evict().await;
         checked.check_at(checked.tip()).await;
