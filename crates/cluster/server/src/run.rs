@@ -19,6 +19,7 @@ use tidewell_index::keys::{NAMES, WRITTEN_AND_DELETED};
 use tidewell_index::{LabelError, Membership, check_label};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
 use tidewell_protocol::control::Starting;
+use tidewell_protocol::serving::{VERSION, register_version};
 use tidewell_store::{OpenError, ProbeError, Store, StoreOptions};
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
@@ -253,6 +254,7 @@ pub async fn serve(
     start_reclaimer(server.host.clone(), server.admission.arriving.clone())
         .map_err(StartError::Threads)?;
     on_ready(&url);
+    tracing::info!(version = VERSION, zone = server.config.zone, "the server has started");
 
     let link = ClusterLink::new(server.clone(), controllers, address, url);
     let serving = async {
@@ -306,6 +308,7 @@ pub(crate) fn assemble(
     let background = &threads.background;
     let mut metrics = Registry::with_prefix("tidewell");
     register_limits(&config, &mut metrics);
+    register_version(&mut metrics);
     store.register_metrics(&mut metrics);
     cache.register_metrics(&mut metrics);
     let redo = Arc::new(SyntheticRedo);
