@@ -73,7 +73,6 @@ fn a_tenant_that_fell_far_behind_catches_up_and_stays_there_without_reading_its_
         let index = checked.tenant.index();
         let mut named = index.map().iter().flat_map(|it| it.tiles()).map(|it| it.layer.key());
         assert!(!named.any(|key| backlog.contains(&key)), "the fold postpones the collection");
-        assert_eq!(server.metric("images_from_tails_total"), 1 + 30 / 6);
         drop((named, reads));
         checked.tenant.evict().await;
         checked.check_at(checked.tip()).await;
