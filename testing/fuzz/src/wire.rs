@@ -10,7 +10,7 @@ use tidewell_protocol::wire::{
     Frame, FrameDecoder, Header, Marks, Operation, Pages, Request, Response, Target as To,
 };
 use tidewell_types::{
-    Change, Entry, Error, Generation, Incarnation, Lsn, Malformed, Mark, PAGE_BYTES,
+    Change, Entry, Error, Generation, Incarnation, LogStretch, Lsn, Malformed, Mark, PAGE_BYTES,
     PackedPageWriter, PageNo, Record, Redo, SyntheticRedo, pack, pack_quickly, packed_page_bytes,
     scan_log,
 };
@@ -156,6 +156,11 @@ pub fn requests(tenant: &str) -> Vec<Request> {
         Operation::Read { lsn: Lsn(10), pages: vec![PageNo(0), PageNo(1)] },
         Operation::Flush { through: scan_log(Mark::default(), &entry(10), |_| Ok(())).unwrap() },
         Operation::Watch { durable_above: Lsn(5) },
+        Operation::ChangedPages(LogStretch {
+            after: Lsn(0),
+            after_generation: None,
+            through: None,
+        }),
         append(with_image),
     ];
     let (incarnation, generation) = (Incarnation(1), Generation(1));

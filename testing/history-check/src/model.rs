@@ -192,6 +192,7 @@ fn prints_of(versions: &[Version]) -> Vec<Print> {
 fn apply(change: &Change, page: &mut Vec<u8>) {
     match change {
         Change::Image { data } => *page = data.to_vec(),
+        Change::Drop { .. } => unreachable!("the author drops no pages"),
         Change::Patch { offset, data } => {
             page[usize::from(*offset)..][..data.len()].copy_from_slice(data);
         }

@@ -96,7 +96,7 @@ impl Grants {
     #[inline]
     pub fn check(&self, tenant: &TenantName, operation: &Operation) -> Result<Duration, Error> {
         let is_write = match operation {
-            Operation::Read { .. } | Operation::Watch { .. } => false,
+            Operation::Read { .. } | Operation::ChangedPages(_) | Operation::Watch { .. } => false,
             Operation::Append { .. } | Operation::Flush { .. } => true,
         };
         let Expiry { read, write } = self.tenants.get(tenant).copied().unwrap_or_default();

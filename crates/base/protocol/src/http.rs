@@ -17,6 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 pub use self::branches::*;
 pub use self::changes::*;
+pub use crate::changed_pages::JsonChangedPages;
 
 /// How long a read waits for its position unless the request says otherwise.
 pub const DEFAULT_WAIT_MS: u32 = 5000;
@@ -182,6 +183,7 @@ pub enum JsonChange {
     Patch { page: PageNo, offset: u16, data: String },
     Add { page: PageNo, offset: u16, value: u64 },
     Shift { page: PageNo, offset: u16, data: String },
+    Drop { page: PageNo, last_page: PageNo },
 }
 
 /// The fields of a [`JsonChange`] of any kind. Serde would buffer an object of a tagged enum before
@@ -194,14 +196,22 @@ struct ChangeFields {
     offset: Option<u16>,
     data: Option<String>,
     value: Option<u64>,
+    last_page: Option<PageNo>,
 }
 
 impl TryFrom<ChangeFields> for JsonChange {
     type Error = &'static str;
 
     fn try_from(fields: ChangeFields) -> Result<JsonChange, &'static str> {
-        let ChangeFields { kind, page, offset, data, value } = fields;
+        let ChangeFields { kind, page, offset, data, value, last_page } = fields;
+        if let ("drop", None, None, None, Some(last_page)) =
+            (kind.as_str(), offset, &data, value, last_page)
+        {
+            return Ok(JsonChange::Drop { page, last_page });
+        }
         match (kind.as_str(), offset, data, value) {
+            ("drop", ..) => Err("a drop has `last_page`, and no `offset`, `data` or `value`"),
+            _ if last_page.is_some() => Err("only a drop has `last_page`"),
             ("image", None, Some(data), None) => Ok(JsonChange::Image { page, data }),
             ("patch", Some(offset), Some(data), None) => {
                 Ok(JsonChange::Patch { page, offset, data })
@@ -215,7 +225,7 @@ impl TryFrom<ChangeFields> for JsonChange {
                 Err("a patch or shift has `offset` and `data`, and no `value`")
             }
             ("add", ..) => Err("an add has `offset` and `value`, and no `data`"),
-            _ => Err("`kind` is `image`, `patch`, `add` or `shift`"),
+            _ => Err("`kind` is `image`, `patch`, `add`, `shift` or `drop`"),
         }
     }
 }
@@ -230,6 +240,7 @@ impl TryFrom<JsonChange> for (PageNo, Change<Bytes>) {
             JsonChange::Patch { page, offset, data } => {
                 (page, Change::Patch { offset, data: bytes(data)? })
             }
+            JsonChange::Drop { page, last_page } => (page, Change::Drop { last_page }),
             JsonChange::Add { page, offset, value } => (page, Change::Add { offset, value }),
             JsonChange::Shift { page, offset, data } => {
                 (page, Change::Shift { offset, data: bytes(data)? })

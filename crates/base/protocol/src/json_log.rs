@@ -58,7 +58,7 @@ fn changes<'de, D: Deserializer<'de>>(json: D) -> Result<(u32, ReceivedBody), D:
     let encode = |change: JsonChange| {
         let (page, change) = <(_, tidewell_types::Change<_>)>::try_from(change)
             .map_err(|why| format!("data is not Base64: {why}"))?;
-        change.check().map_err(|why| format!("the change to page {page}: {why}"))?;
+        change.check_at(page).map_err(|why| format!("the change to page {page}: {why}"))?;
         record.clear();
         change.encode_in_entry(page, &mut record);
         changes.extend(&record);

@@ -1,5 +1,6 @@
 //! What clients, servers and the controller say to each other. `docs/protocol.md` is the reference.
 
+mod changed_pages;
 mod compact_lists;
 pub mod control;
 mod frame;

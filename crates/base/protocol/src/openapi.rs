@@ -3,7 +3,7 @@
 //! Bodies, queries and their descriptions are derived from the very types that handlers use. Only
 //! the list of operations is written here, and a test holds it to the routers of a running cluster.
 
-use tidewell_types::{ErrorCode, PageNo, ServerId, TenantName, TenantSettings};
+use tidewell_types::{ErrorCode, LogStretch, PageNo, ServerId, TenantName, TenantSettings};
 use utoipa::openapi::path::{Operation, OperationBuilder, ParameterBuilder, ParameterIn};
 use utoipa::openapi::request_body::RequestBodyBuilder;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
@@ -15,10 +15,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
     AppendLog, Branch, BranchInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant, DeleteQuery,
-    Deleted, DeletedTenant, ErrorBody, Explanation, Flush, LayerInfo, LayersQuery, Leader, Located,
-    LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery, Migrate, NameVersion, PageQuery, PinnedIndex,
-    Precondition, RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo,
-    ServerStatus, TenantState, Undelete, VersionQuery,
+    Deleted, DeletedTenant, ErrorBody, Explanation, Flush, JsonChangedPages, LayerInfo,
+    LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery, Migrate,
+    NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon, Removed, Restore, Route,
+    RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, Undelete, VersionQuery,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -101,6 +101,8 @@ fn history(api: &mut Api) {
         .query::<LsnAtQuery>().answers::<LsnAt>();
     api.add(Get, "/v1/tenants/{tenant}/commits", "commits", "Its newest entries, with their times")
         .query::<CommitsQuery>().lists::<CommitInfo>();
+    api.add(Get, "/v1/tenants/{tenant}/changed-pages", "changedPages", "What some entries changed")
+        .query::<LogStretch>().answers::<JsonChangedPages>();
     api.add(Get, "/v1/tenants/{tenant}/mark-before", "markBefore", "Where a recent append ended")
         .query::<MarkBeforeQuery>().answers::<MarkBefore>();
     api.add(Post, "/v1/tenants/{tenant}/compact", "compact", "Flushes, makes images, and collects")

@@ -5,10 +5,11 @@
 
 use bytes::{BufMut, Bytes, BytesMut};
 use tidewell_types::{
-    Cursor, Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Malformed, Mark, PageNo, Part,
-    TenantName, scan_log,
+    ChangedPages, Cursor, Digest, Error, ErrorCode, Generation, Incarnation, LogStretch, Lsn,
+    Malformed, Mark, PageNo, Part, TenantName, scan_log,
 };
 
+use crate::changed_pages;
 use crate::frame::put_frame;
 pub use crate::frame::{Frame, FrameDecoder, FrameError, Header, MAX_BODY_BYTES};
 pub use crate::pages::Pages;
@@ -34,9 +35,11 @@ pub(crate) mod kind {
     pub const WATCH: u8 = 5;
     pub const TOKEN: u8 = 6;
     pub const APPEND_PART: u8 = 7;
+    pub const CHANGED_PAGES: u8 = 8;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
+    pub const PAGE_LIST: u8 = 0x84;
     pub const REFUSED: u8 = 0xff;
 }
 
@@ -103,6 +106,8 @@ pub enum Operation {
         /// From 1 to [`MAX_READ_PAGES`] pages.
         pages: Vec<PageNo>,
     },
+    /// Lists the pages that some entries have changed. Answered with [`Response::ChangedPages`].
+    ChangedPages(LogStretch),
     /// Extends the log, wholly or not at all. Answered with [`Response::Marks`].
     Append {
         /// The history that the entries continue, which must be the ingested one.
@@ -158,6 +163,8 @@ pub enum Response {
     Pong,
     /// Answers [`Operation::Read`].
     Pages(Pages),
+    /// Answers [`Operation::ChangedPages`].
+    ChangedPages(ChangedPages),
     /// Answers every other operation.
     Marks(Marks),
     /// Refuses any request.
@@ -188,6 +195,7 @@ impl Request {
         let (kind, flags) = match operation {
             Operation::Read { .. } if accepts_packed_pages => (kind::READ, ACCEPTS_PACKED_PAGES),
             Operation::Read { .. } => (kind::READ, 0),
+            Operation::ChangedPages(_) => (kind::CHANGED_PAGES, 0),
             Operation::Append { part: None, .. } => (kind::APPEND, 0),
             Operation::Append { .. } => (kind::APPEND_PART, 0),
             Operation::Flush { .. } => (kind::FLUSH, 0),
@@ -201,6 +209,7 @@ impl Request {
                     out.put_u64_le(lsn.0);
                     pages.iter().for_each(|page| out.put_u64_le(page.0));
                 }
+                Operation::ChangedPages(stretch) => changed_pages::put_stretch(out, stretch),
                 Operation::Append { previous, end_digest, part, entries } => {
                     put_mark(out, *previous);
                     out.put_u64_le(end_digest.0);
@@ -250,6 +259,9 @@ impl Request {
             kind::READ => {
                 Operation::Read { lsn: Lsn(fields.u64()?), pages: take_pages(&mut fields)? }
             }
+            kind::CHANGED_PAGES => {
+                Operation::ChangedPages(changed_pages::take_stretch(&mut fields)?)
+            }
             kind::APPEND | kind::APPEND_PART => {
                 let previous = take_mark(&mut fields)?;
                 let end_digest = Digest(fields.u64()?);
@@ -275,6 +287,11 @@ impl Response {
     pub fn encode(self, id: u64, out: &mut BytesMut) -> Bytes {
         match self {
             Response::Pong => put_frame(out, kind::PONG, 0, id, |_| {}),
+            Response::ChangedPages(answer) => {
+                put_frame(out, kind::PAGE_LIST, 0, id, |out| {
+                    changed_pages::put_answer(out, &answer)
+                });
+            }
             Response::Pages(pages) => {
                 pages.put_frame_start(id, out);
                 return pages.slots;
@@ -300,6 +317,7 @@ impl Response {
                 let generation = Generation(fields.u64()?);
                 Pages::new(generation, frame.body.slice_ref(fields.rest())).map(Response::Pages)
             }
+            kind::PAGE_LIST => changed_pages::take_answer(fields).map(Response::ChangedPages),
             kind::MARKS => {
                 let marks = Marks::take(&mut fields)?;
                 fields.finish().map(|()| Response::Marks(marks))

@@ -9,8 +9,9 @@ use tidewell_protocol::wire::{
     Pages, Request, Response, Target,
 };
 use tidewell_types::{
-    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PackedPageWriter,
-    PageNo, Part, Record, Redo, SyntheticRedo, pack, packed_page_bytes, scan_log,
+    ChangedPages, Digest, Error, ErrorCode, Generation, Incarnation, LogStretch, Lsn, Mark,
+    PAGE_BYTES, PackedPageWriter, PageNo, Part, Record, Redo, SyntheticRedo, Unlisted, pack,
+    packed_page_bytes, scan_log,
 };
 
 fn mark() -> impl Strategy<Value = Mark> {
@@ -47,6 +48,16 @@ fn request() -> impl Strategy<Value = Request> {
                 Operation::Append { previous, end_digest: Digest(end), part, entries: log.into() }
             }
         ),
+        (any::<(u64, Option<u64>)>(), prop::option::of(1u64..)).prop_map(
+            |((after, through), seen)| {
+                let (after, through) = (Lsn(after), through.map(Lsn));
+                Operation::ChangedPages(LogStretch {
+                    after,
+                    after_generation: seen.map(Generation),
+                    through,
+                })
+            }
+        ),
         mark().prop_map(|through| Operation::Flush { through }),
         any::<u64>().prop_map(|lsn| Operation::Watch { durable_above: Lsn(lsn) }),
     ];
@@ -79,11 +90,22 @@ fn response() -> impl Strategy<Value = Response> {
         let slots = fills.into_iter().flat_map(slot).collect();
         Response::Pages(Pages::new(Generation(generation), slots).unwrap())
     });
+    let changed = (any::<([u64; 3], Vec<u64>)>(), 0..10u8).prop_map(
+        |(([generation, through, durable], pages), reason)| {
+            let pages = pages.into_iter().map(PageNo).collect();
+            Response::ChangedPages(ChangedPages {
+                generation: Generation(generation),
+                through: Lsn(through),
+                durable: Lsn(durable),
+                pages: Unlisted::from_wire(reason).map_or(Ok(pages), Err),
+            })
+        },
+    );
     let codes: Vec<_> = (0..=u8::MAX).filter_map(ErrorCode::from_wire).collect();
     let refused = (prop::sample::select(codes), ".*", prop::option::of(marks())).prop_map(
         |(code, message, marks)| Response::Refused { error: Error { code, message }, marks },
     );
-    prop_oneof![Just(Response::Pong), pages, marks().prop_map(Response::Marks), refused]
+    prop_oneof![Just(Response::Pong), pages, changed, marks().prop_map(Response::Marks), refused]
 }
 
 fn encode_request(request: &Request, id: u64) -> Vec<u8> {

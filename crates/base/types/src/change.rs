@@ -1,8 +1,8 @@
-//! The four synthetic changes, their encoding as records, and their redo.
+//! The synthetic changes, their encoding as records, and their redo.
 
 use bytes::Bytes;
 
-use crate::{Cursor, InvalidRecord, PAGE_BYTES, Page, Redo};
+use crate::{Cursor, InvalidRecord, PAGE_BYTES, Page, PageNo, Redo};
 
 /// The byte that precedes the page in the record of an image.
 pub const IMAGE_KIND: u8 = IMAGE;
@@ -11,8 +11,9 @@ const IMAGE: u8 = 0;
 const PATCH: u8 = 1;
 const ADD: u8 = 2;
 const SHIFT: u8 = 3;
+const DROP: u8 = 4;
 
-/// One change to one page. `D` holds its data: owned by default, or a borrowed `&[u8]`.
+/// One change to one page, or the drop of several. `D` holds its data: owned by default, or a borrowed `&[u8]`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change<D = Bytes> {
     /// Replaces the page.
@@ -41,9 +42,26 @@ pub enum Change<D = Bytes> {
         /// The new bytes.
         data: D,
     },
+    /// Sets the page, and every later one up to `last_page`, to zeros. It is no record of one page, so
+    /// no [`Redo`] applies it: the server stores zeros for each page that it affects.
+    Drop {
+        /// The last page to drop, which must not be below the first.
+        last_page: PageNo,
+    },
 }
 
 impl<D: AsRef<[u8]>> Change<D> {
+    /// The last page that it affects as a change to `page`. Fails unless it is valid there.
+    pub fn check_at(&self, page: PageNo) -> Result<PageNo, InvalidRecord> {
+        match *self {
+            Change::Drop { last_page } if last_page < page => {
+                Err(InvalidRecord("a drop's last page must not be below its first"))
+            }
+            Change::Drop { last_page } => Ok(last_page),
+            _ => self.check().map(|()| page),
+        }
+    }
+
     /// Fails unless the change fits its page.
     pub fn check(&self) -> Result<(), InvalidRecord> {
         let end = match self {
@@ -53,6 +71,7 @@ impl<D: AsRef<[u8]>> Change<D> {
                 usize::from(*offset) + data.as_ref().len()
             }
             Change::Add { offset, .. } => usize::from(*offset) + size_of::<u64>(),
+            Change::Drop { .. } => 0,
         };
         if end > PAGE_BYTES {
             return Err(InvalidRecord("it passes the end of its 8192-byte page"));
@@ -66,6 +85,7 @@ impl<D: AsRef<[u8]>> Change<D> {
             Change::Image { data } => 1 + data.as_ref().len(),
             Change::Patch { data, .. } | Change::Shift { data, .. } => 3 + data.as_ref().len(),
             Change::Add { .. } => 3 + size_of::<u64>(),
+            Change::Drop { .. } => 1 + size_of::<u64>(),
         }
     }
 
@@ -81,12 +101,20 @@ impl<D: AsRef<[u8]>> Change<D> {
             Change::Patch { offset, data } => put(PATCH, Some(offset), data.as_ref()),
             Change::Add { offset, value } => put(ADD, Some(offset), &value.to_le_bytes()),
             Change::Shift { offset, data } => put(SHIFT, Some(offset), data.as_ref()),
+            Change::Drop { last_page } => put(DROP, None, &last_page.0.to_le_bytes()),
         }
     }
 }
 
 impl<'a> Change<&'a [u8]> {
-    /// Reads a record, and checks that it fits its page.
+    /// The last page of the drop that `record` encodes, if it is one.
+    #[inline]
+    pub fn dropped_through(record: &[u8]) -> Option<PageNo> {
+        let last_page = record.strip_prefix(&[DROP])?.try_into().ok()?;
+        Some(PageNo(u64::from_le_bytes(last_page)))
+    }
+
+    /// Reads the record of any change but a drop, and checks that it fits its page.
     #[inline]
     pub fn decode(record: &'a [u8]) -> Result<Self, InvalidRecord> {
         let short = |_| InvalidRecord("its record is too short");
@@ -99,6 +127,11 @@ impl<'a> Change<&'a [u8]> {
                 let (offset, value) = (fields.u16().map_err(short)?, fields.u64().map_err(short)?);
                 fields.finish().map_err(|_| InvalidRecord("its record is too long"))?;
                 Change::Add { offset, value }
+            }
+            DROP => {
+                return Err(InvalidRecord(
+                    "a drop has only its last page, and lies only in the log",
+                ));
             }
             _ => return Err(InvalidRecord("its kind is unknown")),
         };
@@ -123,6 +156,7 @@ impl Redo for SyntheticRedo {
     fn apply(&self, record: &[u8], page: &mut Page) -> Result<(), InvalidRecord> {
         match Change::decode(record)? {
             Change::Image { data } => page.copy_from_slice(data),
+            Change::Drop { .. } => unreachable!("decode refuses a drop"),
             Change::Patch { offset, data } => {
                 page[offset.into()..][..data.len()].copy_from_slice(data);
             }

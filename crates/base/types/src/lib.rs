@@ -1,6 +1,7 @@
 //! The vocabulary that every other crate shares. Nothing here does I/O.
 
 mod change;
+mod changed_pages;
 mod cursor;
 mod error;
 mod ids;
@@ -16,6 +17,7 @@ mod throttle;
 mod time;
 
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
+pub use changed_pages::{ChangedPages, LogStretch, MAX_CHANGED_PAGES, Unlisted};
 pub use cursor::{Cursor, Malformed, put_varint};
 pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
 pub use ids::{

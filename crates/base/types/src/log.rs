@@ -47,7 +47,7 @@ impl<D: AsRef<[u8]>> Entry<D> {
 
     fn encode_at(&self, unix_ms: Option<u64>, out: &mut Vec<u8>) -> Result<(), Error> {
         for (page, change) in &self.changes {
-            change.check().map_err(|why| {
+            change.check_at(*page).map_err(|why| {
                 Error::invalid(format!("the change to page {page} at {}: {why}", self.lsn))
             })?;
         }

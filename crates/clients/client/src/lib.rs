@@ -37,6 +37,7 @@
 //! many users on few sockets, give each a [session](Client::session) of one client instead.
 
 mod backoff;
+mod changed_pages;
 mod changes;
 mod client;
 mod connection;

@@ -263,7 +263,7 @@ impl Tenant {
         self.bind(owner)
     }
 
-    /// Sends one request once. The response is pages or marks, of a generation that is accepted.
+    /// Sends one request once. The response is no refusal, and is of a generation that is accepted.
     pub(crate) async fn send(
         &self,
         owner: &Owner,
@@ -294,6 +294,7 @@ impl Tenant {
                 };
         }
         match response {
+            Response::ChangedPages(ref changed) => self.accept(owner, changed.generation)?,
             Response::Pages(ref pages) => self.accept(owner, pages.generation)?,
             Response::Marks(marks) => self.accept(owner, marks.generation)?,
             Response::Refused { error, marks: Some(marks) } => {

@@ -7,7 +7,8 @@
 //!
 //! A longer append is parsed twice, and only one batch is kept at a time. The first pass checks the
 //! records and works out what they will take, which is [admitted](crate::write::admission) before the
-//! second pass inserts them. An append that no memtable can take is [written through](write_through).
+//! second pass inserts them. An append that no memtable can take, or that has a drop, is
+//! [written through](write_through).
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use parking_lot::MutexGuard;
 use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{
-    Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Part, Redo, ThrottleCause,
+    Change, Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Part, Redo, ThrottleCause,
 };
 use tokio::sync::OwnedMutexGuard;
 use tokio::task::yield_now;
@@ -67,7 +68,7 @@ pub async fn append(
             wait -= Box::pin(throttle(attachment, decision, log_bytes, wait)).await?.min(wait);
         }
     }
-    let Survey { reached, need, pages, mut only_batch } =
+    let Survey { reached, need, pages, last_dropped, mut only_batch } =
         survey(&attachment.context, previous, &entries).await?;
     check_end(reached, end_digest, highest)?;
     check_continues(attachment, previous, ingested)?;
@@ -75,12 +76,22 @@ pub async fn append(
         return Ok(progress);
     }
     // A large append has been parsed for so long that back-pressure has to be asked again.
-    let admission = match (!need.is_large).then(|| try_admit(&attachment.context, need)) {
+    let is_ordinary = !need.is_large && last_dropped.is_none();
+    let admission = match is_ordinary.then(|| try_admit(&attachment.context, need)) {
         Some(Ok(admission)) => admission,
         _ => {
             only_batch = None;
             let (marks, deadline) = ([previous, reached], Instant::now() + wait);
-            match Box::pin(wait_for_admission(attachment, marks, &entries, need, wait)).await? {
+            match Box::pin(wait_for_admission(
+                attachment,
+                marks,
+                &entries,
+                need,
+                last_dropped,
+                wait,
+            ))
+            .await?
+            {
                 Route::Memtable(admission) => {
                     wait = deadline - Instant::now();
                     admission
@@ -166,6 +177,8 @@ struct Survey {
     need: Need,
     /// About how many pages a large append changes.
     pages: usize,
+    /// The highest page that it drops.
+    last_dropped: Option<PageNo>,
     /// The records and times of an append that is not large.
     only_batch: Option<(ParsedBatch, WriterTimes)>,
 }
@@ -174,10 +187,11 @@ struct Survey {
 async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
     let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
     let (log_bytes, mut records, mut memory_bytes) = (entries.len() as u64, 0, 0);
+    let mut last_dropped = None;
     let mut check = |change: LogRecord| {
         records += 1;
         memory_bytes += most_bytes_for_record(change.record.len());
-        check_record(redo, change)
+        check_record(redo, change, &mut last_dropped)
     };
     PROCESS_MEMORY.wait_for_room().await;
     let mut counter = None;
@@ -193,7 +207,13 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
         if scanner.bytes_left() == 0 {
             let need = Need { log_bytes, memory_bytes: memory_bytes + time_bytes, is_large: false };
             let only_batch = Some((batch, times));
-            return Ok(Survey { reached: scanner.mark(), need, pages: 0, only_batch });
+            return Ok(Survey {
+                reached: scanner.mark(),
+                need,
+                pages: 0,
+                last_dropped,
+                only_batch,
+            });
         }
         batch.pages().for_each(|page| counter.get_or_insert_with(&mut start_counter).add(page));
     }
@@ -207,7 +227,7 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
     let need =
         Need { log_bytes, memory_bytes: memory_bytes + time_bytes + log_bytes, is_large: true };
     let pages = counter.pages().min(records);
-    Ok(Survey { reached: scanner.mark(), need, pages, only_batch: None })
+    Ok(Survey { reached: scanner.mark(), need, pages, last_dropped, only_batch: None })
 }
 
 /// Shows `visit` the records of the next batch, and returns their times.
@@ -308,12 +328,21 @@ pub fn check_end(reached: Mark, end_digest: Option<Digest>, highest: Lsn) -> Res
     Ok(())
 }
 
+/// Checks a change, and raises `last_dropped` to its last page if it is a drop. Only a record that
+/// `redo` refuses can be one, so other log pays nothing for drops.
 #[inline]
 pub fn check_record(
     redo: &dyn Redo,
     LogRecord { lsn, page, record }: LogRecord,
+    last_dropped: &mut Option<PageNo>,
 ) -> Result<(), Error> {
+    let check_drop = |why| {
+        let last_page = Change::dropped_through(record).ok_or(why)?;
+        *last_dropped = Some(last_page).max(*last_dropped);
+        Change::<Bytes>::Drop { last_page }.check_at(page).map(drop)
+    };
     redo.check(record)
+        .or_else(check_drop)
         .map_err(|why| Error::invalid(format!("the change to page {page} at {lsn}: {why}")))
 }
 
@@ -382,21 +411,25 @@ async fn wait_for_admission(
     [previous, end]: [Mark; 2],
     entries: &Bytes,
     need @ Need { log_bytes, .. }: Need,
+    last_dropped: Option<PageNo>,
     wait: Duration,
 ) -> Result<Route, Error> {
     let (began, mut is_counted) = (Instant::now(), false);
     let entries = &(entries.clone(), attachment.context.store.unix_ms());
     let part = Part { number: 0, after: previous.digest, is_last: true };
-    let only_part = CheckedPart { part, end, pages: [PageNo(0); 2], unix_ms: None, log_bytes };
+    let only_part =
+        CheckedPart { part, end, pages: [PageNo(0); 2], last_dropped, unix_ms: None, log_bytes };
+    let may_write_through = || last_dropped.is_some() || is_very_large(&attachment.context, need);
     loop {
         check_continues(attachment, previous, attachment.progress().ingested)?;
         let admitted = match decide(&WritePressure::on(attachment), log_bytes) {
             Decision::Hold(cause) => Err(cause),
+            _ if last_dropped.is_some() => Err(ThrottleCause::UndurableLog),
             _ => try_admit(&attachment.context, need),
         };
         let cause = match admitted {
             Ok(admission) => return Ok(Route::Memtable(admission)),
-            Err(cause) if !is_very_large(&attachment.context, need) => cause,
+            Err(cause) if !may_write_through() => cause,
             Err(_) => match write_through::offer(attachment, previous, only_part, entries)? {
                 Offer::Held(cause) => cause,
                 Offer::Complete(waiter) => return Ok(Route::Store(waiter)),

@@ -6,6 +6,7 @@
 //! [`compact`] later merges and covers with images. A [`read`] looks at one immutable [`state::view`] of
 //! all that. [`heat`] tells the next owner what to fetch first.
 
+mod changed_pages;
 mod compact;
 mod gc;
 mod heat;

@@ -11,8 +11,7 @@ use tidewell_cache::LayerCache;
 use tidewell_index::{Edit, Index, Swept};
 use tidewell_layer::{Layer, Namespace, Stratum};
 use tidewell_types::{
-    Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, Part, TenantSettings,
-    ThrottleCause,
+    Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
 };
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
@@ -35,7 +34,6 @@ use crate::write::backpressure::{WritePressure, decide};
 use crate::write::flush;
 use crate::write::inline_image;
 use crate::write::retire;
-use crate::write::write_through;
 
 /// A read waits this long for the disk and the store, unless its caller allows longer. Its fetches
 /// go on after that, so a retry joins them or finds their bytes.
@@ -457,20 +455,6 @@ impl Tenant {
         wait: Duration,
     ) -> Result<Progress, Error> {
         ingest::append(&self.0, highest, after, digest, end_digest, entries, wait).await
-    }
-
-    /// Takes one `part` of an entry that continues `previous`, and also returns the digest that the part
-    /// leads to. The last part is answered once the entry is durable, and nothing of it can be read before.
-    pub async fn append_part(
-        &self,
-        highest: Lsn,
-        previous: Mark,
-        part: Part,
-        end_digest: Option<Digest>,
-        entry: Bytes,
-        wait: Duration,
-    ) -> Result<(Progress, Digest), Error> {
-        write_through::append_part(&self.0, highest, previous, part, end_digest, entry, wait).await
     }
 
     /// Makes the history that ends at `through` durable, or else all that has been ingested.

@@ -186,8 +186,9 @@ impl Attached {
 fn strata_up_to(map: &LayerMap, lsn: Lsn) -> Result<Vec<Stratum>, Malformed> {
     let shorten = |stratum: &Stratum| match stratum.end() <= lsn {
         true => Ok(stratum.clone()),
-        false => Stratum::new(stratum.start(), lsn, stratum.tiles().to_vec())
-            .map(|shortened| shortened.with_times(stratum.times())),
+        false => Stratum::new(stratum.start(), lsn, stratum.tiles().to_vec()).map(|shortened| {
+            shortened.with_times(stratum.times()).with_dropped_pages(stratum.dropped_pages())
+        }),
     };
     map.iter().take_while(|it| it.start() < lsn || it.end() <= lsn).map(shorten).collect()
 }

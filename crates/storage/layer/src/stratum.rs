@@ -53,11 +53,10 @@ pub struct Stratum {
     start: Lsn,
     end: Lsn,
     tiles: Arc<[Tile]>,
-    // An index may have a million strata, and two `Option`s would make each a quarter larger.
+    // An index may have a million strata, and an `Option` would make each larger.
     times: TimeRange,
-    logical_pages: u64,
+    dropped_pages: u64,
     has_times: bool,
-    has_logical_pages: bool,
 }
 
 impl Stratum {
@@ -76,9 +75,8 @@ impl Stratum {
             end,
             tiles: tiles.into(),
             times: TimeRange::default(),
-            logical_pages: 0,
+            dropped_pages: 0,
             has_times: false,
-            has_logical_pages: false,
         })
     }
 
@@ -92,9 +90,9 @@ impl Stratum {
         Stratum { times: times.unwrap_or_default(), has_times: times.is_some(), ..self }
     }
 
-    /// Sets [`Stratum::logical_pages`].
-    pub fn with_logical_pages(self, pages: Option<u64>) -> Self {
-        Stratum { logical_pages: pages.unwrap_or(0), has_logical_pages: pages.is_some(), ..self }
+    /// Sets [`Stratum::dropped_pages`].
+    pub fn with_dropped_pages(self, dropped_pages: u64) -> Self {
+        Stratum { dropped_pages, ..self }
     }
 
     /// The range of the times that its first layer lists. Images have none, and neither have deltas
@@ -103,9 +101,10 @@ impl Stratum {
         self.has_times.then_some(self.times)
     }
 
-    /// The tenant's logical size at `end`, in pages. The field is reserved. This version never sets it.
-    pub fn logical_pages(&self) -> Option<u64> {
-        self.has_logical_pages.then_some(self.logical_pages)
+    /// At most how many stored pages its drops have set to zeros. That tells compaction what images
+    /// would free, and no answer depends on it.
+    pub fn dropped_pages(&self) -> u64 {
+        self.dropped_pages
     }
 
     /// Whether it holds deltas or images.

@@ -101,9 +101,20 @@ impl Table {
 
     /// The pages that it has versions of, in order.
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
+        self.pages_in(PageNo(0)..=PageNo(u64::MAX))
+    }
+
+    /// Those of them that lie in `range`.
+    pub fn pages_in(&self, range: RangeInclusive<PageNo>) -> impl Iterator<Item = PageNo> {
         let mut previous = None;
-        let pages = (0..self.runs()).map(|run| self.runs.page(run));
+        let pages = self.runs.of_pages(*range.start(), *range.end()).map(|run| self.runs.page(run));
         pages.filter(move |&page| previous.replace(page) != Some(page))
+    }
+
+    /// Whether it may have a version of `page` above `after` and up to `through`. A table has only the
+    /// position at which each run begins, so it cannot always tell.
+    pub fn may_change(&self, page: PageNo, after: Lsn, through: Lsn) -> bool {
+        self.runs.may_change(page, after, through)
     }
 
     /// How many blocks the layer has.

@@ -183,6 +183,7 @@ impl Shape {
             Change::Image { data } => with_data("image", data),
             Change::Patch { data, .. } => with_data("patch", data) + r#","offset":0"#,
             Change::Shift { data, .. } => with_data("shift", data) + r#","offset":0"#,
+            Change::Drop { last_page } => format!(r#""drop","last_page":{last_page}"#),
             Change::Add { value, .. } => format!(r#""add","offset":0,"value":{value}"#),
         };
         let page_digits = if self.is_scattered { 20 } else { self.pages.ilog10() + 1 };
@@ -221,6 +222,7 @@ pub fn borrowed(change: &Change<Vec<u8>>) -> Change<&[u8]> {
         Change::Patch { offset, ref data } => Change::Patch { offset, data },
         Change::Shift { offset, ref data } => Change::Shift { offset, data },
         Change::Add { offset, value } => Change::Add { offset, value },
+        Change::Drop { last_page } => Change::Drop { last_page },
     }
 }
 

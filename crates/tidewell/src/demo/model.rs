@@ -54,6 +54,7 @@ fn apply(change: &Change<Vec<u8>>, page: &mut Vec<u8>) {
         Change::Image { data } => (0, PAGE_BYTES, data.clone()),
         Change::Patch { offset, data } => (usize::from(*offset), data.len(), data.clone()),
         Change::Shift { offset, data } => (usize::from(*offset), 0, data.clone()),
+        Change::Drop { .. } => unreachable!("the demo drops no pages"),
         Change::Add { offset, value } => {
             let offset = usize::from(*offset);
             let old = u64::from_le_bytes(std::array::from_fn(|byte| page[offset + byte]));

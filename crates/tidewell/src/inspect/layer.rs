@@ -89,6 +89,7 @@ fn describe_change(record: &[u8]) -> String {
     match Change::decode(record) {
         Ok(Change::Image { .. }) => "image".into(),
         Ok(Change::Patch { offset, data }) => format!("patch {} bytes at {offset}", data.len()),
+        Ok(Change::Drop { last_page }) => format!("drop through page {last_page}"),
         Ok(Change::Shift { offset, data }) => format!("shift {} bytes at {offset}", data.len()),
         Ok(Change::Add { offset, value }) => format!("add {value} at {offset}"),
         Err(_) => format!("an unknown record of {} bytes", record.len()),

@@ -40,6 +40,9 @@ pub struct Args {
     /// Replace the page with this file of 8,192 bytes; - for standard input
     #[arg(long, group = "what", value_name = "FILE", conflicts_with = "offset")]
     image: Option<PathBuf>,
+    /// Set the pages from --page up to this one to zeros; `end` for all of them
+    #[arg(long, group = "what", value_name = "PAGE", conflicts_with = "offset", value_parser = parse_last_page)]
+    drop_through: Option<PageNo>,
     /// The page to change
     #[arg(long, required_unless_present = "file")]
     page: Option<PageNo>,
@@ -54,6 +57,10 @@ pub struct Args {
     time: Option<u64>,
     #[command(flatten)]
     connect: Connect,
+}
+
+fn parse_last_page(text: &str) -> Result<PageNo, &'static str> {
+    if text == "end" { Ok(PageNo(u64::MAX)) } else { text.parse().or(Err("give a page or `end`")) }
 }
 
 fn parse_time(text: &str) -> Result<u64, &'static str> {
@@ -201,7 +208,8 @@ impl Args {
             Args { shift: Some(text), .. } => Change::Shift { offset, data: text.clone().into() },
             Args { add: Some(value), .. } => Change::Add { offset, value: *value },
             Args { image: Some(file), .. } => Change::Image { data: read(file)?.into() },
-            _ => bail!("give one of --file, --patch, --shift, --add and --image"),
+            Args { drop_through: Some(last_page), .. } => Change::Drop { last_page: *last_page },
+            _ => bail!("give one of --file, --patch, --shift, --add, --image and --drop-through"),
         };
         let page = self.page.context("give --page")?;
         // Two commands that choose the same position must not take each other's entry for their own.

@@ -1,6 +1,7 @@
 //! `tidewell tenant`: one tenant's life. What is a single call is made here.
 
 mod branches;
+mod changed_pages;
 mod changes;
 mod layers;
 mod list;
@@ -58,6 +59,8 @@ enum Action {
     Branches,
     /// Lists a tenant's newest commits with their times
     Commits(branches::CommitsArgs),
+    /// Lists the pages that have changed since a position
+    ChangedPages(changed_pages::Args),
     /// Takes a tenant back to a position or a time, or replaces it with its copy in a backup
     Restore(changes::RestoreArgs),
     /// Makes everything that its server holds durable
@@ -110,6 +113,7 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
         Action::Delete(args) => return changes::delete(&client, args, format).await,
         Action::Branches => return branches::list(&client, format).await,
+        Action::ChangedPages(args) => return changed_pages::run(&client, args, format).await,
         Action::Commits(args) => return branches::commits(&client, args, format).await,
         Action::Branch(args) => branches::branch(&client, args).await?,
         Action::Undelete(args) => changes::undelete(&client, args).await?,

@@ -2,7 +2,7 @@
 
 use tidewell_auth::Scope;
 use tidewell_protocol::wire::{Frame, Operation, Request, Response};
-use tidewell_types::{ErrorCode, Lsn, Mark, PageNo, Part, scan_log};
+use tidewell_types::{ErrorCode, LogStretch, Lsn, Mark, PageNo, Part, scan_log};
 
 use crate::rig::{Rig, entry, name};
 use crate::wire::{Wire, code, encoded};
@@ -19,7 +19,9 @@ fn needed_for(request: &Request) -> Right {
     match request {
         Request::Ping | Request::Token(_) => Right::None,
         Request::Tenant { operation, .. } => match operation {
-            Operation::Read { .. } | Operation::Watch { .. } => Right::Read,
+            Operation::Read { .. } | Operation::ChangedPages(_) | Operation::Watch { .. } => {
+                Right::Read
+            }
             Operation::Append { .. } | Operation::Flush { .. } => Right::Write,
         },
     }
@@ -43,6 +45,11 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     for operation in [
         Operation::Read { lsn: tip.lsn, pages: vec![PageNo(0)] },
         Operation::Watch { durable_above: Lsn(0) },
+        Operation::ChangedPages(LogStretch {
+            after: Lsn(0),
+            after_generation: None,
+            through: Some(tip.lsn),
+        }),
         Operation::Flush { through: tip },
         Operation::append(tip, entries).unwrap(),
         Operation::append(middle, more).unwrap(),

@@ -8,6 +8,7 @@ mod console;
 mod cross_site;
 mod demo;
 mod deploying;
+mod drops;
 mod launcher;
 mod monitoring;
 mod openapi;

@@ -48,6 +48,7 @@ const TOUR: [(&str, &str, u16); 52] = [
     ("post /v1/tenants/{tenant}/restore", r#"{"lsn": 10}"#, 200),
     ("post /v1/tenants/{tenant}/restore", r#"{"undo": true}"#, 200),
     ("get /v1/tenants/{tenant}/commits?before=11&limit=5", "", 200),
+    ("get /v1/tenants/{tenant}/changed-pages?after=0&through=10", "", 200),
     ("post /v1/tenants/{tenant}/branch", r#"{"parent": "nobody", "lsn": 10}"#, 404),
     ("get /v1/branches", "", 200),
     ("get /v1/leader", "", 200),

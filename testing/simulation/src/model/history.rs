@@ -2,7 +2,7 @@
 //!
 //! It applies changes by the words of `docs/protocol.md`, and shares no redo with the server.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use tidewell_types::{Change, DatedEntry, LogEntry, Lsn, Mark, PAGE_BYTES, PageNo};
 
@@ -74,6 +74,19 @@ impl History {
         }
         let mut pages: Vec<(PageNo, Vec<u8>)> = Vec::new();
         for (page, change) in &entry.changes {
+            if let Change::Drop { last_page } = change {
+                let earlier = self.lineage(parent).flat_map(|point| &self.nodes[point.0].pages);
+                let written = BTreeSet::from_iter(earlier.chain(&pages).map(|&(page, _)| page));
+                let changed = BTreeSet::from_iter(pages.iter().map(|&(page, _)| page));
+                pages.retain(|(changed, _)| !(page..=last_page).contains(&changed));
+                // The drop of a page of zeros changes nothing.
+                let has_contents = |it: &&PageNo| {
+                    changed.contains(it) || self.page(parent, **it) != [0; PAGE_BYTES]
+                };
+                let dropped = written.range(page..=last_page).filter(has_contents);
+                pages.extend(dropped.map(|&page| (page, vec![0; PAGE_BYTES])));
+                continue;
+            }
             let place =
                 pages.iter().position(|(changed, _)| changed == page).unwrap_or_else(|| {
                     pages.push((*page, self.page(parent, *page).to_vec()));
@@ -119,6 +132,12 @@ impl History {
         changes.find(|(changed, _)| *changed == page).map_or(&[0; PAGE_BYTES], |(_, bytes)| bytes)
     }
 
+    /// The pages that the entries above `after` change, in the log that ends at `end`.
+    pub fn changed_above(&self, end: Point, after: Lsn) -> impl Iterator<Item = PageNo> {
+        let entries = self.lineage(end).take_while(move |&point| self.mark(point).lsn > after);
+        entries.flat_map(|point| &self.nodes[point.0].pages).map(|&(page, _)| page)
+    }
+
     /// The last entry at or below `lsn` in the log that ends at `end`.
     pub fn at(&self, end: Point, lsn: Lsn) -> Point {
         self.lineage(end).find(|&point| self.mark(point).lsn <= lsn).unwrap_or_default()
@@ -152,6 +171,7 @@ fn apply(change: &Change, page: &mut Vec<u8>) {
         Change::Image { data } => (0, PAGE_BYTES, data.to_vec()),
         Change::Patch { offset, data } => (usize::from(*offset), data.len(), data.to_vec()),
         Change::Shift { offset, data } => (usize::from(*offset), 0, data.to_vec()),
+        Change::Drop { .. } => unreachable!("a drop is no change of one page"),
         Change::Add { offset, value } => {
             let digits = page[usize::from(*offset)..][..8].iter().rev();
             let old = digits.fold(0, |number: u64, &byte| number << 8 | u64::from(byte));

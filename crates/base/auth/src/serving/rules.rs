@@ -32,7 +32,7 @@ pub(crate) fn need(method: &Method, path: &str) -> Need {
                 "GET",
                 Ok(tenant),
                 []
-                | ["route" | "lsn-at" | "commits" | "mark-before" | "layers"]
+                | ["route" | "lsn-at" | "commits" | "changed-pages" | "mark-before" | "layers"]
                 | ["layers", "deleting"]
                 | ["pages", _]
                 | ["pages", _, "explain"],

@@ -48,6 +48,7 @@ impl LogWriter {
     ///
     /// `changes` must give the entry's changes in ascending order of pages, and the same ones each time.
     /// It is called again if the server has lost the parts, as in a crash or a move.
+    /// A drop counts as a change to its first page, and no part ends inside its range.
     ///
     /// Each part is retried for the tenant's [deadline](crate::Tenant::with_deadline). After `invalid` the
     /// entry is not in the log. After a retryable error, or if the future is dropped, it may be: repeat
@@ -148,12 +149,13 @@ impl<D: AsRef<[u8]>, Changes: Iterator<Item = Result<(PageNo, Change<D>), Error>
         let invalid = |why: &str| Error::invalid(format!("entry {lsn} {why}"));
         let mut encoded = Vec::with_capacity(part_bytes.min(MAX_APPEND_BYTES) + SPARE_BYTES);
         EntryHeader { lsn, changes: 1, unix_ms }.encode(&mut encoded)?;
-        let mut changes = 0;
+        let (mut changes, mut last_page) = (0, PageNo(0));
         while let Some(next) = self.changes.next() {
             let (page, change) = next?;
-            change
-                .check()
+            let reached = change
+                .check_at(page)
                 .map_err(|why| invalid(&format!("has a change to page {page}: {why}")))?;
+            last_page = last_page.max(reached);
             change.encode_in_entry(page, &mut encoded);
             changes += 1;
             if encoded.len() > MAX_APPEND_BYTES {
@@ -165,7 +167,7 @@ impl<D: AsRef<[u8]>, Changes: Iterator<Item = Result<(PageNo, Change<D>), Error>
                         "must ascend by page, but {next} follows {page}"
                     )));
                 }
-                Some(Ok((next, _))) if *next > page && encoded.len() >= part_bytes => break,
+                Some(Ok((next, _))) if *next > last_page && encoded.len() >= part_bytes => break,
                 _ => {}
             }
         }

@@ -49,6 +49,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/v1/tenants/{tenant}/layers/deleting", get(insight::deleting))
         .route("/v1/tenants/{tenant}/lsn-at", get(tenants::lsn_at))
         .route("/v1/tenants/{tenant}/commits", get(branches::commits))
+        .route("/v1/tenants/{tenant}/changed-pages", get(tenants::changed_pages))
         .route("/v1/tenants/{tenant}/mark-before", get(tenants::mark_before))
         .route("/v1/tenants/{tenant}/log", post(tenants::append))
         .route("/v1/tenants/{tenant}/flush", post(tenants::flush))

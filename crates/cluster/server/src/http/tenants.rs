@@ -16,8 +16,9 @@ use serde::de::DeserializeOwned;
 use tidewell_auth::{Scope, highest_lsn_for_writer};
 use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
-    DEFAULT_WAIT_MS, Flush, JsonPart, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, MarkBefore,
-    MarkBeforeQuery, PageQuery, PinnedIndex, RaiseHorizon, TargetQuery, TenantState, VersionQuery,
+    DEFAULT_WAIT_MS, Flush, JsonChangedPages, JsonPart, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES,
+    MarkBefore, MarkBeforeQuery, PageQuery, PinnedIndex, RaiseHorizon, TargetQuery, TenantState,
+    VersionQuery,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -127,6 +128,12 @@ pub fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Error> {
 pub fn page_at(page: &str, uri: &Uri) -> Result<(PageNo, Lsn), Error> {
     let page = page.parse().map_err(|_| Error::invalid("a page number is a u64"))?;
     Ok((page, query::<PageQuery>(uri)?.lsn))
+}
+
+pub async fn changed_pages(asked: Asked, uri: Uri) -> Result<Json<JsonChangedPages>, Refusal> {
+    let stretch = query(&uri)?;
+    let (tenant, wait) = asked.find_with_wait(DEFAULT_WAIT_MS).await?;
+    Ok(Json(tenant.changed_pages(stretch, wait).await?.into()))
 }
 
 /// Waits for a commit, which goes on afterwards if the store is slow.

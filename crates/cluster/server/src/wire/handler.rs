@@ -136,6 +136,10 @@ pub async fn answer_log_request(
     let wait = wait.saturating_sub(began.elapsed());
     let progress = match operation {
         Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),
+        Operation::ChangedPages(stretch) => {
+            let changed = Box::pin(tenant.changed_pages(stretch, wait)).await;
+            return changed.map_or_else(refusal, Response::ChangedPages);
+        }
         Operation::Append { previous, end_digest, part: Some(part), entries } => {
             let taken =
                 tenant.append_part(highest_lsn, previous, part, Some(end_digest), entries, wait);

@@ -7,7 +7,8 @@
 //!    cost as much as the job would, or the deltas are three times their size. A top that is deep gets
 //!    images if they cost at most twice its size, and otherwise a merge of deltas of similar size.
 //! 3. **Fold** expired deltas into an image once that frees more than it writes, unless the horizon
-//!    will reach other images before they are most of the tenant.
+//!    will reach other images before they are most of the tenant. Expired drops are folded at once
+//!    if they are large or the tenant is idle.
 //! 4. **Thin the past** under the newest image. Merge small files within an interval. Then merge
 //!    intervals that are small, or are outweighed by their images, and drop the images between them.
 //!    Each byte is merged only a few times.
@@ -15,7 +16,7 @@
 use std::ops::Range;
 
 use tidewell_layer::{Stratum, StratumKind};
-use tidewell_types::Lsn;
+use tidewell_types::{Lsn, PAGE_BYTES};
 
 use crate::state::damage::Place;
 
@@ -347,7 +348,13 @@ fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
         retained().any(|it| !is_delta(it))
             && freed <= 2 * retained().map(Stratum::bytes).sum::<u64>()
     };
-    expired.image().filter(|_| freed >= worthwhile && !can_wait())
+    let dropped_pages =
+        expired.deltas.iter().map(|it| it.dropped_pages()).fold(0, u64::saturating_add);
+    let tolerated_pages =
+        if all_expired { 0 } else { expired.base_bytes() / 4 / PAGE_BYTES as u64 };
+    expired
+        .image()
+        .filter(|_| dropped_pages > tolerated_pages || freed >= worthwhile && !can_wait())
 }
 
 fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {

@@ -10,6 +10,7 @@
 mod arena;
 mod carry_over;
 mod chain;
+mod changed;
 mod footprint;
 mod page_index;
 mod records;

@@ -1,12 +1,12 @@
 //! The state of an append that is being [written through](crate::write::write_through).
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewell_index::Uploaded;
 use tidewell_layer::Stratum;
-use tidewell_types::{Mark, PageNo, Part};
+use tidewell_types::{Error, Mark, PageNo, Part};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -23,6 +23,8 @@ pub struct CheckedPart {
     pub end: Mark,
     /// Its lowest page and its highest. They matter only if it is not the only part.
     pub pages: [PageNo; 2],
+    /// The highest page that it drops.
+    pub last_dropped: Option<PageNo>,
     /// The time that its writer has given it, which matters likewise.
     pub unix_ms: Option<u64>,
     pub log_bytes: u64,
@@ -51,6 +53,8 @@ pub struct PendingAppend {
     pub is_ready: bool,
     /// The one request that waits for the commit has a clone. It changes only under the log's lock.
     pub is_committing: Arc<AtomicBool>,
+    /// Why the pages that it drops could not be found.
+    pub failure: Arc<OnceLock<Error>>,
     /// Cancelled when this is dropped.
     pub ended: CancellationToken,
     pub _guard: DropGuard,
@@ -66,6 +70,7 @@ impl PendingAppend {
             heard_at: Instant::now(),
             is_ready: false,
             is_committing: Arc::default(),
+            failure: Arc::default(),
             _guard: ended.clone().drop_guard(),
             ended,
         }

@@ -73,6 +73,8 @@ pub struct RunWriter<'a> {
     tiles: Vec<Tile>,
     /// The range of the times in its first layer.
     times: Option<TimeRange>,
+    /// See [`Stratum::dropped_pages`].
+    pub dropped_pages: u64,
     /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
     begun: Vec<PageNo>,
     /// The ends of the last layers' uploads, which go on while the next is made. Each comes with the
@@ -96,6 +98,7 @@ impl<'a> RunWriter<'a> {
             bytes_this_turn: 0,
             tiles: Vec::new(),
             times: None,
+            dropped_pages: 0,
             begun: Vec::new(),
             finishing: VecDeque::new(),
             most_finishing: 1,
@@ -238,7 +241,7 @@ impl<'a> RunWriter<'a> {
     pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
         self.upload_all().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
-        let stratum = stratum.with_times(self.times);
+        let stratum = stratum.with_times(self.times).with_dropped_pages(self.dropped_pages);
         Written { stratum, uploaded: self.uploaded, waiting: self.waiting, copies: self.copies }
     }
 

@@ -3,12 +3,14 @@
 
 mod admission;
 mod catching_up;
+mod changed_pages;
 mod checked;
 mod churn;
 mod compaction;
 mod crash;
 mod damage;
 mod depth;
+mod drops;
 mod durability;
 mod footprint;
 mod horizon;

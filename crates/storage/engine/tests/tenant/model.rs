@@ -17,7 +17,13 @@ type VersionList = Vec<(Lsn, Change<Vec<u8>>)>;
 impl Model {
     pub fn push(&mut self, entry: Entry<Vec<u8>>) {
         for (page, change) in entry.changes {
-            self.0.entry(page).or_default().push((entry.lsn, change));
+            if let Change::Drop { last_page } = change {
+                self.0
+                    .range_mut(page..=last_page)
+                    .for_each(|(_, it)| it.push((entry.lsn, change.clone())));
+            } else {
+                self.0.entry(page).or_default().push((entry.lsn, change));
+            }
         }
     }
 
@@ -33,6 +39,16 @@ impl Model {
     /// The positions at which `page` changed.
     pub fn positions(&self, page: PageNo) -> impl Iterator<Item = Lsn> {
         self.0.get(&page).into_iter().flatten().map(|&(lsn, _)| lsn)
+    }
+
+    /// The pages that were written above `after` and up to `through`, or that lost contents to a drop.
+    pub fn changed(&self, after: Lsn, through: Lsn) -> Vec<PageNo> {
+        let has_changed = |&(&page, changes): &(&PageNo, &VersionList)| {
+            changes.iter().filter(|&&(lsn, _)| after < lsn && lsn <= through).any(|(_, change)| {
+                !matches!(change, Change::Drop { .. }) || self.page(page, after) != [0; PAGE_BYTES]
+            })
+        };
+        self.0.iter().filter(has_changed).map(|(&page, _)| page).collect()
     }
 
     pub fn page(&self, page: PageNo, lsn: Lsn) -> Vec<u8> {
@@ -55,6 +71,7 @@ impl Model {
 fn apply(change: &Change<Vec<u8>>, page: &mut Vec<u8>) {
     match change {
         Change::Image { data } => page.clone_from(data),
+        Change::Drop { .. } => page.fill(0),
         Change::Patch { offset, data } => {
             let at = usize::from(*offset);
             page.splice(at..at + data.len(), data.iter().copied());

@@ -6,7 +6,9 @@ use fastrand::Rng;
 use proptest::prelude::*;
 use proptest::test_runner::{Config, TestRunner};
 use tidewell_index::testing::Faults;
-use tidewell_types::{ErrorCode, Lsn, PageNo, Retention, TenantSettings};
+use tidewell_types::{
+    Change, ErrorCode, LogStretch, Lsn, PageNo, Retention, TenantSettings, Unlisted,
+};
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT};
@@ -24,6 +26,8 @@ const SPARSE: [u64; 10] =
 enum Shape {
     /// A few entries with a few changes of any kind.
     Mixed,
+    /// The same, with drops of ranges among them.
+    Dropping,
     /// One entry with this many changes to one page.
     Burst(usize),
     /// This many entries for one page, none an image.
@@ -39,6 +43,7 @@ enum Step {
         then_flush: bool,
     },
     Read(u8),
+    ListChanged([u8; 2]),
     Compact,
     /// Asks for a compaction and goes on while it runs.
     BeginCompaction,
@@ -57,6 +62,7 @@ enum Step {
 fn step() -> impl Strategy<Value = Step> {
     let shape = prop_oneof![
         8 => Just(Shape::Mixed),
+        1 => Just(Shape::Dropping),
         1 => (2..300usize).prop_map(Shape::Burst),
         2 => (2..150usize).prop_map(Shape::Chain),
     ];
@@ -72,6 +78,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         60 => append.prop_map(|(shape, seed, then_flush)| Step::Append { shape, seed, then_flush }),
         15 => any::<u8>().prop_map(Step::Read),
+        10 => any::<[u8; 2]>().prop_map(Step::ListChanged),
         2 => Just(Step::Compact),
         2 => Just(Step::BeginCompaction),
         6 => prop_oneof![0..30u64, 0..60_000u64].prop_map(Step::Wait),
@@ -98,6 +105,16 @@ fn entries(shape: Shape, random: &mut Rng) -> Vec<Changes> {
         Shape::Mixed => (0..random.usize(1..4))
             .map(|_| (0..random.usize(1..4)).map(|_| (page(random), any_change(random))).collect())
             .collect(),
+        Shape::Dropping => {
+            let mut entries = entries(Shape::Mixed, random);
+            for _ in 0..random.usize(1..4) {
+                let (ends, entry) = ([page(random), page(random)], random.usize(..entries.len()));
+                let change = Change::Drop { last_page: ends[0].max(ends[1]) };
+                let at = random.usize(..=entries[entry].len());
+                entries[entry].insert(at, (ends[0].min(ends[1]), change));
+            }
+            entries
+        }
         Shape::Burst(changes) => {
             let mut change = || if random.u8(..) < 4 { any_change(random) } else { delta(random) };
             vec![(0..changes).map(|_| (busy, change())).collect()]
@@ -121,6 +138,11 @@ async fn take(step: Step, server: &mut Server, checked: &mut Checked) {
             checked.check_at(position(share)).await;
             checked.check_at(tip).await;
         }
+        Step::ListChanged([a, b]) => {
+            let (low, high) = (position(a.min(b)), position(a.max(b)));
+            check_changed_pages(checked, low, high).await;
+            check_changed_pages(checked, high, tip).await;
+        }
         Step::Compact => assert_done_or_unavailable(tenant.compact(WAIT).await),
         Step::BeginCompaction => drop(tokio::spawn(async move { tenant.compact(WAIT).await })),
         Step::Wait(milliseconds) => sleep(Duration::from_millis(milliseconds)).await,
@@ -140,6 +162,19 @@ async fn take(step: Step, server: &mut Server, checked: &mut Checked) {
             server.wipe();
             checked.reattach(server).await;
         }
+    }
+}
+
+async fn check_changed_pages(Checked { tenant, model, .. }: &Checked, after: Lsn, through: Lsn) {
+    let stretch = LogStretch { after, after_generation: None, through: Some(through) };
+    match tenant.changed_pages(stretch, WAIT).await.map(|changed| changed.pages) {
+        Ok(Ok(listed)) => {
+            let changed = model.changed(after, through);
+            assert!(changed.iter().all(|page| listed.contains(page)), "{listed:?} for {changed:?}");
+        }
+        Ok(Err(Unlisted::BelowHorizon)) => assert!(after < tenant.index().horizon()),
+        Ok(Err(unlisted)) => assert!(tenant.layers().len() > 100, "{unlisted}"),
+        Err(error) => assert_eq!(error.code, ErrorCode::Unavailable),
     }
 }
 

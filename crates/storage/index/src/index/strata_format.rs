@@ -12,7 +12,7 @@ use super::fields::{
 const MOST_NAMESPACES: usize = 1024;
 
 const HAS_TIMES: u8 = 1;
-const HAS_LOGICAL_PAGES: u8 = 2;
+const HAS_DROPPED_PAGES: u8 = 2;
 /// Each of the stratum's layers is followed by the number of the index that holds it, or by 0.
 const HAS_PLACES: u8 = 8;
 
@@ -43,14 +43,14 @@ fn put_stratum<'a>(out: &mut Vec<u8>, stratum: &'a Stratum, namespaces: &mut Vec
     let has_places = stratum.tiles().iter().any(|tile| tile.layer.is_inline());
     let flags = [
         (HAS_TIMES, stratum.times().is_some()),
-        (HAS_LOGICAL_PAGES, stratum.logical_pages().is_some()),
+        (HAS_DROPPED_PAGES, stratum.dropped_pages() > 0),
         (HAS_PLACES, has_places),
     ];
     out.push(flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     if let Some(TimeRange { lowest_ms, highest_ms }) = stratum.times() {
         put_numbers(out, [lowest_ms, highest_ms.wrapping_sub(lowest_ms)]);
     }
-    if let Some(pages) = stratum.logical_pages() {
+    if let pages @ 1.. = stratum.dropped_pages() {
         put_varint(out, pages);
     }
     put_varint(out, stratum.tiles().len() as u64);
@@ -87,18 +87,20 @@ pub(crate) fn strata(
         let start = Lsn(end);
         let end = Lsn(step(fields, &mut end)?);
         let flags = if layout == StrataLayout::WithFlags { fields.u8()? } else { 0 };
-        if flags & !(HAS_TIMES | HAS_LOGICAL_PAGES | HAS_PLACES) != 0 {
+        if flags & !(HAS_TIMES | HAS_DROPPED_PAGES | HAS_PLACES) != 0 {
             return Err(Malformed::LATER_FORMAT);
         }
         let times = (flags & HAS_TIMES != 0).then(|| time_range(fields)).transpose()?;
-        let pages = (flags & HAS_LOGICAL_PAGES != 0).then(|| fields.varint()).transpose()?;
+        let pages = (flags & HAS_DROPPED_PAGES != 0).then(|| fields.varint()).transpose()?;
         let mut page = 0;
         let tiles = list(fields, usize::MAX, |fields| {
             let first_page = PageNo(step(fields, &mut page)?);
             let layer = layer(fields, &namespaces, flags & HAS_PLACES != 0)?;
             Ok(Tile { first_page, layer: Arc::new(layer) })
         })?;
-        Ok(Stratum::new(start, end, tiles)?.with_times(times).with_logical_pages(pages))
+        Ok(Stratum::new(start, end, tiles)?
+            .with_times(times)
+            .with_dropped_pages(pages.unwrap_or(0)))
     })
 }
 

@@ -153,6 +153,15 @@ impl Runs {
         }
     }
 
+    pub fn may_change(&self, page: PageNo, after: Lsn, through: Lsn) -> bool {
+        let runs = self.of_pages(page, page);
+        let end = partition_point(runs.clone(), |run| self.first_lsn(run) <= through);
+        (runs.start..end).next_back().is_some_and(|newest| {
+            let (group, at) = (self.group(newest / GROUP_SIZE), newest % GROUP_SIZE);
+            group.first_lsn(at) > after || group.records(at..at + 1) > 1
+        })
+    }
+
     /// The runs of the pages from `first` to `last`, both included.
     pub fn of_pages(&self, first: PageNo, last: PageNo) -> Range<usize> {
         self.first_from(first)..self.first_after(last, 0)

@@ -73,6 +73,7 @@ async fn collect(mut uploads: UnboundedReceiver<PartUpload>) -> Option<(Whole, U
     let (mut last, upload) = uploads.recv().await?;
     let mut all = upload.await.ok()??;
     let (mut tiles, mut log_bytes) = (all.stratum.tiles().to_vec(), last.log_bytes);
+    let mut dropped_pages = all.stratum.dropped_pages();
     while !last.part.is_last {
         let (part, upload) = timeout(kept_for(&last), uploads.recv()).await.ok()??;
         let UploadedPart { stratum, uploaded, has_long_chain } = upload.await.ok()??;
@@ -80,11 +81,13 @@ async fn collect(mut uploads: UnboundedReceiver<PartUpload>) -> Option<(Whole, U
             first_page: tile.first_page.max(part.pages[0]),
             layer: tile.layer.clone(),
         }));
+        dropped_pages += stratum.dropped_pages();
         all.uploaded.extend(uploaded);
         all.has_long_chain |= has_long_chain;
         (last, log_bytes) = (part, log_bytes + part.log_bytes);
     }
     all.stratum = all.stratum.with_tiles(tiles).expect("parts ascend by page");
+    all.stratum = all.stratum.with_dropped_pages(dropped_pages);
     Some((Whole { last, log_bytes }, all))
 }
 

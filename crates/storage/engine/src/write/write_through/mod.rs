@@ -1,7 +1,7 @@
 //! Saves an append before it is ingested, with no memtable. Such an append is *written through*.
 //!
-//! This is how an entry in parts is taken, and also a very large append that finds no room in a
-//! memtable, which counts as a single part. Each part is sorted where it lies and uploaded as layers.
+//! This is how an entry in parts is taken, and also an append that has a [drop](drops), or that is very large
+//! and finds no room in a memtable. Those count as a single part. Each part is sorted where it lies and uploaded as layers.
 //! Parts ascend by page, so their layers lie side by side in one ordinary stratum, and nothing else
 //! has to know about parts. One commit makes that stratum durable and ingested together.
 //!
@@ -13,13 +13,15 @@
 //! - A part that continues no pending append is a `conflict`, and its writer starts again.
 
 mod commit;
+mod drops;
 mod parts;
 mod sorted_log;
+mod stored_pages;
 mod turn;
 mod upload;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidewell_types::{Error, Mark, ThrottleCause};
@@ -35,7 +37,6 @@ use crate::state::pending_append::{CheckedPart, PendingAppend};
 use crate::state::reader::Progress;
 use crate::write::backpressure::{Decision, WritePressure, decide};
 use crate::write::flush;
-pub use parts::append_part;
 
 /// How many parts of one entry are uploaded at once.
 const CONCURRENT_PARTS: usize = 4;
@@ -54,6 +55,7 @@ pub enum Offer {
 pub struct Waiter {
     is_committing: Arc<AtomicBool>,
     ended: CancellationToken,
+    failure: Arc<OnceLock<Error>>,
     marks: [Mark; 2],
 }
 
@@ -90,7 +92,8 @@ pub fn offer(
     // If it is ready, even a copy that cannot wait begins the commit.
     pending.is_committing.fetch_or(pending.is_ready, Relaxed);
     let (is_committing, ended) = (pending.is_committing.clone(), pending.ended.clone());
-    Ok(Offer::Complete(Waiter { is_committing, ended, marks: [previous, part.end] }))
+    let failure = pending.failure.clone();
+    Ok(Offer::Complete(Waiter { is_committing, ended, failure, marks: [previous, part.end] }))
 }
 
 /// Prepares `log` for a first part, and says what that must still wait for. The budgets for log do
@@ -140,7 +143,13 @@ fn take(
         pending
     });
     let held = (memory, pending.uploading.clone());
-    let upload = upload::upload(attachment.clone(), previous.lsn, part, entries.clone());
+    let upload = upload::upload(
+        attachment.clone(),
+        previous.lsn,
+        part,
+        entries.clone(),
+        pending.failure.clone(),
+    );
     let upload = attachment.context.background.spawn(async move { (upload.await, held).0 });
     pending.parts.push(part);
     // The receiver is gone only if the attachment has ended.
@@ -161,6 +170,9 @@ impl Waiter {
                     log.written_through.as_mut().filter(|_| !self.ended.is_cancelled())
                 {
                     own.heard_at = Instant::now();
+                }
+                if let Some(failure) = self.failure.get() {
+                    return Err(failure.clone());
                 }
                 // The commit would begin under this lock.
                 drop(self);

@@ -1,6 +1,5 @@
 //! Checks the parts of an entry: each by itself, and each against the one before it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,38 +13,43 @@ use super::sorted_log::BYTES_PER_SLICE;
 use super::{Offer, offer};
 use crate::ingest::{check_end, check_record, hold};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
-use crate::state::attachment::Attachment;
 use crate::state::log::Log;
 use crate::state::pending_append::CheckedPart;
 use crate::state::reader::Progress;
+use crate::tenant::Tenant;
 
-/// Takes one `part` of an entry that continues `previous`, and returns the digest that it leads to. The
-/// last part is answered once the entry is durable. The other arguments are those of an append.
-pub async fn append_part(
-    attachment: &Arc<Attachment>,
-    highest: Lsn,
-    previous: Mark,
-    part: Part,
-    end_digest: Option<Digest>,
-    entry: Bytes,
-    wait: Duration,
-) -> Result<(Progress, Digest), Error> {
-    let began = Instant::now();
-    let checked = check(&*attachment.context.redo, previous, part, &entry).await?;
-    // Later parts must have the position of the first.
-    check_end(checked.end, end_digest, if part.number == 0 { highest } else { Lsn(u64::MAX) })?;
-    let entry = (entry, attachment.context.store.unix_ms());
-    let progress = loop {
-        match offer(attachment, previous, checked, &entry)? {
-            Offer::Held(cause) => hold(attachment, cause, checked.log_bytes, began, wait).await?,
-            Offer::Taken => break attachment.progress(),
-            Offer::Complete(waiter) => {
-                drop(entry);
-                break waiter.wait(attachment, began + wait).await?;
+impl Tenant {
+    /// Takes one `part` of an entry that continues `previous`, and returns the digest that it leads to. The
+    /// last part is answered once the entry is durable. Nothing of the entry can be read before.
+    /// The other arguments are those of [`Tenant::append_up_to`].
+    pub async fn append_part(
+        &self,
+        highest: Lsn,
+        previous: Mark,
+        part: Part,
+        end_digest: Option<Digest>,
+        entry: Bytes,
+        wait: Duration,
+    ) -> Result<(Progress, Digest), Error> {
+        let (attachment, began) = (&self.0, Instant::now());
+        let checked = check(&*attachment.context.redo, previous, part, &entry).await?;
+        // Later parts must have the position of the first.
+        check_end(checked.end, end_digest, if part.number == 0 { highest } else { Lsn(u64::MAX) })?;
+        let entry = (entry, attachment.context.store.unix_ms());
+        let progress = loop {
+            match offer(attachment, previous, checked, &entry)? {
+                Offer::Held(cause) => {
+                    hold(attachment, cause, checked.log_bytes, began, wait).await?
+                }
+                Offer::Taken => break attachment.progress(),
+                Offer::Complete(waiter) => {
+                    drop(entry);
+                    break waiter.wait(attachment, began + wait).await?;
+                }
             }
-        }
-    };
-    Ok((progress, checked.end.digest))
+        };
+        Ok((progress, checked.end.digest))
+    }
 }
 
 async fn check(
@@ -63,8 +67,9 @@ async fn check(
     let mut scanner = LogScanner::new(Mark { digest: part.after, ..previous }, entry);
     let (mut position, mut pages) = (None, [PageNo(u64::MAX), PageNo(0)]);
     let (mut turn_records, mut turn_bytes) = (0, 0);
+    let mut last_dropped = None;
     while let Some(change @ LogRecord { lsn, page, record }) = scanner.try_next()? {
-        check_record(redo, change)?;
+        check_record(redo, change, &mut last_dropped)?;
         if *position.get_or_insert(lsn) != lsn {
             position = None;
             break;
@@ -77,8 +82,9 @@ async fn check(
         }
     }
     position.ok_or_else(|| Error::invalid("a part must hold exactly one entry"))?;
+    pages[1] = pages[1].max(last_dropped.unwrap_or(PageNo(0)));
     let (end, unix_ms) = (scanner.mark(), scanner.unix_ms());
-    Ok(CheckedPart { part, end, pages, unix_ms, log_bytes: entry.len() as u64 })
+    Ok(CheckedPart { part, end, pages, last_dropped, unix_ms, log_bytes: entry.len() as u64 })
 }
 
 /// Fails unless `next`, which has not been taken, continues the pending append of `log`.

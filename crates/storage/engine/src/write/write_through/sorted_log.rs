@@ -52,8 +52,8 @@ impl<'a> SortedLog<'a> {
         sorted
     }
 
-    /// By page, and for each page in the order of the log.
-    pub fn records(&self) -> impl Iterator<Item = LogRecord<'a>> + Send {
+    /// By page, and for each page in the order of the log. Each comes with its offset.
+    pub fn records(&self) -> impl Iterator<Item = (u32, LogRecord<'a>)> + Send {
         let head = |run: usize, at: usize| {
             let &offset = self.runs[run].get(at)?;
             Some(Reverse((self.record_at(offset).page, offset, run, at)))
@@ -62,7 +62,7 @@ impl<'a> SortedLog<'a> {
         std::iter::from_fn(move || {
             let Reverse((_, offset, run, at)) = heads.pop()?;
             heads.extend(head(run, at + 1));
-            Some(self.record_at(offset))
+            Some((offset, self.record_at(offset)))
         })
     }
 
@@ -79,7 +79,7 @@ impl<'a> SortedLog<'a> {
         })
     }
 
-    fn record_at(&self, offset: u32) -> LogRecord<'a> {
+    pub fn record_at(&self, offset: u32) -> LogRecord<'a> {
         let entry = self.entry_starts.partition_point(|&start| start <= offset) - 1;
         LogRecord::at(self.entries, self.entry_starts[entry] as usize, offset as usize)
             .expect("a scanner has found it there")

@@ -1,17 +1,21 @@
 //! Turns one part into layers in the store.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_index::UploadError;
 use tidewell_layer::Version;
-use tidewell_types::{LogRecord, Lsn, Mark, PACKABLE_BYTES, PageNo, Record, pack};
+use tidewell_types::{
+    Error, LogRecord, Lsn, Mark, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, pack,
+};
 use tokio::time::{Instant, sleep};
 
+use super::drops::Expansion;
 use super::sorted_log::{BYTES_PER_SLICE, SortedLog};
+use super::stored_pages::StoredPages;
 use crate::memtable::LONG_CHAIN;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
@@ -29,12 +33,13 @@ pub fn memory_bytes(log_bytes: u64) -> u64 {
 }
 
 /// Uploads the `entries` of a part whose stratum begins at `start`. Gives `None` if it has stalled in
-/// somebody's way, or has ended the attachment.
+/// somebody's way, has ended the attachment, or has set `failure`.
 pub async fn upload(
     attachment: Arc<Attachment>,
     start: Lsn,
     part: CheckedPart,
     (entries, received_ms): (Bytes, u64),
+    failure: Arc<OnceLock<Error>>,
 ) -> Option<UploadedPart> {
     let (context, has_advanced) = (&attachment.context, AtomicBool::new(false));
     let upload = async {
@@ -42,7 +47,13 @@ pub async fn upload(
         let sorted = SortedLog::of(context, previous, &entries, received_ms).await;
         loop {
             let (Written { stratum, uploaded, .. }, has_long_chain) =
-                write(&attachment, &sorted, start, &part, &has_advanced).await;
+                match write(&attachment, &sorted, start, &part, &has_advanced).await {
+                    Ok(written) => written,
+                    Err(error) => {
+                        _ = failure.set(attachment.explain(error).await);
+                        return None;
+                    }
+                };
             match uploaded.into_iter().collect() {
                 Ok(uploaded) => return Some(UploadedPart { stratum, uploaded, has_long_chain }),
                 // Its bytes are gone, so the part is written again. A sweep removes the other layers.
@@ -96,7 +107,7 @@ async fn write(
     start: Lsn,
     part: &CheckedPart,
     has_advanced: &AtomicBool,
-) -> (Written, bool) {
+) -> Result<(Written, bool), tidewell_cache::Error> {
     let (context, mut packed) = (&attachment.context, Vec::new());
     let mut output = RunWriter::new(attachment, Destination::Store, part.log_bytes);
     output.reach(PageNo(0)).await;
@@ -107,7 +118,10 @@ async fn write(
     }
     let (mut reached, mut turn_records, mut turn_bytes) = (None, 0, 0);
     let (mut chain, mut has_long_chain) = (0u8, false);
-    for LogRecord { lsn, page, record } in sorted.records() {
+    let stored = StoredPages::new(attachment, part.last_dropped.unwrap_or(PageNo(0)));
+    let (mut expansion, mut zeros) = (Expansion::new(sorted, sorted.records(), stored), Vec::new());
+    pack(&context.redo.base_of(&[0; PAGE_BYTES]), &mut zeros);
+    while let Some((LogRecord { lsn, page, record }, is_dropped)) = expansion.next().await? {
         // The writer counts only what is left of a record once it is packed.
         (turn_records, turn_bytes) = (turn_records + 1, turn_bytes + record.len());
         if turn_records >= RECORDS_PER_SLICE || turn_bytes >= BYTES_PER_SLICE {
@@ -120,10 +134,13 @@ async fn write(
             output.reach(page).await;
             chain = 0;
         }
-        let is_base = context.redo.is_base(record);
+        let is_base = is_dropped || context.redo.is_base(record);
         chain = if is_base { 0 } else { chain.saturating_add(1) };
         has_long_chain |= chain >= LONG_CHAIN;
-        let record = if is_base && PACKABLE_BYTES.contains(&record.len()) {
+        let record = if is_dropped {
+            output.dropped_pages += 1;
+            Record::PackedBase(&zeros)
+        } else if is_base && PACKABLE_BYTES.contains(&record.len()) {
             packed.clear();
             pack(record, &mut packed);
             Record::PackedBase(&packed)
@@ -133,5 +150,5 @@ async fn write(
         output.add(Version { page, lsn, record });
         output.drain().await;
     }
-    (output.finish(start, part.end.lsn).await, has_long_chain)
+    Ok((output.finish(start, part.end.lsn).await, has_long_chain))
 }

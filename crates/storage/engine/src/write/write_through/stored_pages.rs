@@ -1,0 +1,74 @@
+//! Finds the pages that may have contents at the durable position, in order and from tables alone.
+//!
+//! Those are the pages of the newest images and of the deltas above them. There can be billions, so
+//! only a window of them is in memory at a time.
+
+use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
+use tidewell_cache::Error;
+use tidewell_layer::{StratumKind, Tile};
+use tidewell_types::PageNo;
+
+use crate::state::attachment::Attachment;
+
+/// Taking this many pages from a table takes a few hundred microseconds.
+const WINDOW_PAGES: usize = 16 << 10;
+const CONCURRENT_TABLES: usize = 4;
+
+/// The durable position must not move while this is in use.
+pub struct StoredPages<'a> {
+    attachment: &'a Attachment,
+    /// No page above this one is looked for.
+    last_page: PageNo,
+    /// All the stored pages from the last that was asked for up to `window_end`.
+    window: Vec<PageNo>,
+    window_end: Option<PageNo>,
+}
+
+impl<'a> StoredPages<'a> {
+    pub fn new(attachment: &'a Attachment, last_page: PageNo) -> Self {
+        StoredPages { attachment, last_page, window: Vec::new(), window_end: None }
+    }
+
+    /// The first stored page at or above `from`, which must not fall from one call to the next.
+    pub async fn first_from(&mut self, from: PageNo) -> Result<Option<PageNo>, Error> {
+        if self.window_end < Some(from) {
+            Box::pin(self.load_window(from)).await?;
+        }
+        Ok(self.window.get(self.window.partition_point(|&page| page < from)).copied())
+    }
+
+    /// A window ends with a stored page, or else with `last_page`.
+    async fn load_window(&mut self, from: PageNo) -> Result<(), Error> {
+        let (context, tiles) = (&self.attachment.context, self.tiles_from(from));
+        let load = |at: usize| context.cache.table_for_scan(&tiles[at].layer).boxed();
+        let mut tables = stream::iter(0..tiles.len()).map(load).buffered(CONCURRENT_TABLES);
+        let (mut window, mut end) = (Vec::new(), self.last_page);
+        for tile in &tiles {
+            if tile.first_page > end {
+                break;
+            }
+            let table = tables.next().await.expect("each tile has a table")?;
+            let pages = window.into_iter().merge(table.pages_in(from..=end));
+            window = pages.dedup().take(WINDOW_PAGES).collect();
+            end = window.get(WINDOW_PAGES - 1).copied().unwrap_or(end);
+            context.give_way().await;
+        }
+        (self.window, self.window_end) = (window, Some(end));
+        Ok(())
+    }
+
+    /// The tiles that may have pages from `from` on, by their first page.
+    fn tiles_from(&self, from: PageNo) -> Vec<Tile> {
+        let mut found = Vec::new();
+        for stratum in self.attachment.reader.view.load().index.map().iter().rev() {
+            let covering = |page| stratum.tiles().partition_point(|it| it.first_page <= page) - 1;
+            found.extend_from_slice(&stratum.tiles()[covering(from)..=covering(self.last_page)]);
+            if stratum.kind() == StratumKind::Image {
+                break;
+            }
+        }
+        found.sort_by_key(|tile| tile.first_page);
+        found
+    }
+}

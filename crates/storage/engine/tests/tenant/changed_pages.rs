@@ -1,0 +1,95 @@
+//! The list of changed pages leaves none out, or says why there is no list.
+
+use std::time::Duration;
+
+use tidewell_types::{ErrorCode, LogStretch, Lsn, MAX_CHANGED_PAGES, PageNo, Unlisted};
+use tokio::time::{Instant, sleep};
+
+use crate::checked::{Checked, WAIT, refusal};
+use crate::server::{MINUTE, SECOND, Server, Setup, simulate};
+
+fn since(after: Lsn) -> LogStretch {
+    LogStretch { after, after_generation: None, through: None }
+}
+
+async fn list(checked: &Checked, stretch: LogStretch) -> Result<Vec<u64>, Unlisted> {
+    let changed = checked.tenant.changed_pages(stretch, Duration::ZERO).await.unwrap();
+    Ok(changed.pages?.into_iter().map(|page| page.0).collect())
+}
+
+#[test]
+fn each_new_commit_is_listed_exactly_before_and_after_its_flush() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        for round in 1..100 {
+            let (after, pages) = (checked.tip(), [0, 1 + round % 7, 10 + round]);
+            checked.fill(pages).await;
+            assert_eq!(list(&checked, since(after)).await.unwrap(), pages);
+            checked.flush().await;
+            let through = Some(checked.tip());
+            checked.touch([9]).await;
+            assert_eq!(
+                list(&checked, LogStretch { through, ..since(after) }).await.unwrap(),
+                pages
+            );
+        }
+    });
+}
+
+#[test]
+fn it_waits_for_new_log_and_gives_an_empty_list_if_none_comes() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.touch([1]).await;
+        let (tenant, tip, began) = (checked.tenant.clone(), checked.tip(), Instant::now());
+        let quiet = tenant.changed_pages(since(tip), SECOND).await.unwrap();
+        assert_eq!((quiet.through, quiet.pages), (tip, Ok(Vec::new())));
+        assert!(began.elapsed() >= SECOND);
+
+        let write = async {
+            sleep(SECOND).await;
+            checked.touch([7]).await;
+        };
+        let news = tokio::join!(tenant.changed_pages(since(tip), WAIT), write).0.unwrap();
+        assert_eq!((news.through, news.pages), (checked.tip(), Ok(vec![PageNo(7)])));
+        assert!(began.elapsed() < MINUTE);
+
+        let through = |lsn| LogStretch { through: Some(Lsn(lsn)), ..since(tip) };
+        for (stretch, code) in [
+            (through(0), ErrorCode::Invalid),
+            (through(99), ErrorCode::NotYetIngested),
+            (since(Lsn(u64::MAX)), ErrorCode::NotYetIngested),
+        ] {
+            assert_eq!(refusal(tenant.changed_pages(stretch, SECOND).await), code);
+        }
+    });
+}
+
+#[test]
+fn it_says_why_it_cannot_list_the_pages() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.touch([u64::MAX]).await;
+        let start = checked.tip();
+        checked.touch(0..MAX_CHANGED_PAGES as u64).await;
+        assert_eq!(list(&checked, since(start)).await.unwrap().len(), MAX_CHANGED_PAGES);
+        assert_eq!(list(&checked, since(Lsn(0))).await, Err(Unlisted::TooMany));
+
+        checked.touch((0..9000).chain(0..9000)).await;
+        let late = checked.tip();
+        checked.touch([3]).await;
+        let named =
+            LogStretch { after_generation: Some(checked.tenant.generation()), ..since(late) };
+        assert_eq!(list(&checked, named).await, Ok(vec![3]));
+        checked.flush().await;
+        checked.reattach(&server).await;
+        assert_eq!(list(&checked, named).await, Err(Unlisted::NewOwner));
+        assert_eq!(list(&checked, since(late)).await, Err(Unlisted::Merged));
+        assert_eq!(list(&checked, since(Lsn(0))).await, Err(Unlisted::TooMany));
+        checked.tenant.raise_horizon(late, WAIT).await.unwrap();
+        assert_eq!(list(&checked, since(start)).await, Err(Unlisted::BelowHorizon));
+    });
+}

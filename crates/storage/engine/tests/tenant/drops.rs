@@ -1,0 +1,149 @@
+//! Dropped pages read as zeros at once, and their bytes leave the bucket when the horizon passes.
+//! `random.rs` mixes drops with everything else.
+
+use tidewell_types::{
+    Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo, Part, Retention, TenantSettings,
+};
+use tokio::time::sleep;
+
+use crate::checked::{Checked, WAIT, read, refusal};
+use crate::server::{HOUR, Server, Setup, simulate};
+
+fn drop_of(first: u64, last: u64) -> (PageNo, Change<Vec<u8>>) {
+    (PageNo(first), Change::Drop { last_page: PageNo(last) })
+}
+
+fn add_to(page: u64) -> (PageNo, Change<Vec<u8>>) {
+    (PageNo(page), Change::Add { offset: 0, value: 1 })
+}
+
+fn last_dropped_pages(checked: &Checked) -> u64 {
+    checked.tenant.index().map().iter().next_back().unwrap().dropped_pages()
+}
+
+#[test]
+fn a_drop_hides_images_deltas_cached_bases_tails_and_the_memtable_and_later_records_apply_to_zeros()
+{
+    simulate(async {
+        let mut server = Server::new(Setup::roomy().layers_of(40 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..30).await;
+        checked.compact().await;
+        for (first, last) in [(5, 34), (0, 0), (20, u64::MAX)] {
+            checked.check_at(checked.tip()).await;
+            checked.touch(25..33).await;
+            checked.flush().await;
+            checked.touch(31..40).await;
+            checked.check_at(checked.tip()).await;
+            checked.append(vec![vec![add_to(21), drop_of(first, last), add_to(22)]]).await;
+            checked.check_at(checked.tip()).await;
+            // These chains are long enough to be cut.
+            checked.touch([6, 26, 34].repeat(130)).await;
+            checked.check_at(checked.tip()).await;
+        }
+        checked.compact().await;
+        checked.check_history().await;
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn the_dropped_bytes_of_an_idle_tenant_are_freed_when_the_horizon_passes_even_by_a_later_owner() {
+    for (kept_pages, later_flushes) in [(1, 0), (290, 0), (290, 30)] {
+        simulate(async {
+            let mut server = Server::new(Setup::roomy().layers_of(256 << 10));
+            let mut checked = Checked::create(&server, "a").await;
+            let settings = TenantSettings { layer_bytes: None, retention: Retention::Seconds(600) };
+            checked.tenant.configure(settings, None).await.unwrap();
+            checked.fill(0..300).await;
+            checked.compact().await;
+            checked.append(vec![vec![drop_of(kept_pages, u64::MAX)]]).await;
+            for _ in 0..later_flushes {
+                checked.touch([0; 8]).await;
+                checked.flush().await;
+            }
+            server.wipe();
+            checked.reattach(&server).await;
+            checked.check_history().await;
+            sleep(HOUR).await;
+            let stored_pages = checked.tenant.index().map().bytes() / PAGE_BYTES as u64;
+            assert!(stored_pages <= kept_pages + 2, "{stored_pages} pages for {kept_pages}");
+            checked.check_history().await;
+            server.assert_bucket_is_tidy().await;
+        });
+    }
+}
+
+#[test]
+fn each_of_very_many_pages_gets_zeros_once_however_many_drops_overlap() {
+    simulate(async {
+        let server = Server::new(Setup::manual().layers_of(64 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        for step in [2, 3] {
+            checked.append(vec![(0..60_000).step_by(step).map(add_to).collect()]).await;
+            checked.flush().await;
+        }
+        let drops = (0..5000).map(|at| drop_of(6 + at % 100, 59_993 - at));
+        checked.append(vec![drops.collect()]).await;
+        assert_eq!(last_dropped_pages(&checked), 40_000 - 8);
+        checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn a_drop_that_ends_before_it_begins_or_that_reaches_into_the_next_part_is_invalid() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..12).await;
+        let (previous, lsn) = (checked.end(), Lsn(1000));
+        let encode = |change| {
+            let mut encoded = Vec::new();
+            Entry { lsn, changes: vec![change] }.encode(&mut encoded).map(|()| encoded)
+        };
+        assert_eq!(refusal(encode(drop_of(3, 2))), ErrorCode::Invalid);
+        let first = encode(drop_of(3, 9)).unwrap();
+        let reversed = [&first[..first.len() - 8], &2u64.to_le_bytes()].concat();
+        let append = checked.tenant.append(previous.lsn, None, &reversed, WAIT);
+        assert_eq!(refusal(append.await), ErrorCode::Invalid);
+
+        let send = |number, after, entry: Vec<u8>| {
+            let part = Part { number, after, is_last: number == 1 };
+            checked.tenant.append_part(lsn, previous, part, None, entry.into(), WAIT)
+        };
+        let after = send(0, previous.digest, first).await.unwrap().1;
+        assert_eq!(refusal(send(1, after, encode(add_to(9)).unwrap()).await), ErrorCode::Invalid);
+        send(1, after, encode(drop_of(11, u64::MAX)).unwrap()).await.unwrap();
+        checked
+            .note_applied(vec![Entry { lsn, changes: vec![drop_of(3, 9), drop_of(11, u64::MAX)] }]);
+        assert_eq!(last_dropped_pages(&checked), 8);
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_drop_over_a_lost_layer_is_refused_as_corrupt_and_succeeds_once_that_is_back() {
+    simulate(async {
+        let server =
+            Server::new(Setup::manual().without_inline_layers().without_cache().without_disk());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..4).await;
+        checked.flush().await;
+        let key = checked.tenant.index().map().iter().next().unwrap().tiles()[0].layer.key();
+        let whole = server.bucket.object(&key).unwrap();
+        server.bucket.lose(&key);
+        let refused = checked.try_append(vec![vec![drop_of(1, 2)]], WAIT).await;
+        assert_eq!(refusal(refused), ErrorCode::Corrupt);
+        assert_eq!(checked.tenant.progress().ingested, checked.end());
+        server.bucket.plant(&key, whole.to_vec());
+        sleep(HOUR).await;
+        checked.append(vec![vec![drop_of(1, 2)]]).await;
+        assert_eq!(
+            read(&checked.tenant, &[PageNo(2)], checked.tip()).await.unwrap(),
+            [[0; PAGE_BYTES]]
+        );
+        checked.check_history().await;
+    });
+}
