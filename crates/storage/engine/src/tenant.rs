@@ -412,6 +412,7 @@ impl Tenant {
                 self.0.reader.traffic.record_depth(stats.files);
             }
         }
+        compact::load_tails::record_read(&self.0, view, lsn, stats.files);
         stats.uncut_at.inspect(|&at| compact::uncut::cut_if_inherited(&self.0, view, at));
         self.0.context.metrics.reads.record_read(&stats, wait);
         *waited_on_store = stats.waited_on_store;
@@ -470,6 +471,19 @@ impl Tenant {
         };
         flush::flush_through(&self.0, through.lsn, Instant::now() + wait).await?;
         Ok(self.progress())
+    }
+
+    /// Takes or renews the advisory write lock for `hold`, or releases it if that is zero. It is a
+    /// `conflict` once another writer has held the lock for `patience`.
+    pub async fn lock(
+        &self,
+        writer: u64,
+        hold: Duration,
+        patience: Duration,
+        wait: Duration,
+    ) -> Result<Progress, Error> {
+        let outcome = self.0.writer.write_lock.request(writer, hold, patience, wait).await;
+        self.0.check_live().and(outcome).map(|()| self.progress())
     }
 
     /// A commit shows a mark in the view before it takes it out of the log, hence this order.

@@ -22,7 +22,9 @@ fn needed_for(request: &Request) -> Right {
             Operation::Read { .. } | Operation::ChangedPages(_) | Operation::Watch { .. } => {
                 Right::Read
             }
-            Operation::Append { .. } | Operation::Flush { .. } => Right::Write,
+            Operation::Append { .. } | Operation::Flush { .. } | Operation::Lock { .. } => {
+                Right::Write
+            }
         },
     }
 }
@@ -52,6 +54,7 @@ async fn samples(rig: &Rig) -> Vec<Request> {
         }),
         Operation::Flush { through: tip },
         Operation::append(tip, entries).unwrap(),
+        Operation::Lock { writer: 1, hold_ms: 1000, patience_ms: 0 },
         Operation::append(middle, more).unwrap(),
         Operation::Append { previous: end, end_digest, part, entries: last.into() },
     ] {
