@@ -78,6 +78,9 @@ enum Command {
         /// Runs only those of the seeds in which tenants are branched and restored
         #[arg(long)]
         branching: bool,
+        /// Runs only those of the seeds in which pages are dropped, which begin at 100,000
+        #[arg(long)]
+        dropping: bool,
         /// Runs only those of the seeds in which whole zones fail
         #[arg(long)]
         zoned: bool,
@@ -101,6 +104,7 @@ fn main() -> anyhow::Result<ExitCode> {
             cramped,
             churning,
             branching,
+            dropping,
             zoned,
         } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
@@ -108,6 +112,7 @@ fn main() -> anyhow::Result<ExitCode> {
             let seeds = seeds.filter(|&seed| !cramped || plan::is_cramped_seed(seed));
             let seeds = seeds.filter(|&seed| !churning || plan::is_churning_seed(seed));
             let seeds = seeds.filter(|&seed| !branching || plan::is_branching_seed(seed));
+            let seeds = seeds.filter(|&seed| !dropping || plan::is_dropping_seed(seed));
             let seeds = seeds.filter(|&seed| !zoned || plan::is_zoned_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }

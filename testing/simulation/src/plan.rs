@@ -70,6 +70,8 @@ pub struct TenantPlan {
     pub dating: Dating,
     /// Two writers that never resend, in place of the library's. Their log forks.
     pub has_rivals: bool,
+    /// Whether its log has drops, and a replica asks which pages have changed.
+    pub has_drops: bool,
     /// Whether it is deleted and created again and again.
     pub is_mortal: bool,
     pub is_deleted_by_force: bool,
@@ -102,6 +104,11 @@ pub enum Build {
     /// Its entries have thousands of tiny changes. So appends are inserted in batches, and some
     /// chains are too long to be cut or read in one step.
     Hostile,
+}
+
+/// Lower seeds have no drops, so that those which tests name keep their workloads.
+pub fn is_dropping_seed(seed: u64) -> bool {
+    seed >= 100_000 && seed.is_multiple_of(3)
 }
 
 impl Plan {
@@ -273,6 +280,7 @@ impl TenantPlan {
             has_rivals: chance(0.5),
             is_mortal: build == Build::Small && chance(0.2),
             is_deleted_by_force: false,
+            has_drops: false,
             relatives: Vec::new(),
             pace: match build {
                 Build::Small => one_of(&[300, 1000, 1000, 4000]),

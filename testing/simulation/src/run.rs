@@ -4,7 +4,9 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::cluster::Cluster;
 use crate::faults::Nemesis;
-use crate::plan::{Plan, is_branching_seed, is_churning_seed, is_cramped_seed, is_zoned_seed};
+use crate::plan::{
+    Plan, is_branching_seed, is_churning_seed, is_cramped_seed, is_dropping_seed, is_zoned_seed,
+};
 use crate::tally::{self, fail, trace};
 use crate::{clients, dice, logs, overload, recovery, world};
 
@@ -28,7 +30,7 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
     if overload::is_overload_seed(seed) {
         overload::run(seed);
     } else {
-        let plan = if is_cramped_seed(seed) {
+        let mut plan = if is_cramped_seed(seed) {
             Plan::draw_cramped()
         } else if is_branching_seed(seed) {
             Plan::draw_branching()
@@ -39,6 +41,7 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
         } else {
             Plan::draw()
         };
+        plan.tenants.iter_mut().for_each(|tenant| tenant.has_drops = is_dropping_seed(seed));
         let mut cluster = Cluster::new(plan);
         trace!("{:?}", cluster.plan);
         clients::start(&mut cluster);

@@ -114,6 +114,15 @@ fn the_promises_hold_while_whole_zones_fail() {
     }
 }
 
+/// These are 40 seeds.
+#[test]
+fn the_promises_hold_while_pages_are_dropped_and_listed_as_changed() {
+    let counts = simulate("seeds 100000..100120 --dropping");
+    for rare in ["an entry had a drop", "lists of changed pages checked"] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+}
+
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.
 #[test]
 fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {

@@ -11,7 +11,13 @@ use crate::world;
 /// A few entries that follow `last`.
 pub fn compose(plan: &TenantPlan, mut last: Lsn) -> Vec<DatedEntry> {
     let entry = |_| {
-        let changes = changes(plan, last);
+        let mut changes = changes(plan, last);
+        while plan.has_drops && chance(0.04) {
+            count("reached: an entry had a drop");
+            let (first, other) = (one_of(&plan.pages), one_of(&plan.pages));
+            let last_page = if other < first { one_of(&[first, PageNo(u64::MAX)]) } else { other };
+            changes.insert(index(..=changes.len()), (first, Change::Drop { last_page }));
+        }
         last.0 += scale(40);
         let unix_ms = match plan.dating {
             Dating::Server => None,
@@ -38,14 +44,21 @@ pub fn compose_in_parts(
     whole.entry.changes.truncate(MAX_PARTS.into());
     let empty = DatedEntry { entry: Entry { lsn: whole.lsn(), changes: Vec::new() }, ..whole };
     let mut parts = vec![empty.clone()];
+    let mut last_dropped = None;
     for of_page in whole.entry.changes.chunk_by(|a, b| a.0 == b.0) {
-        if parts
-            .last()
-            .is_some_and(|it| !it.entry.changes.is_empty() && it.encoded_bytes() >= part_bytes)
+        if Some(of_page[0].0) > last_dropped
+            && parts
+                .last()
+                .is_some_and(|it| !it.entry.changes.is_empty() && it.encoded_bytes() >= part_bytes)
         {
             parts.push(empty.clone());
         }
         parts.last_mut().expect("there is one").entry.changes.extend_from_slice(of_page);
+        for (_, change) in of_page {
+            if let &Change::Drop { last_page } = change {
+                last_dropped = last_dropped.max(Some(last_page));
+            }
+        }
     }
     (whole, parts)
 }

@@ -94,7 +94,9 @@ pub fn start(cluster: &mut Cluster) {
         ];
         let follower: Work = |job| Box::pin(readers::behind_the_writer(job));
         let follower = (tenant.build == Build::Growing).then_some(&follower);
-        for &work in writers.iter().chain(&others).chain(follower) {
+        let replica: Work = |job| Box::pin(readers::for_changed_pages(job));
+        let replica = tenant.has_drops.then_some(&replica);
+        for &work in writers.iter().chain(&others).chain(follower).chain(replica) {
             employ(&|user| Box::pin(keep_working(user, tenant.clone(), work)));
         }
     }

@@ -68,6 +68,30 @@ pub async fn behind_the_writer(job: Job) {
     }
 }
 
+/// Asks which pages have changed between two positions, or waits for the next that do.
+pub async fn for_changed_pages(job: Job) {
+    while rest(job.plan.pace).await {
+        let mut ends = [any_position(&job), any_position(&job)];
+        ends.sort_by_key(|end| end.lsn);
+        let after = if chance(0.5) { ends[0] } else { ends[0].lsn.into() };
+        let lowest = job.id.lowest_to_answer(after.generation);
+        let answer = match chance(0.3) {
+            true => {
+                job.tenant.wait_for_changed_pages(after, Duration::from_millis(scale(3000))).await
+            }
+            false => job.tenant.changed_pages(after, ends[1]).await,
+        };
+        match answer {
+            Ok(changed) => {
+                job.id.was_answered_by(changed.generation, lowest);
+                job.id.listed(after, &changed);
+            }
+            Err(error) if job.id.refused(&error) => {}
+            Err(_) => return,
+        }
+    }
+}
+
 async fn over_http(job @ Job { user, plan, id, .. }: &Job, http: &Http) -> Option<bool> {
     let (controller, lsn, page) =
         (one_of(&user.controllers), any_position(job).lsn, one_of(&plan.pages));

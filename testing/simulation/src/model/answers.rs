@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use tidewell_client::Position;
 use tidewell_protocol::wire::{Marks, Pages};
-use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark, PageNo};
+use tidewell_types::{ChangedPages, Error, ErrorCode, Generation, Lsn, Mark, PageNo, Unlisted};
 
 use super::history::Point;
 use super::{Id, MAY_REPLACED_OWNERS_ANSWER, Tenant, name, tenant};
@@ -82,6 +83,29 @@ impl Id {
 
     fn answered_in(&self, generation: Generation) {
         name(&self.0, |name| name.answered = name.answered.max(generation));
+    }
+
+    /// Judges a list of the pages that have changed above `after`.
+    pub fn listed(&self, after: Position, changed: &ChangedPages) {
+        let &ChangedPages { generation, through, ref pages, .. } = changed;
+        self.answered_in(generation);
+        let is_other_owner = ![Generation(0), generation].contains(&after.generation);
+        let is_true = tenant(self, |Tenant { history, owners, horizon, .. }| match pages {
+            Ok(pages) => {
+                count("done: lists of changed pages checked");
+                let is_whole = |end| {
+                    history
+                        .changed_above(end, after.lsn)
+                        .all(|page| pages.binary_search(&page).is_ok())
+                };
+                !is_other_owner
+                    && history.meanings(owners[&generation].head, through).into_iter().any(is_whole)
+            }
+            Err(Unlisted::BelowHorizon) => after.lsn < *horizon,
+            Err(Unlisted::Restored | Unlisted::NewOwner) => is_other_owner,
+            Err(Unlisted::TooMany | Unlisted::Merged) => true,
+        });
+        demand!(is_true, "ChangedPages", "{self} gave {changed:?} after {after:?}");
     }
 
     pub fn flushed(&self, through: Mark) {
