@@ -29,7 +29,7 @@ const FOR_READERS: &[&str] = &[
     "GET /v1/tenants/shop/layers/deleting",
     "GET /v1/tenants/shop/lsn-at",
     "GET /v1/tenants/shop/commits",
-    "GET /v1/tenants/shop/changed-pages?after=0&through=0",
+    "GET /v1/tenants/shop/changed-pages",
     "GET /v1/tenants/shop/mark-before",
 ];
 const FOR_WRITERS: &[&str] = &["POST /v1/tenants/shop/log", "POST /v1/tenants/shop/flush"];

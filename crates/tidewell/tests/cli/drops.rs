@@ -13,7 +13,7 @@ async fn pages_are_dropped_and_listed_as_changed_and_an_earlier_branch_or_restor
     let first_bytes = async |tenant| {
         let mut bytes = Vec::new();
         for page in 1..=4 {
-            bytes.push(shell.bytes(&format!("get {tenant} --page {page}")).await[0]);
+            bytes.push(shell.bytes(&format!("get {tenant} {page}")).await[0]);
         }
         bytes
     };
