@@ -4,8 +4,10 @@
 //! lately, and a busy read thread has. It would wait for the next tick, 4 ms later, whenever a
 //! background thread had found its core idle. So that core is *reserved* for as long as the read thread is busy.
 //!
-//! At most half of the cores are reserved, and none while flushes are behind. They are also given up one
-//! by one while the other cores have little idle time, or ingest and compaction would starve there.
+//! Each submitter of disk reads then gets the core of a calm read thread, since every miss waits for it.
+//!
+//! The cores are given up one by one if the others have had next to no idle time for seconds, or ingest and
+//! compaction would starve there. A burst of background work fills any number of cores, and is no reason.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,39 +22,44 @@ use crate::runtime::balancer::ThreadLoad;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A core is reserved once its read thread is this busy, and until it is half as busy.
 const BUSY: f32 = 0.15;
-/// One core fewer may be reserved after a period in which the others were idle for a smaller share of
-/// their time than this, and one more after a period in which they were idle for a larger share.
-const IDLE_ENOUGH: Range<f32> = 0.25..0.4;
+/// The other cores' idle time is averaged over about this many periods.
+const PERIODS_AVERAGED: f32 = 30.0;
+/// One core fewer is reserved after each period in which that average is below this range, and one more may be
+/// while it is above.
+const IDLE_ENOUGH: Range<f32> = 0.06..0.1;
+/// The same while flushes are behind.
+const IDLE_ENOUGH_FOR_FLUSHES: Range<f32> = 0.2..0.3;
 
 /// The cores of a server whose threads are tied to them.
 #[derive(Clone)]
 pub struct CoreReservations {
     /// The core of each read thread.
     pub readers: Vec<(usize, Arc<ThreadLoad>)>,
+    pub submitters: Vec<Pid>,
     pub all: Vec<usize>,
 }
 
 impl CoreReservations {
     /// Follows the load for ever.
     pub async fn maintain(self, flushes_are_behind: impl Fn() -> bool) {
-        let most_cores = (self.all.len() / 2).min(self.readers.len() - 1);
-        let (mut reserved, mut times) = (Vec::new(), Vec::new());
+        let (mut reserved, mut times, mut idle) = (Reserved::default(), Vec::new(), 1.0);
         loop {
             sleep(PERIOD).await;
             let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
             let earlier = std::mem::replace(&mut times, core_times(&stat));
             let is_shared = |core| self.all.contains(&core) && !reserved.contains(&core);
-            let most = match idle_share(&earlier, &times, is_shared) {
-                _ if flushes_are_behind() => 0,
-                idle if idle < IDLE_ENOUGH.start => reserved.len().saturating_sub(1),
-                idle if idle > IDLE_ENOUGH.end => most_cores.min(reserved.len() + 1),
-                _ => reserved.len(),
+            idle += (idle_share(&earlier, &times, is_shared) - idle) / PERIODS_AVERAGED;
+            let enough = if flushes_are_behind() { IDLE_ENOUGH_FOR_FLUSHES } else { IDLE_ENOUGH };
+            let most = match reserved.readers.len() + reserved.submitters.len() {
+                cores if idle < enough.start => cores.saturating_sub(1),
+                cores if idle > enough.end => (cores + 1).min(self.readers.len() - 1),
+                cores => cores,
             };
             let now = Instant::now();
             let shares = self.readers.iter().map(|(core, load)| (*core, load.share(now)));
-            let next = choose(shares, &reserved, most);
-            // Threads start at any time, the kernel's workers among them.
-            let is_needed = !reserved.is_empty() || !next.is_empty();
+            let next = reserved.next(shares, self.submitters.len(), most);
+            // Threads start at any time.
+            let is_needed = !reserved.readers.is_empty() || !next.readers.is_empty();
             if is_needed && self.confine_others(&next).is_ok() {
                 reserved = next;
             }
@@ -61,10 +68,13 @@ impl CoreReservations {
 
     /// Gives the cores that are not `reserved` to each thread that has both some of the read threads'
     /// and some of the log's. Fewer are reserved than there are read threads, so it remains such a thread.
-    fn confine_others(&self, reserved: &[usize]) -> io::Result<()> {
+    fn confine_others(&self, reserved: &Reserved) -> io::Result<()> {
         let is_readers = |core: &usize| self.readers.iter().any(|(own, _)| own == core);
-        let mut shared = CpuSet::new();
-        self.all.iter().filter(|core| !reserved.contains(core)).for_each(|&core| shared.set(core));
+        let shared = set_of(self.all.iter().filter(|core| !reserved.contains(core)));
+        for (at, &thread) in self.submitters.iter().enumerate() {
+            let cores = reserved.submitters.get(at).map_or(shared, |core| set_of([core]));
+            let _ = sched_setaffinity(Some(thread), &cores);
+        }
         for entry in fs::read_dir("/proc/self/task")?.flatten() {
             let thread = entry.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
             // It may have ended since.
@@ -107,16 +117,45 @@ fn idle_share(earlier: &[CoreTime], later: &[CoreTime], counts: impl Fn(usize) -
     idle as f32 / all.max(1) as f32
 }
 
-/// The busiest cores, of which those that are `reserved` already count double.
-fn choose(
-    shares: impl Iterator<Item = (usize, f32)>,
-    reserved: &[usize],
-    most: usize,
-) -> Vec<usize> {
-    let weigh = |(core, share)| (core, if reserved.contains(&core) { 2.0 * share } else { share });
-    let mut busy: Vec<(_, f32)> = shares.map(weigh).filter(|it| it.1 >= BUSY).collect();
-    busy.sort_by(|a, b| b.1.total_cmp(&a.1));
-    busy.into_iter().take(most).map(|(core, _)| core).collect()
+/// The cores that other threads keep off.
+#[derive(Debug, Default, PartialEq)]
+struct Reserved {
+    readers: Vec<usize>,
+    submitters: Vec<usize>,
+}
+
+impl Reserved {
+    fn contains(&self, core: &usize) -> bool {
+        self.readers.contains(core) || self.submitters.contains(core)
+    }
+
+    /// At `most` so many cores: first those of the busiest read threads, and then those of the calmest for
+    /// the `submitters`. A core keeps its role unless another is twice as well suited.
+    fn next(
+        &self,
+        shares: impl Iterator<Item = (usize, f32)>,
+        submitters: usize,
+        most: usize,
+    ) -> Reserved {
+        let mut shares = Vec::from_iter(shares.map(|(core, share)| match core {
+            _ if self.readers.contains(&core) => (core, share * 2.0),
+            _ if self.submitters.contains(&core) => (core, share / 2.0),
+            _ => (core, share),
+        }));
+        shares.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let (busy, calm) = shares.split_at(shares.partition_point(|it| it.1 >= BUSY));
+        let submitters = submitters.min(busy.len()).min(most.saturating_sub(busy.len()));
+        Reserved {
+            readers: busy.iter().take(most).map(|it| it.0).collect(),
+            submitters: calm.iter().rev().take(submitters).map(|it| it.0).collect(),
+        }
+    }
+}
+
+fn set_of<'a>(cores: impl IntoIterator<Item = &'a usize>) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.into_iter().for_each(|&core| set.set(core));
+    set
 }
 
 #[cfg(test)]
@@ -136,10 +175,24 @@ mod tests {
 
     #[test]
     fn the_busiest_cores_are_reserved_and_stay_so_until_they_are_much_calmer() {
-        let shares = || [0.0, 0.1, 0.5, 0.3, 0.4].into_iter().enumerate();
-        assert_eq!(choose(shares(), &[], 4), [2, 4, 3]);
-        assert_eq!(choose(shares(), &[0, 1], 4), [2, 4, 3, 1]);
-        assert_eq!(choose(shares(), &[2, 3], 2), [2, 3]);
-        assert!(choose(shares(), &[2, 3], 0).is_empty());
+        assert_eq!(next(&[], &[], 4).readers, [2, 4, 3]);
+        assert_eq!(next(&[0, 1], &[], 4).readers, [2, 4, 3, 1]);
+        assert_eq!(next(&[2, 3], &[], 2).readers, [2, 3]);
+        assert_eq!(next(&[2, 3], &[0], 0), Reserved::default());
+    }
+
+    #[test]
+    fn a_submitter_keeps_a_calm_core_and_is_the_first_to_give_one_up() {
+        assert_eq!(next(&[], &[], 4).submitters, [0]);
+        assert_eq!(next(&[], &[1], 4).submitters, [1]);
+        assert_eq!(next(&[], &[2], 4).submitters, [0]);
+        assert!(next(&[2, 4, 3], &[0], 3).submitters.is_empty());
+        let idle = [(0, 0.0), (1, 0.0)].into_iter();
+        assert_eq!(Reserved::default().next(idle, 1, 1), Reserved::default());
+    }
+
+    fn next(readers: &[usize], submitters: &[usize], most: usize) -> Reserved {
+        let reserved = Reserved { readers: readers.into(), submitters: submitters.into() };
+        reserved.next([0.06, 0.1, 0.5, 0.3, 0.4].into_iter().enumerate(), 1, most)
     }
 }

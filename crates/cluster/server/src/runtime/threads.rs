@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use tidewell_cache::serve_disk_reads;
+use tidewell_cache::{DiskSubmitter, serve_disk_reads};
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Mutex;
@@ -20,6 +20,8 @@ use crate::runtime::reservation::CoreReservations;
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
+/// A read thread spends at least five times as long on a miss as a busy submitter does, and few reads miss.
+const READERS_PER_SUBMITTER: usize = 10;
 
 /// Where to run things.
 #[derive(Clone)]
@@ -85,11 +87,18 @@ impl Threads {
         let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let readers = readers.map(|own| reader(own, disk.clone(), &stop).map(ReadThread::on));
+        let submitters = vec![disk.clone(); readers.len().div_ceil(READERS_PER_SUBMITTER)];
+        let submitters =
+            submitters.into_iter().map(|own| DiskSubmitter::start(move || own.apply()));
+        let submitters: Vec<_> = submitters.collect::<io::Result<_>>()?;
+        let readers = readers.zip(submitters.iter().cycle()).map(|(own, submitter)| {
+            reader(own, disk.clone(), submitter.clone(), &stop).map(ReadThread::on)
+        });
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
         let reservations = is_tied.then(|| CoreReservations {
             readers: cores.iter().copied().zip(loads).collect(),
+            submitters: submitters.iter().map(DiskSubmitter::thread).collect(),
             all: disk.cores.clone(),
         });
         let threads = Threads {
@@ -165,15 +174,13 @@ fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
 fn reader(
     own: ThreadAffinity,
     disk: ThreadAffinity,
+    submitter: DiskSubmitter,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
-    // The kernel's workers inherit this thread's cores, and keep to those if the two sets overlap.
-    let mut worker_cores = disk.cores.clone();
-    worker_cores.retain(|core| !own.cores.contains(core));
     let runtime = disk_pool(disk, 16)?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {
-        if let Err(error) = serve_disk_reads(&worker_cores).await {
+        if let Err(error) = serve_disk_reads(submitter).await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });

@@ -6,4 +6,5 @@ pub mod file_system;
 pub mod late_files;
 pub mod mount;
 pub mod queue;
+pub mod submitter;
 pub mod uring;

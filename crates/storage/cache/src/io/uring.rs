@@ -1,10 +1,10 @@
 //! Reads from the disk through an `io_uring` that belongs to the thread.
 //!
 //! A read that goes to a pool wakes two other threads on its way. Here the thread that wants the
-//! bytes submits the read, together with any others that it has, and sees it complete among its
+//! bytes puts the read in its ring, together with any others that it has, and sees it complete among its
 //! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
 //!
-//! A worker of the kernel carries out each read. If this thread did, it would sleep inside the
+//! A [`DiskSubmitter`] submits the reads. If this thread did, it would sleep inside the
 //! submission whenever the device's queue was full, and with a disk that hangs it would answer nobody.
 //!
 //! A read takes no lock that other threads share. The watchdog hears only of those that are slow.
@@ -20,8 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use io_uring::{IoUring, Probe, opcode, squeue, types};
-use rustix::thread::CpuSet;
+use io_uring::{IoUring, Probe, opcode, types};
 use slab::Slab;
 use tidewell_resources::Charge;
 use tidewell_types::TenantName;
@@ -35,6 +34,7 @@ use crate::extent::ExtentFile;
 use crate::io::aligned::AlignedBuffer;
 use crate::io::fair_queue::FairQueue;
 use crate::io::queue::DiskQueue;
+use crate::io::submitter::{DiskSubmitter, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
@@ -78,6 +78,7 @@ enum Queued {
 
 struct Ring {
     uring: IoUring,
+    doorbell: Doorbell,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
@@ -86,7 +87,7 @@ struct Ring {
 
 struct InFlight {
     /// Closed before the file may be removed, since the last close of a removed file writes to the disk.
-    _opened: Arc<File>,
+    opened: Arc<File>,
     transfer: Transfer,
     _counted: Charge,
     has_been_seen: bool,
@@ -107,34 +108,28 @@ impl Drop for Served {
 }
 
 /// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
-///
-/// The kernel's workers run on `worker_cores`, if this thread may run on none of those.
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
-pub async fn serve_disk_reads(worker_cores: &[usize]) -> io::Result<()> {
-    // Since Linux 5.19 a completion need not interrupt a thread that is busy.
-    let polite = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(DEPTH as u32);
-    let uring = polite.or_else(|_| IoUring::new(DEPTH as u32))?;
+pub async fn serve_disk_reads(submitter: DiskSubmitter) -> io::Result<()> {
+    // The kernel frees the entries of a submission only at its end, when some may have completed.
+    let entries = 2 * DEPTH as u32;
+    // Since Linux 5.19 a completion need not interrupt a submitter that is busy.
+    let polite = IoUring::builder().setup_coop_taskrun().build(entries);
+    let uring = polite.or_else(|_| IoUring::new(entries))?;
     // Linux 5.1 to 5.5 has rings that refuse every read, which would condemn every file.
     let mut probe = Probe::new();
     uring.submitter().register_probe(&mut probe)?;
     if !probe.is_supported(opcode::Read::CODE) {
         return Err(io::ErrorKind::Unsupported.into());
     }
-    if !worker_cores.is_empty() {
-        // A worker that shared this thread's only core would preempt it for each read.
-        let mut cores = CpuSet::new();
-        worker_cores.iter().for_each(|&core| cores.set(core));
-        // SAFETY: both types are the kernel's mask of processors, of equal size.
-        let cores = unsafe { std::mem::transmute::<CpuSet, libc::cpu_set_t>(cores) };
-        let _ = uring.submitter().register_iowq_aff(&cores);
-    }
     // SAFETY: `uring` keeps its descriptor open beyond this borrow.
     let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;
+    let doorbell = submitter.doorbell(descriptor.try_clone()?);
     // SAFETY: an `OwnedFd` is the same open descriptor for as long as the `AsyncFd` owns it.
     let completions = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE)? };
     let queued = Arc::new(Notify::new());
     RING.set(Some(Ring {
         uring,
+        doorbell,
         queue: FairQueue::default(),
         queued: queued.clone(),
         in_flight: Slab::new(),
@@ -151,14 +146,10 @@ pub async fn serve_disk_reads(worker_cores: &[usize]) -> io::Result<()> {
             ready = completions.readable() => ready?.clear_ready(),
             () = queued.notified() => {}
         }
-        let has_more = with_ring(Ring::turn);
+        with_ring(Ring::turn);
         if !is_looking && with_ring(|ring| !ring.in_flight.is_empty()) {
             is_looking = true;
             look.set(sleep(LOOK_PERIOD));
-        }
-        if has_more {
-            tokio::task::yield_now().await;
-            queued.notify_one();
         }
     }
 }
@@ -169,13 +160,7 @@ pub async fn serve_disk_reads(worker_cores: &[usize]) -> io::Result<()> {
 /// takes milliseconds, and [`DEPTH`] reads a round are far fewer than the disk can do. So a task that
 /// makes many reads calls this in each of its turns.
 pub fn drive_disk_reads() {
-    RING.with_borrow_mut(|ring| {
-        if let Some(ring) = ring
-            && ring.turn()
-        {
-            ring.queued.notify_one();
-        }
-    });
+    RING.with_borrow_mut(|ring| ring.iter_mut().for_each(Ring::turn));
 }
 
 /// Whether this thread has more reads queued than it gives to the disk at once, and some of them are
@@ -221,8 +206,8 @@ fn enqueue(tenant: TenantName, queued: Queued) {
 }
 
 impl Ring {
-    /// Submits what is queued and hands out what has completed. True if more can go at once.
-    fn turn(&mut self) -> bool {
+    /// Submits what is queued and hands out what has completed.
+    fn turn(&mut self) {
         self.hand_out_completed();
         while self.in_flight.len() < DEPTH
             && let Some(queued) = self.queue.pop()
@@ -230,11 +215,8 @@ impl Ring {
             self.start(queued);
         }
         if !self.uring.submission().is_empty() {
-            let _ = self.uring.submit();
-            self.hand_out_completed();
+            self.doorbell.ring();
         }
-        !self.uring.submission().is_empty()
-            || (self.in_flight.len() < DEPTH && self.queue.len() > 0)
     }
 
     /// Prepares a read, which the next turn submits. There must be room for it in flight.
@@ -252,9 +234,9 @@ impl Ring {
         let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
         let target = &mut span.buffer[span.target.clone()];
         let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
-        let read = read.offset(span.offset).build().flags(squeue::Flags::ASYNC);
+        let read = read.offset(span.offset).build();
         let number = self.in_flight.insert(InFlight {
-            _opened: opened,
+            opened,
             _counted: transfer.opener.queue().count_read(),
             transfer,
             has_been_seen: false,
@@ -264,8 +246,7 @@ impl Ring {
         });
         let read = read.user_data(number as u64);
         // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
-        // until the completion has been seen. A ring that is dropped before then leaks the
-        // buffer, and the kernel has its own hold on the file of a read that it has taken.
+        // until the completion has been seen. A ring that is dropped before then leaks both.
         unsafe { self.uring.submission().push(&read) }.expect("it is as deep as `in_flight`");
     }
 
@@ -298,6 +279,6 @@ impl Ring {
 
 impl Drop for Ring {
     fn drop(&mut self) {
-        self.in_flight.drain().for_each(|it| std::mem::forget(it.span.buffer));
+        self.in_flight.drain().for_each(|it| std::mem::forget((it.span.buffer, it.opened)));
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::poll;
-use tidewell_cache::serve_disk_reads;
+use tidewell_cache::{DiskSubmitter, serve_disk_reads};
 use tidewell_layer::Layer;
 use tokio::runtime::Builder;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
@@ -26,13 +26,16 @@ struct Scene {
     /// On the disk and open, with nothing of it in memory.
     layer: Arc<Layer>,
     ring: JoinHandle<io::Result<()>>,
+    submitter: DiskSubmitter,
     busy_pool: Option<mpsc::Sender<()>>,
 }
 
 fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
+    let submitter = DiskSubmitter::start(|| ()).unwrap();
     let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
     runtime.unwrap().block_on(async {
-        let (ring, rig) = (tokio::spawn(serve_disk_reads(&[])), Rig::with(|it| it.cache_bytes = 0));
+        let ring = tokio::spawn(serve_disk_reads(submitter.clone()));
+        let rig = Rig::with(|it| it.cache_bytes = 0);
         let layer = rig.local(1, SMALL).await;
         // The first reads come from memory, until the file is written, and the next one opens it.
         while rig.counter("disk_reads") == 0 {
@@ -42,7 +45,7 @@ fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
         let (release, released) = mpsc::channel();
         spawn_blocking(move || released.recv());
         let busy_pool = (!ring.is_finished()).then_some(release);
-        let mut scene = Scene { rig, layer, ring, busy_pool };
+        let mut scene = Scene { rig, layer, ring, submitter, busy_pool };
         timeout(PATIENCE, test(&mut scene)).await.expect("a read hung");
 
         scene.busy_pool = None;
@@ -61,7 +64,7 @@ impl Scene {
 }
 
 #[test]
-fn reads_on_a_ring_are_exact_and_need_no_other_thread() {
+fn reads_on_a_ring_are_exact_and_need_no_thread_of_the_pool() {
     on_a_ring(async |scene| scene.assert_read_from_disk(5 * SMALL).await);
 }
 
@@ -109,7 +112,7 @@ fn a_file_that_is_truncated_while_it_is_open_is_noticed_on_a_ring() {
 fn reads_go_on_when_the_ring_is_no_longer_served() {
     for turns in 0..3 {
         on_a_ring(async |scene| {
-            let Scene { rig, layer, ring, busy_pool } = &mut *scene;
+            let Scene { rig, layer, ring, busy_pool, .. } = &mut *scene;
             *busy_pool = None;
             let table = rig.cache.table(layer).await.unwrap().value;
             let mut begun = Box::pin(rig.cache.blocks(layer, &table, 0..20));
@@ -130,14 +133,17 @@ fn reads_go_on_when_the_ring_is_no_longer_served() {
 
 /// A thread that carried out its own read would sleep in the kernel while the device's queue is full.
 #[test]
-fn a_worker_of_the_kernel_carries_out_the_reads_of_a_ring() {
+fn the_submitter_carries_out_the_reads_of_a_ring() {
+    let bytes_from_devices = |thread: &str| -> u64 {
+        let counts = std::fs::read_to_string(format!("/proc/{thread}/io")).unwrap();
+        counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
+    };
     on_a_ring(async |scene| {
+        let submitter = format!("self/task/{}", scene.submitter.thread().as_raw_nonzero());
+        let before = ["thread-self", &submitter].map(bytes_from_devices);
         scene.assert_read_from_disk(SMALL).await;
-        let thread = std::fs::read_link("/proc/thread-self").unwrap();
-        let worker = format!("iou-wrk-{}\n", thread.file_name().unwrap().display());
-        let mut names = std::fs::read_dir("/proc/self/task")
-            .unwrap()
-            .filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("comm")).ok());
-        assert!(scene.ring.is_finished() || names.any(|name| name == worker));
+        let after = ["thread-self", &submitter].map(bytes_from_devices);
+        assert_eq!(after[0], before[0], "the ring's own thread has read the disk");
+        assert!(scene.ring.is_finished() || after[1] > before[1]);
     });
 }
