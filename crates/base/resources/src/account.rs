@@ -34,7 +34,7 @@ thread_local! {
 pub struct MemoryAccount {
     budget: OnceLock<Budget>,
     /// The charges since the last measurement.
-    unmeasured_bytes: AtomicU64,
+    unmeasured_bytes: PaddedCounter,
     is_measuring: AtomicBool,
     is_short: AtomicBool,
     /// See [`MemoryAccount::report_reclaim`].
@@ -42,6 +42,10 @@ pub struct MemoryAccount {
     cut_percent: AtomicU64,
     waits: AtomicU64,
 }
+
+/// Every thread writes this counter, so it shares no cache line with the flags that every request reads.
+#[repr(align(128))]
+struct PaddedCounter(AtomicU64);
 
 struct Budget {
     limit_bytes: u64,
@@ -54,7 +58,7 @@ impl MemoryAccount {
     const fn new() -> MemoryAccount {
         MemoryAccount {
             budget: OnceLock::new(),
-            unmeasured_bytes: AtomicU64::new(0),
+            unmeasured_bytes: PaddedCounter(AtomicU64::new(0)),
             is_measuring: AtomicBool::new(false),
             is_short: AtomicBool::new(false),
             is_exhausted: AtomicBool::new(false),
@@ -93,7 +97,7 @@ impl MemoryAccount {
     #[cold]
     fn charge_batch(&self, bytes: u64) {
         let Some(budget) = self.budget.get() else { return };
-        if self.unmeasured_bytes.fetch_add(bytes, Relaxed) + bytes >= budget.margin_bytes / 8
+        if self.unmeasured_bytes.0.fetch_add(bytes, Relaxed) + bytes >= budget.margin_bytes / 8
             && self.measure(bytes)
         {
             budget.reclaimer.unpark();
@@ -107,7 +111,7 @@ impl MemoryAccount {
         if self.is_measuring.swap(true, Acquire) {
             return false;
         }
-        self.unmeasured_bytes.store(0, Relaxed);
+        self.unmeasured_bytes.0.store(0, Relaxed);
         let free_bytes =
             budget.limit_bytes.saturating_sub((budget.resident_bytes)() + coming_bytes);
         self.is_short.store(free_bytes < budget.margin_bytes / 2, Relaxed);

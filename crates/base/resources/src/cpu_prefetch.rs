@@ -21,6 +21,20 @@ pub fn prefetch_memory_at(address: usize, bytes: usize) {
     }
 }
 
+/// Begins to take the line at `address` from the other cores. A line that was only fetched would cost a
+/// second exchange with them when it is written.
+#[inline]
+#[cfg_attr(target_arch = "x86_64", expect(unsafe_code, reason = "no intrinsic always gives this"))]
+pub fn prefetch_for_writing(address: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: the instruction accesses nothing and never faults. A processor that lacks it ignores it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    fetch(address);
+}
+
 /// Hints that are given together.
 ///
 /// A hint ends only when its address has been translated, which is most of the wait, and an atomic

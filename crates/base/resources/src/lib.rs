@@ -13,6 +13,6 @@ pub mod sync;
 
 pub use account::{MemoryAccount, PROCESS_MEMORY};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool};
-pub use cpu_prefetch::{PrefetchBatch, prefetch_memory, prefetch_memory_at};
+pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};
 pub use pool::{Holder, Pool, Reservation};

@@ -39,7 +39,7 @@ impl<'a> Cursor<'a> {
     integers!(u8, u16, u32, u64, u128);
 
     /// Reads what [`put_varint`] wrote.
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {

@@ -87,19 +87,25 @@ pub fn with_unpacked<T>(packed: &[u8], look: impl FnOnce(&[u8]) -> T) -> Result<
 
 /// Appends the packed form of `plain`, which must be shorter than 64 KiB.
 pub fn pack(plain: &[u8], out: &mut Vec<u8>) {
-    pack_with(plain, out, true);
+    pack_with::<1>(plain, out, true);
 }
 
 /// As [`pack`], but it only leaves out zeros. That is for bytes that are soon packed again.
 pub fn pack_quickly(plain: &[u8], out: &mut Vec<u8>) {
-    pack_with(plain, out, false);
+    pack_with::<1>(plain, out, false);
 }
 
-fn pack_with(plain: &[u8], out: &mut Vec<u8>, tries_lz4: bool) {
+/// Like [`pack_quickly`], but leaves out zeros only 64 at a time. A page with many scattered changes then
+/// has far fewer runs to find and to copy.
+pub fn pack_coarsely(plain: &[u8], out: &mut Vec<u8>) {
+    pack_with::<8>(plain, out, false);
+}
+
+fn pack_with<const UNIT_WORDS: usize>(plain: &[u8], out: &mut Vec<u8>, tries_lz4: bool) {
     let (start, (words, tail)) = (out.len(), plain.as_chunks::<WORD_BYTES>());
     let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
     SCRATCH.with_borrow_mut(|(compressed, runs)| {
-        find_runs(words, runs);
+        find_runs::<UNIT_WORDS>(words, runs);
         for &[first, count] in &*runs {
             out.extend_from_slice(words[first.into()..][..count.into()].as_flattened());
         }
@@ -161,16 +167,21 @@ fn looks_like_noise(bytes: &[u8]) -> bool {
 }
 
 /// Finds the runs of words that are kept. One or two zero words are not worth ending a run for.
-fn find_runs(words: &[[u8; WORD_BYTES]], runs: &mut Vec<[u16; 2]>) {
+fn find_runs<const UNIT_WORDS: usize>(words: &[[u8; WORD_BYTES]], runs: &mut Vec<[u16; 2]>) {
     runs.clear();
-    for (group, words) in words.chunks(64).enumerate() {
-        let bit = |mask, word: &[u8; WORD_BYTES]| mask << 1 | u64::from(*word != [0; WORD_BYTES]);
-        let mut kept: u64 = words.iter().rev().fold(0, bit);
+    let (units, rest) = words.as_chunks::<UNIT_WORDS>();
+    let bit = |mask, unit: &[_; UNIT_WORDS]| {
+        let any = unit.iter().fold(0, |any, word| any | u64::from_ne_bytes(*word));
+        mask << 1 | u64::from(any != 0)
+    };
+    for (group, units) in units.chunks(64).enumerate() {
+        let mut kept: u64 = units.iter().rev().fold(0, bit);
         while kept != 0 {
             let skipped = kept.trailing_zeros();
             let count = (kept >> skipped).trailing_ones();
             kept &= u64::MAX.unbounded_shl(skipped + count);
-            let (first, count) = (group as u16 * 64 + skipped as u16, count as u16);
+            let [first, count] =
+                [group as u32 * 64 + skipped, count].map(|units| units as u16 * UNIT_WORDS as u16);
             match runs.last_mut() {
                 Some([start, length]) if *start + *length + 2 >= first => {
                     *length = first + count - *start;
@@ -178,6 +189,9 @@ fn find_runs(words: &[[u8; WORD_BYTES]], runs: &mut Vec<[u16; 2]>) {
                 _ => runs.push([first, count]),
             }
         }
+    }
+    if !rest.is_empty() {
+        runs.push([(words.len() - rest.len()) as u16, rest.len() as u16]);
     }
 }
 
@@ -187,8 +201,11 @@ mod tests {
 
     fn packed_bytes(plain: &[u8]) -> usize {
         let mut packed = vec![9];
-        pack(plain, &mut packed);
-        assert!(unpack(&packed[1..], &mut vec![7; plain.len() + 3]) == Some(plain));
+        for pack in [pack_coarsely, pack] {
+            packed.truncate(1);
+            pack(plain, &mut packed);
+            assert!(unpack(&packed[1..], &mut vec![7; plain.len() + 3]) == Some(plain));
+        }
         packed.len() - 1
     }
 

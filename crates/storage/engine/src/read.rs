@@ -343,7 +343,7 @@ impl<'a> Read<'a> {
         let will_be_cached = self.to_cache.is_some();
         self.loan = self.borrow_for_blocks().await;
         slice.yield_if_spent().await;
-        let (mut loads, mut room) = (Vec::new(), self.most_blocks());
+        let (mut loads, mut room) = (Vec::with_capacity(1), self.most_blocks());
         for step in &mut self.steps {
             let Step::File(FileStep { layer, excerpt, chain, blocks, .. }) = step else { continue };
             let at_hand = |number| cache.block_cached(layer, excerpt, number);

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use tidewell_protocol::wire::Pages;
-use tidewell_types::{Generation, IMAGE_KIND, PackedPageWriter, pack_quickly, packed_page_bytes};
+use tidewell_types::{Generation, IMAGE_KIND, PackedPageWriter, pack_coarsely, packed_page_bytes};
 
 /// Answers of up to this many pages are reused.
 const MOST_PAGES: usize = 16;
@@ -66,7 +66,7 @@ pub fn pack_slot(slot: &mut [u8; Pages::SLOT_BYTES]) -> bool {
     slot[0] = IMAGE_KIND;
     PACKED.with_borrow_mut(|base| {
         base.clear();
-        pack_quickly(slot, base);
+        pack_coarsely(slot, base);
         let [_, page @ ..] = slot;
         PackedPageWriter::write_base(base, page).is_ok()
     })

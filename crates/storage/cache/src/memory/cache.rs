@@ -141,6 +141,10 @@ impl MemoryCache {
     }
 
     pub fn block(&self, table: &CachedIndex, number: u32) -> Option<Block> {
+        // The blocks of bases are seldom kept, and looking for one takes two cold cache lines.
+        if table.owner.items() == 0 {
+            return None;
+        }
         let mut place = self.place(&table.owner, number.into());
         place.lsn()?;
         place.record_hit();

@@ -12,6 +12,9 @@ const GROUP_WEIGHT: f32 = 3.0;
 const IMAGINED_ITEMS: f32 = 10.0;
 /// Hits lose this share in each epoch, and so half in four.
 const FADING: f32 = 0.84;
+pub const HITS_PER_SAMPLE: u32 = 16;
+/// From this count on, sampling is accurate to about a tenth.
+const BUSY_GROUP_HITS: f32 = 1024.0;
 
 /// Time as the cache knows it, which passes only when it is used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,9 +57,15 @@ impl CacheGroup {
         CacheGroup { serial, hits: 0.into(), items: 0.into(), is_abandoned: false.into() }
     }
 
-    pub fn record_hit(&self, now: Epoch) {
-        let Hits { count, as_of } = self.hits().and_one(now);
-        self.hits.store(u64::from(count.to_bits()) << 32 | u64::from(as_of.0), Relaxed);
+    /// One hit in [`HITS_PER_SAMPLE`] `is_sampled`. A busy group counts only those, since every read
+    /// of its items needs the cache line that a count takes from the other cores.
+    pub fn record_hit(&self, now: Epoch, is_sampled: bool) {
+        let count = match self.hits().at(now) {
+            count if count < BUSY_GROUP_HITS => count + 1.0,
+            count if is_sampled => count + HITS_PER_SAMPLE as f32,
+            _ => return,
+        };
+        self.hits.store(u64::from(count.to_bits()) << 32 | u64::from(now.0), Relaxed);
     }
 
     pub fn record_arrival(&self) {

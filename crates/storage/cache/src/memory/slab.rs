@@ -24,9 +24,11 @@ use smallvec::SmallVec;
 use tidewell_types::Lsn;
 
 use self::hash_table::{HashTable, Hashed, Outline};
-use crate::memory::eviction::{CacheGroup, Epoch, Hits};
+use crate::memory::eviction::{CacheGroup, Epoch, HITS_PER_SAMPLE, Hits};
 use tidewell_resources::sync::{Mutex, MutexGuard, thread_local};
-use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool, PrefetchBatch, prefetch_memory};
+use tidewell_resources::{
+    CHUNK_BYTES, Chunk, ChunkPool, PrefetchBatch, prefetch_for_writing, prefetch_memory,
+};
 
 pub const CELL_BYTES: usize = 512;
 /// Enough for a page that does not compress, and a few records.
@@ -41,7 +43,7 @@ const MAX_SHARD_CHUNKS: usize = (1 << 16) / CELLS_PER_CHUNK;
 /// How many items are drawn for each choice of what to evict.
 const SAMPLE: usize = 12;
 /// A shard tells the clock of this many uses at a time.
-const USES_PER_REPORT: u32 = 16;
+const USES_PER_REPORT: u32 = HITS_PER_SAMPLE;
 /// Shedding scans all of a shard's entries, so a shard gives up this share of its chunks at once.
 /// That holds its lock for about 0.1 ms.
 const SHED_SHARE: usize = 16;
@@ -212,7 +214,8 @@ impl SlabCache {
         let (shard_number, hash) = self.address(group, number);
         let guarded = &self.shards[shard_number];
         if let ItemPart::Entry = part {
-            batch.add(guarded);
+            let address = std::ptr::from_ref(guarded).addr();
+            (address..address + size_of::<Guarded>()).step_by(64).for_each(prefetch_for_writing);
             self.outlines[shard_number].prefetch::<Entry>(hash, batch);
         } else if let Some(shard) = guarded.0.try_lock()
             && let Some(index) = shard.find(group, number, hash)
@@ -223,7 +226,9 @@ impl SlabCache {
                 // A full batch is issued, which takes too long to hold the lock for.
                 let cells = cells.map(|&cell| shard.cell(cell).as_ptr().addr());
                 let addresses = SmallVec::<[_; MAX_CELLS]>::from_iter(cells);
+                let counts = [(&raw const entry.hits).addr(), (&raw const entry.reads).addr()];
                 drop(shard);
+                counts.into_iter().for_each(prefetch_for_writing);
                 return addresses.into_iter().for_each(|it| batch.add_at(it, CELL_BYTES));
             }
             batch.add(&*entry.remainder);
@@ -308,7 +313,7 @@ impl Place<'_> {
         let entry = &mut self.shard.entries[self.index.expect("the item is there")];
         entry.hits = entry.hits.and_one(now);
         entry.reads = entry.reads.saturating_add(1);
-        self.group.record_hit(now);
+        self.group.record_hit(now, self.shard.uses == 0);
     }
 
     /// How often the item has been read since it was put, up to 255.

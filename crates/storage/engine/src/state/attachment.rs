@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
-use tidewell_resources::{Charge, prefetch_memory, prefetch_memory_at};
+use tidewell_resources::{Charge, prefetch_for_writing, prefetch_memory};
 use tidewell_types::{Error, Generation, Incarnation, Lsn};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -121,7 +121,7 @@ impl Attachment {
     /// Hints at the fields that every read looks at.
     pub fn prefetch(self: &Arc<Self>) {
         // The counts of the `Arc` lie one alignment before it.
-        prefetch_memory_at(Arc::as_ptr(self).addr() - align_of::<Self>(), 1);
+        prefetch_for_writing(Arc::as_ptr(self).addr() - align_of::<Self>());
         prefetch_memory(&self.context);
         prefetch_memory(&self.incarnation);
         prefetch_memory(&self.generation);

@@ -5,7 +5,10 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tidewell_resources::PrefetchBatch;
+use tidewell_resources::{PrefetchBatch, prefetch_memory};
+
+/// A draw usually takes about a dozen items, and two slots in five are free.
+const SLOTS_PREFETCHED: usize = 20;
 
 pub trait Hashed {
     fn hash(&self) -> u32;
@@ -82,6 +85,7 @@ impl<T: Hashed> HashTable<T> {
     /// Every item with its number, from a slot that `lot` picks. Neighbours have nothing in common.
     pub fn draw(&self, lot: u32) -> impl Iterator<Item = (usize, &T)> {
         let first = home(lot, self.slots.len());
+        prefetch_memory(&self.slots[first..self.slots.len().min(first + SLOTS_PREFETCHED)]);
         (first..self.slots.len())
             .chain(0..first)
             .filter_map(|at| Some((at, self.slots[at].as_ref()?)))
