@@ -35,7 +35,7 @@ async fn pages_are_dropped_and_listed_as_changed_and_an_earlier_branch_or_restor
     assert_eq!(get("changed-pages?after=10").await, changed);
     assert_eq!(
         shell.text("tenant changed-pages a --after 10 --through 20").await.trim(),
-        "PAGE\n2"
+        "PAGE\n   2"
     );
     assert_eq!(get("changed-pages?after=10&through=9").await["code"], "invalid");
 
