@@ -18,6 +18,7 @@ use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 use tokio::sync::Semaphore;
 
 use super::image::{ImageWriter, PageImage, spans_of};
+use super::plan::BYTES_PER_READ;
 use super::scan::{Scan, ScanInput};
 use super::turn::{Turn, Unreadable};
 use crate::memtable::Memtable;
@@ -25,8 +26,7 @@ use crate::shared::context::Context;
 use crate::state::view::View;
 use crate::tails::{Tail, Tails};
 
-/// One read of a block costs as much as scanning this many bytes, on the disk and in the store.
-const DISK_READ_BYTES: u64 = 32 << 10;
+/// One read of a block in the store costs as much as scanning this many bytes there.
 const STORE_READ_BYTES: u64 = 256 << 10;
 /// How many missing bases are read at once.
 pub const CONCURRENT_READS: usize = 64;
@@ -264,7 +264,7 @@ impl FromTails<'_> {
 
     fn reads_worth_a_scan(&self, layer: &Layer) -> u64 {
         let is_local = 2 * self.turn.attachment.context.cache.local_bytes(layer) > layer.bytes;
-        layer.bytes.div_ceil(if is_local { DISK_READ_BYTES } else { STORE_READ_BYTES })
+        layer.bytes.div_ceil(if is_local { BYTES_PER_READ } else { STORE_READ_BYTES })
     }
 
     /// About how many of `pages` have an anchor that `counts`, and no base in the cache.
