@@ -69,6 +69,9 @@ pub struct Config {
     /// What its link to the store carries each way, in MB a second
     #[arg(long, default_value_t = 1250, value_parser = clap::value_parser!(u32).range(1..))]
     pub link_mb_s: u32,
+    /// The share of that link for caching the hot data of tenants that would fail over to it; 0 for none
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(..=50))]
+    pub standby_link_percent: u8,
     /// The age by which log is durable, unless the store is failing
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_undurable_seconds: u32,
@@ -183,6 +186,8 @@ impl Config {
             max_undurable_bytes,
             log_memory_bytes,
             index_memory_bytes: self.index_limit_bytes.unwrap_or(defaults.index_memory_bytes),
+            standby_bytes_per_second: self.link_bytes_per_second() / 100
+                * u64::from(self.standby_link_percent),
             ..defaults
         }
     }

@@ -247,6 +247,17 @@ impl LayerCache {
         excerpt: &TableExcerpt,
         numbers: Range<u32>,
     ) -> Result<Vec<Block>, Error> {
+        self.scan_blocks(layer, excerpt, numbers, Priority::Background).await
+    }
+
+    /// Consecutive blocks, which are not kept in memory.
+    pub async fn scan_blocks(
+        &self,
+        layer: &Arc<Layer>,
+        excerpt: &TableExcerpt,
+        numbers: Range<u32>,
+        priority: Priority,
+    ) -> Result<Vec<Block>, Error> {
         let cached = |table: Arc<CachedIndex>| {
             numbers.clone().map(|at| self.memory.block(&table, at)).collect()
         };
@@ -256,7 +267,7 @@ impl LayerCache {
         let span = |numbers| excerpt.span(numbers);
         let check = |bytes: &Bytes| check_blocks_at(layer, span, numbers.clone(), bytes);
         let span = span(numbers.clone());
-        Ok(self.read_checked(layer, span, Priority::Background, check).await?.value)
+        Ok(self.read_checked(layer, span, priority, check).await?.value)
     }
 
     /// Brings layers onto the disk before they are read.

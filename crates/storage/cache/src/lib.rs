@@ -26,7 +26,7 @@ pub use cache::{Config, LayerCache, Sourced, TableExcerpt};
 pub use disk::eviction_guards::LayerGuard;
 pub use error::Error;
 pub use extent::{EXTENT_BYTES, ExtentFile, size_class};
-pub use fetch::prefetcher::Prefetcher;
+pub use fetch::prefetcher::{PrefetchFor, Prefetcher};
 pub use io::file_system::{FileSystem, LocalFiles, OpenFile};
 pub use io::late_files::LateFiles;
 pub use io::mount::Mount;

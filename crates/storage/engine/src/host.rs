@@ -7,6 +7,7 @@
 //! | [`slot`] | Takes one attachment from its attach to its end. |
 //! | [`attach`], [`change`] | Write the attach index, and the commit that creates or deletes a tenant. |
 //! | [`leases`] | Renews and checks the leases of all attachments. |
+//! | [`standby`] | Keeps the hot data of other servers' tenants on the disk. |
 //! | [`memory`] | Balances memory between the cache and the log. |
 
 mod alone;
@@ -19,6 +20,7 @@ mod memory;
 mod orders;
 mod registry;
 mod slot;
+mod standby;
 mod usage;
 
 use std::collections::{BTreeMap, HashMap};
@@ -39,6 +41,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::alone::AttachFailure;
 use self::attach::Setback;
 use self::registry::Slots;
+use self::standby::Standbys;
 pub use self::usage::Usage;
 use crate::heat;
 use crate::shared::config::Config;
@@ -66,6 +69,7 @@ pub struct Host {
     /// The last generation of each name that has opened and ended, until a call's answer takes it.
     last_opened: Mutex<HashMap<TenantName, Generation>>,
     memory_split: Mutex<MemorySplit>,
+    standbys: Mutex<Standbys>,
     stopped: CancellationToken,
 }
 
@@ -91,6 +95,7 @@ impl Host {
             awaiting_lease: watch::Sender::new(0),
             unreported_ends: Mutex::default(),
             last_opened: Mutex::default(),
+            standbys: Mutex::default(),
             stopped: CancellationToken::new(),
         });
         let context = host.context.clone();

@@ -189,7 +189,8 @@ impl<'a> Read<'a> {
                 continue;
             }
             let Source::Open(layer) = source else {
-                Box::pin(read.consult_all([source].into_iter().chain(sources).collect())).await?;
+                let sources = [source].into_iter().chain(sources).collect();
+                Box::pin(read.consult_all(view, sources)).await?;
                 break;
             };
             Box::pin(read.consult_long(layer)).await;
@@ -276,13 +277,17 @@ impl<'a> Read<'a> {
     }
 
     /// Asks for every table at once, but neither waits for nor fails over one below the base.
-    async fn consult_all(&mut self, sources: Vec<Source<'a>>) -> Result<(), Error> {
+    async fn consult_all(&mut self, view: &'a View, sources: Vec<Source<'a>>) -> Result<(), Error> {
         let (cache, slice) = (&self.context.cache, self.slice);
         // Each of 256 pages may get here with a hundred layers, and they all wake up together.
         let _reserved = slice.reserve_loads(sources.len().min(CONCURRENT_TABLES), 0).await;
         slice.yield_if_spent().await;
         slice.charge(sources.len());
-        let bundled = cache.load_bundled(sources.iter().copied().filter_map(Source::file));
+        // The layers between these lie in the same bundles, and the tenant's next reads will need them.
+        let strata = view.index.map().downward_from(self.lsn).take(4 * sources.len());
+        let page = self.page;
+        let between = strata.map(move |stratum| stratum.layer_for(page));
+        let bundled = cache.load_bundled(sources.iter().copied().filter_map(Source::file), between);
         slice.run_in_turns(bundled).await;
         slice.charge_loads(sources.len());
         let at_hand = sources.iter().take_while(|&&it| !self.found_base && self.consult(it));

@@ -256,6 +256,9 @@ impl Tenant {
         is_packed: &mut [bool],
         wait: Duration,
     ) -> Result<(), Error> {
+        if !queued.is_zero() {
+            view = stale_view::with_loaded_tails(&self.0.reader, view, lsn);
+        }
         let mut slice = TimeSlice::of_request();
         slice.deep_turns = depth.turns(pages.len());
         let slice = &slice;

@@ -3,7 +3,7 @@
 //! This only warms memory. Whatever is not on the disk, or is damaged there, is left for the read
 //! that needs it to find.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -21,8 +21,12 @@ type Members = Vec<(Arc<Layer>, Arc<ExtentFile>)>;
 
 impl LayerCache {
     /// Brings those of `layers` that lie side by side on the disk into memory, for a reader that is
-    /// about to ask for all their tables.
-    pub async fn load_bundled<'a>(self: &Arc<Self>, layers: impl Iterator<Item = &'a Arc<Layer>>) {
+    /// about to ask for all their tables. Those of `others` that share their bundles come with them.
+    pub async fn load_bundled<'a>(
+        self: &Arc<Self>,
+        layers: impl Iterator<Item = &'a Arc<Layer>>,
+        others: impl Iterator<Item = &'a Arc<Layer>>,
+    ) {
         let is_wanted =
             |it: &&Arc<Layer>| it.bytes <= TINY_LAYER_BYTES && self.table_cached(it).is_none();
         let mut wanted = layers.filter(is_wanted);
@@ -30,16 +34,20 @@ impl LayerCache {
         // A tenant's readers nearly always lack the same layers, so only the first of them looks.
         let load = || {
             let layers = [first, second].into_iter().chain(wanted).cloned().collect();
-            self.clone().load_bundles(layers).map(Ok)
+            self.clone().load_bundles(layers, others.filter(is_wanted).cloned().collect()).map(Ok)
         };
         let tenant = first.object.namespace.tenant.clone();
         let _ = self.bundle_loads.join(tenant, &Handle::current(), load).await;
     }
 
-    async fn load_bundles(self: Arc<Self>, layers: Vec<Arc<Layer>>) {
+    async fn load_bundles(self: Arc<Self>, layers: Vec<Arc<Layer>>, mut others: Vec<Arc<Layer>>) {
+        let needed = BTreeSet::from_iter(layers.iter().map(|layer| layer.id));
+        others.retain(|layer| !needed.contains(&layer.id));
         let mut bundles = BTreeMap::<_, Members>::new();
-        for (layer, file) in self.files_of(layers) {
-            if let Some(slot) = file.slot.filter(|_| file.bytes == layer.bytes) {
+        for (layer, file) in self.files_of([layers, others].concat()) {
+            if let Some(slot) = file.slot.filter(|_| file.bytes == layer.bytes)
+                && (needed.contains(&layer.id) || bundles.contains_key(&slot.bundle))
+            {
                 bundles.entry(slot.bundle).or_default().push((layer, file));
             }
         }

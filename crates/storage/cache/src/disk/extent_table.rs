@@ -244,12 +244,25 @@ impl<A: Clone> ExtentTable<A> {
     }
 
     /// As [`ExtentTable::begin_fetch`], for an extent that has had no chance to be read here.
-    pub fn begin_prefetch(&mut self, extent: &Extent, arrival: A) -> bool {
+    pub fn begin_prefetch(&mut self, extent: &Extent, arrival: A, is_standby: bool) -> bool {
         let begun = self.begin_fetch(extent, arrival);
         if begun && self.entries[&extent.key].heat.is_cold(self.now) {
-            self.entries[&extent.key].heat = AccessStats::fresh(self.now);
+            self.entries[&extent.key].heat =
+                if is_standby { AccessStats::of_standby() } else { AccessStats::fresh(self.now) };
         }
         begun
+    }
+
+    /// Whether the extent was fetched for a standby, and has been neither read nor adopted since.
+    pub fn is_standby_copy(&self, key: ExtentKey) -> bool {
+        self.entries.get(&key).is_some_and(|entry| entry.heat.is_standby)
+    }
+
+    /// A tenant of this server wants the extent, which may be a standby's copy.
+    pub fn adopt(&mut self, key: ExtentKey) {
+        if self.is_standby_copy(key) {
+            self.claim_found(key);
+        }
     }
 
     pub fn fetch_failed(&mut self, key: ExtentKey) {

@@ -16,7 +16,7 @@ mod tests;
 
 use tidewell_types::PAGE_BYTES;
 
-use crate::extent::{SMALL_BYTES, footprint};
+use crate::extent::{EXTENT_BYTES, SMALL_BYTES, footprint};
 
 /// A request costs about as much time as transferring this much.
 const REQUEST_WORTH_BYTES: u64 = 2 << 20;
@@ -34,6 +34,10 @@ const MAX_RUN: u8 = SCAN_RUN << 3;
 const VISIT_PAUSE: f64 = 1.0 / 16.0;
 /// A layer that was just written has not had its chance yet.
 const FRESH_READS: f32 = 4.0;
+/// An extent that remembers fewer reads than this is cold.
+const COLD_READS: f32 = 0.25;
+/// A standby's copy is worth less than any extent that is not cold, and more than a superseded one.
+const STANDBY_WORTH: f32 = COLD_READS / 2.0 / EXTENT_BYTES as f32;
 /// The half-life, in reads for each extent. A typical extent then remembers about 46 reads.
 const HALF_LIFE_READS: f64 = 32.0;
 
@@ -67,6 +71,8 @@ pub struct AccessStats {
     born: Option<Age>,
     recent_offsets: [u32; RECENT_READS],
     run: u8,
+    /// Whether it was fetched for another server's tenant, and has not been read.
+    pub is_standby: bool,
 }
 
 impl Default for AccessStats {
@@ -79,6 +85,7 @@ impl Default for AccessStats {
             born: None,
             recent_offsets: [u32::MAX; RECENT_READS],
             run: 0,
+            is_standby: false,
         }
     }
 }
@@ -91,6 +98,10 @@ impl AccessStats {
             born: Some(now),
             ..AccessStats::default()
         }
+    }
+
+    pub fn of_standby() -> AccessStats {
+        AccessStats { is_standby: true, ..AccessStats::default() }
     }
 
     /// Counts a read at `offset` of an extent of `bytes`.
@@ -111,6 +122,7 @@ impl AccessStats {
         let share_of_a_pass = (PAGE_BYTES as f32 / bytes as f32).min(1.0);
         self.reads = self.reads(now) + if continues || scans { share_of_a_pass } else { 1.0 };
         self.last_read = now;
+        self.is_standby = false;
         match (scans, visits) {
             (true, _) => Pattern::Scan,
             (false, true) => Pattern::Visit,
@@ -124,11 +136,14 @@ impl AccessStats {
 
     /// Whether nobody has read it for several half-lives.
     pub fn is_cold(&self, now: Age) -> bool {
-        self.reads(now) < 0.25
+        self.reads(now) < COLD_READS
     }
 
     /// Reads for each byte. A young extent is judged by its rate so far.
     pub fn worth(&self, now: Age, bytes: u64) -> f32 {
+        if self.is_standby {
+            return STANDBY_WORTH;
+        }
         let exposure = self.born.map_or(1.0, |born| 1.0 - ((born.0 - now.0) as f32).exp2());
         self.reads(now) / exposure.max(1e-4) / footprint(bytes) as f32
     }

@@ -7,6 +7,9 @@
 //! - of memory, half of what downloads for readers may take.
 //!
 //! Within that, the hottest extent of any tenant goes first. A lone reader never waits for one.
+//!
+//! A standby's downloads never end, so they have turns and a slower pace of their own. They may have
+//! all the idle room, because every other extent that is being read can take that back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +24,7 @@ use tidewell_store::{Priority, Store};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::disk::cache::{Arrival, DiskCache};
+use crate::disk::cache::{Arrival, DiskCache, Disposal};
 use crate::disk::extent_table::ExtentLocation;
 use crate::error::Error;
 use crate::extent::{EXTENT_BYTES, Extent, footprint};
@@ -29,14 +32,24 @@ use crate::metrics::Metrics;
 
 /// The disk's share comes back over this time, by when what it bought has been read or gone cold.
 const REFILL: Duration = Duration::from_secs(15 * 60);
+/// This many streams carry a standby's usual share of the link.
+const STANDBY_TURNS: usize = 4;
+
+/// Whom a prefetch is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrefetchFor {
+    /// A tenant that is attached here, or is about to be.
+    Owner,
+    /// Another server's tenant. All such downloads together keep to this many bytes a second.
+    Standby(u64),
+}
 
 /// See the module's description.
 pub struct Prefetcher {
     store: Store,
     disk_cache: Arc<DiskCache>,
     turns: Arc<FairQueue>,
-    /// A turn lasts at least as long as its bytes take at this rate.
-    turn_bytes_per_second: f64,
+    standby_turns: Arc<FairQueue>,
     allowance: Mutex<Allowance>,
     metrics: Metrics,
 }
@@ -54,9 +67,8 @@ impl Prefetcher {
             ((buffer_bytes / 2 / EXTENT_BYTES) as usize).min(store.options().background / 2);
         let (turns, share) = (turns.max(1), disk_bytes as f64 / 2.0);
         Prefetcher {
-            turn_bytes_per_second: store.options().link_bytes_per_second.max(1) as f64
-                / (2 * turns) as f64,
-            turns: Arc::new(FairQueue(Mutex::new(Queue { free: turns, ..Queue::default() }))),
+            turns: FairQueue::new(turns),
+            standby_turns: FairQueue::new(turns.min(STANDBY_TURNS)),
             allowance: Mutex::new(Allowance { share, left: share, as_of: Instant::now() }),
             store,
             disk_cache,
@@ -73,10 +85,11 @@ impl Prefetcher {
         layer: &Arc<Layer>,
         range: Range<u64>,
         reads: u64,
+        purpose: PrefetchFor,
         called_off: &CancellationToken,
     ) -> bool {
         for extent in Extent::covering(layer, range) {
-            let fetch = self.fetch_in_turn(layer, extent, reads, called_off);
+            let fetch = self.fetch_in_turn(layer, extent, reads, purpose, called_off);
             if !fetch.await {
                 return false;
             }
@@ -84,24 +97,49 @@ impl Prefetcher {
         true
     }
 
+    /// Whether anything has been downloaded for a standby.
+    pub fn has_stood_by(&self) -> bool {
+        self.metrics.standby_bytes.get() > 0
+    }
+
+    /// Gives what a standby has fetched of `layer` the worth of a prefetch for an owner.
+    pub fn adopt(&self, layer: &Layer) {
+        Extent::all(layer).for_each(|extent| self.disk_cache.extent_table().adopt(extent.key));
+    }
+
+    /// Removes the files of `layer` that only a standby has wanted.
+    pub async fn drop_standby_copy(&self, layer: &Layer) {
+        let keys = Extent::all(layer).map(|extent| extent.key);
+        let keys = keys.filter(|&key| self.disk_cache.extent_table().is_standby_copy(key));
+        let keys = Vec::from_iter(keys);
+        self.disk_cache.evict(keys.into_iter(), Disposal::Recycle).await;
+    }
+
     async fn fetch_in_turn(
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         extent: Extent,
         reads: u64,
+        purpose: PrefetchFor,
         called_off: &CancellationToken,
     ) -> bool {
         let mut turn = None;
         loop {
             let location = self.disk_cache.extent_table().location(extent.key);
             match (location, turn.take()) {
-                (ExtentLocation::Memory(_) | ExtentLocation::Disk(_), _) => return true,
+                (ExtentLocation::Memory(_) | ExtentLocation::Disk(_), _) => {
+                    if purpose == PrefetchFor::Owner {
+                        self.disk_cache.extent_table().adopt(extent.key);
+                    }
+                    return true;
+                }
                 (ExtentLocation::Arriving(arrival), unused) => {
                     drop(unused);
                     return called_off.run_until_cancelled(arrival.data).await.is_some();
                 }
                 (ExtentLocation::Store, None) => {
-                    turn = called_off.run_until_cancelled(self.turns.take(reads)).await.flatten();
+                    let (turns, _) = self.share_of(purpose);
+                    turn = called_off.run_until_cancelled(turns.take(reads)).await.flatten();
                     if turn.is_none() {
                         return false;
                     }
@@ -109,10 +147,18 @@ impl Prefetcher {
                 (ExtentLocation::Store, Some(turn)) => {
                     // In a task, so that a caller who goes away leaves no claim in the extent table.
                     let (layer, called_off) = (layer.clone(), called_off.clone());
-                    let download = self.clone().download(layer, extent, turn, called_off);
+                    let download = self.clone().download(layer, extent, purpose, turn, called_off);
                     return tokio::spawn(download).await.unwrap_or(false);
                 }
             }
+        }
+    }
+
+    /// The turns for such downloads, and how many bytes they may all fetch in a second.
+    fn share_of(&self, purpose: PrefetchFor) -> (&Arc<FairQueue>, u64) {
+        match purpose {
+            PrefetchFor::Owner => (&self.turns, self.store.options().link_bytes_per_second / 2),
+            PrefetchFor::Standby(bytes_per_second) => (&self.standby_turns, bytes_per_second),
         }
     }
 
@@ -120,26 +166,29 @@ impl Prefetcher {
         self: Arc<Self>,
         layer: Arc<Layer>,
         extent: Extent,
+        purpose: PrefetchFor,
         _turn: Turn,
         called_off: CancellationToken,
     ) -> bool {
         let (began, key, bytes) = (Instant::now(), extent.key, extent.bytes());
+        let is_standby = purpose != PrefetchFor::Owner;
+        let charged_bytes = if is_standby { 0 } else { footprint(bytes) };
         let (readers, data) = oneshot::channel();
         {
             let (mut allowance, takes_writes) =
                 (self.allowance.lock(), self.disk_cache.takes_writes());
             let mut extent_table = self.disk_cache.extent_table();
             if !takes_writes
-                || !allowance.covers(footprint(bytes))
-                || !extent_table.has_idle_room(bytes)
+                || !allowance.covers(charged_bytes)
+                || !extent_table.has_idle_room(bytes, is_standby)
             {
                 return false;
             }
-            if !extent_table.begin_prefetch(&extent, Arrival { data: data.shared(), urgent: false })
-            {
+            let arrival = Arrival { data: data.shared(), urgent: false };
+            if !extent_table.begin_prefetch(&extent, arrival, is_standby) {
                 return true;
             }
-            allowance.left -= footprint(bytes) as f64;
+            allowance.left -= charged_bytes as f64;
         }
         let mut stream = self.store.download(&layer, extent.range, Priority::Background);
         let data = match called_off.run_until_cancelled(stream.next(bytes as usize)).await {
@@ -151,7 +200,7 @@ impl Prefetcher {
             Ok(data) => self.disk_cache.extent_table().hold(key, data.clone()),
             Err(_) => {
                 self.disk_cache.extent_table().fetch_failed(key);
-                self.allowance.lock().left += footprint(bytes) as f64;
+                self.allowance.lock().left += charged_bytes as f64;
             }
         }
         let _ = readers.send(data.clone());
@@ -160,9 +209,13 @@ impl Prefetcher {
             // Its owner has compacted it away, which says nothing about the other layers.
             Err(error) => return matches!(error, Error::Missing(_)),
         };
-        self.metrics.prefetched_bytes.inc_by(bytes);
+        let Metrics { standby_bytes, prefetched_bytes, .. } = &self.metrics;
+        if is_standby { standby_bytes } else { prefetched_bytes }.inc_by(bytes);
         let kept = self.disk_cache.keep(layer.object.namespace.tenant.clone(), key, data).await;
-        let paced = began + Duration::from_secs_f64(bytes as f64 / self.turn_bytes_per_second);
+        let (turns, bytes_per_second) = self.share_of(purpose);
+        let all_bytes = bytes * turns.0.lock().turns as u64;
+        let paced =
+            began + Duration::from_secs_f64(all_bytes as f64 / bytes_per_second.max(1) as f64);
         called_off.run_until_cancelled(sleep_until(paced)).await;
         kept
     }
@@ -188,6 +241,7 @@ struct FairQueue(Mutex<Queue>);
 
 #[derive(Default)]
 struct Queue {
+    turns: usize,
     free: usize,
     /// By reads, and then by a ticket that falls, so that equals go in the order they came.
     waiting: BTreeMap<(u64, i64), oneshot::Sender<Turn>>,
@@ -198,6 +252,10 @@ struct Queue {
 struct Turn(Option<Arc<FairQueue>>);
 
 impl FairQueue {
+    fn new(turns: usize) -> Arc<FairQueue> {
+        Arc::new(FairQueue(Mutex::new(Queue { turns, free: turns, ..Queue::default() })))
+    }
+
     async fn take(self: &Arc<Self>, reads: u64) -> Option<Turn> {
         let (sender, turn) = oneshot::channel();
         {

@@ -67,6 +67,8 @@ impl Class {
         // Other processes may fill the device's queue too, and a flush that waits too long is dropped.
         let share_bytes = match self {
             Class::Change => (reads * READ_WORTH_BYTES / 2).max(LARGEST_PIECE_BYTES),
+            // Readers wait for these, so they get their whole share at once.
+            Class::Deep => return (reads * READ_WORTH_BYTES / 2).max(2 * PIECE_BYTES),
             _ => (reads * READ_WORTH_BYTES / 4).max(2 * PIECE_BYTES),
         };
         let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();

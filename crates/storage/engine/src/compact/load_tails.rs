@@ -27,7 +27,7 @@ use crate::tails::{Tails, TailsBuilder};
 
 /// One read of a file pays for scanning this many local bytes.
 const LOCAL_BYTES_PER_READ: u64 = 32 << 10;
-/// It pays for fewer remote ones. Readers are probably downloading those, and the scan would fetch them again.
+/// It pays for fewer remote ones, since a scan that waits for the store keeps its turn for long.
 const REMOTE_BYTES_PER_READ: u64 = 2 << 10;
 /// Opening a layer costs as much as this many reads.
 const READS_PER_LAYER: u64 = 4;
@@ -114,7 +114,7 @@ async fn load(attachment: &Attachment) -> Result<Option<Tails>, Unreadable> {
     let Some((stretch, inputs)) = plan(attachment) else { return Ok(None) };
     let window_bytes = context.config.compaction_memory_bytes / 8 / CONCURRENT_TAIL_LOADS as u64;
     let progress = JobProgress::new(attachment, 0, 0);
-    let turn = Turn::begin(attachment, Requester::InlineRun, window_bytes, &progress);
+    let turn = Turn::begin(attachment, Requester::Readers, window_bytes, &progress);
     let mut scan = Scan::open(&turn, inputs, PageNo(0), window_bytes).await?;
     let mut builder = TailsBuilder::new(stretch, context.tail_memory.clone());
     while let Some(page) = scan.next_page() {

@@ -53,15 +53,17 @@ pub enum Requester {
     Server,
     /// Somebody is waiting for the answer.
     Operator,
-    /// The merge of an inline run, or a load of tails. Neither queues.
+    /// The merge of an inline run, which does not queue.
     InlineRun,
+    /// A load of tails. It does not queue either, and reads with the priority of the readers that it relieves.
+    Readers,
 }
 
 impl Requester {
     fn urgency(self, attachment: &Attachment) -> usize {
         match self {
             Requester::Server => depth::urgency(attachment),
-            Requester::Operator | Requester::InlineRun => URGENT_DEPTH,
+            Requester::Operator | Requester::InlineRun | Requester::Readers => URGENT_DEPTH,
         }
     }
 }

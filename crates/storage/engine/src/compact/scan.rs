@@ -16,6 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewell_cache::{CachedIndex, Error, TableExcerpt};
 use tidewell_layer::{Block, Layer, Stratum, TimeWindow, Version};
 use tidewell_resources::PROCESS_MEMORY;
+use tidewell_store::Priority;
 use tidewell_types::{Lsn, Malformed, PageNo, Record};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -228,7 +229,12 @@ impl<'a> Input<'a> {
                         continue;
                     }
                 }
-                let load = || context.cache.table_and_times_for_scan(&layer);
+                let load = || async {
+                    match turn.is_for_readers() {
+                        true => Ok((context.cache.table(&layer).await?.value, None)),
+                        false => context.cache.table_and_times_for_scan(&layer).await,
+                    }
+                };
                 let (table, times) = turn.load(&layer, load).await?;
                 turn.note_read(if next == 0 { layer.tail_bytes as usize } else { 0 });
                 if self.open.is_none() {
@@ -291,9 +297,11 @@ impl<'a> Input<'a> {
         *next = (start + 1..numbers.end).find(is_full).unwrap_or(numbers.end);
         let (cache, blocks) = (self.turn.attachment.context.cache.clone(), start..*next);
         let (layer, excerpt) = (layer.clone(), excerpt.clone());
+        let priority =
+            if self.turn.is_for_readers() { Priority::Reader } else { Priority::Background };
         let load = async move {
             PROCESS_MEMORY.wait_for_room().await;
-            cache.blocks_for_scan(&layer, &excerpt, blocks).await
+            cache.scan_blocks(&layer, &excerpt, blocks, priority).await
         };
         let load = AbortOnDropHandle::new(tokio::spawn(load));
         self.next_window = Some(Window { blocks: start..*next, load });

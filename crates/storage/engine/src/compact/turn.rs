@@ -94,6 +94,10 @@ impl<'a> Turn<'a> {
         self.memory_bytes
     }
 
+    pub fn is_for_readers(&self) -> bool {
+        self.requester == Requester::Readers
+    }
+
     pub fn elapsed(&self) -> Duration {
         self.began.elapsed()
     }

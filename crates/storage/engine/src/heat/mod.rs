@@ -17,7 +17,7 @@ use tidewell_index::{Index, Zone};
 use tidewell_layer::StratumKind;
 use tidewell_types::{Lsn, PageNo};
 
-pub use self::prefetch::{prefetch, warm};
+pub use self::prefetch::{fetch_zones, layers_of, prefetch, warm};
 pub use self::publish::{publish, publish_in_rounds};
 use crate::state::attachment::Attachment;
 use crate::state::heat_tally::Tally;

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use tidewell_cache::PrefetchFor;
 use tidewell_index::{Index, NoRoom, Zone, read_heat, read_index, reserve_for_index};
 use tidewell_layer::{Layer, StratumKind};
 use tidewell_types::{Error, Incarnation, PageNo, TenantName};
@@ -58,7 +59,8 @@ async fn prefetch_attached(attachment: &Attachment) {
     let called_off = &heat.prefetch_called_off;
     let zones = called_off.run_until_cancelled(Box::pin(read_map)).await.unwrap_or_default();
     // Each zone takes the newest index, so that a long prefetch follows compaction.
-    Box::pin(fetch_zones(context, || view.load().index.clone(), zones, called_off)).await;
+    let index = || view.load().index.clone();
+    Box::pin(fetch_zones(context, index, zones, PrefetchFor::Owner, called_off)).await;
 }
 
 /// Fetches what is hot in a tenant that is attached elsewhere, for at most `limit`. It fails if the
@@ -82,20 +84,21 @@ pub async fn warm(
         if index.incarnation() == incarnation {
             let called_off = CancellationToken::new();
             let _when_dropped = called_off.drop_guard_ref();
-            fetch_zones(context, || index.clone(), zones, &called_off).await;
+            fetch_zones(context, || index.clone(), zones, PrefetchFor::Owner, &called_off).await;
         }
         Ok(None)
     };
     timeout(limit, Box::pin(warm)).await.unwrap_or(Ok(None))
 }
 
-/// Stops at the first refusal, since every zone after that is colder.
-async fn fetch_zones(
+/// Stops at the first refusal, since every zone after that is colder. False if it has stopped.
+pub async fn fetch_zones(
     context: &Context,
     index: impl Fn() -> Arc<Index>,
     zones: Vec<(Zone, u64)>,
+    purpose: PrefetchFor,
     called_off: &CancellationToken,
-) {
+) -> bool {
     let refused = &CancellationToken::new();
     let wanted = zones.into_iter().flat_map(|(zone, reads)| {
         layers_of(&index(), zone).into_iter().map(move |layer| (layer, zone.pages(), reads))
@@ -104,19 +107,21 @@ async fn fetch_zones(
     let mut fetches = stream::FuturesUnordered::new();
     for (layer, pages, reads) in wanted {
         fetches.push(async move {
-            if !fetch_pages(context, &layer, pages, reads, called_off).await {
+            if !fetch_pages(context, &layer, pages, reads, purpose, called_off).await {
                 refused.cancel();
             }
         });
         if fetches.len() == LAYERS_IN_FLIGHT {
             fetches.next().await;
+            tokio::task::coop::consume_budget().await;
         }
     }
     fetches.collect::<()>().await;
+    !refused.is_cancelled() && !called_off.is_cancelled()
 }
 
 /// The layers that reads in `zone` may need.
-fn layers_of(index: &Index, zone: Zone) -> Vec<Arc<Layer>> {
+pub fn layers_of(index: &Index, zone: Zone) -> Vec<Arc<Layer>> {
     let (lsn, pages) = (zone.past().unwrap_or(index.durable().lsn), zone.pages());
     let mut layers = Vec::new();
     for stratum in index.map().downward_from(lsn) {
@@ -137,10 +142,11 @@ async fn fetch_pages(
     layer: &Arc<Layer>,
     pages: RangeInclusive<PageNo>,
     reads: u64,
+    purpose: PrefetchFor,
     called_off: &CancellationToken,
 ) -> bool {
     let (cache, prefetcher) = (&context.cache, context.cache.prefetcher());
-    if !prefetcher.fetch(layer, layer.tail(), reads, called_off).await {
+    if !prefetcher.fetch(layer, layer.tail(), reads, purpose, called_off).await {
         return false;
     }
     if cache.local_bytes(layer) == layer.bytes {
@@ -150,7 +156,7 @@ async fn fetch_pages(
         Some(Ok(table)) => {
             let blocks = table.span(table.blocks_of(pages));
             drop(table);
-            prefetcher.fetch(layer, blocks, reads, called_off).await
+            prefetcher.fetch(layer, blocks, reads, purpose, called_off).await
         }
         Some(Err(_)) | None => true,
     }

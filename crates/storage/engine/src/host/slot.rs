@@ -180,6 +180,7 @@ impl Host {
             slot.ended.clone(),
         );
         let tenant = Tenant::start(attachment);
+        self.adopt_standby_copies(&tenant);
         if follows_other_tenant {
             // This attach may have cut the purge of that tenant short.
             drop(tenant.0.spawn(|attachment| async move {

@@ -34,6 +34,16 @@ pub fn replacement(reader: &Reader, stale: &View, lsn: Lsn) -> Arc<View> {
     Arc::new(View { unsaved, ..View::of_saved(current.index.clone()) })
 }
 
+/// The current view in the place of `view`, if tails that a read at `lsn` can use have been loaded since.
+pub fn with_loaded_tails(reader: &Reader, view: Arc<View>, lsn: Lsn) -> Arc<View> {
+    let (current, start) = (reader.view.load(), |it: &View| it.tails.as_ref().map(|it| it.start()));
+    if start(&current) < start(&view) && current.horizon <= lsn {
+        Arc::clone(&current)
+    } else {
+        view
+    }
+}
+
 fn memtables(view: &View) -> impl Iterator<Item = &Arc<Memtable>> {
     view.recent.iter().chain(view.open_layers())
 }

@@ -53,6 +53,8 @@ pub struct Config {
     pub compaction_delay: Duration,
     /// How many tenants that nobody has asked for yet are attached at once, and how many others.
     pub concurrent_attaches: usize,
+    /// How fast it downloads the hot data of the tenants that it stands by for. 0 turns standbys off.
+    pub standby_bytes_per_second: u64,
     /// Seeds the jitter of timers.
     pub seed: u64,
 }
@@ -87,6 +89,7 @@ impl Config {
             compaction_depth: 12..=20,
             compaction_delay: Duration::from_secs(5),
             concurrent_attaches: 512,
+            standby_bytes_per_second: 150_000_000,
             seed,
         }
     }

@@ -29,7 +29,7 @@ const CONCURRENT_HEAT_READS: usize = 16;
 /// Cuts that wait for the disk or the store. Each holds a page, and the blocks that it has read.
 const CONCURRENT_COLD_CUTS: usize = 256;
 /// More would only share the same disk and cores, and all finish later.
-pub const CONCURRENT_TAIL_LOADS: usize = 4;
+pub const CONCURRENT_TAIL_LOADS: usize = 8;
 
 pub struct Context {
     pub config: Config,

@@ -43,6 +43,11 @@ impl Context {
         }
     }
 
+    /// For an index that a standby reads, which must not make an attach fail.
+    pub fn index_budget_for_standby(&self) -> IndexBudget<'_> {
+        IndexBudget { used: &self.index_memory, limit_bytes: self.config.index_memory_bytes / 2 }
+    }
+
     /// For a tenant that has been refused, and has found no other place.
     pub fn index_budget_of_last_resort(&self, name: &TenantName) -> IndexBudget<'_> {
         let all_bytes = self.config.index_memory_bytes;

@@ -39,6 +39,7 @@ mod server;
 mod settings;
 mod slow_reads;
 mod sparing;
+mod standby;
 mod stratum_end;
 mod stress;
 mod tails;

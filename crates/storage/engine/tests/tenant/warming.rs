@@ -12,18 +12,18 @@ use crate::checked::{Checked, refusal};
 use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, simulate, simulate_for};
 
 /// The first pages of four zones.
-const PLACES: [u64; 4] = [0, 10_240, 20_480, 30_720];
+pub const PLACES: [u64; 4] = [0, 10_240, 20_480, 30_720];
 
 /// The smallest image layer has two pages, so this gives each place one of its own.
-fn pages() -> impl Iterator<Item = u64> {
+pub fn pages() -> impl Iterator<Item = u64> {
     PLACES.into_iter().flat_map(|place| [place, place + 1])
 }
 
-fn setup() -> Setup {
+pub fn setup() -> Setup {
     Setup::manual().layers_of(1)
 }
 
-async fn spread_out(server: &Server, name: &str) -> Checked {
+pub async fn spread_out(server: &Server, name: &str) -> Checked {
     let mut subject = Checked::create(server, name).await;
     subject.fill(pages()).await;
     subject.compact().await;
@@ -36,7 +36,7 @@ async fn read_often(subject: &Checked, page: u64, lsn: Lsn, times: usize) {
     }
 }
 
-async fn make_hot(subject: &Checked, pages: &[u64]) {
+pub async fn make_hot(subject: &Checked, pages: &[u64]) {
     for &page in pages {
         read_often(subject, page, subject.tip(), 100).await;
     }
@@ -44,7 +44,7 @@ async fn make_hot(subject: &Checked, pages: &[u64]) {
 }
 
 /// Those of the places that can be read at `lsn` without the store. Asking makes them all so.
-async fn warm_places(server: &Server, subject: &Checked, lsn: Lsn) -> Vec<u64> {
+pub async fn warm_places(server: &Server, subject: &Checked, lsn: Lsn) -> Vec<u64> {
     let mut warm = Vec::new();
     for page in PLACES {
         server.bucket.take_log();

@@ -35,8 +35,11 @@ impl<A: Clone> ExtentTable<A> {
     }
 
     /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
-    pub fn has_idle_room(&mut self, bytes: u64) -> bool {
-        self.admits(bytes, |extent_table, other, _| other.is_cold(extent_table.now))
+    /// A standby's copies do not displace each other, or they would be downloaded again and again.
+    pub fn has_idle_room(&mut self, bytes: u64, is_standby: bool) -> bool {
+        self.admits(bytes, |extent_table, other, _| {
+            other.is_cold(extent_table.now) && !(is_standby && other.is_standby)
+        })
     }
 
     /// Forgets a spare that suits an extent of `bytes`, and so frees exactly the room for that.

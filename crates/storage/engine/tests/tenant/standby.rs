@@ -1,0 +1,116 @@
+//! A standby keeps another server's hot data on its disk, at no cost to its own tenants' data.
+
+use std::collections::BTreeSet;
+
+use tidewell_index::testing::Logged;
+use tidewell_protocol::control::Standby;
+use tokio::time::sleep;
+
+use crate::checked::Checked;
+use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, simulate};
+use crate::warming::{PLACES, make_hot, pages, setup, spread_out, warm_places};
+
+async fn stand_by(server: &Server, subjects: &[&Checked]) {
+    let order = |subject: &&Checked| Standby {
+        tenant: subject.tenant.namespace().tenant.clone(),
+        incarnation: subject.tenant.incarnation(),
+    };
+    server.host.stand_by_for(&Vec::from_iter(subjects.iter().map(order)));
+    sleep(5 * SECOND).await;
+}
+
+#[test]
+fn a_standby_follows_flushes_and_compactions_without_writing_and_takes_over_warm() {
+    simulate(async {
+        let first = Server::new(setup());
+        let mut subject = spread_out(&first, "t").await;
+        make_hot(&subject, &[10_240, 30_720]).await;
+        let second = first.neighbour();
+        first.bucket.take_log();
+        stand_by(&second, &[&subject]).await;
+        assert!(!first.bucket.take_log().iter().any(Logged::is_write));
+        assert!(second.host.tenants().is_empty());
+        let files = second.local_files().len();
+
+        subject.touch(pages()).await;
+        subject.compact().await;
+        sleep(3 * MINUTE).await;
+        assert_eq!((files, second.local_files().len()), (2, 2), "the old images must go");
+        subject.touch(pages()).await;
+        subject.flush().await;
+        sleep(3 * SECOND).await;
+
+        // The leader takes it off the list before the attach arrives.
+        second.host.stand_by_for(&[]);
+        sleep(SECOND).await;
+        let subject = subject.successor(&second).await;
+        sleep(MINUTE).await;
+        assert_eq!(warm_places(&second, &subject, subject.tip()).await, [10_240, 30_720]);
+    });
+}
+
+#[test]
+fn a_standby_drops_its_files_when_the_tenant_is_evicted_or_no_longer_listed() {
+    for is_evicted in [false, true] {
+        simulate(async {
+            let first = Server::new(setup());
+            let subject = spread_out(&first, "t").await;
+            make_hot(&subject, &PLACES).await;
+            let second = first.neighbour();
+            stand_by(&second, &[&subject]).await;
+            assert_eq!(second.local_files().len(), PLACES.len());
+            match is_evicted {
+                true => subject.tenant.evict().await,
+                false => second.host.stand_by_for(&[]),
+            }
+            sleep(5 * MINUTE).await;
+            assert_eq!(second.host.usage().disk_bytes, 0);
+        });
+    }
+}
+
+#[test]
+fn a_standby_gives_its_room_to_the_servers_own_tenants_and_does_not_fetch_it_again() {
+    simulate(async {
+        let first = Server::new(setup());
+        let guest = spread_out(&first, "guest").await;
+        make_hot(&guest, &PLACES).await;
+        let second = first.neighbour_with(Setup { disk_bytes: 100_000, ..setup().without_cache() });
+        stand_by(&second, &[&guest]).await;
+        let of_guest = BTreeSet::from_iter(second.local_files());
+        assert!(of_guest.len() >= 3);
+
+        let mut own = Checked::create(&second, "own").await;
+        own.fill(0..40).await;
+        own.flush().await;
+        own.check_at(own.tip()).await;
+        sleep(SECOND).await;
+        let of_own = BTreeSet::from_iter(second.local_files());
+        assert!(of_own.is_disjoint(&of_guest));
+        second.bucket.take_log();
+        sleep(5 * MINUTE).await;
+        assert!(!second.bucket.take_log().iter().any(is_layer_read));
+        assert_eq!(BTreeSet::from_iter(second.local_files()), of_own);
+    });
+}
+
+#[test]
+fn standbys_that_do_not_all_fit_do_not_displace_each_other_and_make_few_requests() {
+    simulate(async {
+        let first = Server::new(setup());
+        let mut guests = Vec::new();
+        for number in 0..50 {
+            guests.push(spread_out(&first, &format!("t{number}")).await);
+            make_hot(&guests[number], &[0]).await;
+        }
+        let second = first.neighbour_with(Setup { disk_bytes: 200_000, ..setup() });
+        stand_by(&second, &Vec::from_iter(&guests)).await;
+        sleep(5 * MINUTE).await;
+        assert!(second.host.usage().disk_bytes > 150_000);
+        second.bucket.take_log();
+        sleep(MINUTE).await;
+        let requests = second.bucket.take_log();
+        assert!(!requests.iter().any(is_layer_read));
+        assert!(requests.len() < 30 * 60, "{}", requests.len());
+    });
+}
