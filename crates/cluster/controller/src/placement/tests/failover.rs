@@ -49,7 +49,7 @@ impl World {
             for tenant in (0..count).map(|number| name(&format!("{server}-{number}"))) {
                 world.create(&tenant, Some(server));
                 world.attach(&tenant);
-                world.placement.tenants.get_mut(&tenant).unwrap().pin.take_if(|_| !pinned);
+                world.placement.set_pin(&tenant, pinned.then_some(ServerId(server)));
             }
         }
         world
@@ -110,7 +110,7 @@ impl World {
     }
 
     pub(super) fn counts(&self) -> Vec<u64> {
-        self.placement.roster.describe(self.now).iter().map(|server| server.tenants).collect()
+        self.placement.servers(self.now).iter().map(|server| server.tenants).collect()
     }
 
     pub(super) fn owner(&self, tenant: &str) -> u32 {
@@ -194,7 +194,7 @@ fn the_busiest_go_first_and_are_spread_by_load() {
     world.now += Duration::from_millis(500);
     assert_eq!(world.placement.fail_over(world.now), 1500);
     assert_eq!((world.owner("0-999"), world.owner("0-998")), (1, 2));
-    assert_eq!(world.counts(), [0, 1, 1499]);
+    assert_eq!(world.counts(), [0, 687, 813]);
 }
 
 #[test]
