@@ -126,6 +126,7 @@ impl<'a> Heartbeats<'a> {
             self.serial = renewal.serial;
             host.renew_leases(sent, &renewal.changes);
             host.note_leader_clock(renewal.unix_ms);
+            renewal.standbys.as_ref().inspect(|orders| host.stand_by_for(orders));
             store_watch.ask(renewal.try_store);
             self.link.note_renewal(sent);
         }

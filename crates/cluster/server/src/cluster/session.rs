@@ -116,7 +116,7 @@ impl ClusterLink {
             address: self.address.clone(),
             url: self.url.clone(),
             profile: config.profile(),
-            standing_by: Vec::new(),
+            standing_by: host.standing_by(),
             holding: host.leave_session(),
             receipts: host.receipts().all(),
         };

@@ -33,7 +33,7 @@ fn members(rig: &Rig) -> BTreeMap<PathBuf, u64> {
 
 /// Reads every layer as a tenant would, and says how many of them needed the store.
 async fn read_all(rig: &Rig, layers: &[Arc<Layer>]) -> usize {
-    rig.cache.load_bundled(layers.iter()).await;
+    rig.cache.load_bundled(layers.iter(), layers.iter()).await;
     let mut remote = 0;
     for layer in layers {
         remote += usize::from(rig.read(layer, 0).await.unwrap());
@@ -48,7 +48,7 @@ async fn readers_after_a_restart_take_one_transfer_for_each_bundle_between_them(
     let used_bytes = rig.cache.disk_bytes();
     rig.restart().await;
     assert_eq!((rig.files().len(), rig.cache.disk_bytes()), (LAYERS.into(), used_bytes));
-    let load = || rig.cache.load_bundled(layers.iter());
+    let load = || rig.cache.load_bundled(layers.iter(), layers.iter());
     tokio::join!(load(), load());
     // The first layer has a file of its own.
     assert_eq!(rig.counter("disk_reads"), inodes(&rig) - 1);
