@@ -18,4 +18,5 @@ pub mod reader;
 pub mod tail_load;
 pub mod traffic;
 pub mod view;
+pub mod write_lock;
 pub mod writer;
