@@ -479,7 +479,7 @@ impl LayerCache {
         if start == 0 {
             see_whole(&bytes);
             // A damaged block is left for the read that needs it to find.
-            let blocks = check_blocks(&layer, &table, 0..table.blocks(), &bytes);
+            let blocks = check_all_blocks(&layer, &table, &bytes);
             for (number, block) in (0..).zip(blocks.unwrap_or_default()) {
                 self.memory.insert_block(&table, number, &block);
             }
@@ -579,17 +579,15 @@ impl LayerCache {
     }
 }
 
-/// Cuts `bytes`, which begin with the first of these blocks, into checked blocks.
-fn check_blocks(
-    layer: &Layer,
-    table: &Table,
-    numbers: Range<u32>,
-    bytes: &[u8],
-) -> Result<Vec<Block>, Malformed> {
+/// Cuts a whole `file` into checked blocks. Its time list comes before those.
+fn check_all_blocks(layer: &Layer, table: &Table, file: &[u8]) -> Result<Vec<Block>, Malformed> {
+    let numbers = 0..table.blocks();
+    let bytes = &file[table.span(numbers.clone()).start as usize..];
     check_blocks_at(layer, |numbers| table.span(numbers), numbers, bytes)
 }
 
-/// The same, where `span` tells where blocks are in the file.
+/// Cuts `bytes`, which begin with the first of these blocks, into checked blocks. `span` tells where
+/// blocks are in the file.
 fn check_blocks_at(
     layer: &Layer,
     span: impl Fn(Range<u32>) -> Range<u64>,

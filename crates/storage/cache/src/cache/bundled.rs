@@ -12,7 +12,7 @@ use tidewell_layer::{Layer, Table};
 use tidewell_store::Priority;
 use tokio::runtime::Handle;
 
-use super::{LayerCache, check_blocks};
+use super::{LayerCache, check_all_blocks};
 use crate::disk::extent_table::ExtentLocation;
 use crate::extent::{Extent, ExtentFile, TINY_LAYER_BYTES};
 
@@ -82,7 +82,7 @@ impl LayerCache {
                 continue;
             };
             let table = self.memory.insert_table(layer.id, table);
-            let blocks = check_blocks(layer, &table, 0..table.blocks(), bytes);
+            let blocks = check_all_blocks(layer, &table, bytes);
             for (number, block) in (0..).zip(blocks.unwrap_or_default()) {
                 self.memory.insert_block(&table, number, &block);
             }

@@ -65,6 +65,9 @@ pub struct Fetcher {
     /// Bytes of extents that are on their way from the store to the disk.
     buffers: Arc<Semaphore>,
     buffer_bytes: usize,
+    /// More of that memory, for small extents alone. Otherwise, while large downloads queue for the
+    /// buffers, each read of a small tenant would make requests of its own.
+    small_buffers: Arc<Semaphore>,
     small_downloads: Vec<Meter>,
     download_parts: usize,
     background: Handle,
@@ -82,6 +85,7 @@ impl Fetcher {
     ) -> Self {
         // One extent for each part of a download and a few on their way to the disk fill the link.
         let most_bytes = (download_parts as u64 + 4).min(128) * EXTENT_BYTES;
+        let small_bytes = buffer_bytes.saturating_sub(most_bytes).min(most_bytes);
         let buffer_bytes = buffer_bytes.clamp(2 * EXTENT_BYTES, most_bytes) as usize;
         Fetcher {
             store,
@@ -91,6 +95,7 @@ impl Fetcher {
             windows: Readahead::new(buffer_bytes as u64 / 4),
             buffers: Arc::new(Semaphore::new(buffer_bytes)),
             buffer_bytes,
+            small_buffers: Arc::new(Semaphore::new(small_bytes as usize)),
             small_downloads: (0..SHARES).map(|_| Meter::default()).collect(),
             download_parts: download_parts.max(1),
             background,
@@ -269,9 +274,10 @@ impl Fetcher {
         if is_optional && in_flight.bytes() >= SMALL_DOWNLOAD_BYTES {
             return;
         }
-        let Ok(buffer) = self.buffers.clone().try_acquire_many_owned(extent.bytes() as u32) else {
-            return;
-        };
+        let take =
+            |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(extent.bytes() as u32).ok();
+        let small = (extent.bytes() <= SMALL_BYTES).then(|| take(&self.small_buffers)).flatten();
+        let Some(buffer) = small.or_else(|| take(&self.buffers)) else { return };
         let is_wanted = self.disk_cache.takes_writes() && !self.stampedes.is_spoilt(layer.id);
         let mut extent_table = self.disk_cache.extent_table();
         let admitted = is_wanted && extent_table.deserves_download(extent);

@@ -432,3 +432,24 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
         assert_eq!(other_keys(), ["heat/t/3", "indexes/t"]);
     });
 }
+
+/// Each flushed layer begins with a time list, so its blocks do not begin where its file does.
+#[test]
+fn the_first_read_after_a_restart_takes_tiny_layers_with_their_blocks_a_bundle_at_a_time() {
+    simulate(async {
+        let mut server = Server::new(Setup::manual().without_inline_layers());
+        let mut subject = Checked::create(&server, "t").await;
+        for round in 0..40 {
+            subject.touch([round % 2]).await;
+            subject.flush().await;
+            subject.tenant.finish_disk_writes().await;
+        }
+        server.restart().await;
+        subject.reattach(&server).await;
+        for page in [1, 0] {
+            subject.try_check(PageNo(page), subject.tip()).await.unwrap();
+        }
+        let reads = server.metric("disk_reads_total");
+        assert!((1..=5).contains(&reads), "{reads}");
+    });
+}
