@@ -1,6 +1,7 @@
 //! The vocabulary that every other crate shares. Nothing here does I/O.
 
 mod change;
+mod changed_pages;
 mod cursor;
 mod error;
 mod ids;
@@ -16,6 +17,7 @@ mod throttle;
 mod time;
 
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
+pub use changed_pages::{ChangedPages, LogStretch, MAX_CHANGED_PAGES, Unlisted};
 pub use cursor::{Cursor, Malformed, put_varint};
 pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
 pub use ids::{
@@ -26,7 +28,9 @@ pub use index::{IndexState, Receipt, Revocation};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};
 pub use log::{DatedEntry, Entry, EntryHeader, LogEntry, LogRecord, LogScanner, scan_log};
 pub use packed_page::{PackedPageWriter, TooLong, packed_page_bytes, unpack_page};
-pub use packing::{PACKABLE_BYTES, Record, pack, pack_quickly, was_slow_to_pack, with_unpacked};
+pub use packing::{
+    PACKABLE_BYTES, Record, pack, pack_coarsely, pack_quickly, was_slow_to_pack, with_unpacked,
+};
 pub use part::{MAX_PARTS, Part};
 pub use redo::{InvalidRecord, Redo};
 pub use settings::{Retention, TenantSettings};
