@@ -69,6 +69,10 @@ impl Class {
 
     /// What it may have in flight for work that has `waited`, beside so many `reads` of readers.
     fn allowance_bytes(self, waited: Duration, reads: usize) -> usize {
+        // Readers wait for these, so they get their whole share at once.
+        if let Class::Deep = self {
+            return self.share_bytes(reads);
+        }
         let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
         self.share_bytes(reads).min(wanted_bytes as usize)
     }
@@ -79,6 +83,7 @@ impl Class {
             Class::Change | Class::Compaction => {
                 (reads * READ_WORTH_BYTES / 2).max(LARGEST_PIECE_BYTES)
             }
+            Class::Deep => (reads * READ_WORTH_BYTES / 2).max(2 * PIECE_BYTES),
             _ => (reads * READ_WORTH_BYTES / 4).max(2 * PIECE_BYTES),
         }
     }

@@ -12,18 +12,18 @@ use crate::checked::{Checked, refusal};
 use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, simulate, simulate_for};
 
 /// The first pages of four zones.
-const PLACES: [u64; 4] = [0, 10_240, 20_480, 30_720];
+pub const PLACES: [u64; 4] = [0, 10_240, 20_480, 30_720];
 
 /// The smallest image layer has two pages, so this gives each place one of its own.
-fn pages() -> impl Iterator<Item = u64> {
+pub fn pages() -> impl Iterator<Item = u64> {
     PLACES.into_iter().flat_map(|place| [place, place + 1])
 }
 
-fn setup() -> Setup {
+pub fn setup() -> Setup {
     Setup::manual().layers_of(1)
 }
 
-async fn spread_out(server: &Server, name: &str) -> Checked {
+pub async fn spread_out(server: &Server, name: &str) -> Checked {
     let mut subject = Checked::create(server, name).await;
     subject.fill(pages()).await;
     subject.compact().await;
@@ -36,7 +36,7 @@ async fn read_often(subject: &Checked, page: u64, lsn: Lsn, times: usize) {
     }
 }
 
-async fn make_hot(subject: &Checked, pages: &[u64]) {
+pub async fn make_hot(subject: &Checked, pages: &[u64]) {
     for &page in pages {
         read_often(subject, page, subject.tip(), 100).await;
     }
@@ -44,7 +44,7 @@ async fn make_hot(subject: &Checked, pages: &[u64]) {
 }
 
 /// Those of the places that can be read at `lsn` without the store. Asking makes them all so.
-async fn warm_places(server: &Server, subject: &Checked, lsn: Lsn) -> Vec<u64> {
+pub async fn warm_places(server: &Server, subject: &Checked, lsn: Lsn) -> Vec<u64> {
     let mut warm = Vec::new();
     for page in PLACES {
         server.bucket.take_log();
@@ -430,5 +430,26 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
         assert_eq!(orphans, [(&key, true)]);
         new.tenant.sweep().await.unwrap();
         assert_eq!(other_keys(), ["heat/t/3", "indexes/t"]);
+    });
+}
+
+/// Each flushed layer begins with a time list, so its blocks do not begin where its file does.
+#[test]
+fn the_first_read_after_a_restart_takes_tiny_layers_with_their_blocks_a_bundle_at_a_time() {
+    simulate(async {
+        let mut server = Server::new(Setup::manual().without_inline_layers());
+        let mut subject = Checked::create(&server, "t").await;
+        for round in 0..40 {
+            subject.touch([round % 2]).await;
+            subject.flush().await;
+            subject.tenant.finish_disk_writes().await;
+        }
+        server.restart().await;
+        subject.reattach(&server).await;
+        for page in [1, 0] {
+            subject.try_check(PageNo(page), subject.tip()).await.unwrap();
+        }
+        let reads = server.metric("disk_reads_total");
+        assert!((1..=5).contains(&reads), "{reads}");
     });
 }
