@@ -4,8 +4,6 @@ use tidewell_cache::EXTENT_BYTES;
 
 /// What a job takes if it is large and memory is no concern.
 pub const FULL_JOB_BYTES: u64 = MOST_INPUT_BYTES + 7 * EXTENT_BYTES;
-/// What it takes if it has its deltas in memory as tails, and so needs no windows for them.
-pub const FROM_TAILS_JOB_BYTES: u64 = 2 * LEAST_INPUT_BYTES + LEAST_OUTPUT_BYTES;
 /// The least with which a large job works well.
 pub const LEAST_JOB_BYTES: u64 = LEAST_INPUT_BYTES + LEAST_OUTPUT_BYTES;
 const MOST_INPUT_BYTES: u64 = 32 << 20;

@@ -16,7 +16,7 @@ use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::buffers::{Buffers, FROM_TAILS_JOB_BYTES};
+use super::buffers::Buffers;
 use super::depth::JobProgress;
 use super::from_tails::Snapshot;
 use super::plan::{BYTES_PER_READ, Plan};
@@ -88,26 +88,21 @@ pub async fn plan_first_turn(
             }
             _ => None,
         };
-        let bytes = wanted_bytes(&plan, snapshot.is_some());
-        if let Some(permit) = try_admit(attachment, bytes, Requester::Server, due_at).await {
+        if let Some(permit) = try_admit(attachment, &plan, Requester::Server, due_at).await {
             return Some((plan, FirstTurn { permit: Some(permit), snapshot }));
         }
     }
-}
-
-fn wanted_bytes(plan: &Plan, has_tails: bool) -> u64 {
-    let most_bytes = if has_tails { FROM_TAILS_JOB_BYTES } else { u64::MAX };
-    Buffers::wanted_bytes(plan.input_bytes()).min(most_bytes)
 }
 
 /// Gives up after a short time. Asking again with the same `due_at` keeps the job's place in the
 /// queue, or moves it up if its tenant's depth has grown.
 async fn try_admit<'a>(
     attachment: &'a Attachment,
-    bytes: u64,
+    plan: &Plan,
     requester: Requester,
     due_at: Instant,
 ) -> Option<JobPermit<'a>> {
+    let bytes = Buffers::wanted_bytes(plan.input_bytes());
     let turn = attachment.context.compactions.admit(bytes, due_at, requester.handicap(attachment));
     timeout(REVIEW_PERIOD, turn).await.ok()
 }
@@ -269,8 +264,7 @@ impl<'a> Job<'a> {
             if let Some(permit) = self.permit.take() {
                 return permit;
             }
-            let bytes = wanted_bytes(self.plan, self.tails.is_some());
-            self.permit = try_admit(self.attachment, bytes, self.requester, due_at).await;
+            self.permit = try_admit(self.attachment, self.plan, self.requester, due_at).await;
             // Shedding cannot free these, and would take other tenants' tails instead.
             let context = &self.attachment.context;
             if began.elapsed() > STALL

@@ -75,13 +75,9 @@ impl<'a> Turn<'a> {
         memory_bytes: u64,
         job: &'a JobProgress<'a>,
     ) -> Self {
-        let is_cut =
-            requester == Requester::Server && memory_bytes < Buffers::wanted_bytes(job.input_bytes);
-        let share_bytes =
-            if is_cut { memory_bytes } else { attachment.context.compactions.share_bytes() };
         Turn {
             attachment,
-            buffers: Buffers::within(share_bytes, job.input_bytes),
+            buffers: Buffers::within(attachment.context.compactions.share_bytes(), job.input_bytes),
             requester,
             memory_bytes,
             began: Instant::now(),

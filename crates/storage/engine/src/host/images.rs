@@ -3,7 +3,7 @@
 //! | Resource | Taken by | Target |
 //! |---|---|---|
 //! | Memory | [Tails](crate::tails) | A third of their limit, and up to half while the cache has no use for the rest |
-//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Thirteen sixteenths. The rest is for jobs in progress. |
+//! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Three quarters. The rest is for jobs in progress. |
 //!
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
 //! which the log grows, and none are made while there is room.
@@ -64,7 +64,7 @@ impl Host {
             let has_news = flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE;
             if disk_bytes > 0 && (has_news || is_disk_late) {
                 reviewed_bytes = flushed_bytes;
-                is_disk_late = self.ask_for_images(disk_bytes / 16 * 13, disk_of);
+                is_disk_late = self.ask_for_images(disk_bytes / 4 * 3, disk_of);
             }
             context.cache.set_compaction_late(is_memory_late || is_disk_late);
             sleep(REVIEW_PERIOD).await;
@@ -76,7 +76,7 @@ impl Host {
     /// tenant's period then goes with one over the square root of its rate of log, which writes the
     /// fewest bytes for a given target.
     ///
-    /// Returns whether images are late, which is when some are wanted and the room is overdrawn by a quarter.
+    /// Returns whether images are late, which is when some are wanted and the room is overdrawn by half.
     fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) -> bool {
         let (mut all_fixed_bytes, mut all_freed_bytes, mut staying_bytes) = (0, 0, 0);
         let mut candidates = Vec::new();
@@ -100,11 +100,11 @@ impl Host {
             attachment.wake.compactor.notify_one();
             staying_bytes -= bytes;
         }
-        all_freed_bytes > staying_bytes.max(room_bytes) / 4 * 5
+        all_freed_bytes > staying_bytes.max(room_bytes) / 2 * 3
     }
 
-    /// Those that nobody reads go first, and then those that take the least reading to get back. Last
-    /// come those that are about to get images, whose jobs would have to scan their deltas instead.
+    /// Those that nobody reads go first, and then those that take the least reading to get back, for
+    /// their size. The busiest tenants are dear, since most of their deltas is history.
     fn shed_tails(&self, mut excess_bytes: u64) {
         let weigh = |Tenant(attachment): Tenant| {
             let bytes = attachment.reader.view.load().tails.as_ref()?.bytes();
@@ -113,8 +113,7 @@ impl Host {
         let mut holders: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
         holders.sort_by_cached_key(|(bytes, attachment)| {
             let scan_bytes = attachment.reader.view.load().index_load.top.scan_cost_bytes();
-            let is_due = attachment.wants_images.load(Relaxed);
-            (Reverse((attachment.reader.is_in_use(), is_due, scan_bytes / bytes)), *bytes)
+            (Reverse((attachment.reader.is_in_use(), scan_bytes / bytes)), *bytes)
         });
         while excess_bytes > 0
             && let Some((bytes, attachment)) = holders.pop()

@@ -99,7 +99,7 @@ impl Host {
 
     /// Whether flushes need more of the processor than they have been getting.
     pub fn flushes_are_behind(&self) -> bool {
-        self.context.is_behind()
+        self.context.flushes_are_behind()
     }
 
     /// Whether the local disk has stopped answering.

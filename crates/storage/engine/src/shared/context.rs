@@ -187,12 +187,10 @@ impl Context {
         self.allow_for_log(log_memory_bytes.min(with_uploads))
     }
 
-    /// Whether background work needs its whole share of the cores: images are late, or flushes in
-    /// progress have used up a quarter of the room that is kept for them. This must come before
-    /// back-pressure does, or a busy tenant would be slowed for compaction's sake.
-    pub fn is_behind(&self) -> bool {
-        self.cache.is_compaction_late()
-            || self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
+    /// Whether flushes in progress have used up a quarter of the room that is kept for them. This
+    /// must come before back-pressure does, or a busy tenant would be slowed for compaction's sake.
+    pub fn flushes_are_behind(&self) -> bool {
+        self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
             || self.log_memory_bytes() > self.config.log_memory_bytes
     }
 
@@ -200,14 +198,14 @@ impl Context {
     /// hundred microseconds, since the kernel would leave a reader waiting until its next tick.
     /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
-        // Yielding the core costs the background some of its share, which it may need.
-        if !self.is_behind() {
-            yield_core();
-        }
-        // A task that yields may wait for a thread that has lost its core, so late work yields seldom.
+        // While cores are short, each yield lasts for milliseconds, and compaction would get next to no time.
         if !self.cache.is_compaction_late()
             || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(LATE_STEPS_PER_YIELD)
         {
+            // Yielding the core costs the background some of its share, which flushes may need.
+            if !self.flushes_are_behind() {
+                yield_core();
+            }
             tokio::task::yield_now().await;
         }
         PROCESS_MEMORY.wait_for_room().await;
