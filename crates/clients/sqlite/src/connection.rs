@@ -19,9 +19,11 @@ use std::mem;
 use tidewell_types::Lsn;
 
 use crate::address::Address;
+use crate::btree::Node;
 use crate::database::{Database, Intent};
 use crate::draft::Draft;
 use crate::failure::Failure;
+use crate::index_prefetch::IndexPrefetch;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode, shift_schema_cookie};
 use crate::pen::Confirm;
 use crate::process::Process;
@@ -35,7 +37,7 @@ const VERSION_BYTES: usize = 16;
 const NO_VERSION: u8 = 0xfe;
 
 /// This is well below the size at which a draft spills, or the two together would take 200 MB.
-const LARGE_JOURNAL_PAGES: usize = 2000;
+const LARGE_JOURNAL_BYTES: usize = 16 << 20;
 
 /// SQLite's locks, as far as they differ here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +78,8 @@ pub struct Connection {
     runtime: &'static Runtime,
     lock: Lock,
     draft: Draft,
+    written_bytes: usize,
+    index_prefetch: IndexPrefetch,
     is_doomed: bool,
     stage: Stage,
     /// The open write transaction has made an entry, which proves that its snapshot was the newest.
@@ -95,6 +99,8 @@ impl Connection {
             runtime,
             lock: Lock::None,
             draft: Draft::default(),
+            written_bytes: 0,
+            index_prefetch: IndexPrefetch::default(),
             is_doomed: false,
             stage: Stage::Open,
             has_entry: false,
@@ -167,10 +173,22 @@ impl Connection {
         if self.lock == Lock::Read && offset > VERSION_OFFSET && self.database.is_writing() {
             self.runtime.block_on(self.database.end_writing())?;
         }
+        let cold_lookups = self.fetched().cold_lookups;
         let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
         })?;
         shift_schema_cookie(&mut buffer[..length], offset, self.database.cookie_shift);
+        if offset > VERSION_OFFSET && length > 0 {
+            let (number, was_cold) =
+                (offset / buffer.len() as u64 + 1, self.fetched().cold_lookups > cold_lookups);
+            let snapshot = &mut self.database.snapshot;
+            self.runtime.block_on(self.index_prefetch.on_read(
+                snapshot,
+                number as u32,
+                Node(buffer),
+                was_cold,
+            ));
+        }
         Ok(length)
     }
 
@@ -185,6 +203,7 @@ impl Connection {
             self.database.is_cache_stale = true;
         }
         let data = &*data;
+        self.written_bytes += data.len();
         self.change(|this| {
             if this.stage == Stage::Committed {
                 return Err(Failure::Committed);
@@ -195,9 +214,12 @@ impl Connection {
         })
     }
 
-    /// Whether the transaction has changed so many pages that its journal should leave memory.
-    pub fn is_large(&self) -> bool {
-        self.draft.page_count() >= LARGE_JOURNAL_PAGES
+    /// Whether the transaction has written so much, since this last said so, that its journals should
+    /// leave memory.
+    pub fn take_due_move_of_journals(&mut self) -> bool {
+        let is_due = self.written_bytes >= LARGE_JOURNAL_BYTES;
+        self.written_bytes %= LARGE_JOURNAL_BYTES;
+        is_due
     }
 
     pub fn truncate(&mut self, file_bytes: u64) -> Result<(), Failure> {
@@ -274,6 +296,7 @@ impl Connection {
 
     fn forget_transaction(&mut self) {
         self.draft = Draft::default();
+        self.written_bytes = 0;
         self.stage = Stage::Open;
         self.has_entry = false;
     }

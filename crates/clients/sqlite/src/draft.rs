@@ -134,10 +134,6 @@ impl Draft {
         }
     }
 
-    pub fn page_count(&self) -> usize {
-        self.pages.len() + self.spill.as_ref().map_or(0, Spill::page_count)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty() && self.spill.is_none()
     }

@@ -13,12 +13,14 @@
 //! All databases share the thread and sockets of `process`.
 
 mod address;
+mod btree;
 mod connection;
 mod database;
 mod diff;
 mod draft;
 mod failure;
 mod ffi;
+mod index_prefetch;
 mod layout;
 mod link;
 mod past;

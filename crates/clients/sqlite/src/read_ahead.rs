@@ -11,7 +11,7 @@ const LONGEST_SKIP: u64 = 8;
 
 #[derive(Debug)]
 pub struct ReadAhead {
-    most_pages: u64,
+    pub most_pages: u64,
     /// The most recently used is last.
     streams: VecDeque<Stream>,
 }

@@ -9,7 +9,7 @@
 //! A tenant that is created anew after its bucket was lost can even have the same generation, so every
 //! read brings the stamp with it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,6 +66,8 @@ impl Witness {
 pub struct Fetched {
     pub pages: u64,
     pub requests: u64,
+    /// The requests for a single page that waited for the store.
+    pub cold_lookups: u64,
 }
 
 impl Snapshot {
@@ -164,16 +166,36 @@ impl Snapshot {
         let last = last_page(self.file_bytes.unwrap_or(0));
         let ahead = (number.0 + 1..number.0 + self.read_ahead.on_miss(number)).map(PageNo);
         let ahead = ahead.filter(|&other| other <= last && !self.is_in_memory(other));
-        let wanted: Vec<_> = ahead.chain([number]).collect();
+        let page = self.load(ahead.chain([number]).collect()).await?;
+        page.ok_or_else(|| Error::unavailable(format!("page {number} came back incomplete")).into())
+    }
+
+    pub fn max_batch_pages(&self) -> usize {
+        self.read_ahead.most_pages as usize
+    }
+
+    pub async fn prefetch(&mut self, mut pages: BTreeSet<PageNo>) -> Result<(), Failure> {
+        let last = last_page(self.file_bytes.unwrap_or(0));
+        pages.retain(|&number| number <= last && !self.is_in_memory(number));
+        if !pages.is_empty() {
+            self.load(pages.into_iter().collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// Fetches pages into the cache, and returns the last of them.
+    async fn load(&mut self, wanted: Vec<PageNo>) -> Result<Option<Arc<Page>>, Failure> {
         let pages = self.fetch(&wanted).await?;
         self.fetched.pages += wanted.len() as u64;
         self.fetched.requests += 1;
+        self.fetched.cold_lookups +=
+            u64::from(matches!(&pages[..], [only] if only.waited_on_store));
         let mut page = None;
         for (number, read) in wanted.into_iter().zip(pages) {
             page = Arc::<[u8]>::from(&read.bytes[..]).try_into().ok();
             page.iter().for_each(|page| self.cache.insert(number, Arc::clone(page)));
         }
-        page.ok_or_else(|| Error::unavailable(format!("page {number} came back incomplete")).into())
+        Ok(page)
     }
 
     pub async fn file_bytes(&mut self) -> Result<u64, Failure> {

@@ -12,6 +12,7 @@ use tidewell_types::PAGE_BYTES;
 
 use super::guard::{Guarded, shield};
 use super::locking_mode::{self, LockingMode};
+use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
 use super::schema::Schema;
 use super::{host, pragma, super_journal};
@@ -31,28 +32,7 @@ pub struct File {
     locking_mode: LockingMode,
 }
 
-/// Version 1 has no shared memory, and so no write-ahead log.
-static METHODS: sqlite3_io_methods = sqlite3_io_methods {
-    iVersion: 1,
-    xClose: Some(close),
-    xRead: Some(read),
-    xWrite: Some(write),
-    xTruncate: Some(truncate),
-    xSync: Some(sync),
-    xFileSize: Some(file_size),
-    xLock: Some(lock),
-    xUnlock: Some(unlock),
-    xCheckReservedLock: Some(check_reserved_lock),
-    xFileControl: Some(file_control),
-    xSectorSize: Some(sector_size),
-    xDeviceCharacteristics: Some(device_characteristics),
-    xShmMap: None,
-    xShmLock: None,
-    xShmBarrier: None,
-    xShmUnmap: None,
-    xFetch: None,
-    xUnfetch: None,
-};
+static METHODS: sqlite3_io_methods = method_table!();
 
 impl File {
     /// # Safety
@@ -175,10 +155,9 @@ unsafe extern "C" fn read(
     length: c_int,
     offset: sqlite3_int64,
 ) -> c_int {
-    // SAFETY: see the top. The buffer is zeroed first, which a short read needs anyway.
+    // SAFETY: see the top.
     unsafe {
-        buffer.cast::<u8>().write_bytes(0, length as usize);
-        let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
+        let buffer = zeroed(buffer, length);
         with(file, SQLITE_IOERR_READ, |connection| {
             let is_whole = connection.read(offset as u64, buffer)? == buffer.len();
             Ok(if is_whole { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
@@ -197,11 +176,11 @@ unsafe extern "C" fn write(
         let bytes = slice::from_raw_parts(data.cast(), length as usize);
         let schema = schema(file);
         with(file, SQLITE_IOERR_WRITE, |connection| {
-            let was_large = connection.is_large();
             connection.write(offset as u64, bytes).map_err(|it| explain(schema.as_ref(), it))?;
-            if let Some(schema) = schema.as_ref().filter(|_| connection.is_large() && !was_large) {
+            if let Some(schema) = schema.as_ref().filter(|_| connection.take_due_move_of_journals())
+            {
                 // Without a temporary file, the journal only takes more memory.
-                _ = schema.move_journal_to_file();
+                _ = schema.move_journals_to_files();
             }
             Ok(SQLITE_OK)
         })
@@ -211,11 +190,6 @@ unsafe extern "C" fn write(
 unsafe extern "C" fn truncate(file: *mut sqlite3_file, bytes: sqlite3_int64) -> c_int {
     // SAFETY: see the top.
     unsafe { with(file, SQLITE_IOERR_TRUNCATE, |it| it.truncate(bytes as u64).map(ok)) }
-}
-
-/// The work was done on `SQLITE_FCNTL_SYNC`, which comes first, and even with `synchronous=OFF`.
-unsafe extern "C" fn sync(_: *mut sqlite3_file, _: c_int) -> c_int {
-    SQLITE_OK
 }
 
 unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int64) -> c_int {

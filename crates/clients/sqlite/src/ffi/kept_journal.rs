@@ -14,6 +14,8 @@ use std::ptr::fn_addr_eq;
 
 use libsqlite3_sys::*;
 
+use super::methods::method_table;
+
 /// The table of one journal, until its next call. That call frees it, and is at the latest its closing.
 #[repr(C)]
 struct Wrapper {
@@ -95,27 +97,7 @@ forward!(sector_size, xSectorSize(), unchanged);
 forward!(device_characteristics, xDeviceCharacteristics(), unchanged);
 
 /// A journal is asked for nothing that came after version 1.
-const METHODS: sqlite3_io_methods = sqlite3_io_methods {
-    iVersion: 1,
-    xClose: Some(close),
-    xRead: Some(read),
-    xWrite: Some(write),
-    xTruncate: Some(truncate),
-    xSync: Some(sync),
-    xFileSize: Some(file_size),
-    xLock: Some(lock),
-    xUnlock: Some(unlock),
-    xCheckReservedLock: Some(check_reserved_lock),
-    xFileControl: Some(file_control),
-    xSectorSize: Some(sector_size),
-    xDeviceCharacteristics: Some(device_characteristics),
-    xShmMap: None,
-    xShmLock: None,
-    xShmBarrier: None,
-    xShmUnmap: None,
-    xFetch: None,
-    xUnfetch: None,
-};
+const METHODS: sqlite3_io_methods = method_table!();
 
 /// # Safety
 ///

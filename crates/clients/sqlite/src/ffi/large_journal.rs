@@ -1,4 +1,4 @@
-//! Moves the journal of a large transaction from memory to a temporary file.
+//! Moves the journals of a large transaction from memory to temporary files.
 //!
 //! In `journal_mode=MEMORY`, SQLite would keep every page that the transaction overwrites. It treats
 //! that journal as a file like any other, so the file can be exchanged between two of its calls.
@@ -9,10 +9,12 @@
 use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, slice};
 
 use libsqlite3_sys::*;
 
+use super::methods::{method_table, sync, zeroed};
 use crate::failure::is_full;
 
 const COPIED_AT_ONCE_BYTES: usize = 1 << 20;
@@ -24,35 +26,42 @@ struct Journal {
 }
 
 /// The methods that a journal in memory has.
-static METHODS: sqlite3_io_methods = sqlite3_io_methods {
-    iVersion: 1,
-    xClose: Some(close),
-    xRead: Some(read),
-    xWrite: Some(write),
-    xTruncate: Some(truncate),
-    xSync: Some(sync),
-    xFileSize: Some(file_size),
-    xLock: None,
-    xUnlock: None,
-    xCheckReservedLock: None,
-    xFileControl: None,
-    xSectorSize: None,
-    xDeviceCharacteristics: None,
-    xShmMap: None,
-    xShmLock: None,
-    xShmBarrier: None,
-    xShmUnmap: None,
-    xFetch: None,
-    xUnfetch: None,
-};
+static METHODS: sqlite3_io_methods = method_table!(without_locks);
+/// The address of the table that SQLite's journals in memory have, once one has been moved.
+static METHODS_IN_MEMORY: AtomicUsize = AtomicUsize::new(usize::MAX);
 
-/// Does nothing unless `journal` is open and in memory. If it fails, the journal is as it was.
+/// Moves a transaction's journal, and that of its statements and savepoints, if they are in memory.
+///
+/// No call gives the statement journal, but SQLite allocates it between the database's file and the main
+/// journal. If the three do not lie that way, it stays in memory.
 ///
 /// # Safety
 ///
-/// `journal` is null or a tenant's pager's own, and none of its methods is running.
-pub unsafe fn move_to_file(journal: *mut sqlite3_file) -> io::Result<()> {
-    // SAFETY: as above. A pager's journal has room for a file of our VFS, which is larger than this one.
+/// `database` is a tenant's file, whose VFS asks for `file_bytes`. `journal` is null or its pager's own,
+/// and no method of a journal is running.
+pub unsafe fn move_to_files(
+    database: *mut sqlite3_file,
+    journal: *mut sqlite3_file,
+    file_bytes: usize,
+) -> io::Result<()> {
+    let stride = file_bytes.next_multiple_of(8);
+    // SAFETY: as above. What lies between two parts of the pager's allocation is within it, and only a
+    // journal in memory starts with the address of that table.
+    unsafe {
+        move_to_file(journal)?;
+        if journal.addr() == database.addr() + 2 * stride {
+            let statements = journal.byte_sub(stride);
+            if (*statements).pMethods.addr() == METHODS_IN_MEMORY.load(Relaxed) {
+                move_to_file(statements)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Does nothing unless `journal` is open and in memory. If it fails, the journal is as it was.
+unsafe fn move_to_file(journal: *mut sqlite3_file) -> io::Result<()> {
+    // SAFETY: see `move_to_files`. A pager's journal has room for a file of our VFS, which is larger than this one.
     unsafe {
         let methods = journal.as_ref().and_then(|journal| journal.pMethods.as_ref());
         // Any VFS's file can be locked.
@@ -66,6 +75,7 @@ pub unsafe fn move_to_file(journal: *mut sqlite3_file) -> io::Result<()> {
         else {
             return Ok(());
         };
+        METHODS_IN_MEMORY.store((*journal).pMethods.addr(), Relaxed);
         let check = |code| match code {
             SQLITE_OK => Ok(()),
             _ => Err(io::Error::other(format!("SQLite's journal gave the code {code}"))),
@@ -103,10 +113,9 @@ unsafe extern "C" fn read(
     length: c_int,
     offset: sqlite3_int64,
 ) -> c_int {
-    // SAFETY: see the top. The buffer is zeroed first, which a short read needs anyway.
+    // SAFETY: see the top.
     let read = unsafe {
-        buffer.cast::<u8>().write_bytes(0, length as usize);
-        let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
+        let buffer = zeroed(buffer, length);
         file(journal).read_exact_at(buffer, offset as u64)
     };
     match read {
@@ -135,11 +144,6 @@ unsafe extern "C" fn write(
 unsafe extern "C" fn truncate(journal: *mut sqlite3_file, bytes: sqlite3_int64) -> c_int {
     // SAFETY: see the top.
     unsafe { file(journal) }.set_len(bytes as u64).map_or(SQLITE_IOERR_TRUNCATE, |()| SQLITE_OK)
-}
-
-/// No crash needs this journal.
-unsafe extern "C" fn sync(_: *mut sqlite3_file, _: c_int) -> c_int {
-    SQLITE_OK
 }
 
 unsafe extern "C" fn file_size(journal: *mut sqlite3_file, bytes: *mut sqlite3_int64) -> c_int {

@@ -14,6 +14,7 @@ mod host;
 mod kept_journal;
 mod large_journal;
 mod locking_mode;
+mod methods;
 mod pragma;
 mod process;
 mod schema;

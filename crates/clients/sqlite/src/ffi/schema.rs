@@ -165,10 +165,18 @@ impl Schema {
     }
 
     /// To be called while SQLite writes to the database, and so not to its journal.
-    pub fn move_journal_to_file(&self) -> io::Result<()> {
+    pub fn move_journals_to_files(&self) -> io::Result<()> {
         let Some(name) = self.name() else { return Ok(()) };
-        // SAFETY: it is null or the pager's own.
-        unsafe { large_journal::move_to_file(self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER)) }
+        let journal = self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER);
+        // SAFETY: the journal and the VFS are null or the pager's own.
+        unsafe {
+            let vfs = self.pointer::<sqlite3_vfs>(name, SQLITE_FCNTL_VFS_POINTER).as_ref();
+            large_journal::move_to_files(
+                self.file,
+                journal,
+                vfs.map_or(0, |vfs| vfs.szOsFile as usize),
+            )
+        }
     }
 
     /// Runs `PRAGMA name.{pragma}`, and returns its answer. Without a name it does nothing.

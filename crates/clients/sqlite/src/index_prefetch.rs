@@ -1,0 +1,143 @@
+//! Fetches the rows that an index scan is about to look up, many at a time.
+//!
+//! SQLite asks for one page after another, so on a cold tenant each row would wait for the store by
+//! itself. Once two such rows were named by one index leaf, the next entries of that leaf are looked
+//! up in the same table, a level of its tree at a time. A wrong guess only fetches pages in vain.
+
+use std::collections::VecDeque;
+
+use crate::btree::{INTERIOR_TABLE, LEAF_INDEX, Node};
+use crate::layout::locate;
+use crate::snapshot::Snapshot;
+
+const REMEMBERED_INDEX_LEAVES: usize = 4;
+const REMEMBERED_INTERIOR_PAGES: usize = 512;
+/// SQLite's own limit. A damaged tree could have a cycle.
+const MAX_DEPTH: usize = 20;
+/// Each row that misses multiplies the number of rows to fetch by this.
+const GROWTH: usize = 4;
+
+/// All numbers here are SQLite's, whose pages may be smaller than the tenant's.
+#[derive(Default)]
+pub struct IndexPrefetch {
+    /// The newest come first.
+    index_leaves: VecDeque<u32>,
+    interior_pages: VecDeque<u32>,
+    scan: Option<Scan>,
+}
+
+/// The index entry whose row missed last.
+#[derive(Clone, Copy)]
+struct Scan {
+    leaf: u32,
+    entry: usize,
+    is_descending: bool,
+    rows_ahead: usize,
+    /// Whether the rows were fetched to the end of the leaf, so that the next miss is in another.
+    has_finished_leaf: bool,
+}
+
+impl IndexPrefetch {
+    /// Notes a whole page that SQLite has read. If the read `waited_on_store`, it may fetch others.
+    pub async fn on_read(
+        &mut self,
+        snapshot: &mut Snapshot,
+        number: u32,
+        page: Node<'_>,
+        waited_on_store: bool,
+    ) {
+        if page.is(LEAF_INDEX) {
+            remember(&mut self.index_leaves, number, REMEMBERED_INDEX_LEAVES);
+        } else if page.is(INTERIOR_TABLE) {
+            remember(&mut self.interior_pages, number, REMEMBERED_INTERIOR_PAGES);
+        } else if waited_on_store {
+            let mut tree = Tree { snapshot, page_bytes: page.0.len() };
+            if let Some(rowids) = self.next_rowids(&tree, page) {
+                let root = self.root_above(&tree, number);
+                tree.fetch_rows(root, rowids).await;
+            }
+        }
+    }
+
+    /// The rows that follow, in an index, the one for which `table_leaf` was read.
+    fn next_rowids(&mut self, tree: &Tree, table_leaf: Node) -> Option<Vec<i64>> {
+        let found = Vec::from_iter(table_leaf.rowids());
+        let (leaf, entry, mut rowids) = self.index_leaves.iter().find_map(|&leaf| {
+            let rowids = Vec::from_iter(tree.node(leaf)?.indexed_rowids());
+            let entry = rowids.iter().position(|rowid| found.binary_search(rowid).is_ok())?;
+            Some((leaf, entry, rowids))
+        })?;
+        let (is_descending, rows_ahead) = match self.scan {
+            Some(last) if last.leaf == leaf => {
+                (entry < last.entry, last.rows_ahead.max(1) * GROWTH)
+            }
+            Some(last) if last.has_finished_leaf => (last.is_descending, last.rows_ahead),
+            _ => (false, 0),
+        };
+        if is_descending {
+            rowids.truncate(entry);
+            rowids.reverse();
+        } else {
+            rowids.drain(..=entry);
+        }
+        let rows_ahead = rows_ahead.min(tree.snapshot.max_batch_pages());
+        let has_finished_leaf = rows_ahead >= rowids.len();
+        self.scan = Some(Scan { leaf, entry, is_descending, rows_ahead, has_finished_leaf });
+        rowids.truncate(rows_ahead);
+        Some(rowids).filter(|rowids| !rowids.is_empty())
+    }
+
+    fn root_above(&mut self, tree: &Tree, mut page: u32) -> u32 {
+        for _ in 0..MAX_DEPTH {
+            let is_parent = |node: Node| node.children().any(|(child, _)| child == page);
+            let mut known = self.interior_pages.iter().copied();
+            let Some(parent) = known.find(|&it| tree.node(it).is_some_and(is_parent)) else {
+                break;
+            };
+            // SQLite keeps the root in its own cache, and would never read it again.
+            remember(&mut self.interior_pages, parent, REMEMBERED_INTERIOR_PAGES);
+            page = parent;
+        }
+        page
+    }
+}
+
+fn remember(pages: &mut VecDeque<u32>, number: u32, limit: usize) {
+    pages.retain(|&other| other != number);
+    pages.push_front(number);
+    pages.truncate(limit);
+}
+
+/// A snapshot's pages, by SQLite's numbers.
+struct Tree<'a> {
+    snapshot: &'a mut Snapshot,
+    page_bytes: usize,
+}
+
+impl Tree<'_> {
+    fn offset(&self, number: u32) -> u64 {
+        u64::from(number.saturating_sub(1)) * self.page_bytes as u64
+    }
+
+    /// `None` unless the page is in memory, and within one of the tenant's.
+    fn node(&self, number: u32) -> Option<Node<'_>> {
+        let (page, start) = locate(self.offset(number));
+        self.snapshot.at_hand(page)?.get(start..start + self.page_bytes).map(Node)
+    }
+
+    async fn fetch_rows(&mut self, root: u32, rowids: Vec<i64>) {
+        let mut cursors = Vec::from_iter(rowids.into_iter().map(|rowid| (root, rowid)));
+        for _ in 0..MAX_DEPTH {
+            let descend = |(page, rowid)| {
+                let (child, _) = self.node(page)?.children().find(|&(_, last)| rowid <= last)?;
+                Some((child, rowid))
+            };
+            cursors = cursors.into_iter().filter_map(descend).collect();
+            let pages = cursors.iter().map(|&(page, _)| locate(self.offset(page)).0).collect();
+            // If a page is really needed, its own read reports the error.
+            if cursors.is_empty() || self.snapshot.prefetch(pages).await.is_err() {
+                break;
+            }
+        }
+    }
+}
