@@ -128,6 +128,7 @@ impl Connection {
             self.end_writing();
         }
         if to == Lock::None {
+            self.database.snapshot.pipeline.clear();
             self.database.is_cache_stale |= mem::take(&mut self.is_doomed);
         }
         self.lock = self.lock.min(to);

@@ -28,6 +28,7 @@ mod pen;
 mod process;
 mod read_ahead;
 mod runtime;
+mod scan_pipeline;
 mod snapshot;
 mod spill;
 mod tokens;

@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use crate::failure::Failure;
 use crate::layout::{HEADER_PAGE, STAMP_PAGE, Stamp, file_bytes, last_page};
 use crate::read_ahead::ReadAhead;
+use crate::scan_pipeline::ScanPipeline;
 
 /// How often a slow read checks that the log still reaches its position.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(3);
@@ -39,6 +40,7 @@ pub struct Snapshot {
     cache: Cache<PageNo, Arc<Page>>,
     file_bytes: Option<u64>,
     read_ahead: ReadAhead,
+    pub pipeline: ScanPipeline,
     pub fetched: Fetched,
 }
 
@@ -72,6 +74,7 @@ pub struct Fetched {
 
 impl Snapshot {
     pub fn new(tenant: Tenant, durable: Position, cache_pages: usize) -> Self {
+        let read_ahead = ReadAhead::new(cache_pages);
         Snapshot {
             tenant,
             base: durable,
@@ -80,7 +83,8 @@ impl Snapshot {
             unsaved: HashMap::new(),
             cache: new_cache(cache_pages),
             file_bytes: None,
-            read_ahead: ReadAhead::new(cache_pages),
+            pipeline: ScanPipeline::new(read_ahead.most_pages),
+            read_ahead,
             fetched: Fetched::default(),
         }
     }
@@ -101,6 +105,7 @@ impl Snapshot {
             self.file_bytes = None;
         }
         self.unsaved.clear();
+        self.pipeline.clear();
         (self.base, self.lsn, self.witness) = (base, base.lsn, witness);
     }
 
@@ -141,6 +146,7 @@ impl Snapshot {
 
     /// Moves past a commit of this connection's own.
     pub fn apply(&mut self, lsn: Lsn, pages: impl Iterator<Item = (PageNo, Arc<Page>)>) {
+        self.pipeline.clear();
         for (number, page) in pages {
             self.cache.insert(number, page.clone());
             self.unsaved.insert(number, (lsn, page));
@@ -163,11 +169,43 @@ impl Snapshot {
         if let Some(page) = self.at_hand(number) {
             return Ok(page.clone());
         }
-        let last = last_page(self.file_bytes.unwrap_or(0));
-        let ahead = (number.0 + 1..number.0 + self.read_ahead.on_miss(number)).map(PageNo);
+        if let Some(page) = self.take_from_pipeline(number).await {
+            return Ok(page);
+        }
+        let (last, count) = (self.last_page(), self.read_ahead.on_miss(number));
+        let ahead = (number.0 + 1..number.0 + count).map(PageNo);
         let ahead = ahead.filter(|&other| other <= last && !self.is_in_memory(other));
         let page = self.load(ahead.chain([number]).collect()).await?;
+        if count == self.read_ahead.most_pages {
+            self.extend_pipeline(number, 1);
+        }
         page.ok_or_else(|| Error::unavailable(format!("page {number} came back incomplete")).into())
+    }
+
+    /// A batch that fails, or is not plainly of this history, is left for [`Snapshot::fetch`] to judge.
+    async fn take_from_pipeline(&mut self, number: PageNo) -> Option<Arc<Page>> {
+        let mut batch = self.pipeline.take_batch_of(number)?;
+        self.extend_pipeline(number, batch.depth + 1);
+        let mut pages = self.unless_lost(batch.at.lsn, batch.finish()).await??;
+        let is_same_history = batch.at == self.base
+            && self.tenant.generation() == self.base.generation
+            && self.witness == Some(Witness::new(self.base.lsn, &pages.pop()?));
+        if is_same_history {
+            self.keep(batch.pages, pages);
+        }
+        self.cache.peek(&number).cloned()
+    }
+
+    fn extend_pipeline(&mut self, after: PageNo, depth: u64) {
+        let (last, unsaved, cache) = (self.last_page(), &self.unsaved, &self.cache);
+        let is_missing = |page: &PageNo| {
+            *page <= last && !unsaved.contains_key(page) && !cache.contains_key(page)
+        };
+        self.pipeline.extend(&self.tenant, self.base, after, depth, is_missing);
+    }
+
+    fn last_page(&self) -> PageNo {
+        last_page(self.file_bytes.unwrap_or(0))
     }
 
     pub fn max_batch_pages(&self) -> usize {
@@ -175,7 +213,7 @@ impl Snapshot {
     }
 
     pub async fn prefetch(&mut self, mut pages: BTreeSet<PageNo>) -> Result<(), Failure> {
-        let last = last_page(self.file_bytes.unwrap_or(0));
+        let last = self.last_page();
         pages.retain(|&number| number <= last && !self.is_in_memory(number));
         if !pages.is_empty() {
             self.load(pages.into_iter().collect()).await?;
@@ -186,16 +224,20 @@ impl Snapshot {
     /// Fetches pages into the cache, and returns the last of them.
     async fn load(&mut self, wanted: Vec<PageNo>) -> Result<Option<Arc<Page>>, Failure> {
         let pages = self.fetch(&wanted).await?;
-        self.fetched.pages += wanted.len() as u64;
-        self.fetched.requests += 1;
         self.fetched.cold_lookups +=
             u64::from(matches!(&pages[..], [only] if only.waited_on_store));
+        Ok(self.keep(wanted, pages))
+    }
+
+    fn keep(&mut self, wanted: Vec<PageNo>, pages: Vec<PageRead>) -> Option<Arc<Page>> {
+        self.fetched.pages += wanted.len() as u64;
+        self.fetched.requests += 1;
         let mut page = None;
         for (number, read) in wanted.into_iter().zip(pages) {
             page = Arc::<[u8]>::from(&read.bytes[..]).try_into().ok();
             page.iter().for_each(|page| self.cache.insert(number, Arc::clone(page)));
         }
-        Ok(page)
+        page
     }
 
     pub async fn file_bytes(&mut self) -> Result<u64, Failure> {
@@ -238,8 +280,17 @@ impl Snapshot {
         }
     }
 
-    /// Reads at a position that the log has reached. If it no longer does, the server would wait for it.
+    /// Reads at a position that the log has reached.
     async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<PageRead>, Failure> {
+        let read = self.tenant.read(Position { lsn, ..self.base }, pages);
+        match self.unless_lost(lsn, read).await.ok_or(Failure::Replaced)?.map_err(Error::from) {
+            Err(error) if error.code == ErrorCode::NotYetIngested => Err(Failure::Replaced),
+            read => Ok(read?.pages),
+        }
+    }
+
+    /// Gives a read up if the log no longer reaches its position, for which the server would wait.
+    async fn unless_lost<T>(&self, lsn: Lsn, read: impl Future<Output = T>) -> Option<T> {
         let lost = async {
             loop {
                 sleep(LOSS_CHECK_INTERVAL).await;
@@ -248,16 +299,7 @@ impl Snapshot {
                 }
             }
         };
-        tokio::select! {
-            biased;
-            read = self.tenant.read(Position { lsn, ..self.base }, pages) => {
-                match read.map_err(Error::from) {
-                    Err(error) if error.code == ErrorCode::NotYetIngested => Err(Failure::Replaced),
-                    read => Ok(read?.pages),
-                }
-            }
-            () = lost => Err(Failure::Replaced),
-        }
+        tokio::select! { biased; read = read => Some(read), () = lost => None }
     }
 
     /// Unlike [`Snapshot::at_hand`], this does not count as a use.

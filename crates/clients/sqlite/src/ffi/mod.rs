@@ -1,8 +1,6 @@
 //! The boundary with SQLite, and all the unsafe code: this file registers the VFS and opens files,
 //! `file` has the methods of an open database, `schema` asks SQLite about the connection that uses
-//! it, `super_journal` joins a commit of several plain files, `kept_journal` corrects the error of a
-//! later one, `large_journal` moves a journal out of memory, `locking_mode` switches exclusive mode off,
-//! `process` has what all files share, and `guard` keeps panics on this side.
+//! it, `process` has what all files share, and `guard` keeps panics on this side.
 //!
 //! Only a main database is a tenant. SQLite keeps its journal in memory, and whatever else it opens
 //! is a nameless temporary file of the default VFS. So no name of ours exists, or needs deleting.
@@ -19,6 +17,7 @@ mod pragma;
 mod process;
 mod schema;
 mod super_journal;
+mod unparsed_uri;
 
 use std::env;
 use std::ffi::{CStr, c_char, c_int};
@@ -85,6 +84,7 @@ unsafe fn register(api: *const sqlite3_api_routines) -> Option<c_int> {
             return Some(SQLITE_OK_LOAD_PERMANENTLY);
         }
         process::forget_at_fork()?;
+        unparsed_uri::refuse_from_now_on(api)?;
         let default = find(null());
         // The clock, randomness, sleep and the loading of libraries stay the default's.
         let mut base = *default.as_ref()?;
