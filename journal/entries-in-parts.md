@@ -54,7 +54,7 @@ Three things grew with a transaction:
 
 The journals of statements and savepoints stay in memory. No call gives a VFS access to them.
 
-One run of `bench/sqlite_large.py` on 24 cores of an AMD EPYC, with a database of 1.2 GB, one server of
+One run of `bench/sqlite/large.py` on 24 cores of an AMD EPYC, with a database of 1.2 GB, one server of
 4,000 MB and a store of 20 ms. All four failed before. The aim was twice a plain file's time, in 300 MB.
 
 | Transaction | Plain file | Tenant | Ratio | Client's memory |

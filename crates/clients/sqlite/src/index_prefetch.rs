@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use crate::btree::{INTERIOR_TABLE, LEAF_INDEX, Node};
+use crate::btree::{INTERIOR_TABLE, LEAF_INDEX, LEAF_TABLE, Node};
 use crate::layout::locate;
 use crate::snapshot::Snapshot;
 
@@ -38,7 +38,7 @@ struct Scan {
 }
 
 impl IndexPrefetch {
-    /// Notes a whole page that SQLite has read. If the read `waited_on_store`, it may fetch others.
+    /// Notes a whole page that SQLite has read. Only reads that `waited_on_store` start a scan.
     pub async fn on_read(
         &mut self,
         snapshot: &mut Snapshot,
@@ -50,7 +50,9 @@ impl IndexPrefetch {
             remember(&mut self.index_leaves, number, REMEMBERED_INDEX_LEAVES);
         } else if page.is(INTERIOR_TABLE) {
             remember(&mut self.interior_pages, number, REMEMBERED_INTERIOR_PAGES);
-        } else if waited_on_store {
+        } else if page.is(LEAF_TABLE)
+            && (waited_on_store || self.scan.is_some_and(|scan| scan.rows_ahead > 0))
+        {
             let mut tree = Tree { snapshot, page_bytes: page.0.len() };
             if let Some(rowids) = self.next_rowids(&tree, page) {
                 let root = self.root_above(&tree, number);
@@ -59,15 +61,20 @@ impl IndexPrefetch {
         }
     }
 
+    pub fn end_scan(&mut self) {
+        self.scan = None;
+    }
+
     /// The rows that follow, in an index, the one for which `table_leaf` was read.
     fn next_rowids(&mut self, tree: &Tree, table_leaf: Node) -> Option<Vec<i64>> {
+        let last_scan = self.scan.take();
         let found = Vec::from_iter(table_leaf.rowids());
         let (leaf, entry, mut rowids) = self.index_leaves.iter().find_map(|&leaf| {
             let rowids = Vec::from_iter(tree.node(leaf)?.indexed_rowids());
             let entry = rowids.iter().position(|rowid| found.binary_search(rowid).is_ok())?;
             Some((leaf, entry, rowids))
         })?;
-        let (is_descending, rows_ahead) = match self.scan {
+        let (is_descending, rows_ahead) = match last_scan {
             Some(last) if last.leaf == leaf => {
                 (entry < last.entry, last.rows_ahead.max(1) * GROWTH)
             }

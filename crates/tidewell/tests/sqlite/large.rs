@@ -95,3 +95,14 @@ async fn a_large_commit_that_fails_in_an_outage_is_absent_and_the_connection_goe
     let tables = "SELECT group_concat(name) FROM sqlite_schema; SELECT count(*) FROM before;";
     assert_eq!(rig.open("shop").await.ok(tables).await, "before\n1");
 }
+
+#[tokio::test]
+async fn a_savepoint_over_more_than_the_client_may_hold_is_rolled_back_within_300_mb() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    let import = IMPORT.replace("100000)", "320000)");
+    shell.ok(&format!("BEGIN; {import} SAVEPOINT s; {REWRITE} ROLLBACK TO s; COMMIT;")).await;
+    assert!(peak_mb(&shell) <= 300, "{} MB", peak_mb(&shell));
+    let unchanged = "SELECT count(*) FROM t WHERE v GLOB '*x';";
+    assert_eq!(rig.open("shop").await.number(unchanged).await, 320_000);
+}

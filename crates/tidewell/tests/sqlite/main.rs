@@ -10,6 +10,7 @@ mod expiry;
 mod garbled;
 mod group_commit;
 mod large;
+mod lineage;
 mod many;
 mod past;
 mod pragmas;

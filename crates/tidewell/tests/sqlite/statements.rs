@@ -6,7 +6,7 @@ use tidewell_types::{Change, Entry, Lsn, PageNo};
 use tokio::process::Command;
 
 use crate::rig::Rig;
-use crate::shell::extension;
+use crate::shell::{Shell, extension};
 
 const FILL: &str = "CREATE TABLE t(k INTEGER PRIMARY KEY, v); \
     INSERT INTO t SELECT value, printf('%.*c', value % 900, 'x') FROM generate_series(1, 6000);";
@@ -131,12 +131,9 @@ async fn a_scan_of_more_than_the_cache_reads_ahead_and_fetches_each_page_once() 
     let pages = rig.open("shop").await.number(&format!("{fill} PRAGMA page_count;")).await;
     let mut shell = rig.open("shop?cache_mb=2").await;
     assert_eq!(shell.ok("SELECT sum(length(hex(v))) FROM t;").await, "28000000");
-    let fetched = shell.ok("PRAGMA tidewell_fetched;").await;
-    let counts: Vec<u64> = fetched.split(' ').filter_map(|word| word.parse().ok()).collect();
-    assert!(
-        (pages..pages + pages / 20).contains(&counts[0]) && counts[1] < pages / 10,
-        "{fetched}"
-    );
+    let (fetched, requests) = fetched(&mut shell).await;
+    assert!((pages..pages + pages / 20).contains(&fetched), "{fetched} pages");
+    assert!(requests < pages / 10, "{requests} requests");
 }
 
 #[tokio::test]
@@ -153,4 +150,39 @@ async fn a_tenant_can_be_attached_to_a_plain_file_whose_journal_mode_it_then_sha
     assert_eq!(shell.ok("SELECT count(*) FROM u;").await, "6000");
     let mut reader = rig.open("shop").await;
     assert_eq!(reader.ok("PRAGMA integrity_check; SELECT count(*) FROM t;").await, "ok\n3000");
+}
+
+/// How many pages the connection has fetched, and in how many requests.
+async fn fetched(shell: &mut Shell) -> (u64, u64) {
+    let fetched = shell.ok("PRAGMA tidewell_fetched;").await;
+    let mut counts = fetched.split(' ').filter_map(|word| word.parse().ok());
+    (counts.next().unwrap(), counts.next().unwrap())
+}
+
+#[tokio::test]
+async fn scattered_rows_of_a_cold_tenant_are_fetched_in_batches_along_their_index() {
+    let rig = Rig::for_sqlite(1).await;
+    for (name, page_bytes, order) in [("usual", 8192, "ASC"), ("small", 4096, "DESC")] {
+        let fill = "CREATE TABLE t AS SELECT value % 97 AS n, randomblob(1000) AS v \
+            FROM generate_series(1, 48500); CREATE INDEX i ON t(n);";
+        rig.open(name).await.ok(&format!("PRAGMA page_size={page_bytes}; {fill}")).await;
+        rig.tenant(name).evict().await.unwrap();
+        let slow = tidewell_emulator::Faults { latency_ms: 20.0, ..Default::default() };
+        rig.store().set_faults(&slow).await.unwrap();
+        let mut shell = rig.open(name).await;
+        let query =
+            format!("SELECT length(v) FROM t INDEXED BY i WHERE n = 5 ORDER BY rowid {order};");
+        assert_eq!(shell.ok(&query).await, ["1000"; 500].join("\n"));
+        let (pages, requests) = fetched(&mut shell).await;
+        assert!(pages < 1000 && requests < 100, "{pages} pages in {requests} requests");
+    }
+}
+
+#[tokio::test]
+async fn a_tenants_name_that_is_taken_for_a_local_file_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("file:shop?vfs=tidewell");
+    let open = format!(".load {}\n.open {}", extension().display(), path.display());
+    Shell::start("").fails(&open, "SQLITE_USE_URI=1").await;
+    assert!(!path.exists());
 }

@@ -12,8 +12,9 @@ use crate::rig::Rig;
 use crate::shell::{BUSY, PATIENCE, Process, Shell};
 
 /// Each writer's level, and what its commits count as.
-pub const WRITERS: [(&str, Outcome); 3] =
-    [("FULL", Outcome::Saved), ("FULL", Outcome::Saved), ("NORMAL", Outcome::Ingested)];
+pub const WRITERS: [(&str, Outcome); 8] = [FULL, FULL, NORMAL, FULL, FULL, NORMAL, FULL, FULL];
+const FULL: (&str, Outcome) = ("FULL", Outcome::Saved);
+const NORMAL: (&str, Outcome) = ("NORMAL", Outcome::Ingested);
 
 /// So small a cache sends even the accounts back to the server again and again.
 const NAME: &str = "bank?cache_mb=1";
@@ -63,7 +64,7 @@ impl Clients {
                 if self.attempt(&mut shell, id, confirmed, &mut random).await == Outcome::Unknown {
                     break;
                 }
-                // SQLite's writers do not queue, so one that never rests would starve the others.
+                // Under constant contention, no `NORMAL` commit would be confirmed early.
                 let longest_rest_ms = if random.u8(..8) == 0 { 400 } else { 10 };
                 sleep(Duration::from_millis(random.u64(..longest_rest_ms))).await;
             }

@@ -20,7 +20,7 @@ use ledger::{Outcome, SCHEMA};
 
 const SERVERS: u32 = 3;
 
-fn setting(variable: &str, default: u64) -> u64 {
+pub fn setting(variable: &str, default: u64) -> u64 {
     env::var(variable).map_or(default, |text| text.parse().expect(variable))
 }
 
