@@ -291,6 +291,9 @@ impl Connection {
         if self.draft.is_empty() {
             return Ok(());
         }
+        self.fetch(|this| {
+            this.runtime.block_on(this.draft.erase_tail(&mut this.database.snapshot))
+        })?;
         self.has_entry |=
             self.runtime.block_on(self.database.commit(self.draft.take(), self.confirm))?;
         Ok(())

@@ -10,7 +10,9 @@ use tidewell_types::{Change, PAGE_BYTES, Page, PageNo};
 
 use crate::diff;
 use crate::failure::Failure;
-use crate::layout::{HEADER_PAGE, is_same_but_for_counters, last_page, locate};
+use crate::layout::{
+    HEADER_PAGE, drop_from, file_bytes, is_same_but_for_counters, last_page, locate,
+};
 use crate::snapshot::Snapshot;
 use crate::spill::Spill;
 
@@ -18,6 +20,8 @@ use crate::spill::Spill;
 const MOST_PAGES_IN_MEMORY: usize = 8000;
 /// As images, this many fit in the parts of one entry.
 const MOST_PAGES: usize = 4_000_000;
+/// A shorter tail is overwritten with zeros. Dropping it would wait for the store under the write lock.
+const MIN_DROPPED_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct Draft {
@@ -26,6 +30,8 @@ pub struct Draft {
     spill: Option<Spill>,
     /// `None` until the file is written or cut.
     file_bytes: Option<u64>,
+    /// The first page of the tail that its commit drops.
+    pub dropped_from: Option<PageNo>,
 }
 
 struct Edited {
@@ -124,6 +130,21 @@ impl Draft {
         self.file_bytes = Some(file_bytes);
     }
 
+    /// Erases what the snapshot has beyond the length in the draft's header, as part of the commit.
+    pub async fn erase_tail(&mut self, snapshot: &mut Snapshot) -> Result<(), Failure> {
+        let mut header = [0; PAGE_BYTES];
+        self.read(snapshot, 0, &mut header).await?;
+        let (kept, mut end) = (file_bytes(&header), snapshot.file_bytes().await?);
+        let uncut = self.file_bytes;
+        self.truncate(kept);
+        self.file_bytes = uncut;
+        if end >= kept + MIN_DROPPED_BYTES {
+            end = kept.next_multiple_of(PAGE_BYTES as u64);
+            self.dropped_from = Some(locate(end).0);
+        }
+        self.write(snapshot, kept, &vec![0; end.saturating_sub(kept) as usize]).await
+    }
+
     /// Takes the pages out to be committed, and keeps the file's length. SQLite cuts a file only
     /// after it has committed, and counts on the tail being there if it has to undo the commit.
     pub fn take(&mut self) -> Draft {
@@ -131,6 +152,7 @@ impl Draft {
             pages: mem::take(&mut self.pages),
             spill: self.spill.take(),
             file_bytes: self.file_bytes,
+            dropped_from: self.dropped_from.take(),
         }
     }
 
@@ -157,6 +179,7 @@ impl Draft {
         for (&number, Edited { old, new }) in &self.pages {
             all.extend(diff::changes(old.as_deref(), new).into_iter().map(|it| (number, it)));
         }
+        all.extend(self.dropped_from.map(drop_from));
         all
     }
 

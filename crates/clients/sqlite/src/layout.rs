@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use tidewell_types::{Cursor, Lsn, PAGE_BYTES, Page, PageNo};
+use tidewell_types::{Change, Cursor, Lsn, PAGE_BYTES, Page, PageNo};
 
 pub const STAMP_PAGE: PageNo = PageNo(0);
 pub const HEADER_PAGE: PageNo = PageNo(1);
@@ -35,6 +35,11 @@ pub fn locate(offset: u64) -> (PageNo, usize) {
 /// The number of the last page of a file of this length, or 0 if it is empty.
 pub fn last_page(file_bytes: u64) -> PageNo {
     PageNo(file_bytes.div_ceil(PAGE_BYTES as u64))
+}
+
+/// The change that erases `first` and every page above it.
+pub fn drop_from<D>(first: PageNo) -> (PageNo, Change<D>) {
+    (first, Change::Drop { last_page: PageNo(u64::MAX) })
 }
 
 /// The length of the file that starts with this page. SQLite's own pages may be of any size.

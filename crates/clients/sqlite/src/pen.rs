@@ -10,7 +10,7 @@ use tidewell_protocol::wire::Marks;
 use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, MAX_PARTS, PAGE_BYTES, PageNo};
 use tokio::time::{sleep, timeout};
 
-use crate::layout::{STAMP_PAGE, Stamp, next_commit};
+use crate::layout::{STAMP_PAGE, Stamp, drop_from, next_commit};
 use crate::snapshot::Witness;
 use crate::spill::Spill;
 
@@ -122,7 +122,11 @@ impl Pen {
 
     /// Commits all the pages in `spill`. Once the entry may be on its way, this returns its position,
     /// and whether it has been saved. Each of its parts has the whole timeout.
-    pub async fn commit_in_parts(&self, spill: &Spill) -> Result<(Lsn, Result<(), Error>), Error> {
+    pub async fn commit_in_parts(
+        &self,
+        spill: &Spill,
+        dropped_from: Option<PageNo>,
+    ) -> Result<(Lsn, Result<(), Error>), Error> {
         self.save().await?;
         let last = self.progress().appended.lsn;
         let (lsn, unix_ms) = (next_commit(last), now_unix_ms());
@@ -130,10 +134,12 @@ impl Pen {
         let changes = || {
             let stamp = Change::Patch { offset: 0, data: stamp.clone() };
             let images = spill.pages().map(|read| match read {
-                Ok((number, page)) => Ok((number, Change::Image { data: page.to_vec() })),
+                Ok((number, page)) => Ok((number, Change::Image { data: page })),
                 Err(why) => Err(Error::unavailable(format!("the temporary file: {why}"))),
             });
-            std::iter::once(Ok((STAMP_PAGE, stamp))).chain(images)
+            std::iter::once(Ok((STAMP_PAGE, stamp)))
+                .chain(images)
+                .chain(dropped_from.map(drop_from).map(Ok))
         };
         let part_pages = spill.page_count().div_ceil(usize::from(MAX_PARTS) - 1);
         let usual = LargeEntry::new(lsn);

@@ -17,7 +17,7 @@ use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
 use tidewell_client::{PageRead, Position, Tenant};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn, Page, PageNo};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::failure::Failure;
 use crate::layout::{HEADER_PAGE, STAMP_PAGE, Stamp, file_bytes, last_page};
@@ -26,6 +26,8 @@ use crate::scan_pipeline::ScanPipeline;
 
 /// How often a slow read checks that the log still reaches its position.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+const CHANGED_PAGES_WAIT: Duration = Duration::from_millis(500);
+const MIN_PAGES_TO_KEEP: usize = 3;
 
 pub struct Snapshot {
     tenant: Tenant,
@@ -97,13 +99,28 @@ impl Snapshot {
         self.unsaved.len()
     }
 
-    /// Moves to a position in a history that includes this connection's commits, and drops the cache
-    /// if the database `has_changed` there.
-    pub fn move_to(&mut self, base: Position, witness: Option<Witness>, has_changed: bool) {
-        if has_changed {
-            self.cache.clear();
-            self.file_bytes = None;
+    /// Drops the cached pages that others have `changed`, or all if those are not known.
+    pub fn invalidate(&mut self, changed: Option<Vec<PageNo>>) {
+        match changed {
+            Some(pages) => pages.iter().for_each(|page| drop(self.cache.remove(page))),
+            None => self.cache.clear(),
         }
+        self.file_bytes = None;
+    }
+
+    /// The pages that have changed between this snapshot's position and `to`, in the log of exactly that
+    /// generation. `None` if the server cannot tell soon, or too little is cached to ask.
+    pub async fn changed_pages(&self, to: Position) -> Option<Vec<PageNo>> {
+        if self.cache.len() < MIN_PAGES_TO_KEEP || self.witness.is_none() || to.lsn <= self.lsn {
+            return None;
+        }
+        let ask = self.tenant.changed_pages(Position { lsn: self.lsn, ..to }, to);
+        timeout(CHANGED_PAGES_WAIT, ask).await.ok()?.ok()?.pages.ok()
+    }
+
+    /// Moves to a position in a history that includes this connection's commits. The pages that differ
+    /// there must have been invalidated.
+    pub fn move_to(&mut self, base: Position, witness: Option<Witness>) {
         self.unsaved.clear();
         self.pipeline.clear();
         (self.base, self.lsn, self.witness) = (base, base.lsn, witness);
@@ -154,10 +171,11 @@ impl Snapshot {
         (self.lsn, self.file_bytes) = (lsn, None);
     }
 
-    /// Prepares for a commit whose pages are not in memory, and which must be noted as saved.
-    pub fn forget_pages(&mut self) {
-        self.cache.clear();
-        self.unsaved.clear();
+    /// Prepares for a commit that changes the pages from `first` on without having them in memory. It
+    /// must be noted as saved.
+    pub fn forget_pages_from(&mut self, first: PageNo) {
+        self.cache.retain(|&number, _| number < first);
+        self.unsaved.retain(|&number, _| number < first);
     }
 
     /// The page, if it is in memory.

@@ -48,7 +48,7 @@ impl Spill {
 
     /// `None` if the snapshot has the page.
     pub fn read(&self, number: PageNo) -> io::Result<Option<Page>> {
-        self.changed.contains(&number).then(|| self.read_changed(number)).transpose()
+        self.changed.contains(&number).then(|| self.read_into([0; PAGE_BYTES], number)).transpose()
     }
 
     /// Forgets the pages above `last`.
@@ -57,13 +57,14 @@ impl Spill {
     }
 
     /// In ascending order.
-    pub fn pages(&self) -> impl Iterator<Item = io::Result<(PageNo, Page)>> + Send {
-        self.changed.iter().map(|&number| Ok((number, self.read_changed(number)?)))
+    pub fn pages(&self) -> impl Iterator<Item = io::Result<(PageNo, Vec<u8>)>> + Send {
+        self.changed
+            .iter()
+            .map(|&number| Ok((number, self.read_into(vec![0; PAGE_BYTES], number)?)))
     }
 
-    fn read_changed(&self, number: PageNo) -> io::Result<Page> {
-        let mut page = [0; PAGE_BYTES];
-        self.file.read_exact_at(&mut page, offset(number)).map(|()| page)
+    fn read_into<P: AsMut<[u8]>>(&self, mut page: P, number: PageNo) -> io::Result<P> {
+        self.file.read_exact_at(page.as_mut(), offset(number)).map(|()| page)
     }
 }
 

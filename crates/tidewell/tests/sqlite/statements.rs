@@ -186,3 +186,41 @@ async fn a_tenants_name_that_is_taken_for_a_local_file_is_refused() {
     Shell::start("").fails(&open, "SQLITE_USE_URI=1").await;
     assert!(!path.exists());
 }
+
+#[tokio::test]
+async fn after_anothers_commit_only_the_pages_that_it_changed_are_fetched_again() {
+    let rig = Rig::for_sqlite(1).await;
+    let (mut writer, mut reader) = (rig.open("shop").await, rig.open("shop").await);
+    writer
+        .ok("CREATE TABLE t AS SELECT 2 AS n, zeroblob(7000) FROM generate_series(1, 500);")
+        .await;
+    assert_eq!(reader.number("SELECT sum(n) FROM t;").await, 1000);
+    let (before, _) = fetched(&mut reader).await;
+    writer.ok("UPDATE t SET n = 3 WHERE rowid = 77;").await;
+    assert_eq!(reader.number("SELECT sum(n) FROM t;").await, 1001);
+    assert_eq!(fetched(&mut reader).await.0, before + 2);
+}
+
+#[tokio::test]
+async fn the_tail_that_a_commit_cuts_off_is_zeros_at_once_and_can_be_used_again() {
+    let rig = Rig::for_sqlite(1).await;
+    for (name, page_bytes, rows) in [("short", 8192, 50), ("long", 8192, 900), ("small", 1024, 900)]
+    {
+        let (mut first, mut second) = (rig.open(name).await, rig.open(name).await);
+        let fill = format!(
+            "CREATE TABLE t AS SELECT printf('%.3000c', 's') FROM generate_series(1, {rows});"
+        );
+        first.ok(&format!("PRAGMA page_size={page_bytes}; PRAGMA secure_delete=OFF; {fill}")).await;
+        let contents = first.checked_contents().await;
+        for is_refilled_by_first in [true, false] {
+            assert_eq!(second.checked_contents().await, contents);
+            let lsn = first.number("DROP TABLE t; VACUUM; PRAGMA tidewell_lsn;").await;
+            let pages = Vec::from_iter((1..500).map(tidewell_types::PageNo));
+            let read = rig.tenant(name).read(tidewell_types::Lsn(lsn), &pages).await.unwrap();
+            let mut tail = read.pages.iter().flat_map(|page| &page.bytes[..]).skip(page_bytes);
+            assert!(tail.all(|&byte| byte == 0), "{name}");
+            if is_refilled_by_first { &mut first } else { &mut second }.ok(&fill).await;
+            assert_eq!(rig.open(name).await.checked_contents().await, contents);
+        }
+    }
+}

@@ -154,13 +154,18 @@ impl Database {
     ) -> Result<(), Failure> {
         let to = Position { lsn: mark.lsn, generation };
         let given = stamp.map(|stamp| Witness::of(mark.lsn, Some(stamp)));
-        let (is_continued, witness) = self.follow(generation, mark, given).await;
+        let ((is_continued, witness), changed) = tokio::join!(biased; self.follow(generation, mark, given), self.snapshot.changed_pages(to));
         let has_changed = !is_continued || !self.is_unchanged_at(generation, mark);
         if !is_continued {
             // The two highest bits stay clear, so that `PRAGMA schema_version` stays positive.
             self.cookie_shift = random()? as u32 >> 2;
         }
-        self.snapshot.move_to(to, given.or(witness), has_changed);
+        if has_changed {
+            // The list counts only if it describes the log that was found to continue the snapshot.
+            let is_same_log = is_continued && self.link.tenant.generation() == generation;
+            self.snapshot.invalidate(changed.filter(|_| is_same_log));
+        }
+        self.snapshot.move_to(to, given.or(witness));
         self.is_cache_stale |= has_changed;
         (self.seen, self.is_tentative) = ((generation, mark), stamp.is_some());
         Ok(())

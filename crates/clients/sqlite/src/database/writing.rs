@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::{Database, durable};
 use crate::draft::Draft;
 use crate::failure::Failure;
+use crate::layout::HEADER_PAGE;
 use crate::pen::{Confirm, Fate, Pen, may_pass, random};
 
 /// Past this many pages that only memory holds for us, a commit waits until they are saved.
@@ -150,6 +151,7 @@ impl Database {
         // Under contention, the next writer would have to save an early confirmation while all others wait.
         if self.is_tentative
             || self.is_contended
+            || draft.dropped_from.is_some()
             || self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES
         {
             confirm = Confirm::Durable;
@@ -158,7 +160,7 @@ impl Database {
         let (pen, lock) = (self.pen.as_mut().ok_or(Failure::Overtaken)?, &mut self.lock);
         let send = async {
             if let Some(spill) = draft.spill() {
-                return pen.commit_in_parts(spill).await;
+                return pen.commit_in_parts(spill, draft.dropped_from).await;
             }
             let lsn = pen.commit(draft.changes(), confirm).await?;
             let ingested = async {
@@ -195,8 +197,8 @@ impl Database {
         } else {
             self.confirmed = Some(lsn);
         }
-        if draft.spill().is_some() {
-            self.snapshot.forget_pages();
+        if let Some(first) = draft.spill().map(|_| HEADER_PAGE).or(draft.dropped_from) {
+            self.snapshot.forget_pages_from(first);
         }
         self.is_tentative = false;
         self.snapshot.apply(lsn, draft.into_pages());
