@@ -175,20 +175,19 @@ impl Connection {
         if self.lock == Lock::Read && offset > VERSION_OFFSET && self.database.is_writing() {
             self.runtime.block_on(self.database.end_writing())?;
         }
-        let cold_lookups = self.fetched().cold_lookups;
+        let fetched_before = self.fetched();
         let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
         })?;
         shift_schema_cookie(&mut buffer[..length], offset, self.database.cookie_shift);
         if offset > VERSION_OFFSET && length > 0 {
-            let (number, was_cold) =
-                (offset / buffer.len() as u64 + 1, self.fetched().cold_lookups > cold_lookups);
+            let number = offset / buffer.len() as u64 + 1;
             let snapshot = &mut self.database.snapshot;
             self.runtime.block_on(self.index_prefetch.on_read(
                 snapshot,
                 number as u32,
                 Node(buffer),
-                was_cold,
+                fetched_before,
             ));
         }
         Ok(length)

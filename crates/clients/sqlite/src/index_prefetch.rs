@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use crate::btree::{INTERIOR_TABLE, LEAF_INDEX, LEAF_TABLE, Node};
 use crate::layout::locate;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Fetched, Snapshot};
 
 const REMEMBERED_INDEX_LEAVES: usize = 4;
 const REMEMBERED_INTERIOR_PAGES: usize = 512;
@@ -38,21 +38,22 @@ struct Scan {
 }
 
 impl IndexPrefetch {
-    /// Notes a whole page that SQLite has read. Only reads that `waited_on_store` start a scan.
+    /// Notes a whole page that SQLite has read. `before` is what had been fetched until that read.
     pub async fn on_read(
         &mut self,
         snapshot: &mut Snapshot,
         number: u32,
         page: Node<'_>,
-        waited_on_store: bool,
+        before: Fetched,
     ) {
+        let waited_on_store = snapshot.fetched.cold_lookups > before.cold_lookups;
+        let continues_scan = snapshot.fetched.requests > before.requests
+            && self.scan.is_some_and(|scan| scan.rows_ahead > 0);
         if page.is(LEAF_INDEX) {
             remember(&mut self.index_leaves, number, REMEMBERED_INDEX_LEAVES);
         } else if page.is(INTERIOR_TABLE) {
             remember(&mut self.interior_pages, number, REMEMBERED_INTERIOR_PAGES);
-        } else if page.is(LEAF_TABLE)
-            && (waited_on_store || self.scan.is_some_and(|scan| scan.rows_ahead > 0))
-        {
+        } else if page.is(LEAF_TABLE) && (waited_on_store || continues_scan) {
             let mut tree = Tree { snapshot, page_bytes: page.0.len() };
             if let Some(rowids) = self.next_rowids(&tree, page) {
                 let root = self.root_above(&tree, number);
