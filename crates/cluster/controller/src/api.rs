@@ -4,6 +4,7 @@ mod changes;
 mod routes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -22,7 +23,7 @@ use tidewell_protocol::http::{ClusterInfo, Leader, Removed, ServerInfo, TenantSt
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, ServerId};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::console;
 use crate::lifecycle::Lifecycle;
@@ -33,12 +34,18 @@ const MOST_BODY_BYTES: usize = 8 << 20;
 /// Enough for a registration with the receipts of 300,000 names.
 const MOST_REGISTRATION_BYTES: usize = 64 << 20;
 
+/// A server gives a registration up after 3 s, and its next one repeats all the work. If a whole
+/// cluster's were taken at once, none would ever be answered in time.
+pub(crate) const REGISTRATIONS_AT_ONCE: usize = 8;
+const REGISTRATION_QUEUE_LIMIT: Duration = Duration::from_secs(1);
+
 pub(crate) struct Api {
     /// The base URL of this controller.
     pub(crate) url: String,
     pub(crate) lifecycle: Arc<Lifecycle>,
     /// Bounds the lookups that wait for a new route, since each takes a connection.
     pub(crate) held_lookups: Semaphore,
+    pub(crate) registrations: Semaphore,
 }
 
 type Shared = State<Arc<Api>>;
@@ -93,6 +100,8 @@ async fn register(api: Shared, body: Body) -> Answer<Admission> {
     if reqwest::Url::parse(&run.url).is_err() || !run.url.bytes().all(|c| c.is_ascii_graphic()) {
         return Err(Error::invalid(format!("{:?} is not a URL", run.url)).into());
     }
+    let _turn = (timeout(REGISTRATION_QUEUE_LIMIT, api.registrations.acquire()).await)
+        .map_err(|_| Error::overloaded("too many servers are registering"))?;
     let admission = api.lifecycle.ledger.with(|it| it.register(&run, Instant::now())).await??;
     match &admission {
         Admission::Admitted { attach, .. } => {

@@ -19,6 +19,7 @@ mod survey;
 mod weighing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use tidewell_protocol::control::{Load, Obstacle, Outcome};
 use tidewell_types::{Error, Receipt, ServerId, TenantName};
@@ -39,6 +40,9 @@ use crate::scheduler::Scheduler;
 use crate::tenant::{Call, Context, Event, Tenant, TenantState};
 use crate::weight::Weight;
 
+/// Heartbeats wait while names are failed over or reviewed, which takes some 30 ms for this many.
+const NAMES_AT_ONCE: usize = 8192;
+
 pub(crate) struct Placement {
     policy: Policy,
     random: fastrand::Rng,
@@ -57,6 +61,8 @@ pub(crate) struct Placement {
     leases: LeaseLists,
     /// The names that need calls or a revocation.
     unfinished: BTreeSet<TenantName>,
+    /// The last name that was reviewed, unless the next review starts from the first.
+    reviewed: Option<TenantName>,
     /// The names that wait for a time, by that time in Unix milliseconds.
     alarms: BTreeSet<(u64, TenantName)>,
 
@@ -87,6 +93,7 @@ impl Placement {
             displaced: BTreeSet::new(),
             leases: LeaseLists::default(),
             unfinished: BTreeSet::new(),
+            reviewed: None,
             alarms: BTreeSet::new(),
             loads: HashMap::new(),
             reports: BTreeMap::new(),
@@ -275,6 +282,15 @@ impl Placement {
     /// The names that need calls or a revocation.
     pub(crate) fn unfinished(&self) -> impl ExactSizeIterator<Item = &TenantName> {
         self.unfinished.iter()
+    }
+
+    /// As many of those as one review looks at. They take turns.
+    pub(crate) fn next_to_review(&mut self) -> Vec<TenantName> {
+        let next =
+            self.unfinished.range((self.reviewed.take().map_or(Unbounded, Excluded), Unbounded));
+        let names = Vec::from_iter(next.take(NAMES_AT_ONCE).cloned());
+        self.reviewed = names.get(NAMES_AT_ONCE - 1).cloned();
+        names
     }
 }
 

@@ -62,9 +62,10 @@ impl Lane {
         }
     }
 
-    fn width(self) -> usize {
+    /// Each call takes a connection, so the lanes of a large cluster are narrower.
+    fn width(self, servers: usize) -> usize {
         match self {
-            Lane::Orders => 256,
+            Lane::Orders => (4096 / servers.next_power_of_two()).clamp(16, 256),
             Lane::Reads => 64,
             Lane::Purges | Lane::SlowReads => 16,
         }
@@ -74,12 +75,13 @@ impl Lane {
 #[derive(Clone, Default)]
 struct Lanes(Arc<Mutex<Queues>>);
 
-type Queues = HashMap<(ServerId, Lane), Arc<Semaphore>>;
+type Queues = HashMap<(ServerId, Lane, usize), Arc<Semaphore>>;
 
 impl Lanes {
-    fn queue(&self, server: ServerId, lane: Lane) -> Arc<Semaphore> {
-        let new = || Arc::new(Semaphore::new(lane.width()));
-        self.0.lock().entry((server, lane)).or_insert_with(new).clone()
+    fn queue(&self, server: ServerId, lane: Lane, servers: usize) -> Arc<Semaphore> {
+        let width = lane.width(servers);
+        let new = || Arc::new(Semaphore::new(width));
+        self.0.lock().entry((server, lane, width)).or_insert_with(new).clone()
     }
 }
 
@@ -129,9 +131,9 @@ impl Reconciler {
                     Some((call.run.clone(), placement.attach_order(name, call)?))
                 });
                 let first_attempts = batch(&self.servers, orders);
-                (revocations, calls, first_attempts)
+                (revocations, calls, first_attempts, placement.roster().size())
             });
-            let (revocations, calls, mut first_attempts) = plan.await?;
+            let (revocations, calls, mut first_attempts, servers) = plan.await?;
             for revocation in revocations {
                 revoking.spawn(self.revoker.clone().carry_out(revocation));
             }
@@ -141,17 +143,18 @@ impl Reconciler {
                     continue;
                 };
                 let first = first_attempts.remove(&name);
-                let calls = self.clone().repeat(name.clone(), call.clone(), first, lanes.clone());
+                let calls =
+                    self.clone().repeat(name.clone(), call.clone(), first, lanes.clone(), servers);
                 under_way.insert(name, (call, AbortOnDropHandle::new(tokio::spawn(calls))));
             }
         }
     }
 
-    /// Does what has become due, and returns every name that has work left.
+    /// Does what has become due, and returns the next of the names that have work left.
     fn review(&self, placement: &mut Placement, now: Instant) -> Vec<TenantName> {
         self.metrics.failed_over.inc_by(placement.fail_over(now) as u64);
         placement.review(now);
-        placement.unfinished().cloned().collect()
+        placement.next_to_review()
     }
 
     /// Makes a call again and again, until the name no longer asks for it.
@@ -161,6 +164,7 @@ impl Reconciler {
         call: Call,
         first: Option<FirstAttempt>,
         lanes: Lanes,
+        servers: usize,
     ) -> Result<(), Error> {
         if let Some((receipts, outcome)) = OptionFuture::from(first).await.flatten() {
             self.metrics.calls.inc();
@@ -174,7 +178,8 @@ impl Reconciler {
         let mut has_warned = false;
         let mut slow_calls = 0;
         loop {
-            let queue = lanes.queue(call.run.server, Lane::of(&call.action, slow_calls > 0));
+            let queue =
+                lanes.queue(call.run.server, Lane::of(&call.action, slow_calls > 0), servers);
             let permit = queue.acquire().await;
             // This also checks that the controller still leads, as a change demands (rule 11).
             let details = self.ledger.without_waiting(|placement| {

@@ -250,6 +250,10 @@ impl Roster {
         self.session(id).is_some() && self.servers[&id].signs.is_heard(now)
     }
 
+    pub(crate) fn size(&self) -> usize {
+        self.members().count()
+    }
+
     pub(crate) fn runs(&self) -> Vec<Run> {
         self.members().filter_map(|(id, _)| self.run(id)).collect()
     }

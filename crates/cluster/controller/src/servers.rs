@@ -53,7 +53,7 @@ pub(crate) struct Servers {
 impl Servers {
     pub(crate) fn new(network: &Network, credentials: Credentials) -> Result<Servers, HttpError> {
         Ok(Servers {
-            http: network.http(&HttpOptions::default())?,
+            http: network.http(&HttpOptions { idle_connections: 64, ..Default::default() })?,
             prober: network.http(&HttpOptions { idle_connections: 1, ..Default::default() })?,
             network: network.clone(),
             credentials,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::Placement;
+use super::{NAMES_AT_ONCE, Placement};
 use crate::scheduler::Scheduler;
 use crate::tenant::Event;
 use crate::weight::Weight;
@@ -28,7 +28,7 @@ impl Placement {
         if has_verdict { self.fail_over(now) } else { 0 }
     }
 
-    /// Says how many tenants it has moved.
+    /// Says how many tenants it has moved. If there are very many, the lightest wait for the next call.
     pub(crate) fn fail_over(&mut self, now: Instant) -> usize {
         let (failed, diskless) = (self.roster.failed(now), self.roster.diskless(now));
         self.crash_loops_left.retain(|_, &mut (_, at)| now - at < CRASH_LOOP_MEMORY);
@@ -40,9 +40,11 @@ impl Placement {
         });
         let mut scheduler = Scheduler::among(&self.roster, self.roster.takers(now));
         let standby = |name| self.standbys.of(name).filter(|&id| scheduler.has(id));
+        stranded
+            .sort_by_cached_key(|&(name, it)| (standby(name).is_none(), Reverse(it.weight.rank())));
+        stranded.truncate(NAMES_AT_ONCE);
         let batch = stranded.into_iter().map(|(name, it)| (name.clone(), it.weight, standby(name)));
-        let mut batch = Vec::from_iter(batch);
-        batch.sort_by_key(|(_, weight, standby)| (standby.is_none(), Reverse(weight.rank())));
+        let batch = Vec::from_iter(batch);
 
         let total: Weight = batch.iter().map(|&(_, weight, _)| weight).sum();
         let mut moved = 0;

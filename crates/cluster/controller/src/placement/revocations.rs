@@ -77,8 +77,10 @@ impl Placement {
     pub(crate) fn revoke_suspects(&mut self, now: Instant) -> Vec<Revocation> {
         let suspects = self.roster.review_suspicions(now);
         for server in Vec::from_iter(self.revocations.0.values().filter_map(|it| it.suspect)) {
-            if self.roster.suspicion(server) != Some(Suspicion::Suspected) {
-                self.end_suspicion(server);
+            match self.roster.suspicion(server) {
+                Some(Suspicion::Suspected) => {}
+                Some(Suspicion::Condemned) if self.roster.burden(server).tenants > 0 => {}
+                _ => self.end_suspicion(server),
             }
         }
         let mut made = Vec::new();
