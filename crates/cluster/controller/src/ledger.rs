@@ -145,21 +145,26 @@ impl Ledger {
     fn apply<T>(&self, work: impl FnOnce(&mut Placement) -> T) -> (T, u64) {
         let mut state = self.state.lock();
         let result = work(&mut state.placement);
-        for name in state.placement.take_touched() {
-            self.bell(&name).notify_waiters();
-            self.touched.notify_one();
-            state.touched.insert(name);
-        }
+        let touched = state.placement.take_touched();
+        let bells = Vec::from_iter(touched.iter().map(|name| self.bell(name)));
+        state.touched.extend(touched);
         let changed = state.placement.take_changed();
         state.batch.tenants.extend(changed.tenants);
         state.batch.servers.extend(changed.servers);
         state.batch.revocations.extend(changed.revocations);
         state.batch.removed_revocations.extend(changed.removed_revocations);
-        if state.batch == Batch::default() {
-            return (result, state.open_batch - 1);
+        let (is_sealed, open_batch) = (state.batch == Batch::default(), state.open_batch);
+        // Waking a thread takes longer than most work does.
+        drop(state);
+        for bell in bells {
+            bell.notify_waiters();
+            self.touched.notify_one();
+        }
+        if is_sealed {
+            return (result, open_batch - 1);
         }
         self.batch_opened.notify_one();
-        (result, state.open_batch)
+        (result, open_batch)
     }
 
     fn seal_batch(&self) -> Option<(u64, Records)> {

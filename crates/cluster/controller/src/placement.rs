@@ -208,10 +208,12 @@ impl Placement {
     /// Where a name goes that has no server. A server that is not well may recover, but one that is
     /// drained may be stopped at any moment, so it is never chosen.
     fn first_server(&self, pin: Option<ServerId>, now: Instant) -> Option<ServerId> {
-        let open = Scheduler::among(&self.roster, self.roster.open_servers());
-        let takers = Scheduler::among(&self.roster, self.roster.takers(now));
-        let cheapest = || [&takers, &open].iter().find_map(|it| it.pick(Weight::IDLE, |_| true));
-        pin.filter(|&id| open.has(id)).or_else(cheapest)
+        let cheapest = |servers: &mut dyn Iterator<Item = ServerId>| {
+            Scheduler::among(&self.roster, servers).pick(Weight::IDLE, |_| true)
+        };
+        (self.roster.open_servers().find(|&id| Some(id) == pin))
+            .or_else(|| cheapest(&mut self.roster.takers(now)))
+            .or_else(|| cheapest(&mut self.roster.open_servers()))
     }
 
     /// Does whatever has become due by the passing of time, except for failovers.

@@ -55,6 +55,11 @@ impl Failure {
         let (Failure::Denied(why) | Failure::Unsettled(why)) = self else { return false };
         contains_any(why, NO_ROOM)
     }
+
+    /// Whether that reply said that requests come too fast.
+    pub(crate) fn is_throttling(&self) -> bool {
+        matches!(self, Failure::Unsettled(why) if why.contains("SlowDown"))
+    }
 }
 
 fn contains_any(text: &str, parts: &[&str]) -> bool {

@@ -106,6 +106,8 @@ pub enum Trial {
     Passed,
     /// The store has no room for the write, which says nothing against the path to it.
     NoRoom,
+    /// The store asked for fewer requests, which says nothing against that path either.
+    Throttled,
     /// One of them failed for another reason.
     Failed,
 }
@@ -129,13 +131,13 @@ impl Store {
             self.get(probe(Operation::Get, Tries::Few), 0),
             self.lists(),
         );
-        written.is_ok() && read.is_ok() && lists
+        written.is_ok() && read.is_ok() && lists.is_ok()
     }
 
     /// No tenant can be attached, and no lease restarted, without listings.
-    async fn lists(&self) -> bool {
+    async fn lists(&self) -> Result<(), Failure> {
         let list = || self.bucket().list(KEY, None, None, Some(1));
-        self.send(probe(Operation::List, Tries::Few), list).await.is_ok()
+        self.send(probe(Operation::List, Tries::Few), list).await.map(drop)
     }
 
     /// Writes and reads 64 KiB, and lists, with a few attempts. Some stores take only one write a
@@ -149,12 +151,16 @@ impl Store {
         let get = || self.get(trial(Operation::Get), bytes);
         let (written, read, lists) =
             tokio::join!(self.send(trial(Operation::Put), put), get(), self.lists());
-        match (written, read) {
-            _ if !lists => Trial::Failed,
-            (Ok(_), Ok(_)) => Trial::Passed,
+        let read = match (&written, read) {
             // This is the key's first trial.
-            (Ok(_), Err(Failure::Missing)) if get().await.is_ok() => Trial::Passed,
-            (Err(why), Ok(_) | Err(Failure::Missing)) if why.is_lack_of_room() => Trial::NoRoom,
+            (Ok(_), Err(Failure::Missing)) => get().await.err(),
+            (Err(_), Err(Failure::Missing)) => None,
+            (_, read) => read.err(),
+        };
+        match [written.err(), read, lists.err()] {
+            [None, None, None] => Trial::Passed,
+            [Some(why), None, None] if why.is_lack_of_room() => Trial::NoRoom,
+            failures if failures.iter().flatten().all(Failure::is_throttling) => Trial::Throttled,
             _ => Trial::Failed,
         }
     }

@@ -3,13 +3,14 @@
 use std::io;
 use std::time::Duration;
 
-use tidewell_emulator::{Hold, Method};
+use futures::future::join_all;
+use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::Migrate;
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, ServerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::rig::{PATIENCE, Rig, eventually};
 
@@ -111,4 +112,23 @@ async fn a_server_whose_listings_hang_is_failed_over() {
     }
     let state = rig.new_client().tenant(name).with_deadline(Duration::from_secs(15)).state().await;
     state.expect("it kept its tenant");
+}
+
+#[tokio::test]
+async fn a_busy_server_keeps_its_tenants_when_the_store_throttles_all_servers_alike() {
+    let rig = Rig::start(3).await;
+    let mut tenants = Vec::new();
+    for number in 0..24 {
+        tenants.push(rig.create(&format!("t{number}"), 0).await);
+    }
+    rig.store().set_faults(&Faults { max_rps: 5.0, ..Faults::default() }).await.unwrap();
+    let writers = tenants.into_iter().map(async |mut subject| {
+        let writer = subject.tenant.open_writer(Default::default()).await.unwrap();
+        while writer.append_all(&subject.compose(1)).await.is_ok() {
+            _ = writer.flush().await;
+        }
+    });
+    timeout(Duration::from_secs(25), join_all(writers)).await.expect_err("the writers go on");
+    let metrics = rig.cluster.get(Node::Controller, "/metrics").await.unwrap();
+    assert!(metrics.lines().any(|it| it == "tidewell_controller_failed_over_tenants_total 0"));
 }

@@ -11,11 +11,15 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::weighing::Placed;
 use super::{NAMES_AT_ONCE, Placement};
 use crate::scheduler::Scheduler;
 use crate::tenant::Event;
 use crate::weight::Weight;
 
+/// Idle tenants follow in steps of this many, four times a second, so that their attaches do not
+/// crowd those of the active ones out of the store.
+const IDLE_AT_ONCE: usize = 768;
 const MOST_CRASH_LOOPS_LEFT: u8 = 2;
 /// After this long a tenant may try other servers again, since it may only have had bad company.
 const CRASH_LOOP_MEMORY: Duration = Duration::from_secs(600);

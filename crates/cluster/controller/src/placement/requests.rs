@@ -21,7 +21,7 @@ impl Placement {
         self.check_sound(name)?;
         if self.seems_vacant(name) {
             server.map(|server| self.roster.check_open(server)).transpose()?;
-            self.first_server(None, now).ok_or_else(no_open_server)?;
+            self.roster.open_servers().next().ok_or_else(no_open_server)?;
             self.set_pin(name, server);
             self.begin_job(name, request.clone(), Expected::Any, now)?;
         }
@@ -41,7 +41,7 @@ impl Placement {
         now: Instant,
     ) -> Result<JobId, Error> {
         let server = self.tenant(name).and_then(Tenant::placed_on);
-        server.or_else(|| self.first_server(None, now)).ok_or_else(no_open_server)?;
+        server.or_else(|| self.roster.open_servers().next()).ok_or_else(no_open_server)?;
         let manner =
             if matches!(expected, Expected::Corrupt(_)) { "by force" } else { "on request" };
         tracing::info!(tenant = %name, ?request, ?expected, "{} {manner}", request.activity());

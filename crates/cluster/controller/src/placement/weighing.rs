@@ -7,7 +7,7 @@ use tidewell_protocol::control::{LOAD_PERIOD, Load};
 use tidewell_types::{ServerId, TenantName};
 
 use super::Placement;
-use crate::weight::Weight;
+use crate::weight::{Resource, Weight};
 
 /// What the choice of servers needs to know of a tenant.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +37,12 @@ impl Placed {
 
     pub(super) fn after_move(self) -> Placed {
         Placed { next_report: NextReport::Partial, ..self }
+    }
+
+    /// Whether it is known to have had no traffic lately.
+    pub(super) fn is_idle(&self) -> bool {
+        !matches!(self.next_report, NextReport::First)
+            && self.weight[Resource::Cpu] == Weight::IDLE[Resource::Cpu]
     }
 
     fn take_report(&mut self, load: Load) {

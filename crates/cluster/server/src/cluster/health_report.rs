@@ -87,13 +87,16 @@ impl StoreWatch {
 }
 
 /// A trial that passes or fails decides. One that is late or finds no room does not, since a sound
-/// server's link may be busy and its bucket full. Small requests decide then.
+/// server's link may be busy and its bucket full. Small requests decide then. A server that is
+/// throttled has lost the store only if nothing gets through, since its load would throttle any other.
 async fn try_out(store: &Store, server: ServerId, number: u64) -> StoreReach {
     let trial = async {
         match timeout(TRIAL_LIMIT, store.trial(server, number)).await {
             Ok(Trial::Passed) => Err(StoreReach::Proved),
             // Smaller requests may get through, and end the doubt.
             Ok(Trial::Failed) => Err(StoreReach::Lost),
+            Ok(Trial::Throttled) if store.seems_down() => Err(StoreReach::Lost),
+            Ok(Trial::Throttled) => Err(StoreReach::Untested),
             Ok(Trial::NoRoom) | Err(_) => Ok(()),
         }
     };

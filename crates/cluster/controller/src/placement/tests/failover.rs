@@ -192,8 +192,10 @@ fn the_busiest_go_first_and_are_spread_by_load() {
     world.report_reads(0, &[("0-999", 150_000), ("0-998", 1000)]);
     world.pass(4, &[Dead, Well, Well]);
     world.now += Duration::from_millis(500);
-    assert_eq!(world.placement.fail_over(world.now), 1500);
-    assert_eq!((world.owner("0-999"), world.owner("0-998")), (1, 2));
+    world.placement.note_misses(&[ServerId(0)].into(), &[name("0-997")], world.now);
+    assert_eq!(world.placement.fail_over(world.now), 771);
+    assert_eq!(["0-999", "0-998", "0-997", "0-996"].map(|it| world.owner(it)), [1, 2, 2, 0]);
+    world.placement.fail_over(world.now);
     assert_eq!(world.counts(), [0, 687, 813]);
 }
 

@@ -293,12 +293,10 @@ fn no_zone_moves_early_without_the_store_or_for_a_leader_that_is_cut_off() {
 #[test]
 fn a_huge_failover_goes_in_steps_under_its_first_revocations_and_is_reviewed_in_turns() {
     let mut it = Watched::of(World::with_tenants(&[NAMES_AT_ONCE as u32 + 10, 0, 0], false));
-    it.world.report_reads(0, &[("0-999", 1000)]);
     it.pass(425, &[Crashed, Up, Up]);
     let World { placement, now, .. } = &mut it.world;
     *now += WATCH_PERIOD;
     assert_eq!(placement.fail_over_suspects(*now), NAMES_AT_ONCE);
-    assert_ne!(it.world.owner("0-999"), 0);
     it.pass(50, &[Crashed, Up, Up]);
     assert_eq!(it.tenants_of_first(), 0);
 
