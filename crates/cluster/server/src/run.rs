@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use prometheus_client::registry::Registry;
-use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
 use tidewell_cache::{FileSystem, LayerCache};
@@ -47,8 +46,6 @@ use crate::wire::connection::accept_connections;
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
 /// Each carries one request at a time, so this also bounds the HTTP requests that wait.
 const MOST_HTTP_CONNECTIONS: u64 = 4096;
-/// A table for this many takes half a megabyte.
-const MOST_EXPECTED_DESCRIPTORS: u64 = 1 << 16;
 
 /// Why a server could not start.
 #[derive(Debug, thiserror::Error)]
@@ -125,7 +122,6 @@ pub fn run(
     // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
     let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
-    make_room_for_descriptors(open_files);
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
     if let Some(limit_bytes) = MEMORY_LIMIT_BYTES.filter(|&limit| limit < config.memory_bytes()) {
@@ -351,13 +347,6 @@ pub(crate) fn assemble(
         session_began: Notify::new(),
         store_watch: StoreWatch::default(),
     })
-}
-
-/// Linux doubles a process's table of descriptors as it fills, and each time stops every thread that
-/// opens one for tens of milliseconds. That would be in the midst of a takeover, so it is done now.
-fn make_room_for_descriptors(open_files: u64) {
-    let highest = open_files.min(MOST_EXPECTED_DESCRIPTORS).saturating_sub(1);
-    let _ = fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
 
 async fn listen(

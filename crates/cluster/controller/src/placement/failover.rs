@@ -44,9 +44,12 @@ impl Placement {
         });
         let mut scheduler = Scheduler::among(&self.roster, self.roster.takers(now));
         let standby = |name| self.standbys.of(name).filter(|&id| scheduler.has(id));
-        stranded
-            .sort_by_cached_key(|&(name, it)| (standby(name).is_none(), Reverse(it.weight.rank())));
-        stranded.truncate(NAMES_AT_ONCE);
+        let is_idle = |name, it: &Placed| it.is_idle() && !self.reports.contains_key(name);
+        stranded.sort_by_cached_key(|&(name, it)| {
+            (is_idle(name, it), standby(name).is_none(), Reverse(it.weight.rank()))
+        });
+        let active = stranded.partition_point(|&(name, it)| !is_idle(name, it));
+        stranded.truncate(NAMES_AT_ONCE.min(active + IDLE_AT_ONCE));
         let batch = stranded.into_iter().map(|(name, it)| (name.clone(), it.weight, standby(name)));
         let batch = Vec::from_iter(batch);
 
