@@ -71,6 +71,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Failover, leaders and old records](failover.md)
 - [The serving lease: a replaced owner stops before its successor starts](serving-lease.md)
 - [Failing over early](early-failover.md)
+- [Zones, sizes, standbys and 100 servers](zones-and-scale.md)
 - [Short leases and revocations, on the server](leases-and-revocations.md), which replaces the rules of that page
 - [A client's report fails no server over](clients-reports.md)
 - [Deletion is the owner's last write, and no request is saved](exact-deletion.md)

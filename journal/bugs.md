@@ -74,7 +74,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [A server stayed well although its address for clients led to another](bug-an-address-for-clients-led-to-another-server.md)
 - [A slash at the end of a server's URL made it useless](bug-a-slash-made-a-server-useless.md)
 - [A server with a wrong address kept a frozen one from being failed over](bug-a-wrong-address-blocked-a-failover.md)
-- [A busy server is failed over when the store throttles all servers alike](bug-a-throttled-server-is-failed-over.md) (open)
+- [A busy server is failed over when the store throttles all servers alike](bug-a-throttled-server-is-failed-over.md)
 - [Servers with wrong addresses did not count as in sight, and frozen ones kept their tenants](bug-misaddressed-servers-were-no-witnesses.md)
 - [A server whose path to the store carried only small messages stayed well](bug-a-narrow-path-to-the-store-passed-its-trial.md) (partly open)
 - [A sound server on a busy link was failed over](bug-a-busy-link-failed-its-trial.md)
