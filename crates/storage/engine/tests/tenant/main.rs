@@ -41,6 +41,7 @@ mod server;
 mod settings;
 mod slow_reads;
 mod sparing;
+mod standby;
 mod stratum_end;
 mod stress;
 mod tails;
