@@ -10,7 +10,7 @@ restart turned a spread of 3/3/3 busy tenants into 0/0/9, with equal weights. Co
 | Option | Verdict |
 |---|---|
 | One number, divided by a server's size | Not built. Idle tenants would still stand in for busy ones, and no one size describes a server with many cores and a small disk. |
-| Cores, memory and cache apart, each with a price that is its share in use | Chosen. One rule serves creation, failover, standbys, drains and rebalancing. The spread stays 3/3/3 in the tests, among 3 to 200 tenants a server. |
+| Cores, memory and cache apart, each with a price that is its share in use | Chosen. One rule serves creation, failover, standbys, drains and rebalancing. The spread stays 3/3/3 in the tests, among 3 to 200 tenants a server. Nine SQLite writers on real processes went from 2/3/4 to 3/3/3. |
 
 The leader counts commits from the receipts that it gets anyway. Standbys are not saved, since a new leader can adopt them from the
 servers, and saving them would write a record whenever a load changed.
@@ -37,7 +37,22 @@ and a controller that was cut off inside it failed all the others over. Among th
 
 These changes were not measured one by one.
 
-RESULTS
+## Results
+
+The first four workloads shared 24 cores with the setup of the fifth, so their tails say little. No read failed in those four, and none was wrong.
+Standbys were chosen, but cached nothing yet.
+
+| Workload | Result | Goal |
+|---|---|---|
+| `zone-lost.toml` | Both servers were failed over in one verdict, and all tenants were served after 3.5 s. | 3 s |
+| `leader-lost.toml` | Another controller led after 2.1 s, the verdict came 0.3 s later, and all were served after 4.3 s. | 3.5 s |
+| `tls-clients.toml` | The probes were served after 2.9 s, but the 4,000 clients after 7.4 s. The load tool itself was 6 s behind. | 3 s |
+| `rolling-restart.toml` | It passed. No tenant went unanswered for more than 61 ms. | 100 ms |
+| `hundred-servers.toml` | With 400,000 tenants the leader took 0.27 cores in one run, and 730 MB in another. After the crash it moved the active tenants 0.3 s after its suspicion, and the last idle ones 1.2 s later. | 1 core, and 3 s |
+
+**The time to serve at that size is unknown,** because no run gave a report. The audit restarts all 100 servers at once, and only 42
+registrations had been answered 90 s later. So taking eight at a time was not enough. A registration should probably not wait for a save,
+nor give new generations when it is repeated. An earlier run with 100 servers and only 5,200 tenants served the 5,000 of a lost server after 2.7 s.
 
 ## The question for separate machines
 
