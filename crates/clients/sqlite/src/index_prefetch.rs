@@ -1,7 +1,7 @@
 //! Fetches the rows that an index scan is about to look up, many at a time.
 //!
 //! SQLite asks for one page after another, so on a cold tenant each row would wait for the store by
-//! itself. Once two such rows were named by one index leaf, the next entries of that leaf are looked
+//! itself. Once two such rows were named by one index leaf, the entries around them are looked
 //! up in the same table, a level of its tree at a time. A wrong guess only fetches pages in vain.
 
 use std::collections::VecDeque;
@@ -26,14 +26,12 @@ pub struct IndexPrefetch {
     scan: Option<Scan>,
 }
 
-/// The index entry whose row missed last.
+/// The index leaf that named the last row to miss.
 #[derive(Clone, Copy)]
 struct Scan {
     leaf: u32,
-    entry: usize,
-    is_descending: bool,
     rows_ahead: usize,
-    /// Whether the rows were fetched to the end of the leaf, so that the next miss is in another.
+    /// Whether the rows were fetched to an end of the leaf, so that the next miss may be in another.
     has_finished_leaf: bool,
 }
 
@@ -66,33 +64,26 @@ impl IndexPrefetch {
         self.scan = None;
     }
 
-    /// The rows that follow, in an index, the one for which `table_leaf` was read.
+    /// The rows on both sides, in an index, of the one for which `table_leaf` was read. Those that the
+    /// scan has passed are cached, so its direction need not be known.
     fn next_rowids(&mut self, tree: &Tree, table_leaf: Node) -> Option<Vec<i64>> {
         let last_scan = self.scan.take();
         let found = Vec::from_iter(table_leaf.rowids());
-        let (leaf, entry, mut rowids) = self.index_leaves.iter().find_map(|&leaf| {
+        let (leaf, entry, rowids) = self.index_leaves.iter().find_map(|&leaf| {
             let rowids = Vec::from_iter(tree.node(leaf)?.indexed_rowids());
             let entry = rowids.iter().position(|rowid| found.binary_search(rowid).is_ok())?;
             Some((leaf, entry, rowids))
         })?;
-        let (is_descending, rows_ahead) = match last_scan {
-            Some(last) if last.leaf == leaf => {
-                (entry < last.entry, last.rows_ahead.max(1) * GROWTH)
-            }
-            Some(last) if last.has_finished_leaf => (last.is_descending, last.rows_ahead),
-            _ => (false, 0),
+        let rows_ahead = match last_scan {
+            Some(last) if last.leaf == leaf => last.rows_ahead.max(1) * GROWTH,
+            Some(last) if last.has_finished_leaf => last.rows_ahead,
+            _ => 0,
         };
-        if is_descending {
-            rowids.truncate(entry);
-            rowids.reverse();
-        } else {
-            rowids.drain(..=entry);
-        }
         let rows_ahead = rows_ahead.min(tree.snapshot.max_batch_pages());
-        let has_finished_leaf = rows_ahead >= rowids.len();
-        self.scan = Some(Scan { leaf, entry, is_descending, rows_ahead, has_finished_leaf });
-        rowids.truncate(rows_ahead);
-        Some(rowids).filter(|rowids| !rowids.is_empty())
+        let around = entry.saturating_sub(rows_ahead)..rowids.len().min(entry + 1 + rows_ahead);
+        let has_finished_leaf = around.start == 0 || around.end == rowids.len();
+        self.scan = Some(Scan { leaf, rows_ahead, has_finished_leaf });
+        (rows_ahead > 0).then(|| rowids[around].to_vec())
     }
 
     fn root_above(&mut self, tree: &Tree, mut page: u32) -> u32 {
