@@ -129,7 +129,7 @@ impl Connection {
         }
         if to == Lock::None {
             self.database.snapshot.pipeline.clear();
-            self.index_prefetch.end_scan();
+            self.index_prefetch.end_transaction();
             self.database.is_cache_stale |= mem::take(&mut self.is_doomed);
         }
         self.lock = self.lock.min(to);

@@ -14,7 +14,8 @@ const REMEMBERED_INDEX_LEAVES: usize = 4;
 const REMEMBERED_INTERIOR_PAGES: usize = 512;
 /// SQLite's own limit. A damaged tree could have a cycle.
 const MAX_DEPTH: usize = 20;
-/// Each row that misses multiplies the number of rows to fetch by this.
+/// Each row that misses multiplies the number of rows to fetch by this, or divides it if the row
+/// is from another index leaf.
 const GROWTH: usize = 4;
 
 /// All numbers here are SQLite's, whose pages may be smaller than the tenant's.
@@ -24,6 +25,8 @@ pub struct IndexPrefetch {
     index_leaves: VecDeque<u32>,
     interior_pages: VecDeque<u32>,
     scan: Option<Scan>,
+    /// Whether a lookup of this transaction has waited for the store.
+    is_cold: bool,
 }
 
 /// The index leaf that named the last row to miss.
@@ -31,8 +34,6 @@ pub struct IndexPrefetch {
 struct Scan {
     leaf: u32,
     rows_ahead: usize,
-    /// Whether the rows were fetched to an end of the leaf, so that the next miss may be in another.
-    has_finished_leaf: bool,
 }
 
 impl IndexPrefetch {
@@ -44,14 +45,13 @@ impl IndexPrefetch {
         page: Node<'_>,
         before: Fetched,
     ) {
-        let waited_on_store = snapshot.fetched.cold_lookups > before.cold_lookups;
-        let continues_scan = snapshot.fetched.requests > before.requests
-            && self.scan.is_some_and(|scan| scan.rows_ahead > 0);
+        self.is_cold |= snapshot.fetched.cold_lookups > before.cold_lookups;
+        let has_missed = snapshot.fetched.requests > before.requests;
         if page.is(LEAF_INDEX) {
             remember(&mut self.index_leaves, number, REMEMBERED_INDEX_LEAVES);
         } else if page.is(INTERIOR_TABLE) {
             remember(&mut self.interior_pages, number, REMEMBERED_INTERIOR_PAGES);
-        } else if page.is(LEAF_TABLE) && (waited_on_store || continues_scan) {
+        } else if page.is(LEAF_TABLE) && self.is_cold && has_missed {
             let mut tree = Tree { snapshot, page_bytes: page.0.len() };
             if let Some(rowids) = self.next_rowids(&tree, page) {
                 let root = self.root_above(&tree, number);
@@ -60,8 +60,8 @@ impl IndexPrefetch {
         }
     }
 
-    pub fn end_scan(&mut self) {
-        self.scan = None;
+    pub fn end_transaction(&mut self) {
+        (self.scan, self.is_cold) = (None, false);
     }
 
     /// The rows on both sides, in an index, of the one for which `table_leaf` was read. Those that the
@@ -76,13 +76,12 @@ impl IndexPrefetch {
         })?;
         let rows_ahead = match last_scan {
             Some(last) if last.leaf == leaf => last.rows_ahead.max(1) * GROWTH,
-            Some(last) if last.has_finished_leaf => last.rows_ahead,
-            _ => 0,
+            Some(last) => last.rows_ahead / GROWTH,
+            None => 0,
         };
         let rows_ahead = rows_ahead.min(tree.snapshot.max_batch_pages());
         let around = entry.saturating_sub(rows_ahead)..rowids.len().min(entry + 1 + rows_ahead);
-        let has_finished_leaf = around.start == 0 || around.end == rowids.len();
-        self.scan = Some(Scan { leaf, rows_ahead, has_finished_leaf });
+        self.scan = Some(Scan { leaf, rows_ahead });
         (rows_ahead > 0).then(|| rowids[around].to_vec())
     }
 

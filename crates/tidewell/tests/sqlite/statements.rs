@@ -174,7 +174,8 @@ async fn scattered_rows_of_a_cold_tenant_are_fetched_in_batches_along_their_inde
             format!("SELECT length(v) FROM t INDEXED BY i WHERE n = 5 ORDER BY rowid {order};");
         assert_eq!(shell.ok(&query).await, ["1000"; 500].join("\n"));
         let (pages, requests) = fetched(&mut shell).await;
-        assert!(pages < 1000 && requests < 100, "{pages} pages in {requests} requests");
+        // The server downloads the first 84 rows along with the header, so those are warm and come singly.
+        assert!(pages < 1000 && requests < 84 + 50, "{pages} pages in {requests} requests");
     }
 }
 
