@@ -22,6 +22,7 @@ mod scrub;
 mod settings;
 mod signals;
 mod token;
+mod tunables;
 mod up;
 
 use std::process::ExitCode;
@@ -88,6 +89,10 @@ fn main() -> ExitCode {
 }
 
 fn run() -> Result<()> {
+    // This precedes the settings, since those may come from a pipe that can be read only once.
+    if std::env::args_os().nth(1).is_some_and(|command| command == "server" || command == "bench") {
+        tunables::restart_with_tunables();
+    }
     tidewell_local::prepare_process().context("cannot prepare the process")?;
     let matches = settings::parse(grammar(), std::env::args_os().collect())?;
     let matches = matches.unwrap_or_else(|usage| usage.exit());

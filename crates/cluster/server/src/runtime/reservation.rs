@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use foldhash::HashSet;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tokio::time::{Instant, sleep};
 
@@ -43,6 +44,7 @@ impl CoreReservations {
     /// Follows the load for ever.
     pub async fn maintain(self, flushes_are_behind: impl Fn() -> bool) {
         let (mut reserved, mut times, mut idle) = (Reserved::default(), Vec::new(), 1.0);
+        let mut floating = HashSet::default();
         loop {
             sleep(PERIOD).await;
             let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
@@ -51,8 +53,12 @@ impl CoreReservations {
             idle += (idle_share(&earlier, &times, is_shared) - idle) / PERIODS_AVERAGED;
             let enough = if flushes_are_behind() { IDLE_ENOUGH_FOR_FLUSHES } else { IDLE_ENOUGH };
             let most = match reserved.readers.len() + reserved.submitters.len() {
-                cores if idle < enough.start => cores.saturating_sub(1),
-                cores if idle > enough.end => (cores + 1).min(self.readers.len() - 1),
+                cores if idle < enough.start => {
+                    // This core gets most of a second to show its effect, unless flushes are behind.
+                    idle = idle.max(IDLE_ENOUGH.start.midpoint(IDLE_ENOUGH.end));
+                    cores.saturating_sub(1)
+                }
+                cores if idle > enough.end => cores + 1,
                 cores => cores,
             };
             let now = Instant::now();
@@ -60,31 +66,40 @@ impl CoreReservations {
             let next = reserved.next(shares, self.submitters.len(), most);
             // Threads start at any time.
             let is_needed = !reserved.readers.is_empty() || !next.readers.is_empty();
-            if is_needed && self.confine_others(&next).is_ok() {
-                reserved = next;
+            if is_needed && let Ok(confined) = self.confine_others(&next, &floating) {
+                (reserved, floating) = (next, confined);
             }
         }
     }
 
-    /// Gives the cores that are not `reserved` to each thread that has both some of the read threads'
-    /// and some of the log's. Fewer are reserved than there are read threads, so it remains such a thread.
-    fn confine_others(&self, reserved: &Reserved) -> io::Result<()> {
+    /// Gives the cores that are not `reserved` to each *floating* thread, and returns those threads. They
+    /// are the ones that are `known` already, and any that has both read threads' cores and the log's.
+    fn confine_others(
+        &self,
+        reserved: &Reserved,
+        known: &HashSet<Pid>,
+    ) -> io::Result<HashSet<Pid>> {
         let is_readers = |core: &usize| self.readers.iter().any(|(own, _)| own == core);
         let shared = set_of(self.all.iter().filter(|core| !reserved.contains(core)));
         for (at, &thread) in self.submitters.iter().enumerate() {
             let cores = reserved.submitters.get(at).map_or(shared, |core| set_of([core]));
             let _ = sched_setaffinity(Some(thread), &cores);
         }
+        let mut floating = HashSet::default();
         for entry in fs::read_dir("/proc/self/task")?.flatten() {
-            let thread = entry.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
+            let id = entry.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
+            let Some(thread) = id.filter(|id| !self.submitters.contains(id)) else { continue };
             // It may have ended since.
-            let Some(Ok(own)) = thread.map(|id| sched_getaffinity(Some(id))) else { continue };
+            let Ok(own) = sched_getaffinity(id) else { continue };
             let cores = || self.all.iter().filter(|&&core| own.is_set(core));
-            if own != shared && cores().any(is_readers) && !cores().all(is_readers) {
-                let _ = sched_setaffinity(thread, &shared);
+            if known.contains(&thread) || (cores().any(is_readers) && !cores().all(is_readers)) {
+                floating.insert(thread);
+                if own != shared {
+                    let _ = sched_setaffinity(id, &shared);
+                }
             }
         }
-        Ok(())
+        Ok(floating)
     }
 }
 

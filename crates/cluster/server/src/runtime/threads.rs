@@ -55,8 +55,8 @@ pub(crate) struct ReadThread {
 }
 
 impl ReadThread {
-    fn on(runtime: Handle) -> ReadThread {
-        let load = Arc::new(ThreadLoad::new(Instant::now()));
+    fn on(runtime: Handle, is_spare: bool) -> ReadThread {
+        let load = Arc::new(ThreadLoad::new(Instant::now(), is_spare));
         ReadThread { runtime, connections: Meter::default(), backlogged: Arc::default(), load }
     }
 }
@@ -91,8 +91,12 @@ impl Threads {
         let submitters =
             submitters.into_iter().map(|own| DiskSubmitter::start(move || own.apply()));
         let submitters: Vec<_> = submitters.collect::<io::Result<_>>()?;
-        let readers = readers.zip(submitters.iter().cycle()).map(|(own, submitter)| {
-            reader(own, disk.clone(), submitter.clone(), &stop).map(ReadThread::on)
+        let spares = if is_tied && readers.len() > 4 { submitters.len() } else { 0 };
+        let first_spare = readers.len() - spares;
+        let readers = readers.zip(submitters.iter().cycle()).enumerate();
+        let readers = readers.map(|(at, (own, submitter))| {
+            let runtime = reader(own, disk.clone(), submitter.clone(), &stop)?;
+            Ok(ReadThread::on(runtime, at >= first_spare))
         });
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
@@ -115,7 +119,7 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let readers = vec![ReadThread::on(runtime.clone())];
+        let readers = vec![ReadThread::on(runtime.clone(), false)];
         Threads {
             readers,
             reservations: None,
@@ -129,7 +133,8 @@ impl Threads {
 
     /// The read thread with the fewest connections.
     pub(crate) fn least_connected(&self) -> &ReadThread {
-        let least = self.readers.iter().min_by_key(|thread| thread.connections.bytes());
+        let regular = self.readers.iter().filter(|thread| !thread.load.is_spare);
+        let least = regular.min_by_key(|thread| thread.connections.bytes());
         least.expect("there is at least one")
     }
 

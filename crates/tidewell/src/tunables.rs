@@ -1,0 +1,23 @@
+//! Tells glibc to copy memory with vector instructions.
+//!
+//! Before version 2.40 it copies anything over 2 KB with `rep movsb`. On AMD's Zen 3 and Zen 4 that is many
+//! times slower unless both sides are aligned alike, which packed pages seldom are (glibc's bugs 30994 and 30995).
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+const VARIABLE: &str = "GLIBC_TUNABLES";
+const VECTOR_COPIES: &str = "glibc.cpu.x86_rep_movsb_threshold=0x100000";
+
+/// Runs this program again in the same process, since glibc reads its tunables only at the start. It
+/// returns if tunables have been chosen already, or if the program cannot be run again.
+pub fn restart_with_tunables() {
+    if env::var_os(VARIABLE).is_none()
+        && let Ok(program) = env::current_exe()
+    {
+        let mut args = env::args_os();
+        let name = args.next().unwrap_or_default();
+        let _ = Command::new(program).arg0(name).args(args).env(VARIABLE, VECTOR_COPIES).exec();
+    }
+}
