@@ -90,6 +90,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Large appends, entries in parts, and large SQLite transactions](entries-in-parts.md)
 - [Dropped ranges and changed pages](drops-and-changed-pages.md)
 - [SQLite's writers take turns and share PUTs](sqlite-group-commit.md)
+- [Prefetching for SQLite, and its journals in large transactions](sqlite-prefetch.md)
 - [SQLite's exclusive mode is switched off](sqlite-exclusive-mode.md)
 - [A thousand databases in one process, with or without a controller](many-sqlite-databases.md)
 

@@ -48,3 +48,28 @@ Only the chosen design was built.
 | Say "busy" at the reserved lock, and move to the end of the log at the retry | SQLite sleeps for a millisecond while the lock is held, and a program without a `busy_timeout` fails. A variant remains for transactions that begin as readers. |
 | Wait in the queue for a fixed time | SQLite's handler sleeps for up to 100 ms between tries. Once the queue is longer than the fixed time, each turn would begin with such a sleep, and keep it long. So a writer gives up only when the queue has stopped moving. |
 | Confirm contended `NORMAL` commits early | Either the next writer saves each under the lock, at 45 commits a second, or a commit's survival depends on another process. |
+
+## Results
+
+`scripts/time-sqlite --jobs writers`, on an AMD EPYC (Zen 5) at a load average of 20 to 110, with a store of 20 ms.
+The first two columns are single runs. The last is the median of three, with their range.
+
+| | Before | Group commit | And the cache kept across others' commits |
+|---|---|---|---|
+| One `FULL` writer, ms (always 1.06 PUTs) | 24.2 | 23.4 | 23.8 (23.6 to 24.0) |
+| 16 `FULL` threads, commits/s | 45 | 338 | 314 (258 to 353) |
+| 16 `FULL` processes, commits/s | 43 | 217 | 325 (240 to 336) |
+| Their p99, ms | 4,680 | 86 | 76 (71 to 93) |
+| The fewest commits of one, as % of the most | 1 | 96 | 98 (97 to 99) |
+| 16 `NORMAL` processes, commits/s | 1,540 | 252 | 269 (269 to 336) |
+| The fewest commits of one, as % of the most | 0.02 | 97 | 97 (88 to 98) |
+| A point query alone: median, ms | 0.18 | 0.033 | 0.076 (0.034 to 0.16) |
+| The same beside a `FULL` writer | 23.8 | 0.10 | 0.092 (0.070 to 0.16) |
+
+Three more runs of the last design, at a load average over 100, gave 245 commits a second for processes, and 0.036
+and 0.089 ms for the point query. The noise hides what keeping the cache gains here. In a test with 500 cached
+pages, a reader fetches 2 after another's commit, and not all of them.
+
+A tenant has one PUT in flight, so a commit waits for about two. That bounds 16 writers at 16 / 46 ms, or 350 commits a second.
+
+**Fairness cost `NORMAL` its rate.** One writer used to keep the lock and never waited for the store, while the others starved.
