@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use tidewell_cache::{DiskSubmitter, serve_disk_reads};
+use tidewell_cache::{DiskSubmitters, serve_disk_reads};
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Mutex;
@@ -20,8 +20,8 @@ use crate::runtime::reservation::CoreReservations;
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
-/// A read thread spends at least five times as long on a miss as a busy submitter does, and few reads miss.
-const READERS_PER_SUBMITTER: usize = 10;
+/// One in about this many read threads is spare, and leaves its core to a submitter.
+const READERS_PER_SPARE: usize = 10;
 
 /// Where to run things.
 #[derive(Clone)]
@@ -87,22 +87,19 @@ impl Threads {
         let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let submitters = vec![disk.clone(); readers.len().div_ceil(READERS_PER_SUBMITTER)];
-        let submitters =
-            submitters.into_iter().map(|own| DiskSubmitter::start(move || own.apply()));
-        let submitters: Vec<_> = submitters.collect::<io::Result<_>>()?;
-        let spares = if is_tied && readers.len() > 4 { submitters.len() } else { 0 };
-        let first_spare = readers.len() - spares;
-        let readers = readers.zip(submitters.iter().cycle()).enumerate();
-        let readers = readers.map(|(at, (own, submitter))| {
-            let runtime = reader(own, disk.clone(), submitter.clone(), &stop)?;
+        let affinity = disk.clone();
+        let submitters = DiskSubmitters::start(readers.len(), move || affinity.apply())?;
+        let spares = (readers.len() + READERS_PER_SPARE / 2) / READERS_PER_SPARE;
+        let first_spare = readers.len() - if is_tied { spares } else { 0 };
+        let readers = readers.enumerate().map(|(at, own)| {
+            let runtime = reader(own, disk.clone(), submitters.clone(), &stop)?;
             Ok(ReadThread::on(runtime, at >= first_spare))
         });
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
         let reservations = is_tied.then(|| CoreReservations {
             readers: cores.iter().copied().zip(loads).collect(),
-            submitters: submitters.iter().map(DiskSubmitter::thread).collect(),
+            submitters: submitters.threads().take(spares.max(1)).collect(),
             all: disk.cores.clone(),
         });
         let threads = Threads {
@@ -179,13 +176,13 @@ fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
 fn reader(
     own: ThreadAffinity,
     disk: ThreadAffinity,
-    submitter: DiskSubmitter,
+    submitters: DiskSubmitters,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
     let runtime = disk_pool(disk, 16)?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {
-        if let Err(error) = serve_disk_reads(submitter).await {
+        if let Err(error) = serve_disk_reads(submitters).await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });

@@ -4,7 +4,7 @@
 //! bytes puts the read in its ring, together with any others that it has, and sees it complete among its
 //! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
 //!
-//! A [`DiskSubmitter`] submits the reads. If this thread did, it would sleep inside the
+//! The [`DiskSubmitters`] submit the reads. If this thread did, it would sleep inside the
 //! submission whenever the device's queue was full, and with a disk that hangs it would answer nobody.
 //!
 //! A read takes no lock that other threads share. The watchdog hears only of those that are slow.
@@ -34,7 +34,7 @@ use crate::extent::ExtentFile;
 use crate::io::aligned::AlignedBuffer;
 use crate::io::fair_queue::FairQueue;
 use crate::io::queue::DiskQueue;
-use crate::io::submitter::{DiskSubmitter, Doorbell};
+use crate::io::submitter::{DiskSubmitters, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
@@ -109,7 +109,7 @@ impl Drop for Served {
 
 /// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
-pub async fn serve_disk_reads(submitter: DiskSubmitter) -> io::Result<()> {
+pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
     // The kernel frees the entries of a submission only at its end, when some may have completed.
     let entries = 2 * DEPTH as u32;
     // Since Linux 5.19 a completion need not interrupt a submitter that is busy.
@@ -123,7 +123,7 @@ pub async fn serve_disk_reads(submitter: DiskSubmitter) -> io::Result<()> {
     }
     // SAFETY: `uring` keeps its descriptor open beyond this borrow.
     let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;
-    let doorbell = submitter.doorbell(descriptor.try_clone()?);
+    let doorbell = submitters.doorbell(descriptor.try_clone()?);
     // SAFETY: an `OwnedFd` is the same open descriptor for as long as the `AsyncFd` owns it.
     let completions = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE)? };
     let queued = Arc::new(Notify::new());

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::poll;
-use tidewell_cache::{DiskSubmitter, serve_disk_reads};
+use tidewell_cache::{DiskSubmitters, serve_disk_reads};
 use tidewell_layer::Layer;
 use tokio::runtime::Builder;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
@@ -26,12 +26,12 @@ struct Scene {
     /// On the disk and open, with nothing of it in memory.
     layer: Arc<Layer>,
     ring: JoinHandle<io::Result<()>>,
-    submitter: DiskSubmitter,
+    submitter: DiskSubmitters,
     busy_pool: Option<mpsc::Sender<()>>,
 }
 
 fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
-    let submitter = DiskSubmitter::start(|| ()).unwrap();
+    let submitter = DiskSubmitters::start(1, || ()).unwrap();
     let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
     runtime.unwrap().block_on(async {
         let ring = tokio::spawn(serve_disk_reads(submitter.clone()));
@@ -139,7 +139,8 @@ fn the_submitter_carries_out_the_reads_of_a_ring() {
         counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
     };
     on_a_ring(async |scene| {
-        let submitter = format!("self/task/{}", scene.submitter.thread().as_raw_nonzero());
+        let submitter =
+            format!("self/task/{}", scene.submitter.threads().next().unwrap().as_raw_nonzero());
         let before = ["thread-self", &submitter].map(bytes_from_devices);
         scene.assert_read_from_disk(SMALL).await;
         let after = ["thread-self", &submitter].map(bytes_from_devices);
