@@ -8,10 +8,11 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, mpsc};
-use std::thread;
+use std::sync::mpsc::{self, TryRecvError};
+use std::thread::{self, Thread};
 
 use rustix::thread::{Pid, gettid};
 
@@ -28,6 +29,16 @@ struct Submitter {
     /// Includes the ring that is being submitted.
     queue_length: Arc<AtomicUsize>,
     thread: Pid,
+    /// Dropped after `queue`, so that the thread then finds that closed.
+    waker: ThreadWaker,
+}
+
+struct ThreadWaker(Thread);
+
+impl Drop for ThreadWaker {
+    fn drop(&mut self) {
+        self.0.unpark();
+    }
 }
 
 struct RingHandle {
@@ -74,15 +85,23 @@ impl Submitter {
         let (started, has_started) = mpsc::channel();
         let queue_length = Arc::<AtomicUsize>::default();
         let length = queue_length.clone();
-        thread::Builder::new().name("submitter".into()).spawn(move || {
+        let handle = thread::Builder::new().name("submitter".into()).spawn(move || {
             on_start();
             let _ = started.send(gettid());
-            for ring in rings {
-                ring.submit();
-                length.fetch_sub(1, Relaxed);
+            // A receiver that blocked would make all senders take a lock, and hold it while they wake this thread.
+            loop {
+                match rings.try_recv() {
+                    Ok(ring) => {
+                        ring.submit();
+                        length.fetch_sub(1, Relaxed);
+                    }
+                    Err(TryRecvError::Empty) => thread::park(),
+                    Err(TryRecvError::Disconnected) => return,
+                }
             }
         })?;
-        Ok(Submitter { queue, queue_length, thread: has_started.recv().map_err(io::Error::other)? })
+        let thread = has_started.recv().map_err(io::Error::other)?;
+        Ok(Submitter { queue, queue_length, thread, waker: ThreadWaker(handle.thread().clone()) })
     }
 }
 
@@ -93,6 +112,7 @@ impl Doorbell {
             let submitter = self.submitters.choose();
             submitter.queue_length.fetch_add(1, Relaxed);
             let _ = submitter.queue.send(self.ring.clone());
+            submitter.waker.0.unpark();
         }
     }
 }
@@ -116,7 +136,8 @@ mod tests {
     fn a_submitter_that_is_held_up_is_passed_over_and_no_ring_is_queued_twice() {
         let held_up = |()| {
             let (queue, rings) = mpsc::channel();
-            (Submitter { queue, queue_length: Arc::default(), thread: gettid() }, rings)
+            let waker = ThreadWaker(thread::current());
+            (Submitter { queue, queue_length: Arc::default(), thread: gettid(), waker }, rings)
         };
         let (all, queues): (Vec<_>, Vec<_>) = [(); 3].map(held_up).into_iter().unzip();
         let submitters = DiskSubmitters(all.into());
