@@ -1,6 +1,6 @@
 # Many floods leave a modest caller room for only one waiting read
 
-This bug is open. It breaks the promise that a client that floods leaves room for others. No answer is wrong, and the bound on memory holds.
+This broke the promise that a client that floods leaves room for others. No answer was wrong, and the bound on memory held.
 
 ## How it shows
 
@@ -20,10 +20,16 @@ A caller may hold as much of a budget as is still free (`server/admission/budget
 A flood that comes later takes half of what the earlier ones have left, and these keep theirs until their reads have waited long enough. Fourteen halvings of 17.9 MB leave less than one waiting read needs.
 So do 48 floods that leave a forty-ninth, followed by 192 that share it. From then on the budget admits only a caller that holds nothing.
 
-## What a fix must do
+## The fix
 
-It must admit a caller that holds little, and not only one that holds nothing, or take waits back from the largest holders. The first lets fewer callers fill the quarter beyond the budget. Neither has been tried.
+The quarter beyond each budget was for callers that held nothing. It is now a reserve, of whose rest any caller may hold a
+sixteenth, and which no cut shrinks. Reads that wait for log have a budget of their own. That one rule replaced the spare room,
+the bound under a cut and the rule for large reads.
+
+Nothing is taken back from a flood, so there is still a limit. At 500 MB, four waiting reads find room beside 50 floods that
+began one after another. By the formula, about 70 would keep them out.
 
 ## The test
 
-`a_modest_callers_reads_may_wait_beside…`, two tests in `server/src/wire/requests/tests/outage.rs`, are expected to fail.
+`a_modest_callers_reads_may_wait_beside…` and `a_local_read_is_answered_although_very_many_callers_wait_for_log`, in
+`server/src/wire/requests/tests/outage.rs`.

@@ -229,7 +229,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [A cut of the budgets let one flood shut out every waiting request](bug-a-cut-let-one-flood-shut-others-out.md)
 - [In an outage of the store, reads that waited for log got reads of local pages refused](bug-reads-that-waited-for-log-shut-out-local-reads.md) (partly open)
 - [The spare room of that fix let floods fill the whole budget for reads](bug-spare-room-for-reads-let-floods-fill-the-budget.md)
-- [Many floods leave a modest caller room for only one waiting read](bug-many-floods-leave-room-for-one-read.md) (open)
+- [Many floods leave a modest caller room for only one waiting read](bug-many-floods-leave-room-for-one-read.md)
 - [A loan that had no room held up all others](bug-a-loan-without-room-held-up-all-others.md)
 - [A writer that was slow to send again never got its loan](bug-a-slow-writer-never-got-its-loan.md)
 - [An independent attack on the memory budget and the shares](attack-on-memory-and-shares.md) found those three, and says what else was tried.

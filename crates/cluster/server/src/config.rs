@@ -12,6 +12,7 @@ use tidewell_protocol::peers::Peers;
 use tidewell_protocol::serving::VERSION;
 use tidewell_types::{ClusterId, ServerId};
 
+use crate::admission::budget::WaitBudgets;
 use crate::runtime::memory_limit::{MEMORY_LIMIT_BYTES, default_memory_mb};
 
 const MB: u64 = 1_000_000;
@@ -163,14 +164,13 @@ impl Config {
 
     /// The size of each budget for requests that wait.
     pub fn waiting_bytes(&self) -> u64 {
-        (self.memory_bytes() / 16).min(self.client_bytes() / 11).clamp(16 * MB, 128 * MB)
+        (self.memory_bytes() / 16).min(self.client_bytes() / 12).clamp(16 * MB, 128 * MB)
     }
 
     /// How many connections of the binary protocol, and of HTTP, fit in what waiting requests leave.
     /// Neither kind gets more than a quarter of the memory.
     pub(crate) fn affordable_connections(&self) -> [u64; 2] {
-        // There are four budgets, and each can be passed by a quarter.
-        let waiting_bytes = (self.client_bytes() / 11).min(128 * MB) * 5;
+        let waiting_bytes = WaitBudgets::most_bytes((self.client_bytes() / 12).min(128 * MB));
         let left = self.client_bytes() - waiting_bytes;
         let quarter = self.memory_bytes().max(LEAST_KEPT_MEMORY_BYTES) / 4;
         let binary = quarter.min(left / 8 * 5);
@@ -243,7 +243,9 @@ mod tests {
             let config = Config::from_arg_matches(&flags).unwrap();
             let [binary, http] = config.affordable_connections();
             let connections = binary * CONNECTION_BYTES + http * HTTP_CONNECTION_BYTES;
-            let bytes = connections + config.arriving_bytes() + 5 * config.waiting_bytes();
+            let bytes = connections
+                + config.arriving_bytes()
+                + WaitBudgets::most_bytes(config.waiting_bytes());
             assert!(bytes <= config.memory_bytes() / 5 * 4, "clients can keep {bytes} bytes");
             assert!(binary >= 1024 && http >= 120, "{binary} and {http} at {memory_mb} MB");
         }

@@ -37,9 +37,8 @@ pub fn register_limits(config: &Config, registry: &mut Registry) {
 /// Counts the requests that admission control has refused, by the reason.
 pub fn register_refusals(admission: &Admission, registry: &mut Registry) {
     let help = "Requests refused because the budget for their kind of wait was used up";
-    for kind in WaitKind::REFUSABLE {
-        let name = format!("refused_{}_requests", kind.label());
-        registry.register(name, help, admission.refused[kind as usize].clone());
+    for (label, refused) in WaitKind::REFUSAL_LABELS.iter().zip(&admission.refused) {
+        registry.register(format!("refused_{label}_requests"), help, refused.clone());
     }
     let help = "Reads whose deadline passed while they waited for the processor";
     registry.register("expired_reads", help, admission.expired_reads.clone());

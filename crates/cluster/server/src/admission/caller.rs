@@ -27,8 +27,8 @@ pub struct Admission {
     pub arriving: Budget,
     /// Memory for requests that wait.
     pub waiting: WaitBudgets,
-    /// How many requests were refused for want of room to wait, by [`WaitKind`].
-    pub refused: [Counter; WaitKind::REFUSABLE.len()],
+    /// How many requests were refused for want of room to wait, by [label](WaitKind::refusal).
+    pub refused: [Counter; WaitKind::REFUSAL_LABELS.len()],
     /// How many reads reached their deadline in a queue.
     pub expired_reads: Counter,
     /// Reads that had to queue before they could ask the disk.
@@ -160,11 +160,11 @@ impl Caller {
         }
     }
 
-    /// The memory that its waiting requests for `tenant` hold, as `measure` counts it.
-    pub fn held_bytes(&self, tenant: &TenantName, measure: impl FnOnce(&Holdings) -> u64) -> u64 {
+    /// What its requests for `tenant` hold of one budget.
+    pub fn held_bytes(&self, tenant: &TenantName, kind: WaitKind) -> u64 {
         match &self.account.shares {
-            Shares::Scope(holdings) => measure(holdings),
-            Shares::ByTenant(all) => all.get(tenant).map_or(0, measure),
+            Shares::Scope(holdings) => holdings.bytes(kind),
+            Shares::ByTenant(all) => all.get(tenant).map_or(0, |holdings| holdings.bytes(kind)),
         }
     }
 

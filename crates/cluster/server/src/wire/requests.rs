@@ -39,7 +39,7 @@ use tidewell_types::{Error, PageNo, TenantName};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::admission::budget::{Holdings, Reservation, WaitKind};
+use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;
 use crate::admission::read_queue::{Next, ReadQueue, TenantQueue};
 use crate::server::ServerRef;
@@ -245,9 +245,11 @@ impl Requests {
         // The outbox bounds the answers of small reads, but one large answer overshoots it by far.
         let mut reserved = None;
         if pages.len() * Pages::SLOT_BYTES > outbox::FULL_BYTES {
-            self.check_room(WaitKind::ActiveRead, &target.tenant)?;
             let bytes = active_bytes(&pages);
-            if !self.server.admission.waiting.leaves_room_for_small_reads(bytes) {
+            // It counts in advance, or a few callers with one large read each would use up the reserve.
+            let held =
+                || self.caller.held_bytes(&target.tenant, WaitKind::ActiveRead) + bytes as u64;
+            if !self.server.admission.waiting.has_room(WaitKind::ActiveRead, held) {
                 return Err(self.no_room(WaitKind::ActiveRead));
             }
             reserved = Some(self.reserve(WaitKind::ActiveRead, &target.tenant, bytes));
@@ -265,42 +267,36 @@ impl Requests {
         if self.runs_arrivals_at_once() {
             return self.run(id, read, false);
         }
-        let kind = self.room_in_queue(&read)?;
+        self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
         tracing::trace!(target: "overload", "queueing a read");
-        self.enqueue(kind, id, read, now);
+        self.enqueue(id, read, now);
         Ok(())
     }
 
-    fn enqueue(&mut self, kind: WaitKind, id: u64, read: Read, now: Instant) {
+    fn enqueue(&mut self, id: u64, read: Read, now: Instant) {
         let (tenant, (deadline, queued)) =
-            (read.target.tenant.clone(), self.charge_for_queue(kind, id, read, now));
+            (read.target.tenant.clone(), self.charge_for_queue(id, read, now));
         self.queue.push(tenant, now, deadline, queued);
     }
 
     fn enqueue_for_disk(&mut self, id: u64, mut read: Read) -> Result<(), Error> {
         let (tenant, now) = (read.target.tenant.clone(), Instant::now());
-        let kind = self.room_in_queue(&read)?;
+        self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
         read.queued_for_disk.get_or_insert(now);
         self.server.admission.reads_queued_for_disk.inc();
         if !self.disk_queues.contains_key(&tenant) {
             self.wait_for_disk_turn(tenant.clone());
         }
-        let (deadline, queued) = self.charge_for_queue(kind, id, read, now);
+        let (deadline, queued) = self.charge_for_queue(id, read, now);
         self.disk_queues.entry(tenant).or_default().push(now, deadline, queued);
         Ok(())
     }
 
     /// Reserves the memory of a read that is about to be queued, and gives its deadline.
-    fn charge_for_queue(
-        &mut self,
-        kind: WaitKind,
-        id: u64,
-        read: Read,
-        now: Instant,
-    ) -> (Instant, QueuedRead) {
+    fn charge_for_queue(&mut self, id: u64, read: Read, now: Instant) -> (Instant, QueuedRead) {
         // A queue's storage may be twice its length.
         let bytes = 2 * size_of::<QueuedRead>() + size_of_val::<[PageNo]>(&read.pages);
-        let reservation = self.reserve(kind, &read.target.tenant, bytes);
+        let reservation = self.reserve(WaitKind::QueuedRead, &read.target.tenant, bytes);
         (read.wait_until.max(now + SHORTEST_QUEUE_DEADLINE), (id, read, reservation))
     }
 
@@ -395,14 +391,12 @@ impl Requests {
     }
 
     fn wait_until_ready(&mut self, id: u64, read: Read) -> Result<(), Error> {
-        self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
+        self.check_room(WaitKind::EarlyRead, &read.target.tenant)?;
         let bytes = FUTURE_BYTES + size_of_val::<[PageNo]>(&read.pages);
-        let reservation = self.reserve(WaitKind::QueuedRead, &read.target.tenant, bytes);
-        let holder = self.caller.holdings(&read.target.tenant);
-        let unready = self.server.admission.waiting.mark_unready(holder, bytes);
+        let reservation = self.reserve(WaitKind::EarlyRead, &read.target.tenant, bytes);
         let ready = self.steps.clone().limit(Box::pin(read.wait_until_ready(self.server.clone())));
         self.waiting_reads.push(Box::pin(async move {
-            let _reserved = (reservation, unready);
+            let _reservation = reservation;
             match ready.await {
                 Ok(read) => Resumed::Ready(id, read),
                 Err(error) => Resumed::Refused(id, error),
@@ -419,7 +413,7 @@ impl Requests {
         match resumed {
             Resumed::Answered(answer) => self.outbox.push_answer(answer, true),
             Resumed::Refused(id, error) => self.outbox.push(id, refusal(error)),
-            Resumed::Ready(id, read) => self.enqueue(WaitKind::QueuedRead, id, read, now),
+            Resumed::Ready(id, read) => self.enqueue(id, read, now),
             Resumed::DiskTurn(tenant) => self.disk_turns.push_back(tenant),
         }
         true
@@ -463,20 +457,8 @@ impl Requests {
     }
 
     fn has_room(&self, kind: WaitKind, tenant: &TenantName) -> bool {
-        let held_bytes = || self.caller.held_bytes(tenant, |holdings| holdings.bytes(kind));
+        let held_bytes = || self.caller.held_bytes(tenant, kind);
         self.server.admission.waiting.has_room(kind, held_bytes)
-    }
-
-    /// The kind as which `read` may queue. Reads that wait for log must not keep out one that is ready.
-    fn room_in_queue(&self, read: &Read) -> Result<WaitKind, Error> {
-        let (kind, tenant) = (WaitKind::QueuedRead, &read.target.tenant);
-        if self.has_room(kind, tenant) {
-            return Ok(kind);
-        }
-        let held_bytes = self.caller.held_bytes(tenant, Holdings::bytes_in_queues);
-        let has_spare_room = self.server.admission.waiting.has_spare_room_in_queues(held_bytes)
-            && matches!(read.tenant_if_ready(&self.server), Ok(Some(_)));
-        if has_spare_room { Ok(WaitKind::SpareRead) } else { Err(self.no_room(kind)) }
     }
 
     fn check_room(&self, kind: WaitKind, tenant: &TenantName) -> Result<(), Error> {
@@ -484,16 +466,9 @@ impl Requests {
     }
 
     fn no_room(&self, kind: WaitKind) -> Error {
-        self.server.admission.refused[kind as usize].inc();
-        Error::overloaded(match kind {
-            WaitKind::QueuedRead | WaitKind::SpareRead => {
-                "too many of this tenant's reads are queued"
-            }
-            WaitKind::ActiveRead | WaitKind::Socket => {
-                "too many of this tenant's reads wait for the disk or the store"
-            }
-            WaitKind::Log => "too many of this tenant's appends, flushes and watches are waiting",
-        })
+        let (label, message) = kind.refusal();
+        self.server.admission.refused[label].inc();
+        Error::overloaded(message)
     }
 
     fn reserve(&mut self, kind: WaitKind, tenant: &TenantName, bytes: usize) -> Reservation {
