@@ -38,15 +38,37 @@ pub struct MemorySplit {
     /// free chunks. Until the process has been measured, the configuration's estimate is used.
     aim_bytes: u64,
     other_bytes: u64,
-    /// The peak of all that is not cache, before the present window and in it.
-    need_bytes: [u64; 2],
+    /// Of all that is not cache, and of that without the tails.
+    need: RecentPeak,
+    need_without_tails: RecentPeak,
+}
+
+/// The most that has been needed lately: see [`NEED_WINDOW`].
+#[derive(Clone, Copy)]
+struct RecentPeak {
+    earlier_bytes: u64,
+    window_bytes: u64,
     window_began: Instant,
+}
+
+impl RecentPeak {
+    fn including(&mut self, bytes: u64, now: Instant) -> u64 {
+        if now >= self.window_began + NEED_WINDOW {
+            let windows = (now - self.window_began).div_duration_f64(NEED_WINDOW);
+            let remembered = (self.earlier_bytes as f64 * 0.9_f64.powf(windows)) as u64;
+            self.earlier_bytes = remembered.max(std::mem::take(&mut self.window_bytes));
+            self.window_began = now;
+        }
+        self.window_bytes = self.window_bytes.max(bytes);
+        self.earlier_bytes.max(self.window_bytes)
+    }
 }
 
 impl MemorySplit {
     pub fn new(config: &Config) -> MemorySplit {
         let (aim_bytes, window_began) = (config.shared_memory_bytes, Instant::now());
-        MemorySplit { aim_bytes, other_bytes: 0, need_bytes: [0; 2], window_began }
+        let need = RecentPeak { earlier_bytes: 0, window_bytes: 0, window_began };
+        MemorySplit { aim_bytes, other_bytes: 0, need, need_without_tails: need }
     }
 
     /// Notes that the process takes `resident_bytes`, and should take at most `aim_bytes`.
@@ -67,9 +89,9 @@ impl MemorySplit {
     pub fn divide(&mut self, context: &Context) -> Fit {
         let (Context { config, cache, .. }, log) = (context, context.log_memory_bytes());
         let tails = context.tail_memory.bytes();
-        let limit = self.cache_limit(config, log + tails, Instant::now());
-        let for_caches = self.aim_bytes.saturating_sub(self.other_bytes + log);
-        context.tail_target_bytes.store(for_caches / TAIL_SHARE, Relaxed);
+        let [limit, tail_limit] = self.limits(log, tails, cache.index_bytes(), Instant::now());
+        let limit = limit.min(config.cache_memory_bytes);
+        context.tail_target_bytes.store(tail_limit, Relaxed);
         let taken = cache.cache_taken_bytes();
         let step = limit.max(taken.saturating_sub(LARGEST_STEP_BYTES));
         cache.set_cache_limit(step);
@@ -91,18 +113,17 @@ impl MemorySplit {
         }
     }
 
-    fn cache_limit(&mut self, config: &Config, log_bytes: u64, now: Instant) -> u64 {
-        if now >= self.window_began + NEED_WINDOW {
-            let [before, ended] = self.need_bytes;
-            let windows = (now - self.window_began).div_duration_f64(NEED_WINDOW);
-            let remembered = (before as f64 * 0.9_f64.powf(windows)) as u64;
-            (self.need_bytes, self.window_began) = ([ended.max(remembered), 0], now);
-        }
-        let [before, present] = &mut self.need_bytes;
-        *present = (log_bytes + self.other_bytes).max(*present);
-        let kept_bytes = self.aim_bytes / READY_SHARE + *before.max(present);
-        let left = self.aim_bytes.saturating_sub(kept_bytes);
-        left.max(self.aim_bytes / FLOOR_SHARE).min(config.cache_memory_bytes)
+    /// The limits of the cache and of the tails, given the bytes that the log, the tails and the cached tables take.
+    ///
+    /// A read that lacks a table loads hundreds of times the bytes that it needs. So tables come before
+    /// tails and pages, and give way only to memory that is in use now.
+    fn limits(&mut self, log: u64, tails: u64, tables: u64, now: Instant) -> [u64; 2] {
+        let (aim, needed) = (self.aim_bytes, self.other_bytes + log);
+        let for_tables = tables / 2 * 3;
+        let for_both = aim.saturating_sub(self.need_without_tails.including(needed, now));
+        let for_cache = aim.saturating_sub(aim / READY_SHARE + self.need.including(needed + tails, now));
+        let least = for_tables.min(aim.saturating_sub(needed + tails)).max(aim / FLOOR_SHARE);
+        [for_cache.max(least), (for_both / TAIL_SHARE).min(for_both.saturating_sub(for_tables))]
     }
 }
 
@@ -116,12 +137,21 @@ mod tests {
         let (mut split, mut now) = (MemorySplit::new(&config), Instant::now());
         let mut limit = |log| {
             now += Duration::from_millis(100);
-            split.cache_limit(&config, log, now)
+            split.limits(log, 0, 0, now)[0]
         };
         let alone = limit(0);
         for log in [2_000_000_000, 0, 0, 1_000_000_000, 0].repeat(50) {
             assert_eq!(limit(log), alone - 2_000_000_000);
         }
         assert!((0..2000).map(|_| limit(0)).last() > Some(alone - 1_000_000));
+    }
+
+    #[test]
+    fn after_a_burst_tables_grow_at_once_and_tails_do_not() {
+        const MB: u64 = 1_000_000;
+        let config = Config { shared_memory_bytes: 400 * MB, ..Config::for_memory(500 * MB, 2, 1) };
+        let (mut split, now) = (MemorySplit::new(&config), Instant::now());
+        assert_eq!(split.limits(380 * MB, 0, 20 * MB, now), [20 * MB, 0]);
+        assert_eq!(split.limits(300 * MB, 0, 20 * MB, now), [30 * MB, 0]);
     }
 }
