@@ -191,12 +191,13 @@ impl Config {
         let defaults = tidewell_engine::Config::for_memory(self.memory_bytes(), threads, seed);
         let max_undurable_bytes = self.max_undurable_bytes();
         // Log takes about three fifths of its size in memory. More room than that would only let a
-        // backlog of flushes evict the cache.
-        let log_memory_bytes = defaults.log_memory_bytes.min(max_undurable_bytes / 5 * 3);
+        // backlog of flushes evict the cache. Layers that wait for the store may evict it.
+        let memtable_memory_bytes = defaults.memtable_memory_bytes.min(max_undurable_bytes / 5 * 3);
         tidewell_engine::Config {
             max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
             max_undurable_bytes,
-            log_memory_bytes,
+            memtable_memory_bytes,
+            log_memory_bytes: defaults.log_memory_bytes.min(max_undurable_bytes),
             index_memory_bytes: self.index_limit_bytes.unwrap_or(defaults.index_memory_bytes),
             ..defaults
         }

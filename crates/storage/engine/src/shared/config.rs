@@ -10,8 +10,6 @@ use crate::compact::buffers::{FULL_JOB_BYTES, LEAST_JOB_BYTES};
 
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
-/// What the log leaves to the cache, even in an outage of the store.
-const LEAST_CACHE_BYTES: u64 = 100_000_000;
 /// Enough for 2,000 cuts, however small the budget for log.
 const LEAST_CUT_BYTES: u64 = 16 << 20;
 
@@ -70,7 +68,8 @@ impl Config {
         Config {
             shared_memory_bytes: divided,
             cache_memory_bytes: divided,
-            log_memory_bytes: memtable_memory_bytes.max(divided.saturating_sub(LEAST_CACHE_BYTES)),
+            // In an outage no compaction runs, so the log can have most of that memory too.
+            log_memory_bytes: divided + divided / 16,
             memtable_memory_bytes,
             write_through_memory_bytes: memory_bytes / 16,
             max_undurable_bytes: 3_900_000_000,

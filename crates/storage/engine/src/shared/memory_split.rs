@@ -121,7 +121,8 @@ impl MemorySplit {
         let (aim, needed) = (self.aim_bytes, self.other_bytes + log);
         let for_tables = tables / 2 * 3;
         let for_both = aim.saturating_sub(self.need_without_tails.including(needed, now));
-        let for_cache = aim.saturating_sub(aim / READY_SHARE + self.need.including(needed + tails, now));
+        let for_cache =
+            aim.saturating_sub(aim / READY_SHARE + self.need.including(needed + tails, now));
         let least = for_tables.min(aim.saturating_sub(needed + tails)).max(aim / FLOOR_SHARE);
         [for_cache.max(least), (for_both / TAIL_SHARE).min(for_both.saturating_sub(for_tables))]
     }
