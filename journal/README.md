@@ -11,6 +11,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The cache and the log own their memory](owned-memory.md)
 - [Charging memory before it is allocated](charging-memory.md)
 - [Reusing the heap, and keeping the cache's memory for the cache](reusing-the-heap.md)
+- [Who gets the memory: in the soak, in an outage and on a small server](dividing-memory.md)
 - [Sharing the memory for log in an outage](sharing-the-log.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
 - [Bases and tails](bases-and-tails.md)

@@ -164,13 +164,13 @@ impl Config {
 
     /// The size of each budget for requests that wait.
     pub fn waiting_bytes(&self) -> u64 {
-        (self.memory_bytes() / 16).min(self.client_bytes() / 12).clamp(16 * MB, 128 * MB)
+        (self.memory_bytes() / 16).min(self.client_bytes() / 11).clamp(16 * MB, 128 * MB)
     }
 
     /// How many connections of the binary protocol, and of HTTP, fit in what waiting requests leave.
     /// Neither kind gets more than a quarter of the memory.
     pub(crate) fn affordable_connections(&self) -> [u64; 2] {
-        let waiting_bytes = WaitBudgets::most_bytes((self.client_bytes() / 12).min(128 * MB));
+        let waiting_bytes = WaitBudgets::most_bytes((self.client_bytes() / 11).min(128 * MB));
         let left = self.client_bytes() - waiting_bytes;
         let quarter = self.memory_bytes().max(LEAST_KEPT_MEMORY_BYTES) / 4;
         let binary = quarter.min(left / 8 * 5);

@@ -59,7 +59,11 @@ impl WaitKind {
 
     /// Its budget without and with the reserve. A queued read is a quarter as large as other waits.
     fn limits(self, usual_bytes: u64) -> [u64; 2] {
-        let limit_bytes = if self == Self::QueuedRead { usual_bytes / 4 } else { usual_bytes };
+        let limit_bytes = match self {
+            Self::QueuedRead => usual_bytes / 4,
+            Self::Socket => usual_bytes / 4 * 3,
+            Self::ActiveRead | Self::Log | Self::EarlyRead => usual_bytes,
+        };
         [limit_bytes, limit_bytes + limit_bytes / 4]
     }
 }

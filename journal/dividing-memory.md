@@ -1,0 +1,68 @@
+# Who gets the memory
+
+**Each figure is from one run,** on AMD EPYC. The Zen 5 machine was shared with compilers, and the Zen 3 machine was not.
+
+## The soak has no spare gigabyte
+
+About 0.85 GB of the soak's 8 are neither cache nor log. I had guessed that one large user was hiding there. We sampled
+every 256 KiB that was allocated, 45 s into the load on Zen 5:
+
+| Live on the heap | MB | Counted as |
+|---|--:|---|
+| Tails | 530 | Tails |
+| Small memtables and directories | 380 | Log |
+| The cache's hash tables and remainders | 320 | Cache, for about 205 of them |
+| Extents of flushes | 90 | Partly log |
+| Tables | 30 | Cache |
+| All the rest, of which no part has 20 MB | 140 | Other |
+
+That explains about 0.3 GB. One trim of the heap freed about 0.35 GB more, which lie ready for the next burst: a retirement
+copies all of a tenant's tails, and jobs fill extents of 8 MiB. The remaining 0.2 GB are probably the allocator's rounding and tables.
+
+Over a whole soak, 100 MB of cache spared about 800 of 30,000 misses a second. These options were only estimated, and not built:
+
+| Option | Gains, MB | Costs |
+|---|--:|---|
+| A quarter less for memtables | 290 | A quarter more flushes, and a third more copying of tails, which is about the processor time that it saves |
+| Tails and extents in the pool's chunks | 300 | A new allocator for each |
+| Hash tables that shrink sooner | 45 | More copies under a shard's lock |
+| A smaller margin | 40 | Appends pause sooner |
+
+## An outage
+
+`outage.toml` collects 1,925 MB of log, which take about 1,280 MB. The log could have 1,360 MB, of which the last eighth is
+for modest tenants. So appends were held for the last 2 s, and reads waited for them, while the cache still had 420 MB.
+The log may now have 1,550 MB of 2,000. If the process then runs short, the reclaimer cuts that limit as before.
+
+| Limit | Machine | Appends held | p99 of local reads |
+|---|---|---|--:|
+| 1,360 MB | Zen 5 | For 2.2 s | 465 ms |
+| 1,550 MB | Zen 5, starved of cores | None | |
+| 1,550 MB | Zen 3, with later changes to compaction | None | Under 2 ms; all reads had 0.49 |
+
+A server of 8,000 MB had one limit of 2,340 MB for memtables and for layers that wait for the store. That limit now holds only
+for memtables. With the old limit, `store-down.toml` failed 1.0 million reads on Zen 3. It cannot avoid holds even now:
+1.5 GB of log are not durable when the outage begins, 2.5 GB follow, and `--max-undurable-mb` is 3,900.
+
+## A small server after a burst
+
+After the burst of `memory-500.toml`, 250 to 300 MB are neither cache nor log. Compaction has about 75, waiting requests
+and arriving frames 50, tenants 36 and the program 32. The cache sat at its floor of 14 MB, while tails kept 25 to 40. The eight large
+tenants' tables need 35 MB, so reads kept loading them again.
+
+| Variant | Machine | Tables loaded a second, at most | Reads failed in the last phase |
+|---|---|--:|--:|
+| Before | Zen 5 | 30,000 | 6,784 |
+| Tables come before tails | Zen 5 | 14,400 | 10,051 |
+| Also: the tails' limit follows the recent peak of other needs; no cold cuts while appends lack memory | Zen 5 | 4,200 | 15,087 |
+| The same, with later changes to compaction | Zen 3 | 4,300 | 9,463 |
+
+**So the tables thrash less, but the workload still fails, and no gain in failed reads was shown.** The runs on Zen 5 lost
+different amounts of processor time to other work. The steadier limit is also meant to keep tails from being loaded and shed in turn, which happened up to 100 times a second.
+
+Leaving cold cuts to a merge (`ded5e76e`) was meant to free memtables sooner. Ingest still fell to about 20 MB/s, and it lets
+chains grow, so it was not kept.
+
+What remains is the processor. Without tails, a read of a large tenant and each of 400 cuts a second walk through 20 to 30 deltas.
+That is 55,000 reads of the disk a second, all four cores are busy, and the images that would end it share 0.9 cores with
+the cuts and the flushes. The next thing to try is to make no deep cuts for a tenant whose images are due.
