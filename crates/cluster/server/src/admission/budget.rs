@@ -203,7 +203,7 @@ mod tests {
         let (budgets, kind) = (WaitBudgets::new(16_000_000), WaitKind::ActiveRead);
         for bytes in [300_000, 2_600_000] {
             let mut reservations = Vec::new();
-            while budgets.has_room(kind, || bytes as u64) {
+            while budgets.has_room(kind, || bytes as u64 / 2) {
                 reservations.push(budgets.reserve(kind, &Holdings::default(), bytes));
             }
             assert!(budgets.used().bytes(kind) + bytes as u64 > 16_000_000);

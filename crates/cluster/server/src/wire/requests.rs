@@ -246,9 +246,9 @@ impl Requests {
         let mut reserved = None;
         if pages.len() * Pages::SLOT_BYTES > outbox::FULL_BYTES {
             let bytes = active_bytes(&pages);
-            // It counts in advance, or a few callers with one large read each would use up the reserve.
+            // Half of it counts in advance, or a few callers with one each would use up the reserve.
             let held =
-                || self.caller.held_bytes(&target.tenant, WaitKind::ActiveRead) + bytes as u64;
+                || self.caller.held_bytes(&target.tenant, WaitKind::ActiveRead) + bytes as u64 / 2;
             if !self.server.admission.waiting.has_room(WaitKind::ActiveRead, held) {
                 return Err(self.no_room(WaitKind::ActiveRead));
             }
