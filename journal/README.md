@@ -17,6 +17,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bases and tails](bases-and-tails.md)
 - [Images on demand](images-on-demand.md)
 - [Holding the soak](holding-the-soak.md)
+- [Late images](late-images.md)
 - [Measurements before bases and tails](measurements-before-tails.md)
 - [The disk's queue, and reusing the cache's files](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)

@@ -72,7 +72,7 @@ Commit `6b7ddda9` has the switches. These are 60 s of the soak on 12 Zen 3 cores
 
 The results follow what the host withheld, and not the switches. On 16 cores the third variant raised the p99 from 3.5 to
 10.8 ms, so none was taken. The guess that weight starves the jobs looks wrong: five jobs at their weight should get a whole core.
-What they wait for under overload has not been measured. The disk's queue and the hops between threads are the suspects.
+[Late images](late-images.md) measures what they wait for.
 
 A job that gives way now keeps its tails, where its later turns used to scan the deltas. That gain was not measured.
 
