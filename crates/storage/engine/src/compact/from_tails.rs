@@ -75,7 +75,8 @@ pub struct FromTails<'a> {
     pub bases: PageCache,
     pub old: Option<&'a Stratum>,
     pub deltas: &'a [Stratum],
-    /// Has [`CONCURRENT_READS`] permits.
+    /// Has [`CONCURRENT_READS`] permits. Bases that are taken ahead keep theirs until they are awaited,
+    /// so nothing else may wait for one.
     pub reads: Semaphore,
 }
 
@@ -215,7 +216,10 @@ impl FromTails<'_> {
         };
         match self.bases.with_base(page, self.tails.end(), false, copy).flatten() {
             Some(image) => Ok(image),
-            None => Box::pin(self.read(page, anchor)).await,
+            None => {
+                let _reading = self.reads.acquire().await;
+                Box::pin(self.read(page, anchor)).await
+            }
         }
     }
 
@@ -223,7 +227,6 @@ impl FromTails<'_> {
     async fn read(&self, page: PageNo, lsn: Lsn) -> Result<PageImage, Unreadable> {
         let turn = self.turn;
         let context @ Context { cache, redo, .. } = &*turn.attachment.context;
-        let _reading = self.reads.acquire().await;
         context.metrics.image_base_reads.inc();
         let deltas = &self.deltas[..self.deltas.partition_point(|it| it.start() < lsn)];
         let mut chains = Vec::new();
