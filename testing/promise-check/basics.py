@@ -1,7 +1,9 @@
 """The clock of all records, and the hashes and the codec that the system's libraries provide."""
 
+import asyncio
 import ctypes
 import os
+import random
 import time
 
 xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
@@ -20,6 +22,10 @@ EPOCH = float(os.environ.setdefault("HISTORY_CHECK_EPOCH", repr(time.time() - ti
 
 def now():
     return round(EPOCH + time.monotonic(), 6)
+
+
+async def pause(seconds):
+    await asyncio.sleep(seconds * random.uniform(0.3, 1.7))
 
 
 def crc32c(data):

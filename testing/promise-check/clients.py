@@ -8,7 +8,7 @@ import json
 import random
 import struct
 
-from basics import fingerprint, now
+from basics import fingerprint, now, pause
 from log_entries import (
     BULK_READ,
     LAYER_BYTES,
@@ -22,9 +22,11 @@ from log_entries import (
     page_number,
     skewed_page,
 )
+from replicas import Replicas
 from wire import (
     ACCEPT_PACKED,
     APPEND,
+    CHANGED_PAGES,
     CODES,
     FLUSH,
     LAST,
@@ -32,6 +34,7 @@ from wire import (
     READ,
     WATCH,
     Connection,
+    decode_page_list,
     decode_pages,
     marks_of,
     named_version,
@@ -40,11 +43,7 @@ from wire import (
 MOST_APPEND_BYTES = 64 << 20
 
 
-async def pause(seconds):
-    await asyncio.sleep(seconds * random.uniform(0.3, 1.7))
-
-
-class Life:
+class Life(Replicas):
     """The clients of one incarnation of a tenant."""
 
     def __init__(self, session, name, incarnation, shape):
@@ -110,7 +109,7 @@ class Life:
             "stale"
             if stale
             else "read"
-            if kind == READ
+            if kind in (READ, CHANGED_PAGES)
             else "bulk"
             if len(body) > 1 << 18
             else "log"
@@ -132,9 +131,11 @@ class Life:
             kind, target + body, 60 if stale else 25 + 2 * wait_ms / 1000, ACCEPT_PACKED * packed
         )
         fields["ended"] = now()
-        if answer == 0x82:
+        if answer in (0x82, 0x84):
             try:
-                fields.update(decode_pages(data, packed))
+                fields.update(
+                    decode_pages(data, packed) if answer == 0x82 else decode_page_list(data)
+                )
             except (ValueError, IndexError, struct.error) as error:
                 fields.update(code="malformed", message=str(error), body=data[:20000].hex())
         elif answer == 0x83:
@@ -407,7 +408,7 @@ class Life:
     async def reader(self, number):
         """Most readers of a hot tenant stay near the tip, as computes and replicas do."""
         aims = (
-            self.shape in (SHAPES["hot"], SHAPES["steady"])
+            self.shape in (SHAPES["hot"], SHAPES["steady"], SHAPES["dropping"])
             and number
             and (["tip"], ["tip", "tip", "late"], ["late"])[number % 3]
         )

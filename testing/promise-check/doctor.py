@@ -4,8 +4,10 @@ import copy
 import gc
 import itertools
 
+from basics import fingerprint
 from histories import PATIENCE, Verdict, World, load, longest_calm
 from judge import Judge
+from log_entries import ZEROS
 
 
 def is_first_life(events):
@@ -163,7 +165,52 @@ def lies_about(honest, world):
             >= 20
         )
 
+    def changed(event):
+        """The pages that a list must have, if it is of the saved history."""
+        return (
+            event.get("listed")
+            and event["through"] <= event["durable"]
+            and model.changed(saved, event["after"], event["through"])
+        )
+
+    def before_drop(event):
+        """What the first page of a read held before it became zeros."""
+        if not (read(event) and model.changes["drop"] and event["got"][0] == fingerprint(ZEROS)):
+            return None
+        past = model.past(saved, event["lsn"], event["pages"][0])
+        return next((version for _, version in past if version != event["got"][0]), None)
+
+    def rival_grant(event):
+        """The grant to another writer, during whose turn this request was refused."""
+        if event["event"] != "lock" or event["code"] != "conflict" or not calm(event):
+            return None
+        releases = {e["writer"]: e for e in honest.of["lock"] if not e["hold_ms"]}
+        return next(
+            (
+                e
+                for e in honest.of["lock"]
+                if e["code"] == "ok"
+                and event["ended"] < e["began"] + e["hold_ms"] / 1000
+                and e["ended"] < event["ended"] < releases.get(e["writer"], e)["began"]
+            ),
+            None,
+        )
+
     return {
+        "a dropped page with its former contents": (
+            before_drop,
+            lambda e: e.update(got=[before_drop(e), *e["got"][1:]]),
+        ),
+        "a changed page left out": (changed, lambda e: e["listed"].remove(max(changed(e)))),
+        "a list across a failover": (
+            lambda e: e.get("unlisted") == "new_owner",
+            lambda e: e.update(unlisted=None),
+        ),
+        "a list withheld": (changed, lambda e: e.update(unlisted="new_owner", listed=[])),
+        "the write lock granted twice": (
+            rival_grant,
+            lambda e: e.update(marks=rival_grant(e)["marks"], code="ok"),
+        ),
         "pages in another order": (
             lambda e: read(e) and e["got"] != e["got"][::-1],
             lambda e: e.update(got=e["got"][::-1]),

@@ -15,7 +15,7 @@ import time
 from basics import now
 from nodes import EXT4_SHUTDOWN, FIFREEZE, FITHAW, shell
 from rig import Rig
-from wire import GREETING, frame, frame_header
+from wire import CHANGED_PAGES, GREETING, frame, frame_header
 
 SPELLS = {
     "down": {"down": True},
@@ -319,7 +319,7 @@ class FaultyRig(Rig):
                     ),
                     "sends noise": lambda: b"".join(
                         frame(
-                            rng.randint(0, 5),
+                            rng.choice((0, 1, 2, 3, 4, 5, CHANGED_PAGES)),
                             target * rng.randrange(2) + rng.randbytes(rng.randrange(60)),
                         )
                         for _ in range(200)

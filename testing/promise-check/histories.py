@@ -5,7 +5,7 @@ import collections
 import json
 
 from basics import fingerprint
-from log_entries import ZEROS, entries_of, redo
+from log_entries import DROP, ZEROS, entries_of, last_page, redo
 
 SLACK = 5  # seconds that are added to each documented bound on a request
 PATIENCE = 30  # seconds without a fault in which every tenant must make progress
@@ -31,7 +31,7 @@ class Node:
             sent,
             [],
         )
-        self.dated, self.positions = dated, []
+        self.dated, self.positions, self.pages = dated, [], set()
         self.depth = parent.depth + 1 if parent else 0
 
     def history(self):
@@ -41,6 +41,14 @@ class Node:
             nodes.append(node)
             node = node.parent
         return nodes[::-1]
+
+    def stretch(self, after, through):
+        """The appends of this history that may have an entry above `after` and up to `through`."""
+        node = self
+        while node.lsn > after:
+            if node.parent.lsn < through:
+                yield node
+            node = node.parent
 
     def leads_to(self, other):
         return self.first <= other.first <= self.last
@@ -77,13 +85,8 @@ class Model:
                         node.positions.append(node.lsn)
                     break
                 node.positions.append(lsn)
-                for (
-                    page,
-                    record,
-                ) in changes:  # also the versions within an entry, which only a base may show
-                    pages[page] = redo(pages.get(page, ZEROS), record)
-                    self.changes[("image", "patch", "add", "shift")[record[0]]] += 1
-                    self.versions[page].append((lsn, fingerprint(pages[page]), node))
+                for page, record in changes:
+                    self.apply(node, lsn, pages, page, record)
             stack += [
                 (child, dict(pages) if number else pages)
                 for number, child in enumerate(node.children)
@@ -92,6 +95,29 @@ class Model:
             node.parent.last = max(node.parent.last, node.last)
         for versions in self.versions.values():
             versions.sort(key=lambda version: version[0])
+
+    def apply(self, node, lsn, pages, first, record):
+        """Also keeps the versions within an entry, which only a base may show."""
+        self.changes[("image", "patch", "add", "shift", "drop")[record[0]]] += 1
+        if record[0] == DROP:
+            last = last_page(first, record)
+            new = {page: ZEROS for page in pages if first <= page <= last and pages[page] != ZEROS}
+        else:
+            new = {first: redo(pages.get(first, ZEROS), record)}
+        pages.update(new)
+        node.pages.update(new)
+        for page, content in new.items():
+            self.versions[page].append((lsn, fingerprint(content), node))
+
+    def changed(self, tip, after, through):
+        """The pages that the entries above `after` and up to `through` change."""
+        pages = set()
+        for node in tip.stretch(after, through):
+            if after <= node.parent.lsn and node.lsn <= through:
+                pages |= node.pages
+            else:
+                pages |= {p for p in node.pages if next(self.past(tip, through, p))[0] > after}
+        return pages
 
     def past(self, tip, lsn, page):
         """The versions of a page at or below `lsn` in the history `tip`, newest first, as (lsn,
@@ -105,15 +131,21 @@ class Model:
     def page(self, tip, lsn, page):
         return next(self.past(tip, lsn, page))[1]
 
-    def fits(self, tip, read):
-        """The history that a read's pages are of, if that is `tip` or one that was sent on top of
-        it."""
+    def reaching(self, tip, lsn, at):
+        """The histories that have `lsn`: `tip`, or those that were sent on top of it by then."""
         stack = [tip]
         while stack:
             node = stack.pop()
-            if node.lsn < read["lsn"]:
-                stack += [child for child in node.children if child.sent <= read["ended"]]
-            elif [self.page(node, read["lsn"], page) for page in read["pages"]] == read["got"]:
+            if node.lsn < lsn:
+                stack += [child for child in node.children if child.sent <= at]
+            else:
+                yield node
+
+    def fits(self, tip, read):
+        """The history that a read's pages are of, if that is `tip` or one that was sent on top of
+        it."""
+        for node in self.reaching(tip, read["lsn"], read["ended"]):
+            if [self.page(node, read["lsn"], page) for page in read["pages"]] == read["got"]:
                 return node
         return None
 

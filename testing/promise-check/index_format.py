@@ -42,9 +42,11 @@ class Reader:
         start, strata = self.varint(), []
         for _ in range(self.varint()):
             end, flags, layers = start + self.varint(), self.take(1)[0], {}
-            demand(not flags & ~9, "a stratum has a reserved flag")
+            demand(not flags & ~11, "a stratum has a reserved flag")
             if flags & 1:
                 self.varint(), self.varint()
+            if flags & 2:
+                self.varint()  # dropped_pages
             for _ in range(self.varint()):
                 self.varint()
                 tenant, created = spaces[self.varint()]
@@ -127,6 +129,8 @@ def parse_root(data):
         r.take(1),
         [r.varint() for _ in range(2 * r.varint())],
     )  # the timeline
+    for _ in range(3 * bool(flags & 16) + 4 * bool(flags & 32)):  # usage and limits
+        r.varint()
     for _ in range(r.varint()):
         key = f"objects/{root['tenant']}/{root['created']}/{r.varint()}-{r.varint()}.chunk"
         root["chunks"][key] = key, r.varint(), int.from_bytes(r.take(4), "little")

@@ -6,11 +6,12 @@ from histories import NEVER, Highest, Model, longest_calm
 from judge_lineage import LineageRules
 from judge_pages import PageRules
 from judge_progress import ProgressRules
+from judge_replicas import ReplicaRules
 from judge_times import TimeRules
 from log_entries import SHAPES
 
 
-class Judge(LineageRules, PageRules, TimeRules, ProgressRules):
+class Judge(LineageRules, PageRules, ReplicaRules, TimeRules, ProgressRules):
     """Judges the events of one incarnation."""
 
     def __init__(self, events, verdict, world, stalls=(), model=None):
@@ -107,6 +108,7 @@ class Judge(LineageRules, PageRules, TimeRules, ProgressRules):
             self.judge_marks(event)
         self.judge_fence()
         self.judge_parts()
+        self.judge_locks()
         self.judge_lineage_refusals()
         for event in self.events:
             if "code" in event:
@@ -118,6 +120,8 @@ class Judge(LineageRules, PageRules, TimeRules, ProgressRules):
                 self.judge_pages(event)
         for event in self.of["route"]:
             self.judge_route(event)
+        for event in self.of["changed_pages"]:
+            self.judge_changed_pages(event)
         for event in self.of["stuck"]:
             self.find("a tenant did not recover", event)
         for event in self.of["lsn_at"]:
@@ -313,6 +317,8 @@ class Judge(LineageRules, PageRules, TimeRules, ProgressRules):
             "part",
             "flush",
             "watch",
+            "changed_pages",
+            "lock",
         ):
             return
         if event["event"] == "bad_append" and code == "ok":
@@ -379,7 +385,8 @@ class Judge(LineageRules, PageRules, TimeRules, ProgressRules):
                 code == "invalid"
                 and event.get("verb") != "horizon"
                 or code == "conflict"
-                and event["event"] not in ("append", "bad_append", "part", "flush", "deleted")
+                and event["event"]
+                not in ("append", "bad_append", "part", "flush", "deleted", "lock")
             )
         ):
             self.find(f"a fault caused the final refusal {code}", event)

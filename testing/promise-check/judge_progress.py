@@ -62,7 +62,8 @@ class ProgressRules:
             ):
                 continue
             wait, took = event["wait_ms"] / 1000, event["ended"] - event["began"]
-            bound = wait + (max(wait, 10) + max(wait, 1) + 1 if event["event"] == "read" else 0)
+            reads_layers = event["event"] in ("read", "changed_pages")
+            bound = wait + (max(wait, 10) + max(wait, 1) + 1 if reads_layers else 0)
             self.verdict.counts["requests timed"] += 1
             if took <= bound + 0.5 and event["code"] != "silent":
                 continue

@@ -3,8 +3,7 @@
 import json
 import random
 
-from basics import now
-from clients import pause
+from basics import now, pause
 from wire import CODES
 
 BRANCHES = 5  # that one process keeps alive at a time

@@ -9,9 +9,10 @@ from basics import xxh3
 
 PAGE = 8192
 ZEROS = bytes(PAGE)
+DROP = 4
 
 Shape = collections.namedtuple(
-    "Shape", "pages entries changes images pause readers read_pause lifetime"
+    "Shape", "pages entries changes images pause readers read_pause lifetime drops", defaults=[0]
 )
 SHAPES = {
     "heavy": Shape(3000, 12, 4, 0.20, 0.06, 4, 0.01, None),
@@ -31,7 +32,8 @@ SHAPES = {
     "light": Shape(40, 3, 4, 0.05, 1.0, 1, 0.2, None),
     "far": Shape(40, 3, 4, 0.05, 0.3, 1, 0.1, 100),  # positions around 2^63 and near 2^64
     "mortal": Shape(60, 5, 4, 0.10, 0.15, 1, 0.05, 25),
-    "forking": Shape(300, 5, 16, 0.10, 0.2, 2, 0.06, 20),  # is branched, restored and sent parts
+    "forking": Shape(300, 5, 16, 0.10, 0.2, 2, 0.06, 20, 0.04),  # is branched, restored, sent parts
+    "dropping": Shape(500, 8, 8, 0.10, 0.06, 4, 0.02, None, 0.02),  # also takes the write lock
 }
 LAYER_BYTES = [None, None, 1 << 16, 1 << 18, 1 << 20, 1 << 22]
 BULK_READ = (SHAPES["steady"],)
@@ -65,7 +67,22 @@ def entries_of(seed, shape, lsn):
                 (changes[-1][0] if again else skewed_page(rng, shape), random_record(rng, shape))
             )
         entries.append((lsn, changes))
+    if rng.random() < shape.drops:
+        for _ in range(rng.choice((1, 1, 3))):
+            changes = rng.choice(entries)[1]
+            changes.insert(rng.randint(0, len(changes)), random_drop(rng, shape))
     return entries
+
+
+def random_drop(rng, shape):
+    first = skewed_page(rng, shape)
+    length = rng.choice((0, 1, 10, shape.pages // 4, shape.pages, 2**32, 2**64))
+    return first, struct.pack("<BQ", DROP, min(first + length, 2**64 - 1))
+
+
+def last_page(page, record):
+    """The end of the range that a change covers."""
+    return int.from_bytes(record[1:], "little") if record[0] == DROP else page
 
 
 def giant_entries(rng, shape, lsn):
@@ -166,9 +183,11 @@ def encode(entries, digest, dated=None):
 
 
 def cut_into_parts(entry, cuts):
-    """The parts of an entry, which ascend by page. Each of `cuts` is the first page of one."""
+    """The parts of an entry, which ascend by page. Each of `cuts` is the first page of one,
+    unless it would split a drop."""
     lsn, changes = entry
     parts = collections.defaultdict(list)
+    cuts = [cut for cut in cuts if not any(c[0] < cut <= last_page(*c) for c in changes)]
     for page, record in changes:
         parts[sum(page >= cut for cut in cuts)].append((page, record))
     return [(lsn, parts[number]) for number in sorted(parts)]
@@ -189,6 +208,8 @@ def as_json(entries, dated):
     def change(page, record):
         if record[0] == 0:
             return {"page": page, "kind": "image", "data": base64.b64encode(record[1:]).decode()}
+        if record[0] == DROP:
+            return {"page": page, "kind": "drop", "last_page": last_page(page, record)}
         head = {
             "page": page,
             "kind": (None, "patch", "add", "shift")[record[0]],

@@ -5,8 +5,8 @@ import json
 import random
 import signal
 
-from basics import now
-from clients import Life, pause
+from basics import now, pause
+from clients import Life
 from lineage import Lineage
 from log_entries import LAYER_BYTES
 from wire import CODES, Cluster, marks_of, named_version
@@ -178,6 +178,9 @@ class Session(Lineage):
             life.http_reader(),
             life.historian(),
             life.inspector(),
+            life.follower(),
+            life.differ(),
+            *(life.locker() for _ in range(3 * (life.shape_name == "dropping"))),
             life.operator(life.shape_name in ("heavy", "wide", "giant") or random.random() < 0.7),
             *(life.reader(number) for number in range(life.shape.readers)),
         ]:

@@ -235,6 +235,8 @@ class Rig:
                 disk,
             )
             self.servers.append(server)
+            if options.zones:
+                server.command += ["--zone", f"zone-{n % options.zones}"]
             if options.index_delay_seconds:
                 server.command += [
                     "--index-deletion-delay-ms",

@@ -16,7 +16,7 @@ from basics import LZ4_OUTPUT, crc32c, demand, fingerprint, lz4, now
 from log_entries import PAGE, redo
 
 GREETING = b"TIDEWELL\2\0\0\0"
-PING, READ, APPEND, FLUSH, WATCH, TOKEN, PART = range(1, 8)
+PING, READ, APPEND, FLUSH, WATCH, TOKEN, PART, CHANGED_PAGES, LOCK = range(1, 10)
 HEADER_BYTES, ACCEPT_PACKED = 22, 1
 CODES = [
     None,
@@ -31,6 +31,7 @@ CODES = [
     "unauthorized",
     "corrupt",
 ]
+UNLISTED = None, "too_many", "below_horizon", "merged", "restored", "new_owner"
 FROM_STORE, ABOVE_DURABLE, PACKED = 1, 2, 4
 LAST = 2**64 - 1
 
@@ -86,6 +87,19 @@ def decode_pages(data, asked_for_packed):
     return {"generation": int.from_bytes(data[:8], "little"), "flags": flags, "got": got} | (
         {"bases": bases} if any(bases) else {}
     )
+
+
+def decode_page_list(data):
+    generation, through, durable, unlisted = struct.unpack_from("<QQQB", data)
+    listed = [page for (page,) in struct.iter_unpack("<Q", data[25:])]
+    demand(not (unlisted and listed), "pages follow a reason for listing none")
+    return {
+        "generation": generation,
+        "through": through,
+        "durable": durable,
+        "unlisted": UNLISTED[unlisted],
+        "listed": listed,
+    }
 
 
 def frame_header(length, kind, flags, number, body_crc):
