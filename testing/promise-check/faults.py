@@ -79,6 +79,8 @@ class FaultyRig(Rig):
                 return shutil.rmtree(f"{server.dir}/data/layers", ignore_errors=True)
         if kind in ("disk full", "disk frozen", "disk failing"):
             return self.disk_fault(server, kind, rng.uniform(4, 15))
+        if kind == "out of descriptors":  # without any it could not start, and would rightly exit
+            server.wait_until_ready()
         with self.fault(f"server: {kind}", server, hinders=mine, silences=mine):
             if kind == "paused":
                 server.signal(signal.SIGSTOP), time.sleep(rng.choice((0.5, 2, 5, 8, 14)))
@@ -429,11 +431,7 @@ class FaultyRig(Rig):
     def planned_work(self, rng, server, kind):
         path, mine, asked = f"/v1/servers/{server.number}", [server.number], now()
         # A process whose first registration comes after its removal counts as started again.
-        is_known = (
-            "removal" not in kind
-            or "registered"
-            in open(f"{server.dir}.log", errors="replace").read().rsplit("--- started", 1)[1]
-        )
+        is_known = "removal" not in kind or "registered" in server.output()
         with self.fault(
             f"operator: {kind}",
             server,

@@ -71,6 +71,19 @@ class Node:
             if self.process:
                 self.process.send_signal(number)
 
+    def output(self):
+        """What the present process has printed."""
+        return open(f"{self.dir}.log", errors="replace").read().rsplit("--- started", 1)[1]
+
+    def wait_until_ready(self):
+        until = now() + 30
+        while self.process.poll() is None and "\nready " not in self.output():
+            if now() > until:
+                return self.run.violate(
+                    "a process was not ready within 30 s of its start", {"node": self.name}
+                )
+            time.sleep(0.01)
+
     def may_end(self):
         """etcd's own deaths are not judged, and a server that starts with a clock far off is
         documented to exit."""
