@@ -5,7 +5,7 @@ import gc
 import itertools
 
 from basics import fingerprint
-from histories import PATIENCE, Verdict, World, load, longest_calm
+from histories import NEVER, PATIENCE, Verdict, World, load, longest_calm
 from judge import Judge
 from log_entries import ZEROS
 
@@ -165,6 +165,15 @@ def lies_about(honest, world):
             >= 20
         )
 
+    def next_fault(event):
+        """When the first fault began after a read that had 25 s without any behind it."""
+        spells = world.spells("hinders", range(99))
+        return (
+            read(event)
+            and longest_calm(spells, event["began"] - 26, event["began"]) >= 26
+            and next((since for since, _ in spells if since > event["began"] + 1), None)
+        )
+
     def changed(event):
         """The pages that a list must have, if it is of the saved history."""
         return (
@@ -269,6 +278,10 @@ def lies_about(honest, world):
                 and e["mark"][0] <= saved.lsn
             ),
             lambda e: e.update(ended=e["ended"] - 12 - world.flush_seconds),
+        ),
+        "a read that hung before a fault began": (
+            lambda e: (next_fault(e) or NEVER) + 0.1 < honest.stopped,
+            lambda e: e.update(ended=next_fault(e) + 0.1, code="unavailable"),
         ),
         "a living tenant denied": (read, lambda e: e.update(code="no_such_tenant")),
         "a sound layer called corrupt": (read, lambda e: e.update(code="corrupt")),

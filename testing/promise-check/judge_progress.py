@@ -103,6 +103,14 @@ class ProgressRules:
             )
         )
 
+    def met_a_fault(self, read):
+        """Whether a fault hindered the read's own server for most of the time that it waited."""
+        began, ended = read["began"], read["ended"]
+        return any(
+            min(until, ended) - max(since, began) > (ended - began) / 2
+            for since, until in self.world.spells("hinders", [read["server"]])
+        )
+
     def judge_progress(self):
         """While its server, the store and the controller have no fault, a tenant is read, takes log
         and saves it."""
@@ -166,6 +174,7 @@ class ProgressRules:
                 and not event["stale"]
                 and event["ended"] < end
                 and not self.met_a_commit(event)
+                and not self.met_a_fault(event)
             ):
                 if (
                     longest_calm(
