@@ -75,6 +75,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A client's report fails no server over](clients-reports.md)
 - [Deletion is the owner's last write, and no request is saved](exact-deletion.md)
 - [A new owner prefetches, and nobody holds a standing copy](warm-takeover.md)
+- [Standbys](standbys.md), which reverses that choice
+- [Loading tails](loading-tails.md), and why restarts had become slow
 - [Recorded runs of stampedes, thrashing, restarts, outages and failovers](recovery-runs.md)
 - [Runs on separate machines](separate-machines.md)
 - [Access control](access-control.md)

@@ -275,6 +275,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 
 ### The local disk
 
+- [Tiny layers that were read whole lost their blocks, so a restart read each again](loading-tails.md#wrong-guesses)
 - [A move to a server whose disk had stalled was undone at once](bug-move-to-a-stalled-disk-was-undone.md)
 - [While the disk refused writes, every crowd downloaded its layer again](bug-full-disk-repeated-downloads.md)
 - [A stampede on a part of a layer was not merged](bug-partial-stampede-was-not-merged.md)
