@@ -36,6 +36,9 @@ other work overloaded. So the counts can be trusted, and times under a second or
 no read failed, and the three survivors' own tenants had p99s of 2.2, 6.3 and 18 ms. The goals are 1.5 s and 5 ms. There is no
 comparable run without standbys: the one that was made left the store two cores, and measured only that.
 
+`rolling-restart.toml` ran at half its rates on a shared machine. No read failed, and during the roll no tenant went unanswered for over
+80 ms. It missed its bound on the p99 afterwards, when other work took most of its cores.
+
 ## What remains
 
 - On one survivor, all 483 newcomers were attached by 1.2 s. Most were too small for a standby, so it still downloaded about 300 MB.
