@@ -11,6 +11,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The cache and the log own their memory](owned-memory.md)
 - [Charging memory before it is allocated](charging-memory.md)
 - [Reusing the heap, and keeping the cache's memory for the cache](reusing-the-heap.md)
+- [Who gets the memory: in the soak, in an outage and on a small server](dividing-memory.md)
 - [Sharing the memory for log in an outage](sharing-the-log.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
 - [Bases and tails](bases-and-tails.md)
@@ -92,6 +93,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Large appends, entries in parts, and large SQLite transactions](entries-in-parts.md)
 - [Dropped ranges and changed pages](drops-and-changed-pages.md)
 - [SQLite's writers take turns and share PUTs](sqlite-group-commit.md)
+- [Prefetching for SQLite, and its journals in large transactions](sqlite-prefetch.md)
 - [SQLite's exclusive mode is switched off](sqlite-exclusive-mode.md)
 - [A thousand databases in one process, with or without a controller](many-sqlite-databases.md)
 

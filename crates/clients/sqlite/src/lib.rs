@@ -13,12 +13,14 @@
 //! All databases share the thread and sockets of `process`.
 
 mod address;
+mod btree;
 mod connection;
 mod database;
 mod diff;
 mod draft;
 mod failure;
 mod ffi;
+mod index_prefetch;
 mod layout;
 mod link;
 mod past;
@@ -26,6 +28,7 @@ mod pen;
 mod process;
 mod read_ahead;
 mod runtime;
+mod scan_pipeline;
 mod snapshot;
 mod spill;
 mod tokens;
