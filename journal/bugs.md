@@ -74,7 +74,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [A server stayed well although its address for clients led to another](bug-an-address-for-clients-led-to-another-server.md)
 - [A slash at the end of a server's URL made it useless](bug-a-slash-made-a-server-useless.md)
 - [A server with a wrong address kept a frozen one from being failed over](bug-a-wrong-address-blocked-a-failover.md)
-- [A busy server is failed over when the store throttles all servers alike](bug-a-throttled-server-is-failed-over.md) (open)
+- [A busy server is failed over when the store throttles all servers alike](bug-a-throttled-server-is-failed-over.md)
 - [Servers with wrong addresses did not count as in sight, and frozen ones kept their tenants](bug-misaddressed-servers-were-no-witnesses.md)
 - [A server whose path to the store carried only small messages stayed well](bug-a-narrow-path-to-the-store-passed-its-trial.md) (partly open)
 - [A sound server on a busy link was failed over](bug-a-busy-link-failed-its-trial.md)
@@ -229,7 +229,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 - [A cut of the budgets let one flood shut out every waiting request](bug-a-cut-let-one-flood-shut-others-out.md)
 - [In an outage of the store, reads that waited for log got reads of local pages refused](bug-reads-that-waited-for-log-shut-out-local-reads.md) (partly open)
 - [The spare room of that fix let floods fill the whole budget for reads](bug-spare-room-for-reads-let-floods-fill-the-budget.md)
-- [Many floods leave a modest caller room for only one waiting read](bug-many-floods-leave-room-for-one-read.md) (open)
+- [Many floods leave a modest caller room for only one waiting read](bug-many-floods-leave-room-for-one-read.md)
 - [A loan that had no room held up all others](bug-a-loan-without-room-held-up-all-others.md)
 - [A writer that was slow to send again never got its loan](bug-a-slow-writer-never-got-its-loan.md)
 - [An independent attack on the memory budget and the shares](attack-on-memory-and-shares.md) found those three, and says what else was tried.
@@ -275,6 +275,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 
 ### The local disk
 
+- [Tiny layers that were read whole lost their blocks, so a restart read each again](loading-tails.md#wrong-guesses)
 - [A move to a server whose disk had stalled was undone at once](bug-move-to-a-stalled-disk-was-undone.md)
 - [While the disk refused writes, every crowd downloaded its layer again](bug-full-disk-repeated-downloads.md)
 - [A stampede on a part of a layer was not merged](bug-partial-stampede-was-not-merged.md)

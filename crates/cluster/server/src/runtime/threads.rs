@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use tidewell_cache::{DiskSubmitter, serve_disk_reads};
+use tidewell_cache::{DiskSubmitters, serve_disk_reads};
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Mutex;
@@ -20,8 +20,8 @@ use crate::runtime::reservation::CoreReservations;
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
-/// A read thread spends at least five times as long on a miss as a busy submitter does, and few reads miss.
-const READERS_PER_SUBMITTER: usize = 10;
+/// One in about this many read threads is spare, and leaves its core to a submitter.
+const READERS_PER_SPARE: usize = 10;
 
 /// Where to run things.
 #[derive(Clone)]
@@ -55,8 +55,8 @@ pub(crate) struct ReadThread {
 }
 
 impl ReadThread {
-    fn on(runtime: Handle) -> ReadThread {
-        let load = Arc::new(ThreadLoad::new(Instant::now()));
+    fn on(runtime: Handle, is_spare: bool) -> ReadThread {
+        let load = Arc::new(ThreadLoad::new(Instant::now(), is_spare));
         ReadThread { runtime, connections: Meter::default(), backlogged: Arc::default(), load }
     }
 }
@@ -87,18 +87,19 @@ impl Threads {
         let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let submitters = vec![disk.clone(); readers.len().div_ceil(READERS_PER_SUBMITTER)];
-        let submitters =
-            submitters.into_iter().map(|own| DiskSubmitter::start(move || own.apply()));
-        let submitters: Vec<_> = submitters.collect::<io::Result<_>>()?;
-        let readers = readers.zip(submitters.iter().cycle()).map(|(own, submitter)| {
-            reader(own, disk.clone(), submitter.clone(), &stop).map(ReadThread::on)
+        let affinity = disk.clone();
+        let submitters = DiskSubmitters::start(readers.len(), move || affinity.apply())?;
+        let spares = (readers.len() + READERS_PER_SPARE / 2) / READERS_PER_SPARE;
+        let first_spare = readers.len() - if is_tied { spares } else { 0 };
+        let readers = readers.enumerate().map(|(at, own)| {
+            let runtime = reader(own, disk.clone(), submitters.clone(), &stop)?;
+            Ok(ReadThread::on(runtime, at >= first_spare))
         });
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
         let reservations = is_tied.then(|| CoreReservations {
             readers: cores.iter().copied().zip(loads).collect(),
-            submitters: submitters.iter().map(DiskSubmitter::thread).collect(),
+            submitters: submitters.threads().take(spares.max(1)).collect(),
             all: disk.cores.clone(),
         });
         let threads = Threads {
@@ -115,7 +116,7 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let readers = vec![ReadThread::on(runtime.clone())];
+        let readers = vec![ReadThread::on(runtime.clone(), false)];
         Threads {
             readers,
             reservations: None,
@@ -129,7 +130,8 @@ impl Threads {
 
     /// The read thread with the fewest connections.
     pub(crate) fn least_connected(&self) -> &ReadThread {
-        let least = self.readers.iter().min_by_key(|thread| thread.connections.bytes());
+        let regular = self.readers.iter().filter(|thread| !thread.load.is_spare);
+        let least = regular.min_by_key(|thread| thread.connections.bytes());
         least.expect("there is at least one")
     }
 
@@ -174,13 +176,13 @@ fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
 fn reader(
     own: ThreadAffinity,
     disk: ThreadAffinity,
-    submitter: DiskSubmitter,
+    submitters: DiskSubmitters,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
     let runtime = disk_pool(disk, 16)?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {
-        if let Err(error) = serve_disk_reads(submitter).await {
+        if let Err(error) = serve_disk_reads(submitters).await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });
