@@ -12,7 +12,7 @@ from directed_rig import Tenant, check, cluster, content, http, promise, until
 from log_entries import encode
 from nodes import shell
 from rig import BIN
-from wire import APPEND, FLUSH, READ, WATCH, crc_headers
+from wire import APPEND, CHANGED_PAGES, FLUSH, LOCK, READ, WATCH, crc_headers
 
 
 @check
@@ -26,6 +26,8 @@ def access():
         mine.fill(5)
         brief = Tenant(run, "mine", token=issue("read", "mine", "--lifetime", "3s"), create=False)
         promise(brief.read(1, 10) == content(1), "a good token reads")
+        reader = Tenant(run, "mine", token=issue("read", "mine"), create=False)
+        promise(reader.call(LOCK, bytes(16))[0] == "unauthorized", "a token to read cannot lock")
         good = issue("write", "mine")
         for name, token in {
             "another tenant's": issue("write", "other"),
@@ -39,10 +41,18 @@ def access():
                 stranger.write([1]),
                 stranger.flush(),
                 stranger.call(WATCH, bytes(8))[0],
+                stranger.call(CHANGED_PAGES, bytes(16))[0],
+                stranger.call(LOCK, bytes(16))[0],
             } | {
                 http(run, "GET", f"/v1/tenants/{tenant}{path}", base=base)[0]
                 for tenant in ("mine", "absent")
-                for path in ("", "/pages/1?lsn=10", "/layers", "/lsn-at?unix_seconds=1")
+                for path in (
+                    "",
+                    "/pages/1?lsn=10",
+                    "/layers",
+                    "/lsn-at?unix_seconds=1",
+                    "/changed-pages?after=0",
+                )
                 for base in (None, mine.route["url"])
             }
             run.cluster.token = admin

@@ -170,7 +170,7 @@ def lies_about(honest, world):
         spells = world.spells("hinders", range(99))
         return (
             read(event)
-            and longest_calm(spells, event["began"] - 26, event["began"]) >= 26
+            and longest_calm(spells, event["began"] - 26, event["began"] + 2) > 27
             and next((since for since, _ in spells if since > event["began"] + 1), None)
         )
 
@@ -191,7 +191,7 @@ def lies_about(honest, world):
 
     def rival_grant(event):
         """The grant to another writer, during whose turn this request was refused."""
-        if event["event"] != "lock" or event["code"] != "conflict" or not calm(event):
+        if not event.get("hold_ms") or event["code"] != "conflict" or not calm(event):
             return None
         releases = {e["writer"]: e for e in honest.of["lock"] if not e["hold_ms"]}
         return next(
@@ -199,7 +199,7 @@ def lies_about(honest, world):
                 e
                 for e in honest.of["lock"]
                 if e["code"] == "ok"
-                and event["ended"] < e["began"] + e["hold_ms"] / 1000
+                and event["ended"] < min(e["began"], event["began"]) + e["hold_ms"] / 1000
                 and e["ended"] < event["ended"] < releases.get(e["writer"], e)["began"]
             ),
             None,

@@ -46,7 +46,7 @@ class ReplicaRules:
             self.find("a list of changed pages was out of order or too long", event)
         if event["after_generation"] not in (0, generation):
             self.find("changed pages were listed from another generation's position", event)
-        if after < self.horizon.before(event["began"], generation):
+        if after < min(event["through"], self.horizon.before(event["began"], generation)):
             self.find("changed pages were listed from below the horizon", event)
         if listed and event["through"] <= after:
             self.find("pages were listed for an empty stretch of log", event)
