@@ -40,6 +40,11 @@ The log may now have 1,550 MB of 2,000. If the process then runs short, the recl
 | 1,550 MB | Zen 5, starved of cores | None | |
 | 1,550 MB | Zen 3, with later changes to compaction | None | Under 2 ms; all reads had 0.49 |
 
+At first the limit also rose from 480 to 616 MB on a server of 1,000. `memory-1000.toml` then reached 1,003 MB in one of four
+runs, just after its restart, and 942 to 945 MB in three shortened ones. Three such runs of the earlier code reached 925 to 938 MB.
+The limit there is now 550 MB, which has not been run. The other suspect is the
+[reserve for waiting requests](bug-many-floods-leave-room-for-one-read.md), which no cut shrinks.
+
 A server of 8,000 MB had one limit of 2,340 MB for memtables and for layers that wait for the store. That limit now holds only
 for memtables. With the old limit, `store-down.toml` failed 1.0 million reads on Zen 3. It cannot avoid holds even now:
 1.5 GB of log are not durable when the outage begins, 2.5 GB follow, and `--max-undurable-mb` is 3,900.

@@ -10,6 +10,8 @@ use crate::compact::buffers::{FULL_JOB_BYTES, LEAST_JOB_BYTES};
 
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
+/// What layers that wait for the store leave to the cache, to waiting reads and to the process itself.
+const BESIDE_LOG_BYTES: u64 = 450_000_000;
 /// Enough for 2,000 cuts, however small the budget for log.
 const LEAST_CUT_BYTES: u64 = 16 << 20;
 
@@ -71,7 +73,9 @@ impl Config {
             shared_memory_bytes: divided,
             cache_memory_bytes: divided,
             // In an outage no compaction runs, so the log can have most of that memory too.
-            log_memory_bytes: divided + divided / 16,
+            log_memory_bytes: memory_bytes
+                .saturating_sub(BESIDE_LOG_BYTES)
+                .clamp(memtable_memory_bytes, divided + divided / 16),
             memtable_memory_bytes,
             write_through_memory_bytes: memory_bytes / 16,
             max_undurable_bytes: 3_900_000_000,
