@@ -59,6 +59,10 @@ fn advice(error: &anyhow::Error) -> Option<&'static str> {
     Some(match error.downcast_ref::<Error>()?.code {
         ErrorCode::Unavailable | ErrorCode::Moved => "look at `tidewell status`, then try again",
         ErrorCode::Overloaded => "try again later",
+        ErrorCode::RateLimited => {
+            "try again then, or raise the limit with `tidewell tenant limits`"
+        }
+        ErrorCode::Full => "see `tidewell tenant usage` and `tidewell tenant limits`",
         ErrorCode::NotYetIngested => "`tidewell tenant show` tells the newest position",
         ErrorCode::BelowHorizon => "`tidewell tenant show` tells the oldest position",
         ErrorCode::NoSuchTenant => "see `tidewell tenant list`, or use `tidewell tenant create`",

@@ -58,7 +58,11 @@ impl Part {
         let retention = if number % 7 < 2 { SHORT_RETENTION } else { Retention::default() };
         Part {
             number,
-            settings: TenantSettings { layer_bytes: layer_bytes[number % 5], retention },
+            settings: TenantSettings {
+                layer_bytes: layer_bytes[number % 5],
+                retention,
+                ..Default::default()
+            },
             forks: number % 2 == 1,
             is_dated_by_writers: number % 11 < 7,
             style: Style::Mixed,

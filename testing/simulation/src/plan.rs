@@ -269,7 +269,7 @@ impl TenantPlan {
         TenantPlan {
             name: format!("t{ordinal}").parse().expect("it is a valid name"),
             pages: (0..count).map(|step| PageNo(first + step * gap)).collect(),
-            settings: TenantSettings { layer_bytes, retention },
+            settings: TenantSettings { layer_bytes, retention, ..Default::default() },
             build,
             dating: one_of(&[
                 Dating::Server,

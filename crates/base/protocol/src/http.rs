@@ -3,6 +3,7 @@
 mod branches;
 mod capacity;
 mod changes;
+mod usage;
 
 use std::collections::BTreeSet;
 
@@ -19,6 +20,7 @@ use utoipa::{IntoParams, ToSchema};
 pub use self::branches::*;
 pub use self::capacity::*;
 pub use self::changes::*;
+pub use self::usage::*;
 pub use crate::changed_pages::JsonChangedPages;
 
 /// How long a read waits for its position unless the request says otherwise.

@@ -18,7 +18,8 @@ use crate::http::{
     DeleteQuery, Deleted, DeletedTenant, ErrorBody, Explanation, Flush, JsonChangedPages,
     LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
     Migrate, NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon, Removed, Restore,
-    Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, Undelete, VersionQuery,
+    Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete,
+    UsageList, UsageQuery, VersionQuery,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -57,6 +58,12 @@ fn tenants(api: &mut Api) {
         .query::<DeleteQuery>().answers::<Deleted>();
     api.add(Post, "/v1/tenants/{tenant}/settings", "configure", "Replaces its settings")
         .query::<VersionQuery>().takes::<TenantSettings>().answers::<TenantState>();
+    api.add(Get, "/v1/tenants/{tenant}/usage", "usage", "What it has used, for billing")
+        .answers::<TenantUsage>();
+    api.add(Post, "/v1/tenants/{tenant}/usage", "saveUsage", "Saves its counts, and tells them")
+        .answers::<TenantUsage>();
+    api.add(Get, "/v1/usage", "listUsage", "What every tenant has used, 64 at a time")
+        .query::<UsageQuery>().answers::<UsageList>();
     api.add(Post, "/v1/tenants/{tenant}/migrate", "migrate", "Moves it, and pins it there")
         .takes::<Migrate>().answers::<TenantState>();
     api.add(Get, "/v1/deleted-tenants", "listDeleted", "The tenants that can be undeleted")

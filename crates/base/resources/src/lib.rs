@@ -10,9 +10,11 @@ mod cpu_prefetch;
 mod meter;
 mod pool;
 pub mod sync;
+mod token_bucket;
 
 pub use account::{MemoryAccount, PROCESS_MEMORY};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool};
 pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};
 pub use pool::{Holder, Pool, Reservation};
+pub use token_bucket::TokenBucket;

@@ -68,6 +68,10 @@ codes! {
     Unauthorized = 9, unauthorized, 401, false;
     /// An object that the request needs is damaged or missing in the store.
     Corrupt = 10, corrupt, 500, false;
+    /// The tenant is over its limit on reads or log a second, and nothing was changed.
+    RateLimited = 11, rate_limited, 429, true;
+    /// The tenant has reached its limit on stored bytes, and nothing was changed.
+    Full = 12, full, 507, false;
 }
 
 impl fmt::Display for ErrorCode {

@@ -15,6 +15,7 @@ mod redo;
 mod settings;
 mod throttle;
 mod time;
+mod usage;
 
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use changed_pages::{ChangedPages, LogStretch, MAX_CHANGED_PAGES, Unlisted};
@@ -33,9 +34,10 @@ pub use packing::{
 };
 pub use part::{MAX_PARTS, Part};
 pub use redo::{InvalidRecord, Redo};
-pub use settings::{Retention, TenantSettings};
+pub use settings::{Retention, TenantLimits, TenantSettings};
 pub use throttle::ThrottleCause;
 pub use time::{LATEST_UNIX_MS, TimeRun, end_of_second_ms, last_unix_ms, unix_ms};
+pub use usage::UsageCounts;
 
 /// The size of every page, in bytes.
 pub const PAGE_BYTES: usize = 8192;

@@ -1,5 +1,7 @@
 //! What a tenant's owner may choose. The settings live in the remote index, so they move with it.
 
+use std::num::NonZeroU64;
+
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
@@ -14,6 +16,35 @@ pub struct TenantSettings {
     pub layer_bytes: Option<u64>,
     /// How much history it keeps.
     pub retention: Retention,
+    /// What it may use. By default it has no limits.
+    #[serde(skip_serializing_if = "TenantLimits::is_unlimited")]
+    pub limits: TenantLimits,
+}
+
+/// The limits of one tenant. `None` means no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct TenantLimits {
+    /// How many pages it may read in a second. Further reads are `rate_limited`.
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub reads_per_second: Option<NonZeroU64>,
+    /// How much log it may append in a second. Further appends wait, and are then `rate_limited`.
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub log_bytes_per_second: Option<NonZeroU64>,
+    /// The size of its layers, history included, from which appends are refused as `full`.
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub stored_bytes: Option<NonZeroU64>,
+}
+
+impl TenantLimits {
+    /// No limits, which is the default.
+    pub const NONE: TenantLimits =
+        TenantLimits { reads_per_second: None, log_bytes_per_second: None, stored_bytes: None };
+
+    /// Whether no limit is set.
+    pub fn is_unlimited(&self) -> bool {
+        *self == TenantLimits::NONE
+    }
 }
 
 /// How far the horizon trails the durable position.

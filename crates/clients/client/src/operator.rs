@@ -9,6 +9,7 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
     CommitInfo, Explanation, LayerInfo, LsnAt, MarkBefore, PinnedIndex, RaiseHorizon, TenantState,
+    TenantUsage,
 };
 use tidewell_types::{
     Error, ErrorCode, Generation, Lsn, Mark, PageNo, TenantSettings, end_of_second_ms,
@@ -74,6 +75,21 @@ impl Tenant {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// What the tenant has used, for billing.
+    pub async fn usage(&self) -> Result<TenantUsage, Error> {
+        self.ask_for_usage(Method::GET).await
+    }
+
+    /// Saves the tenant's log and its count of reads, and then tells its usage. That takes a PUT
+    /// unless the tenant has been idle since its last commit.
+    pub async fn save_usage(&self) -> Result<TenantUsage, Error> {
+        self.ask_for_usage(Method::POST).await
+    }
+
+    async fn ask_for_usage(&self, method: Method) -> Result<TenantUsage, Error> {
+        self.ask_owner(self.call(method, "/usage"), |it: &TenantUsage| Some(it.generation)).await
     }
 
     /// Deletes the tenant's objects that nothing can reach any more.

@@ -56,7 +56,10 @@ fn now_unix_ms() -> u64 {
 
 /// Whether the writer keeps its log through this refusal, and goes on trying.
 pub fn may_pass(refusal: &Error) -> bool {
-    matches!(refusal.code, ErrorCode::Unauthorized | ErrorCode::Corrupt | ErrorCode::Invalid)
+    matches!(
+        refusal.code,
+        ErrorCode::Unauthorized | ErrorCode::Corrupt | ErrorCode::Invalid | ErrorCode::Full
+    )
 }
 
 impl Pen {
@@ -140,11 +143,16 @@ impl Pen {
         let part_bytes = usual.part_bytes.max(part_pages * PAGE_BYTES);
         let entry = LargeEntry { unix_ms: Some(unix_ms), part_bytes, ..usual };
         let outcome = self.writer.append_in_parts(entry, changes).await.map(drop);
-        if outcome.is_err() {
+        if outcome.as_ref().is_err_and(|error| error.code != ErrorCode::Full) {
             // Either the commit or this entry can follow the last one, so this also ends the doubt.
             _ = self.fence(Lsn(last.0.saturating_add(1))).await;
         }
         Ok((lsn, outcome))
+    }
+
+    /// Stops it, and returns `true`, if its entries that are not durable can never become so.
+    pub fn withdraw(&self) -> bool {
+        self.writer.withdraw()
     }
 
     pub async fn ingested(&self, lsn: Lsn) -> Result<(), Error> {

@@ -2,6 +2,7 @@
 
 mod changes;
 mod routes;
+mod usage;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,6 +67,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/servers/{server}/fill", post(fill))
         .route("/v1/routes", post(routes::routes))
         .route("/v1/tenants", get(routes::tenants))
+        .route("/v1/usage", get(usage::list))
         .route("/v1/deleted-tenants", get(changes::deleted_tenants))
         .route("/v1/tenants/{tenant}", put(create).delete(changes::delete).get(redirect))
         .route("/v1/tenants/{tenant}/route", get(routes::route))

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_protocol::control::{Head, Obstacle};
+use tidewell_resources::TokenBucket;
 use tidewell_types::{Error, TenantName};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -49,19 +50,10 @@ struct Rate {
     burst: u32,
 }
 
-/// A token bucket, kept as the time at which it will be full again.
-#[derive(Default)]
-struct TokenBucket(Option<Instant>);
-
-impl TokenBucket {
-    /// When the next token will be there.
-    fn next_token(&self, rate: &Rate, now: Instant) -> Instant {
-        let debt = self.0.map_or(Duration::ZERO, |full_at| full_at - now);
-        now + debt.saturating_sub(rate.interval * (rate.burst - 1))
-    }
-
-    fn take(&mut self, rate: &Rate, now: Instant) {
-        self.0 = Some(self.0.map_or(now, |full_at| full_at.max(now)) + rate.interval);
+impl Rate {
+    /// When `bucket` will have its next token.
+    fn next_token(&self, bucket: &TokenBucket, now: Instant) -> Instant {
+        now + bucket.delay(self.interval * (self.burst - 1), now)
     }
 }
 
@@ -76,11 +68,11 @@ impl Lookups {
         let begun_before = shared.begun.load(SeqCst);
         let mut last = shared.last.lock().await;
         if last.0 <= begun_before {
-            let due = shared.budget.lock().next_token(&NAME_RATE, Instant::now());
+            let due = NAME_RATE.next_token(&shared.budget.lock(), Instant::now());
             wait_until(due).await;
             // Each name has one request here at a time, so the names take turns.
             wait_until(self.book_turn()?).await;
-            shared.budget.lock().take(&NAME_RATE, Instant::now());
+            shared.budget.lock().take(NAME_RATE.interval, Instant::now());
             let number = shared.begun.fetch_add(1, SeqCst) + 1;
             *last = (number, read.await?);
         }
@@ -90,8 +82,8 @@ impl Lookups {
     fn entry(&self, name: &TenantName) -> Arc<SharedRead> {
         let mut names = self.names.lock();
         if names.len() == names.capacity() {
-            let now = Some(Instant::now());
-            names.retain(|_, it| Arc::strong_count(it) > 1 || it.budget.lock().0 > now);
+            let now = Instant::now();
+            names.retain(|_, it| Arc::strong_count(it) > 1 || !it.budget.lock().is_full(now));
         }
         names.entry(name.clone()).or_default().clone()
     }
@@ -99,11 +91,11 @@ impl Lookups {
     fn book_turn(&self) -> Result<Instant, Error> {
         let now = Instant::now();
         let mut total = self.total.lock();
-        let due = total.next_token(&TOTAL_RATE, now);
+        let due = TOTAL_RATE.next_token(&total, now);
         if due > now + LONGEST_QUEUE {
             return Err(Error::overloaded("too many names are being looked for in the store"));
         }
-        total.take(&TOTAL_RATE, now);
+        total.take(TOTAL_RATE.interval, now);
         Ok(due)
     }
 }

@@ -19,7 +19,9 @@ use tidewell_protocol::control::{
     PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, Stop, WARM_PATH,
     WRITE_REVOCATION_PATH, Warm,
 };
-use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
+use tidewell_protocol::http::{
+    ErrorBody, LayersQuery, Route, TargetQuery, TenantState, TenantUsage,
+};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
 use tidewell_protocol::wire::{Frame, GREETING, Request};
 use tidewell_types::{Error, Receipt, Revocation, RevocationId, ServerId, TenantName};
@@ -217,6 +219,11 @@ impl Servers {
 
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
         let url = format!("{}/v1/tenants/{}", route.url, route.tenant);
+        self.send(route.server, self.http.get(url).timeout(CALL_LIMIT).query(&target(route))).await
+    }
+
+    pub(crate) async fn usage(&self, route: &Route) -> Result<TenantUsage, Error> {
+        let url = format!("{}/v1/tenants/{}/usage", route.url, route.tenant);
         self.send(route.server, self.http.get(url).timeout(CALL_LIMIT).query(&target(route))).await
     }
 

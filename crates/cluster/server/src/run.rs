@@ -272,6 +272,7 @@ pub async fn serve(
         shutdown.cancelled().await;
         let tenants = server.host.tenants();
         join_all(tenants.iter().map(|tenant| tenant.flush(None, LAST_FLUSH_LIMIT))).await;
+        join_all(tenants.iter().map(|tenant| tenant.save_last_usage())).await;
     };
     let served = tokio::select! { biased; () = stopping => Ok(()), served = serving => served };
     server.host.stop();

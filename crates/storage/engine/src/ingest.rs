@@ -33,6 +33,7 @@ use crate::state::pending_append::CheckedPart;
 use crate::state::reader::Progress;
 use crate::write::admission::{Admission, Need, is_very_large, try_admit};
 use crate::write::backpressure::{Decision, WritePressure, decide};
+use crate::write::limits::{charge_log, check_size, limits_of, wait_for_rate};
 use crate::write::write_through::{self, Offer, Waiter};
 use crate::write::{flush, inline_image};
 
@@ -43,6 +44,9 @@ const BATCH_BYTES: usize = 256 << 10;
 /// An append that is held asks again after an eighth of the time that it has waited, within these
 /// bounds. Thousands can be held through an outage.
 const HELD_POLL: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
+/// Log that is sent again after a failover is held to the tenant's rate too. So a memtable is flushed
+/// once that would take this long.
+const RESEND_SECONDS: u64 = 5;
 /// Timers are no finer than this, so a shorter delay is not worth a sleep.
 const SHORTEST_DELAY: Duration = Duration::from_millis(1);
 
@@ -68,12 +72,20 @@ pub async fn append(
             wait -= Box::pin(throttle(attachment, decision, log_bytes, wait)).await?.min(wait);
         }
     }
-    let Survey { reached, need, pages, last_dropped, mut only_batch } =
+    let Survey { reached, need, pages, last_dropped, has_only_drops, mut only_batch } =
         survey(&attachment.context, previous, &entries).await?;
     check_end(reached, end_digest, highest)?;
     check_continues(attachment, previous, ingested)?;
     if entries.is_empty() {
         return Ok(progress);
+    }
+    if !limits_of(attachment).is_unlimited() {
+        let deadline = Instant::now() + wait;
+        Box::pin(wait_for_rate(attachment, deadline)).await?;
+        if !has_only_drops {
+            Box::pin(check_size(attachment, previous, deadline)).await?;
+        }
+        wait = deadline - Instant::now();
     }
     // A large append has been parsed for so long that back-pressure has to be asked again.
     let is_ordinary = !need.is_large && last_dropped.is_none();
@@ -168,6 +180,9 @@ fn lock_for_append(attachment: &Attachment, previous: Mark) -> Result<MutexGuard
     if log.written_through.is_some() {
         return Err(Error::overloaded("another append to this log is being saved"));
     }
+    if !log.size_limit.has_room() {
+        return Err(Error::overloaded("the tenant neared its limit stored_bytes meanwhile"));
+    }
     Ok(log)
 }
 
@@ -179,6 +194,7 @@ struct Survey {
     pages: usize,
     /// The highest page that it drops.
     last_dropped: Option<PageNo>,
+    has_only_drops: bool,
     /// The records and times of an append that is not large.
     only_batch: Option<(ParsedBatch, WriterTimes)>,
 }
@@ -187,11 +203,11 @@ struct Survey {
 async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
     let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
     let (log_bytes, mut records, mut memory_bytes) = (entries.len() as u64, 0, 0);
-    let mut last_dropped = None;
+    let (mut last_dropped, mut has_only_drops) = (None, true);
     let mut check = |change: LogRecord| {
         records += 1;
         memory_bytes += most_bytes_for_record(change.record.len());
-        check_record(redo, change, &mut last_dropped)
+        check_record(redo, change, &mut last_dropped).map(|is_drop| has_only_drops &= is_drop)
     };
     PROCESS_MEMORY.wait_for_room().await;
     let mut counter = None;
@@ -212,6 +228,7 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
                 need,
                 pages: 0,
                 last_dropped,
+                has_only_drops,
                 only_batch,
             });
         }
@@ -227,7 +244,14 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
     let need =
         Need { log_bytes, memory_bytes: memory_bytes + time_bytes + log_bytes, is_large: true };
     let pages = counter.pages().min(records);
-    Ok(Survey { reached: scanner.mark(), need, pages, last_dropped, only_batch: None })
+    Ok(Survey {
+        reached: scanner.mark(),
+        need,
+        pages,
+        last_dropped,
+        has_only_drops,
+        only_batch: None,
+    })
 }
 
 /// Shows `visit` the records of the next batch, and returns their times.
@@ -304,6 +328,8 @@ fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge)
     let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
     (log.ingested, log.is_inserting) = (reached, false);
     log.marks.push_back(reached);
+    log.size_limit.record_append(log_bytes);
+    charge_log(attachment, log_bytes);
     attachment.reader.publish_ingested(reached);
     attachment.context.metrics.ingested_bytes.inc_by(log_bytes);
     attachment.reader.traffic.record_log(log_bytes as usize);
@@ -328,20 +354,21 @@ pub fn check_end(reached: Mark, end_digest: Option<Digest>, highest: Lsn) -> Res
     Ok(())
 }
 
-/// Checks a change, and raises `last_dropped` to its last page if it is a drop. Only a record that
-/// `redo` refuses can be one, so other log pays nothing for drops.
+/// Checks a change and tells whether it is a drop, to whose last page it raises `last_dropped`. Only a
+/// record that `redo` refuses can be one, so other log pays nothing for drops.
 #[inline]
 pub fn check_record(
     redo: &dyn Redo,
     LogRecord { lsn, page, record }: LogRecord,
     last_dropped: &mut Option<PageNo>,
-) -> Result<(), Error> {
+) -> Result<bool, Error> {
     let check_drop = |why| {
         let last_page = Change::dropped_through(record).ok_or(why)?;
         *last_dropped = Some(last_page).max(*last_dropped);
-        Change::<Bytes>::Drop { last_page }.check_at(page).map(drop)
+        Change::<Bytes>::Drop { last_page }.check_at(page).map(|_| true)
     };
     redo.check(record)
+        .map(|()| false)
         .or_else(check_drop)
         .map_err(|why| Error::invalid(format!("the change to page {page} at {lsn}: {why}")))
 }
@@ -380,7 +407,12 @@ fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Active
 /// Always below the tenant's own limit, or a tenant could wait for a flush that never starts.
 fn flush_bytes(attachment: &Attachment) -> u64 {
     let config = &attachment.context.config;
-    attachment.layer_bytes().min(config.open_memory_target().min(config.open_log_target()) / 2)
+    let by_rate = limits_of(attachment).log_bytes_per_second;
+    let by_rate = by_rate.map_or(u64::MAX, |rate| rate.get().saturating_mul(RESEND_SECONDS));
+    attachment
+        .layer_bytes()
+        .min(by_rate)
+        .min(config.open_memory_target().min(config.open_log_target()) / 2)
 }
 
 /// Carries out `decision`, asks again for as long as that is to hold the append, and returns how long

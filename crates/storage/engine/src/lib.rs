@@ -22,6 +22,7 @@ mod sync;
 mod tails;
 mod tenant;
 mod times;
+mod usage;
 mod write;
 
 pub use host::{AttachFailure, Host, Usage};

@@ -26,6 +26,7 @@ use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::layer_report::{LayerList, LayerReport};
+use crate::state::rate_limit::over_rate;
 use crate::state::reader::Progress;
 use crate::state::traffic::Traffic;
 use crate::state::view::View;
@@ -232,6 +233,7 @@ impl Tenant {
         assert!(attachment.reader.has_ingested(lsn), "a read must wait for its position");
         let view = attachment.reader.view.load();
         self.check_readable(&view, lsn)?;
+        self.check_read_rate(&view, pages.len())?;
         attachment.reader.traffic.record_reads(pages.len());
         attachment.reader.watermark.record_read(lsn);
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
@@ -375,6 +377,8 @@ impl Tenant {
         }
         let (log_time, mut view) = (began.elapsed(), self.0.reader.view.load_full());
         self.check_readable(&view, lsn)?;
+        self.check_read_rate(&view, 1)?;
+        self.0.reader.traffic.record_reads(1);
         let (slice, limit) = (&TimeSlice::of_request(), wait.max(STORAGE_WAIT));
         let mut waited = Duration::ZERO;
         loop {
@@ -395,6 +399,15 @@ impl Tenant {
             return Err(Error::below_horizon(format!("{lsn} is below the horizon, {horizon}")));
         }
         Ok(())
+    }
+
+    #[inline]
+    fn check_read_rate(&self, view: &View, pages: usize) -> Result<(), Error> {
+        let Some(limit) = view.index_load.limits.reads_per_second else { return Ok(()) };
+        self.0.read_rate.try_charge(pages as u64, limit).map_err(|delay| {
+            self.0.context.metrics.rate_limited_reads.inc();
+            over_rate("reads_per_second", limit, delay)
+        })
     }
 
     async fn read_missing(
@@ -546,7 +559,13 @@ impl Tenant {
                 )));
             }
             let edit = Edit { settings: Some(settings), ..Edit::default() };
-            attachment.commit_with(&mut committer, edit, || ()).await
+            let limits_before = committer.index().settings().limits;
+            attachment.commit_with(&mut committer, edit, || ()).await?;
+            if settings.limits != limits_before {
+                attachment.read_rate.reset();
+                attachment.log_rate.reset();
+            }
+            Ok(())
         };
         self.0.spawn(configure).await
     }

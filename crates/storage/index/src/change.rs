@@ -314,6 +314,7 @@ impl Attached {
         Header {
             namespace: self.new_namespace(),
             settings,
+            usage: Default::default(),
             timeline: Box::new(Timeline::first(now)),
             ..self.changed(IndexState::Live, &self.no_tenant())
         }
@@ -340,6 +341,7 @@ impl Attached {
         let deleted = self.load_retired(number, budget).await?;
         let mut next = self.changed(IndexState::Live, deleted.header());
         next.namespace = deleted.namespace().clone();
+        next.usage = deleted.header().usage;
         next.restored_from = Some(deleted.header().as_restore_source());
         next.retired.retain(|retired| retired.number != number);
         Ok((next, deleted.map().clone()))

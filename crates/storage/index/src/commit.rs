@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_resources::Charge;
 use tidewell_store::{Found, MOST_INDEX_BYTES, Payload, Store, Tries, Version};
-use tidewell_types::{Generation, Lsn, Malformed, Mark, TenantSettings, TimeRun};
+use tidewell_types::{Generation, Lsn, Malformed, Mark, TenantSettings, TimeRun, UsageCounts};
 
 use crate::clock::Tenure;
 use crate::dropped::{Dropped, SpentIndexes};
@@ -43,6 +43,10 @@ pub struct Edit {
     pub horizon: Option<Lsn>,
     /// New settings. Even the same settings raise the version.
     pub settings: Option<TenantSettings>,
+    /// What to add to the tenant's usage. Its log is that which `marks` make durable.
+    pub used: UsageCounts,
+    /// The new [`Header::promised_log_bytes`].
+    pub promised_log_bytes: u64,
     /// Retires the index that this commit follows for so long, so that a backup can copy it. Such a
     /// *pin* replaces the oldest if there are eight already.
     pub retire_for: Option<Duration>,
@@ -206,6 +210,8 @@ impl Committer {
             marks: &edit.marks,
             horizon: edit.horizon,
             settings: edit.settings,
+            used: edit.used,
+            promised_log_bytes: edit.promised_log_bytes,
             retire_for: edit.retire_for,
             unpin: edit.unpin,
             expire_by_seconds: edit.expire_by_seconds,

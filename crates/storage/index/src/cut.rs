@@ -112,6 +112,7 @@ impl Attached {
             namespace: borrower.child,
             source: Some(source),
             restored_from: None,
+            usage: Default::default(),
             ..self.changed(IndexState::Live, lent.header())
         };
         self.cut(header, &lent, lsn, names_used).await

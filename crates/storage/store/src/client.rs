@@ -20,6 +20,7 @@ use crate::options::StoreOptions;
 use crate::outage::{FAILURES_IN_A_DOUBT, Outage};
 use crate::pace::Pace;
 use crate::pins::Pins;
+use crate::request_count::{RequestCount, RequestCounts};
 use crate::s3::S3Bucket;
 use crate::turns::Turns;
 use crate::variables::OpenError;
@@ -53,6 +54,7 @@ pub(crate) struct Shared {
     pub(crate) hedging: Mutex<Hedging>,
     pub(crate) metrics: Metrics,
     pins: Pins,
+    request_counts: RequestCounts,
     /// One permit for each byte of [`StoreOptions::copy_memory_bytes`].
     copy_memory: Semaphore,
     random: Mutex<fastrand::Rng>,
@@ -134,6 +136,7 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
+            request_counts: RequestCounts::default(),
             copy_memory: Semaphore::new(options.copy_memory_bytes as usize),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
@@ -143,6 +146,11 @@ impl Store {
     /// Adds the `store_*` metrics.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.0.metrics.register(registry);
+    }
+
+    /// Begins to count the requests for a tenant's objects.
+    pub fn count_requests(&self, tenant: &TenantName) -> RequestCount {
+        self.0.request_counts.begin(tenant)
     }
 
     /// Whether reads or writes have been failing without exception.
@@ -268,6 +276,7 @@ impl Store {
         reply: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         let (outage, started) = (self.outage(request), Instant::now());
+        request.tenant.inspect(|tenant| self.0.request_counts.record(tenant));
         // A request that vanished into an outage must not keep its long deadline afterwards.
         let overtaken = async {
             outage.ended().await;

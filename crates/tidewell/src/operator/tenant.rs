@@ -4,10 +4,12 @@ mod branches;
 mod changed_pages;
 mod changes;
 mod layers;
+mod limits;
 mod list;
 mod lsn_at;
 mod retention;
 mod show;
+mod usage;
 
 use anyhow::Result;
 use tidewell_client::{Client, Tenant};
@@ -44,6 +46,8 @@ enum Action {
         server: Option<ServerId>,
         #[command(flatten)]
         keep: retention::Keep,
+        #[command(flatten)]
+        limits: limits::Limits,
     },
     /// Lists the tenants and their owners
     List(list::Args),
@@ -99,6 +103,10 @@ enum Action {
     },
     /// Shows or sets how much history a tenant keeps
     Retention(retention::Args),
+    /// Shows or sets a tenant's limits on reads, log and size
+    Limits(limits::Args),
+    /// Shows what one tenant or every tenant has used, for billing
+    Usage(usage::Args),
     /// Finds the position that was durable at a time
     LsnAt(lsn_at::Args),
     /// Lists a tenant's layers
@@ -112,15 +120,17 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::Layers(name) => return layers::run(&name.at(&client), format).await,
         Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
         Action::Delete(args) => return changes::delete(&client, args, format).await,
+        Action::Usage(args) => return usage::run(&client, args, format).await,
         Action::Branches => return branches::list(&client, format).await,
         Action::ChangedPages(args) => return changed_pages::run(&client, args, format).await,
         Action::Commits(args) => return branches::commits(&client, args, format).await,
         Action::Branch(args) => branches::branch(&client, args).await?,
         Action::Undelete(args) => changes::undelete(&client, args).await?,
         Action::Restore(args) => changes::restore(&client, args).await?,
-        Action::Create { tenant, server, keep } => {
+        Action::Create { tenant, server, keep, limits } => {
             let retention = keep.retention().unwrap_or_default();
-            let settings = TenantSettings { retention, ..TenantSettings::default() };
+            let limits = limits.applied_to(Default::default());
+            let settings = TenantSettings { retention, limits, ..TenantSettings::default() };
             let create = CreateTenant { server, settings };
             let is_placeable = |all: &[_]| server.is_none_or(|it| node::is_listed(all, it));
             let client = connect.for_work_on(&client, is_placeable).await;
@@ -135,6 +145,7 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
             confirm.ask(&format!("{tenant} will never again be readable below {lsn}."), "yes")?;
             doing("raising the horizon", client.tenant(&tenant).raise_horizon(lsn)).await?
         }
+        Action::Limits(args) => limits::run(&client, args).await?,
         Action::Retention(args) => retention::run(&client, args).await?,
         Action::Migrate { tenant, server, force, confirm } => {
             if force {

@@ -10,6 +10,7 @@ mod demo;
 mod deploying;
 mod drops;
 mod launcher;
+mod limits;
 mod monitoring;
 mod openapi;
 mod readme;

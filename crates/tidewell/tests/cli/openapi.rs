@@ -15,7 +15,7 @@ const LOG: &str = r#"{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [
     {"page": 8, "kind": "add", "offset": 0, "value": 1}]}]}"#;
 
 /// Every operation, in an order in which each has the status shown.
-const TOUR: [(&str, &str, u16); 54] = [
+const TOUR: [(&str, &str, u16); 57] = [
     ("put /v1/tenants/{tenant}", r#"{"server": 0}"#, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 409),
@@ -31,13 +31,20 @@ const TOUR: [(&str, &str, u16); 54] = [
     ("get /v1/tenants/{tenant}/mark-before?lsn=11", "", 200),
     ("post /v1/tenants/{tenant}/horizon", r#"{"lsn": 10}"#, 200),
     ("get /v1/tenants/{tenant}/pages/{page}?lsn=5", "", 410),
-    ("post /v1/tenants/{tenant}/settings", r#"{"retention": {"positions": 9}}"#, 200),
+    (
+        "post /v1/tenants/{tenant}/settings",
+        r#"{"retention": {"positions": 9}, "limits": {"reads_per_second": 900}}"#,
+        200,
+    ),
     ("get /v1/tenants/{tenant}", "", 200),
     ("get /v1/tenants/{tenant}/layers?newest=1", "", 200),
     ("get /v1/tenants/{tenant}/layers/deleting", "", 200),
     ("get /v1/tenants/{tenant}/route", "", 200),
     ("post /v1/routes", r#"["shop"]"#, 200),
     ("get /v1/tenants", "", 200),
+    ("get /v1/tenants/{tenant}/usage", "", 200),
+    ("post /v1/tenants/{tenant}/usage", "", 200),
+    ("get /v1/usage?after=a", "", 200),
     ("get /v1/survey?text=s&server=0&by_load=true&skip=0&limit=9", "", 200),
     ("get /v1/survey/{tenant}", "", 200),
     ("post /v1/tenants/{tenant}/migrate", r#"{"server": 1}"#, 200),

@@ -4,14 +4,17 @@ use std::sync::{Arc, Mutex};
 
 use reqwest::redirect::Policy;
 use tidewell_local::Node;
-use tidewell_types::{Retention, TenantSettings};
+use tidewell_types::{Retention, TenantLimits, TenantSettings};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::rig::{Rig, Subject};
 
-const BRIEF: TenantSettings =
-    TenantSettings { layer_bytes: None, retention: Retention::Seconds(2) };
+const BRIEF: TenantSettings = TenantSettings {
+    layer_bytes: None,
+    retention: Retention::Seconds(2),
+    limits: TenantLimits::NONE,
+};
 
 /// A tenant whose server is behind a relay, which notes the target of each request for settings.
 struct Watched {

@@ -7,6 +7,7 @@ mod databases;
 mod endings;
 mod exclusive;
 mod expiry;
+mod full;
 mod garbled;
 mod group_commit;
 mod large;

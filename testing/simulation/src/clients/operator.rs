@@ -42,7 +42,11 @@ pub async fn tend(Job { plan, tenant, id, .. }: Job) {
             6 => ("sweeps", tenant.sweep().await),
             7 if plan.build == Build::Small => {
                 let retention = model::tenant(&id, |it| it.retention());
-                let settings = TenantSettings { layer_bytes: Some(scale(1 << 18)), retention };
+                let settings = TenantSettings {
+                    layer_bytes: Some(scale(1 << 18)),
+                    retention,
+                    ..Default::default()
+                };
                 ("changes of settings", tenant.set_settings(settings).await)
             }
             _ => {

@@ -126,6 +126,7 @@ impl Scenario {
             settings: TenantSettings {
                 layer_bytes: Some(layer_bytes),
                 retention: Retention::default(),
+                ..Default::default()
             },
             build,
             dating: Dating::Server,

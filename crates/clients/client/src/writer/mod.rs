@@ -41,7 +41,7 @@ pub use state::{OnProgress, WriterOptions};
 /// It fails for good if the server's log is not the one that it wrote (`conflict`: there is a
 /// second writer), or if the tenant is deleted.
 ///
-/// `unauthorized`, `corrupt` and a server's `invalid` may pass, as when a token is renewed or requests
+/// `unauthorized`, `full`, `corrupt` and a server's `invalid` may pass, as when a token is renewed or requests
 /// were damaged in memory. A call that is waiting returns such a refusal, but the writer keeps its log
 /// and goes on trying. So repeat the wait, and not an append that was taken. To give that log up, drop
 /// the writer.
@@ -133,6 +133,13 @@ impl Tenant {
 }
 
 impl LogWriter {
+    /// Gives up the appended log that is not durable and stops the writer, provided that none of that
+    /// log can reach the tenant any more. That is so after `full`, unless a request went unanswered.
+    /// Otherwise this changes nothing and returns `false`.
+    pub fn withdraw(&self) -> bool {
+        self.state.withdraw()
+    }
+
     /// Takes one entry, waiting while the writer is full. It is sent in the background.
     ///
     /// The server dates the entry, unless it has a time from [`Entry::at`](tidewell_types::Entry::at).

@@ -84,6 +84,9 @@ pub(super) struct ResendBuffer {
     /// The start and the end of the last entry that was sent [in parts](super::parts), which it does not hold.
     in_parts: Option<[Mark; 2]>,
     answers_without_foreign_log: u32,
+    /// The ends of the acknowledged appends above `durable`. A resend never splits one of those,
+    /// since a tenant that has become full takes only an append that it would have taken before.
+    acknowledged: VecDeque<Lsn>,
 }
 
 impl ResendBuffer {
@@ -101,6 +104,7 @@ impl ResendBuffer {
             flush_wanted: durable.lsn,
             in_parts: None,
             answers_without_foreign_log: 0,
+            acknowledged: VecDeque::new(),
         }
     }
 
@@ -181,10 +185,20 @@ impl ResendBuffer {
             size += entries.len();
             size <= APPEND_BYTES
         });
-        let count = fitting.clone().count().max(1);
+        let mut count = fitting.clone().count().max(1);
+        let reached = self.segments[sent + count - 1].end.lsn;
+        let within = self.acknowledged.partition_point(|&end| end <= reached);
+        if (1..self.acknowledged.len()).contains(&within)
+            && let end = self.acknowledged[within - 1]
+            && end > previous.lsn
+        {
+            count = self.segments.partition_point(|segment| segment.end.lsn <= end) - sent;
+        }
         let entries = match count {
             1 => first.clone(),
-            _ => fitting.map(|entries| &entries[..]).collect::<Vec<_>>().concat().into(),
+            _ => {
+                fitting.take(count).map(|entries| &entries[..]).collect::<Vec<_>>().concat().into()
+            }
         };
         let end = self.segments[sent + count - 1].end;
         let previous = self.foreign_end().filter(|_| sent == 0).unwrap_or(previous);
@@ -270,6 +284,8 @@ impl ResendBuffer {
             self.ingested_segments = self.ingested_segments.saturating_sub(saved);
             if saved > 0 {
                 self.durable = marks.durable;
+                self.acknowledged
+                    .drain(..self.acknowledged.partition_point(|&end| end <= marks.durable.lsn));
             }
             self.advance_flush();
         } else if is_new {
@@ -288,6 +304,10 @@ impl ResendBuffer {
         }
         if marks.ingested.lsn >= self.ingested().lsn {
             self.ingested_segments = self.segments_through(marks.ingested)?;
+            let end = self.ingested().lsn;
+            if end > self.acknowledged.back().copied().unwrap_or(self.durable.lsn) {
+                self.acknowledged.push_back(end);
+            }
         }
         if let Some(end) = self.foreign_end().filter(|_| self.ingested_segments == 0) {
             self.answers_without_foreign_log += 1;

@@ -189,6 +189,10 @@ impl SendTask {
             Err(error) => return self.note(error).await,
         };
         let timing = Timing { began: started, started, wait, deadline };
+        let continued = match &operation {
+            Operation::Append { previous, .. } => Some(previous.lsn),
+            _ => None,
+        };
         match ask_for_marks(&self.tenant, &owner, operation, timing).await {
             Ok(marks)
             | Err(Setback::Refused(Error { code: ErrorCode::Conflict, .. }, Some(marks))) => {
@@ -215,6 +219,18 @@ impl SendTask {
                 Box::pin(self.send_early(&owner)).await;
                 return Ok(());
             }
+            Err(Setback::Refused(error, _)) if has_changed_nothing(&error) => {
+                continued.inspect(|&previous| self.state.note_refused(previous));
+                // All earlier log has been saved, which the user should know on hearing of this.
+                if error.code == ErrorCode::Full
+                    && let timing = (Timing { wait: Duration::ZERO, ..timing })
+                    && let Ok(marks) =
+                        Box::pin(ask_for_marks(&self.tenant, &owner, READ_MARKS, timing)).await
+                {
+                    self.in_doubt |= self.state.observe(marks).is_err();
+                }
+                self.note(error).await?;
+            }
             // A corrupt tenant has no owner to say so, and only the controller can tell.
             Err(Setback::Astray(error)) if self.tenant.whereabouts.was_corrupt() => {
                 let verdict = Box::pin(self.tenant.look_up(deadline)).await.err();
@@ -231,13 +247,14 @@ impl SendTask {
 
     /// Fails only if no later request could save the log, since the writer then lets go of it.
     async fn note(&mut self, error: Error) -> Result<(), Error> {
-        let may_pass = matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt);
+        let may_pass =
+            matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt | ErrorCode::Full);
         // A request that was damaged before its CRC was computed is `invalid`, so that may pass too.
         let may_be_garbled = error.code == ErrorCode::Invalid;
         if !(error.code.is_retryable() || may_pass || may_be_garbled) {
             return Err(error);
         }
-        self.in_doubt |= error.code != ErrorCode::Overloaded;
+        self.in_doubt |= !has_changed_nothing(&error);
         self.state.set_trouble(Some(error.clone()));
         // The user hears of it only the second time.
         if may_pass || may_be_garbled && std::mem::replace(&mut self.was_invalid, true) {
@@ -245,4 +262,9 @@ impl SendTask {
         }
         Ok(())
     }
+}
+
+/// Whether the owner has turned a request away, so that the log is as it was.
+fn has_changed_nothing(refusal: &Error) -> bool {
+    matches!(refusal.code, ErrorCode::Overloaded | ErrorCode::RateLimited | ErrorCode::Full)
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewell_protocol::wire::{Marks, Operation};
 use tidewell_types::{Error, LogEntry, Lsn, Mark};
 use tokio::sync::Notify;
@@ -76,6 +76,20 @@ struct Guarded {
     /// The last refusal that may pass, and how many have come.
     refusal: Option<Error>,
     refusals: u64,
+    /// The highest position that an append has continued.
+    last_continued: Lsn,
+    /// How many of the appends that continued it have not been refused.
+    unrefused_appends: u32,
+}
+
+impl Guarded {
+    fn note_sent(&mut self, append: &Operation) {
+        let Operation::Append { previous, .. } = append else { return };
+        if previous.lsn > self.last_continued {
+            (self.last_continued, self.unrefused_appends) = (previous.lsn, 0);
+        }
+        self.unrefused_appends += u32::from(previous.lsn == self.last_continued);
+    }
 }
 
 /// See [`WriterState::hold_appends`].
@@ -97,6 +111,8 @@ impl WriterState {
                 trouble: None,
                 refusal: None,
                 refusals: 0,
+                last_continued: Lsn(0),
+                unrefused_appends: 0,
             }),
             capacity_bytes: options.capacity_bytes.max(1),
             share: Share::of(options.budget.unwrap_or_else(|| LogBudget::new(usize::MAX))),
@@ -238,11 +254,30 @@ impl WriterState {
     }
 
     pub fn next_append(&self) -> Option<Operation> {
-        self.guarded.lock().buffer.next_append()
+        let mut guarded = self.guarded.lock();
+        guarded.buffer.next_append().inspect(|append| guarded.note_sent(append))
     }
 
     pub fn append_after(&self, previous: Mark) -> Option<(Operation, Mark)> {
-        self.guarded.lock().buffer.append_after(previous)
+        let mut guarded = self.guarded.lock();
+        guarded.buffer.append_after(previous).inspect(|(append, _)| guarded.note_sent(append))
+    }
+
+    /// Notes that an append after `previous` has changed nothing.
+    pub fn note_refused(&self, previous: Lsn) {
+        let guarded = &mut *self.guarded.lock();
+        guarded.unrefused_appends -= u32::from(previous == guarded.last_continued);
+    }
+
+    /// See [`LogWriter::withdraw`](super::LogWriter::withdraw).
+    pub fn withdraw(&self) -> bool {
+        let guarded = self.guarded.lock();
+        let durable = guarded.buffer.progress().durable.lsn;
+        let is_certain = (guarded.last_continued, guarded.unrefused_appends) <= (durable, 0);
+        if is_certain {
+            self.fail_under(guarded, Error::invalid("the writer has withdrawn its log"));
+        }
+        is_certain
     }
 
     /// Waits until the next action is not `current`.
@@ -294,7 +329,10 @@ impl WriterState {
 
     /// Ends the writer for good. The first reason given is the one that is kept.
     pub fn fail(&self, error: Error) {
-        let mut guarded = self.guarded.lock();
+        self.fail_under(self.guarded.lock(), error);
+    }
+
+    fn fail_under(&self, mut guarded: MutexGuard<Guarded>, error: Error) {
         self.share.account(guarded.buffer.held_bytes(), 0);
         guarded.buffer.abandon();
         guarded.failure.get_or_insert(error);

@@ -179,6 +179,12 @@ impl Database {
             Err(error) => return Err(self.refused(error).await),
         };
         if let Err(error) = outcome {
+            if error.code == ErrorCode::Full
+                && self.confirmed <= Some(saved.lsn)
+                && self.pen.as_ref().is_some_and(Pen::withdraw)
+            {
+                return Err(self.refused(error).await);
+            }
             self.in_doubt = Some(lsn);
             if error.code != ErrorCode::Conflict {
                 return Err(Failure::InDoubt(lsn, error));

@@ -28,6 +28,7 @@ pub fn report(tenant: &str, failure: &Failure, otherwise: c_int) -> c_int {
     let code = match failure {
         Failure::Locked | Failure::Overtaken => return SQLITE_BUSY,
         Failure::TooLarge(_) => SQLITE_FULL,
+        Failure::Cluster(error) if error.code == ErrorCode::Full => SQLITE_FULL,
         Failure::TemporaryFile(kind, _) if is_full(*kind) => SQLITE_FULL,
         _ if is_amid_statement => otherwise,
         Failure::NotADatabase => SQLITE_NOTADB,

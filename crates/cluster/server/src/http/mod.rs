@@ -57,6 +57,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/v1/tenants/{tenant}/evict", post(tenants::evict))
         .route("/v1/tenants/{tenant}/horizon", post(tenants::raise_horizon))
         .route("/v1/tenants/{tenant}/settings", post(tenants::configure))
+        .route("/v1/tenants/{tenant}/usage", get(tenants::usage).post(tenants::save_usage))
         .route("/v1/tenants/{tenant}/sweep", post(tenants::sweep))
         .route("/v1/tenants/{tenant}/pin", post(tenants::pin))
         .route("/v1/tenants/{tenant}/unpin", post(tenants::unpin))

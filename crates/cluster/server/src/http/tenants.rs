@@ -18,7 +18,7 @@ use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, JsonChangedPages, JsonPart, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES,
     MarkBefore, MarkBeforeQuery, PageQuery, PinnedIndex, RaiseHorizon, TargetQuery, TenantState,
-    VersionQuery,
+    TenantUsage, VersionQuery,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -147,6 +147,17 @@ async fn commit(
 
 pub async fn show(asked: Asked) -> Answer {
     asked.run(async |_, _| Ok(None)).await
+}
+
+pub async fn usage(asked: Asked) -> Result<Json<TenantUsage>, Refusal> {
+    Ok(Json(asked.find().await?.usage().await?))
+}
+
+pub async fn save_usage(asked: Asked) -> Result<Json<TenantUsage>, Refusal> {
+    let (tenant, wait) = asked.find_with_wait(DEFAULT_WRITE_WAIT_MS).await?;
+    tenant.flush(None, wait).await?;
+    commit(wait, tenant.save_usage()).await?;
+    Ok(Json(tenant.usage().await?))
 }
 
 pub async fn read(

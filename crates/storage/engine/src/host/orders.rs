@@ -146,11 +146,10 @@ impl Host {
                 let _no_appends = tenant.0.writer.appending.lock().await;
                 match tenant.flush(None, ORDER_LIMIT).await {
                     Err(error) if error.code != ErrorCode::Moved => return refused(error),
-                    _ => drop(host.detach(&name, generation)),
+                    _ => _ = tenant.save_last_usage().await,
                 }
-            } else {
-                drop(host.detach(&name, generation));
             }
+            drop(host.detach(&name, generation));
             host.take_ended(&name)
         };
         let stopping = self.context.background.spawn(async { timeout(ORDER_LIMIT, stop).await });
@@ -164,7 +163,12 @@ impl Host {
         let tenant = self.slot_of(name, generation).and_then(|slot| slot.tenant().cloned());
         let gone = || Error::unavailable(format!("generation {generation} of {name} is not here"));
         let tenant = tenant.ok_or_else(gone)?;
+        let has_log = tenant.undurable_bytes() > 0;
         tenant.flush(None, ORDER_LIMIT).await.map_err(Error::unavailable)?;
+        // A flush has taken the usage along. An owner that cannot save only that must still let go.
+        if !has_log && !tenant.save_last_usage().await {
+            return Ok(());
+        }
         let (paused, is_paused) = oneshot::channel();
         drop(tenant.0.spawn(|attachment| async move {
             let _no_commits = attachment.writer.committer.lock().await;

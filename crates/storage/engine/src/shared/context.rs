@@ -76,6 +76,8 @@ pub struct Context {
 
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
+    /// For counting the pages of a tenant, which loads its tables.
+    pub page_count_turns: Semaphore,
     pub compactions: CompactionScheduler,
     /// One permit for each byte.
     inline_merge_memory: Semaphore,
@@ -124,6 +126,7 @@ impl Context {
             index_memory: Meter::default(),
             residents: Residents::default(),
             memory_wanted: Notify::new(),
+            page_count_turns: Semaphore::new(4),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),

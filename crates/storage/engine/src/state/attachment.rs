@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
 use tidewell_resources::{Charge, prefetch_for_writing, prefetch_memory};
-use tidewell_types::{Error, Generation, Incarnation, Lsn};
+use tidewell_store::RequestCount;
+use tidewell_types::{Error, Generation, Incarnation, Lsn, UsageCounts};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -25,6 +26,7 @@ use crate::state::damage::Damage;
 use crate::state::heat::Heat;
 use crate::state::layer_report::Leaving;
 use crate::state::lease::Lease;
+use crate::state::rate_limit::RateLimiter;
 use crate::state::reader::{Progress, Reader};
 use crate::state::writer::Writer;
 
@@ -41,6 +43,15 @@ pub struct Attachment {
     pub reader: Reader,
     pub writer: Writer,
     pub heat: Heat,
+    pub read_rate: RateLimiter,
+    pub log_rate: RateLimiter,
+    /// The usage in the index that it began with.
+    inherited_usage: UsageCounts,
+    store_requests: RequestCount,
+    /// The last count of its pages, with the durable position and that of the newest images then.
+    pub page_count: Mutex<Option<([Lsn; 2], u64)>>,
+    /// Held while its pages are being counted.
+    pub counting_pages: tokio::sync::Mutex<()>,
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
     /// Held while the inline run is being merged.
@@ -100,10 +111,16 @@ impl Attachment {
             namespace: index.namespace().clone(),
             incarnation: index.incarnation(),
             generation: index.generation(),
+            read_rate: RateLimiter::default(),
+            log_rate: RateLimiter::default(),
+            inherited_usage: index.header().usage,
+            store_requests: context.store.count_requests(&index.namespace().tenant),
+            page_count: Mutex::default(),
+            counting_pages: tokio::sync::Mutex::default(),
             heat: Heat::new(&index, &ended),
             backlog_end: Mutex::new(index.durable().lsn),
             reader: Reader::new(context.clone(), index),
-            writer: Writer::new(committer, lease),
+            writer: Writer::new(&context, committer, lease),
             context,
             compacting: tokio::sync::Mutex::default(),
             merging_inline_run: tokio::sync::Mutex::default(),
@@ -134,6 +151,13 @@ impl Attachment {
     pub fn prefetch_liveness(&self) {
         prefetch_memory(&*self.writer.lease);
         self.cancel_flag.prefetch();
+        self.reader.traffic.reads.prefetch();
+    }
+
+    /// The reads and store requests that are not among the `saved` counts of one of its indexes.
+    pub fn requests_since(&self, saved: UsageCounts) -> UsageCounts {
+        let (reads, store_requests) = (self.reader.traffic.reads.get(), self.store_requests.get());
+        self.inherited_usage.plus(UsageCounts { reads, log_bytes: 0, store_requests }).since(saved)
     }
 
     pub fn progress(&self) -> Progress {

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::memtable::{CarryOver, Memtable};
 use crate::state::pending_append::PendingAppend;
+use crate::state::size_limit::SizeLimit;
 
 /// What an open memtable takes beside its records and its directory.
 pub const MEMTABLE_BYTES: u64 = 1 << 10;
@@ -38,6 +39,8 @@ pub struct ActiveMemtable {
 /// A flushed stretch whose layers are all in the store, or whose one layer its commit will carry.
 pub struct Ready {
     pub stratum: Stratum,
+    /// The size of its log.
+    pub log_bytes: u64,
     pub uploaded: Vec<Uploaded>,
     /// Keeps an inline layer in memory until its commit, since the store does not have it before.
     pub pinned: Option<Staged>,
@@ -56,6 +59,7 @@ impl ActiveMemtable {
 #[derive(Default)]
 pub struct Log {
     pub ingested: Mark,
+    pub size_limit: SizeLimit,
     /// The end of every append that is not durable, oldest first.
     pub marks: VecDeque<Mark>,
     /// The stretch that appends go to. There is none while the tenant is idle.

@@ -1,14 +1,12 @@
 //! Counts one tenant's reads and log, so that the controller can place it by its load.
-//!
-//! A busy tenant is read on every core at once, and one shared counter would bounce between them.
-//! So each thread counts reads by itself, and books a whole batch to whichever tenant completes it.
 
-use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::Notify;
 
-/// A prime, so that tenants which are read in rotation seldom fall in step with it.
+use crate::state::read_count::ReadCount;
+
+/// Reads are reported in whole batches, which keeps calm tenants out of most reports.
 const READS_PER_BATCH: u64 = 61;
 /// The planner looks at a tenant again after this many excess reads.
 const EXCESS_READS_PER_REVIEW: u64 = 64;
@@ -16,7 +14,7 @@ const EXCESS_READS_PER_REVIEW: u64 = 64;
 /// What a tenant has been asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Traffic {
-    /// An estimate of the pages that were read.
+    /// The pages that were read, in whole batches.
     pub reads: u64,
     /// The log that was taken.
     pub ingested_bytes: u64,
@@ -24,7 +22,8 @@ pub struct Traffic {
 
 #[derive(Default)]
 pub struct TrafficCounter {
-    reads: AtomicU64,
+    pub reads: ReadCount,
+    reported_reads: AtomicU64,
     ingested_bytes: AtomicU64,
     /// Recent reads that had to wait for a file.
     file_reads: AtomicUsize,
@@ -35,12 +34,7 @@ pub struct TrafficCounter {
 
 impl TrafficCounter {
     pub fn record_reads(&self, pages: usize) {
-        thread_local!(static UNBOOKED: Cell<u64> = const { Cell::new(0) });
-        let reads = UNBOOKED.get() + pages as u64;
-        UNBOOKED.set(reads % READS_PER_BATCH);
-        if reads >= READS_PER_BATCH {
-            self.reads.fetch_add(reads - reads % READS_PER_BATCH, Relaxed);
-        }
+        self.reads.add(pages as u64);
     }
 
     pub fn record_log(&self, bytes: usize) {
@@ -81,9 +75,9 @@ impl TrafficCounter {
     }
 
     pub fn take(&self) -> Traffic {
-        let [reads, ingested_bytes] =
-            [&self.reads, &self.ingested_bytes].map(|it| it.swap(0, Relaxed));
-        Traffic { reads, ingested_bytes }
+        let total = self.reads.get() / READS_PER_BATCH * READS_PER_BATCH;
+        let reads = total.saturating_sub(self.reported_reads.fetch_max(total, Relaxed));
+        Traffic { reads, ingested_bytes: self.ingested_bytes.swap(0, Relaxed) }
     }
 }
 

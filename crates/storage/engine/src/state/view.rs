@@ -9,7 +9,7 @@ use itertools::Itertools;
 use tidewell_cache::PageCache;
 use tidewell_index::Index;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{Lsn, PageNo, TenantLimits};
 
 use crate::compact::TopSizes;
 use crate::compact::depth::SLOWING_DEPTH;
@@ -63,6 +63,7 @@ pub struct IndexLoad {
     pub memory_bytes: u64,
     /// The size of layers that the tenant has chosen.
     pub layer_bytes: Option<u64>,
+    pub limits: TenantLimits,
     /// Beneath the inline run.
     pub top: TopSizes,
 }
@@ -78,6 +79,7 @@ impl IndexLoad {
             is_shallow: depth < SLOWING_DEPTH,
             memory_bytes: index.memory_bytes(),
             layer_bytes: index.settings().layer_bytes,
+            limits: index.settings().limits,
             top,
         }
     }

@@ -8,9 +8,11 @@ use tidewell_index::{Committer, Edit, HeadChecker, Names, Sweeper};
 use tidewell_resources::{Meter, prefetch_memory};
 use tokio::time::Instant;
 
+use crate::shared::context::Context;
 use crate::state::lag::Lag;
 use crate::state::lease::Lease;
 use crate::state::log::Log;
+use crate::state::size_limit::SizeLimit;
 use crate::state::write_lock::WriteLock;
 
 pub struct Writer {
@@ -57,9 +59,14 @@ impl Writer {
         prefetch_memory(&self.bookkeeping);
     }
 
-    pub fn new(committer: Committer, lease: Arc<Lease>) -> Writer {
+    pub fn new(context: &Context, committer: Committer, lease: Arc<Lease>) -> Writer {
+        let size_limit = SizeLimit::new(committer.index(), context.config.max_undurable_bytes);
         Writer {
-            log: Mutex::new(Log { ingested: committer.index().durable(), ..Log::default() }),
+            log: Mutex::new(Log {
+                ingested: committer.index().durable(),
+                size_limit,
+                ..Log::default()
+            }),
             appending: Arc::default(),
             undurable: Meter::default(),
             bookkeeping: Meter::default(),

@@ -60,6 +60,11 @@ impl Attachment {
             edit.add.splice(..0, deferred.add);
         }
         edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
+        edit.used = edit.used.plus(self.requests_since(committer.index().header().usage));
+        edit.promised_log_bytes = {
+            let log = &mut *self.writer.log.lock();
+            log.size_limit.promise(committer.index(), &edit, log.is_inserting)
+        };
         let removed = layer_report::outline(edit.remove.iter()).collect();
         let adds_images = edit.add.iter().any(|stratum| stratum.kind() == StratumKind::Image);
         let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();
@@ -76,6 +81,7 @@ impl Attachment {
             *self.backlog_end.lock() = index.durable().lsn;
         }
         self.reader.view.rcu(|view| view.with_index(&index));
+        self.writer.log.lock().size_limit.follow(&index);
         self.ingest_if_written_through(index.durable());
         self.writer.lag.record_durable(index.durable().lsn);
         self.reader.publish_durable(&index);

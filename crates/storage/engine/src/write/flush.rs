@@ -202,6 +202,7 @@ async fn flush(
 
     let ready = Ready {
         stratum,
+        log_bytes: undurable[0].bytes(),
         uploaded: Vec::new(),
         pinned: None,
         copies,
@@ -304,8 +305,9 @@ async fn commit_ready(attachment: &Arc<Attachment>) -> Result<(), Error> {
     let mut edit = Edit { marks, ..Edit::default() };
     let mut until_committed = Vec::new();
     let mut inline_copies = Vec::new();
-    for Ready { stratum, uploaded, pinned, copies, charges } in ready {
+    for Ready { stratum, log_bytes, uploaded, pinned, copies, charges } in ready {
         edit.add.push(stratum);
+        edit.used.log_bytes += log_bytes;
         edit.uploaded.extend(uploaded);
         until_committed.push((pinned, charges));
         inline_copies.extend(copies);

@@ -5,6 +5,7 @@ pub mod backpressure;
 pub mod commit;
 pub mod flush;
 pub mod inline_image;
+pub mod limits;
 pub mod prefetch;
 pub mod retire;
 pub mod run_writer;

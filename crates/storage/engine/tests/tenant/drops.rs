@@ -55,7 +55,11 @@ fn the_dropped_bytes_of_an_idle_tenant_are_freed_when_the_horizon_passes_even_by
         simulate(async {
             let mut server = Server::new(Setup::roomy().layers_of(256 << 10));
             let mut checked = Checked::create(&server, "a").await;
-            let settings = TenantSettings { layer_bytes: None, retention: Retention::Seconds(600) };
+            let settings = TenantSettings {
+                layer_bytes: None,
+                retention: Retention::Seconds(600),
+                ..Default::default()
+            };
             checked.tenant.configure(settings, None).await.unwrap();
             checked.fill(0..300).await;
             checked.compact().await;

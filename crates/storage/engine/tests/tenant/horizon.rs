@@ -16,7 +16,11 @@ use crate::timed_disk::TimedDisk;
 
 async fn retaining(server: &Server, retention: Retention) -> Checked {
     let checked = Checked::create(server, "a").await;
-    checked.tenant.configure(TenantSettings { retention, layer_bytes: None }, None).await.unwrap();
+    checked
+        .tenant
+        .configure(TenantSettings { retention, layer_bytes: None, ..Default::default() }, None)
+        .await
+        .unwrap();
     checked
 }
 
@@ -169,7 +173,7 @@ fn retention_by_position_keeps_its_minimum_period_and_then_expires_only_what_is_
         // That may have had nothing to do, but this commits, which saves the measured time.
         checked
             .tenant
-            .configure(TenantSettings { retention, layer_bytes: None }, None)
+            .configure(TenantSettings { retention, layer_bytes: None, ..Default::default() }, None)
             .await
             .unwrap();
         assert_eq!(checked.tenant.progress().horizon, Lsn(0));

@@ -85,7 +85,7 @@ fn step() -> impl Strategy<Value = Step> {
         4 => Just(Step::Evict),
         2 => any::<u8>().prop_map(Step::RaiseHorizon),
         1 => settings.prop_map(|(layer_bytes, retention)| {
-            Step::Configure(TenantSettings { layer_bytes, retention })
+            Step::Configure(TenantSettings { layer_bytes, retention, ..Default::default() })
         }),
         2 => Just(Step::Sweep),
         1 => Just(Step::Reattach),

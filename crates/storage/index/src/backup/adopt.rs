@@ -115,6 +115,7 @@ async fn adopt_name(
         state: copied.state,
         is_released: true,
         version: generation.0,
+        usage: copied.usage,
         ..base.attached(generation, Nonce(store.nonce())).with_tenant_of(&copied)
     };
     let write_key = |borrower| write_borrower_key(store, borrower);

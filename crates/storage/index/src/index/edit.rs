@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt, HashSet};
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
-use tidewell_types::{IndexState, Lsn, Malformed, Mark, TenantSettings, TimeRun};
+use tidewell_types::{IndexState, Lsn, Malformed, Mark, TenantSettings, TimeRun, UsageCounts};
 
 use super::format::{decode_chunk, encode_chunk};
 use super::header::{Borrower, Header, MOST_BORROWERS, RECENT_MARKS, RetiredFor, TooManyRetired};
@@ -63,6 +63,8 @@ pub(crate) struct Change<'a> {
     pub(crate) marks: &'a [Mark],
     pub(crate) horizon: Option<Lsn>,
     pub(crate) settings: Option<TenantSettings>,
+    pub(crate) used: UsageCounts,
+    pub(crate) promised_log_bytes: u64,
     pub(crate) retire_for: Option<Duration>,
     pub(crate) unpin: Option<u64>,
     pub(crate) expire_by_seconds: Option<u64>,
@@ -224,6 +226,8 @@ fn next_header(header: &Header, change: &Change<'_>) -> Result<Header, Rejection
     next.version = header.version.saturating_add(change.settings.is_some().into());
     next.horizon = header.horizon.max(change.horizon.unwrap_or_default());
     next.settings = change.settings.unwrap_or(header.settings);
+    next.usage = header.usage.plus(change.used);
+    next.promised_log_bytes = change.promised_log_bytes;
     next.timeline.propose(
         change.now,
         next.horizon,

@@ -1,10 +1,12 @@
 //! The bytes of index objects and chunks. `docs/formats.md` describes them field by field.
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_types::{
     Cursor, Digest, Generation, Incarnation, IndexState, Lsn, Malformed, Mark, Nonce, Retention,
-    TenantSettings, put_varint,
+    TenantLimits, TenantSettings, UsageCounts, put_varint,
 };
 
 use super::fields::{
@@ -30,6 +32,8 @@ const IS_RELEASED: u8 = 1;
 const HAS_UNKNOWN_LISTS: u8 = 2;
 const HAS_SOURCE: u8 = 4;
 const IS_RESTORED: u8 = 8;
+const HAS_USAGE: u8 = 16;
+const HAS_LIMITS: u8 = 32;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -134,6 +138,8 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         (HAS_UNKNOWN_LISTS, header.has_unknown_lists),
         (HAS_SOURCE, header.source.is_some()),
         (IS_RESTORED, header.restored_from.is_some()),
+        (HAS_USAGE, header.usage != UsageCounts::default()),
+        (HAS_LIMITS, !header.settings.limits.is_unlimited()),
     ];
     out.push(flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
@@ -161,15 +167,29 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
     put_settings(out, header.settings);
     put_marks(out, &header.marks);
     header.timeline.encode(out);
+    if header.usage != UsageCounts::default() {
+        let UsageCounts { reads, log_bytes, store_requests } = header.usage;
+        put_numbers(out, [reads, log_bytes, store_requests]);
+    }
+    if !header.settings.limits.is_unlimited() {
+        let TenantLimits { reads_per_second, log_bytes_per_second, stored_bytes } =
+            header.settings.limits;
+        let limits = [reads_per_second, log_bytes_per_second, stored_bytes];
+        put_numbers(out, limits.map(|limit| limit.map_or(0, NonZeroU64::get)));
+        put_varint(out, header.promised_log_bytes);
+    }
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     let flags = fields.u8()?;
-    if flags & !(IS_RELEASED | HAS_UNKNOWN_LISTS | HAS_SOURCE | IS_RESTORED) != 0 {
+    if flags
+        & !(IS_RELEASED | HAS_UNKNOWN_LISTS | HAS_SOURCE | IS_RESTORED | HAS_USAGE | HAS_LIMITS)
+        != 0
+    {
         return Err(Malformed::LATER_FORMAT);
     }
     let number = fields.varint()?;
-    Ok(Header {
+    let mut header = Header {
         is_released: flags & IS_RELEASED != 0,
         has_unknown_lists: flags & HAS_UNKNOWN_LISTS != 0,
         number,
@@ -190,7 +210,29 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
         settings: settings(fields)?,
         marks: marks(fields)?,
         timeline: Box::new(Timeline::decode(fields)?),
-    })
+        usage: UsageCounts::default(),
+        promised_log_bytes: 0,
+    };
+    if flags & HAS_USAGE != 0 {
+        header.usage = UsageCounts {
+            reads: fields.varint()?,
+            log_bytes: fields.varint()?,
+            store_requests: fields.varint()?,
+        };
+    }
+    if flags & HAS_LIMITS != 0 {
+        let mut limit = || fields.varint().map(NonZeroU64::new);
+        header.settings.limits = TenantLimits {
+            reads_per_second: limit()?,
+            log_bytes_per_second: limit()?,
+            stored_bytes: limit()?,
+        };
+        if header.settings.limits.is_unlimited() {
+            return Err(Malformed("it announces limits and has none"));
+        }
+        header.promised_log_bytes = fields.varint()?;
+    }
+    Ok(header)
 }
 
 fn put_choice<T: PartialEq>(out: &mut Vec<u8>, choices: &[T], chosen: T) {
@@ -272,7 +314,7 @@ fn put_settings(out: &mut Vec<u8>, settings: TenantSettings) {
     }
 }
 
-/// Settings are stored in the same way in every version.
+/// Settings other than limits are stored in the same way in every version.
 pub(crate) fn settings(fields: &mut Cursor<'_>) -> Result<TenantSettings, Malformed> {
     let layer_bytes = match fields.varint()? {
         0 => None,
@@ -286,7 +328,7 @@ pub(crate) fn settings(fields: &mut Cursor<'_>) -> Result<TenantSettings, Malfor
         2 => Retention::Positions { positions: fields.varint()?, min_seconds: fields.varint()? },
         _ => return Err(Malformed::LATER_FORMAT),
     };
-    Ok(TenantSettings { layer_bytes, retention })
+    Ok(TenantSettings { layer_bytes, retention, limits: TenantLimits::default() })
 }
 
 fn put_marks(out: &mut Vec<u8>, marks: &[Mark]) {

@@ -9,6 +9,7 @@ use serde::{Serialize, Serializer};
 use tidewell_layer::Namespace;
 use tidewell_types::{
     Generation, Incarnation, IndexState, Lsn, Mark, Nonce, Receipt, TenantName, TenantSettings,
+    UsageCounts,
 };
 
 use super::timeline::Timeline;
@@ -54,6 +55,11 @@ pub struct Header {
     pub horizon: Lsn,
     /// What the tenant's owner chose.
     pub settings: TenantSettings,
+    /// What the tenant has used. A restore keeps it, and a tombstone keeps the last tenant's.
+    pub usage: UsageCounts,
+    /// Under a limit on stored bytes: an append that begins within this much log of the durable
+    /// position may have been acknowledged, so the next owner must take it.
+    pub promised_log_bytes: u64,
     /// Earlier indexes whose objects are kept, oldest first.
     pub retired: Vec<Retired>,
     /// What this incarnation was restored or undeleted from.
@@ -176,6 +182,8 @@ impl Header {
             void_below: Generation(0),
             horizon: Lsn(0),
             settings: TenantSettings::default(),
+            usage: UsageCounts::default(),
+            promised_log_bytes: 0,
             retired: Vec::new(),
             restored_from: None,
             source: None,
@@ -210,6 +218,7 @@ impl Header {
         Header {
             horizon: other.horizon,
             settings: other.settings,
+            promised_log_bytes: 0,
             restored_from: other.restored_from,
             source: other.source.clone(),
             marks: other.marks.clone(),

@@ -4,6 +4,7 @@ use serde::Serialize;
 use tidewell_layer::{LayerId, ObjectName, Stratum, StratumKind};
 use tidewell_types::{
     Generation, Incarnation, IndexState, Lsn, Malformed, Mark, Receipt, TenantName, TenantSettings,
+    UsageCounts,
 };
 
 use super::format::{Root, decode_chunk, decode_root};
@@ -99,6 +100,8 @@ pub struct RootSummary {
     pub horizon: Lsn,
     /// The tenant's settings, or the defaults if it is deleted.
     pub settings: TenantSettings,
+    /// What the tenant has used.
+    pub usage: UsageCounts,
     /// Earlier indexes whose objects are kept.
     pub retired: Vec<Retired>,
     /// What this incarnation was restored or undeleted from.
@@ -142,6 +145,7 @@ impl RootSummary {
             durable: header.durable(),
             horizon: header.horizon,
             settings: header.settings,
+            usage: header.usage,
             retired: header.retired.clone(),
             restored_from: header.restored_from,
             source: header.source.clone(),

@@ -77,6 +77,7 @@ async fn marks_and_settings_move_with_the_tenant() {
     let settings = TenantSettings {
         layer_bytes: Some(7),
         retention: Retention::Positions { positions: 9, min_seconds: 8 },
+        ..Default::default()
     };
     let edit = Edit { settings: Some(settings), ..owner.plan_flush(40).await };
     owner.commit(edit).await.unwrap();

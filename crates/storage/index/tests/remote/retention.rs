@@ -228,6 +228,7 @@ async fn retention_by_position_trails_the_durable_one() {
     let settings = TenantSettings {
         retention: Retention::Positions { positions: 25, min_seconds: 0 },
         layer_bytes: None,
+        ..Default::default()
     };
     let edit = Edit { settings: Some(settings), ..tenant.owner.plan_flush(2).await };
     tenant.owner.commit(edit).await.unwrap();

@@ -2,7 +2,7 @@
 
 use tidewell_protocol::http::TenantState;
 
-use super::retention;
+use super::{limits, retention};
 use crate::output::{fields, size};
 
 pub fn describe(state: &TenantState) -> String {
@@ -14,6 +14,7 @@ pub fn describe(state: &TenantState) -> String {
         ("throttled", state.throttled_by.map_or("no".into(), |cause| format!("yes: {cause}"))),
         ("horizon", state.horizon_lsn.to_string()),
         ("retention", retention::describe(state.settings.retention)),
+        ("limits", limits::describe(state.settings.limits)),
         ("layers", format!("{} ({})", state.layers, size(state.layer_bytes))),
     ]);
     match &state.source {

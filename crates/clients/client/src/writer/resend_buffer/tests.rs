@@ -53,6 +53,26 @@ fn appends_are_filled_to_their_size_and_a_larger_entry_goes_alone() {
 }
 
 #[test]
+fn a_resend_does_not_split_an_append_that_was_acknowledged() {
+    let mut buffer = empty();
+    let send_all = |buffer: &mut ResendBuffer, generation| {
+        Vec::from_iter(std::iter::from_fn(|| {
+            let (_, end, _) = next(buffer)?;
+            buffer.observe(marks(generation, end, Mark::default())).unwrap();
+            Some(end.lsn.0)
+        }))
+    };
+    buffer.push(&[entry(1, 240)]).unwrap();
+    assert_eq!(send_all(&mut buffer, 1), [1]);
+    buffer.push(&[entry(2, 240)]).unwrap();
+    let _refused = next(&mut buffer);
+    buffer.push(&[entry(3, 240)]).unwrap();
+    assert_eq!(send_all(&mut buffer, 1), [3]);
+    buffer.observe(marks(2, Mark::default(), Mark::default())).unwrap();
+    assert_eq!(send_all(&mut buffer, 2), [1, 3]);
+}
+
+#[test]
 fn a_batch_with_one_invalid_entry_changes_nothing() {
     let mut buffer = empty();
     buffer.push(&[entry(1, 0)]).unwrap();

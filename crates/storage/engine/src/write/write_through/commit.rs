@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::compact::uncut;
 use crate::state::attachment::Attachment;
 use crate::state::pending_append::{CheckedPart, PartUpload, UploadedPart};
+use crate::write::limits::charge_log;
 
 const POLL: Duration = Duration::from_millis(10);
 /// Uploads are kept this long for their writer's next request, beside the time that it may take to arrive.
@@ -58,7 +59,9 @@ pub async fn collect_and_commit(
     metrics.flushed_bytes.inc_by(stratum.bytes());
     metrics.ingested_bytes.inc_by(log_bytes);
     attachment.reader.traffic.record_log(log_bytes as usize);
-    let edit = Edit { add: vec![stratum], uploaded, marks: vec![last.end], ..Edit::default() };
+    charge_log(&attachment, log_bytes);
+    let mut edit = Edit { add: vec![stratum], uploaded, marks: vec![last.end], ..Edit::default() };
+    edit.used.log_bytes = log_bytes;
     attachment.commit(edit).await
 }
 

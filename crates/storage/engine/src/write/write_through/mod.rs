@@ -16,7 +16,7 @@ mod commit;
 mod drops;
 mod parts;
 mod sorted_log;
-mod stored_pages;
+pub mod stored_pages;
 mod turn;
 mod upload;
 

@@ -38,6 +38,18 @@ impl<'a> StoredPages<'a> {
         Ok(self.window.get(self.window.partition_point(|&page| page < from)).copied())
     }
 
+    /// Counts all stored pages. A page that becomes durable meanwhile may or may not count.
+    pub async fn count(attachment: &Attachment) -> Result<u64, Error> {
+        let mut pages = StoredPages::new(attachment, PageNo(u64::MAX));
+        let (mut count, mut next) = (0, Some(0));
+        while let Some(from) = next {
+            pages.load_window(PageNo(from)).await?;
+            count += pages.window.len() as u64;
+            next = pages.window_end.and_then(|end| end.0.checked_add(1));
+        }
+        Ok(count)
+    }
+
     /// A window ends with a stored page, or else with `last_page`.
     async fn load_window(&mut self, from: PageNo) -> Result<(), Error> {
         let (context, tiles) = (&self.attachment.context, self.tiles_from(from));

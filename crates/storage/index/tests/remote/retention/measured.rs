@@ -111,7 +111,11 @@ async fn history_expires_although_no_attachment_lasts_an_hour() {
 #[tokio::test(start_paused = true)]
 async fn an_idle_tenants_history_expires_although_no_attachment_lasts_five_minutes() {
     let mut tenant = Clocked::new().await;
-    let settings = TenantSettings { retention: Retention::Seconds(HOUR), layer_bytes: None };
+    let settings = TenantSettings {
+        retention: Retention::Seconds(HOUR),
+        layer_bytes: None,
+        ..Default::default()
+    };
     let edit = Edit { settings: Some(settings), ..tenant.owner.plan_flush(1).await };
     tenant.owner.commit(edit).await.unwrap();
     for _ in 0..100 {
@@ -126,7 +130,7 @@ async fn attachments_of_seconds_expire_nothing_early_and_commit_less_than_once_e
     for held_seconds in [5, 30, 100] {
         let mut tenant = Clocked::new().await;
         let retention = Retention::Seconds(10 * held_seconds);
-        let settings = Some(TenantSettings { retention, layer_bytes: None });
+        let settings = Some(TenantSettings { retention, layer_bytes: None, ..Default::default() });
         let edit = Edit { settings, ..tenant.owner.plan_flush(1).await };
         tenant.owner.commit(edit).await.unwrap();
         for attachments in 0..300 {
@@ -144,7 +148,11 @@ async fn attachments_of_seconds_expire_nothing_early_and_commit_less_than_once_e
 async fn a_change_of_owner_loses_at_most_half_of_an_idle_attachment_and_at_most_a_day() {
     for (held_seconds, attachments) in [(HOUR / 2, 4 * 48), (5 * HOUR, 20), (3 * DAY, 1)] {
         let mut tenant = Clocked::new().await;
-        let settings = TenantSettings { retention: Retention::Seconds(2 * DAY), layer_bytes: None };
+        let settings = TenantSettings {
+            retention: Retention::Seconds(2 * DAY),
+            layer_bytes: None,
+            ..Default::default()
+        };
         let edit = Edit { settings: Some(settings), ..tenant.owner.plan_flush(1).await };
         tenant.owner.commit(edit).await.unwrap();
         for _ in 0..attachments {

@@ -38,7 +38,11 @@ struct History {
 impl History {
     async fn new(seed: u64, wrong: Wrong) -> History {
         let mut tenant = Clocked::new().await;
-        let settings = TenantSettings { retention: Retention::Seconds(PERIOD), layer_bytes: None };
+        let settings = TenantSettings {
+            retention: Retention::Seconds(PERIOD),
+            layer_bytes: None,
+            ..Default::default()
+        };
         tenant.owner.commit(Edit { settings: Some(settings), ..Edit::default() }).await.unwrap();
         let (rng, story) = (fastrand::Rng::with_seed(seed), vec![format!("seed {seed}")]);
         History { tenant, rng, wrong, skews: (0, 0), unmeasured_seconds: 0, commits: vec![], story }

@@ -30,7 +30,11 @@ impl Clocked {
 async fn nothing_expires_early_among_slow_commits_and_changes_of_owner() {
     for seed in 0..20 {
         let (mut rng, mut tenant) = (fastrand::Rng::with_seed(seed), Clocked::new().await);
-        let settings = TenantSettings { retention: Retention::Seconds(PERIOD), layer_bytes: None };
+        let settings = TenantSettings {
+            retention: Retention::Seconds(PERIOD),
+            layer_bytes: None,
+            ..Default::default()
+        };
         tenant.owner.commit(Edit { settings: Some(settings), ..Edit::default() }).await.unwrap();
         // For each ten positions, a second before which they were not durable.
         let mut landed = vec![tenant.clocks.now()];

@@ -1,0 +1,35 @@
+//! What a tenant has used, for billing.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Cumulative counts of a tenant's work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UsageCounts {
+    /// Pages whose read has begun.
+    pub reads: u64,
+    /// Bytes of log, in the binary encoding.
+    pub log_bytes: u64,
+    /// Requests that its owners have made of the object store for its objects, retries included.
+    pub store_requests: u64,
+}
+
+impl UsageCounts {
+    /// The sum of each count.
+    pub fn plus(self, other: UsageCounts) -> UsageCounts {
+        self.combine(other, u64::saturating_add)
+    }
+
+    /// What has been counted since `earlier`.
+    pub fn since(self, earlier: UsageCounts) -> UsageCounts {
+        self.combine(earlier, u64::saturating_sub)
+    }
+
+    fn combine(self, other: UsageCounts, each: fn(u64, u64) -> u64) -> UsageCounts {
+        UsageCounts {
+            reads: each(self.reads, other.reads),
+            log_bytes: each(self.log_bytes, other.log_bytes),
+            store_requests: each(self.store_requests, other.store_requests),
+        }
+    }
+}

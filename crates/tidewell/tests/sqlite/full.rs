@@ -1,0 +1,56 @@
+//! A tenant's limit on stored bytes is a full database.
+
+use std::num::NonZeroU64;
+
+use tidewell_local::Node;
+use tidewell_types::{TenantLimits, TenantSettings};
+
+use crate::rig::Rig;
+
+const FULL: &str = "database or disk is full";
+
+async fn limit(rig: &Rig, name: &str, bytes: u64) {
+    let limits = TenantLimits { stored_bytes: NonZeroU64::new(bytes), ..Default::default() };
+    let tenant = rig.client.tenant(&name.parse().unwrap());
+    tenant.set_settings(TenantSettings { limits, ..Default::default() }).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_commit_that_finds_no_room_is_rolled_back_and_every_confirmed_one_is_kept() {
+    const INSERT: &str = "INSERT INTO t VALUES (randomblob(50000));";
+    const COUNT: &str = "SELECT count(*) FROM t;";
+    let rig = Rig::for_sqlite(1).await;
+    for mode in ["full", "normal"] {
+        let mut shell = rig.open(mode).await;
+        shell.ok(&format!("PRAGMA synchronous={mode}; CREATE TABLE t(v);")).await;
+        limit(&rig, mode, 500_000).await;
+        let mut rows = 0;
+        let error = loop {
+            match shell.run(INSERT).await {
+                Ok(_) if rows < 20 => rows += 1,
+                outcome => break outcome.unwrap_err(),
+            }
+        };
+        assert!(error.contains(FULL) && rows > 3, "after {rows} rows: {error}");
+        shell.fails(INSERT, FULL).await;
+        assert_eq!(shell.number(COUNT).await, rows);
+        rig.wipe(Node::Server(0)).await;
+        limit(&rig, mode, 0).await;
+        shell.ok(INSERT).await;
+        let mut other = rig.open(mode).await;
+        assert_eq!(other.number(COUNT).await, rows + 1);
+        assert_eq!(other.checked_contents().await, shell.checked_contents().await);
+    }
+}
+
+#[tokio::test]
+async fn a_large_transaction_that_does_not_fit_leaves_room_for_a_small_one() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok("CREATE TABLE t(v);").await;
+    limit(&rig, "shop", 1_000_000).await;
+    shell
+        .fails("INSERT INTO t SELECT randomblob(1000000) FROM generate_series(1, 70);", FULL)
+        .await;
+    assert_eq!(shell.number("INSERT INTO t VALUES (1); SELECT count(*) FROM t;").await, 1);
+}
