@@ -83,6 +83,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [What a writer's choice of positions may do](writers-positions.md)
 - [Bounding clients that flood, stall or vanish](unruly-clients.md)
 - [Requests whose cost the client chooses](slow-inputs.md)
+- [Limits and usage for each tenant](limits-and-usage.md)
 
 ## A real database
 

@@ -36,6 +36,8 @@ that is larger than the burst needs no special case.
 Placement had used a sample: each thread booked every 61st read, as 61, to the tenant that made it. That is no
 basis for a bill. One atomic counter for each tenant would be a second cache line that every read takes from other
 cores. Each thread now has a table of 8 bytes for each tenant, and placement uses the same counts.
+In a loop over 4,000 tenants on a busy AMD EPYC (Zen 5), three runs in turns took 6.2 to 8.4 ns of one thread for a count,
+and 6.1 to 7.1 ns with the sample. That loop keeps the table in the cache. A whole server was not compared.
 
 ## Saving the counts
 

@@ -15,7 +15,9 @@ async fn limits_are_set_one_by_one_and_bad_ones_change_nothing() {
     for bad in
         ["reads-per-second=0", "reads-per-second=5MB", "stored-bytes=-1", "stored-bytes=99EB"]
     {
-        shell.fails(&format!("tenant limits a --{bad}"), "`none` for no limit").await;
+        let output = shell.run(&format!("tenant limits a --{bad}"), b"").await;
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("`none` for no limit"), "{bad}");
     }
     for bad in
         [json!({"stored_bytes": 0}), json!({"stored_bytes": -1}), json!({"size": 1}), json!(7)]
