@@ -62,7 +62,8 @@ class ProgressRules:
             ):
                 continue
             wait, took = event["wait_ms"] / 1000, event["ended"] - event["began"]
-            bound = wait + (max(wait, 10) + max(wait, 1) + 1 if event["event"] == "read" else 0)
+            reads_layers = event["event"] in ("read", "changed_pages")
+            bound = wait + (max(wait, 10) + max(wait, 1) + 1 if reads_layers else 0)
             self.verdict.counts["requests timed"] += 1
             if took <= bound + 0.5 and event["code"] != "silent":
                 continue
@@ -100,6 +101,14 @@ class ProgressRules:
                 for event in self.of["append"] + self.of["part"]
                 if event.get("last", True)
             )
+        )
+
+    def met_a_fault(self, read):
+        """Whether a fault hindered the read's own server for most of the time that it waited."""
+        began, ended = read["began"], read["ended"]
+        return any(
+            min(until, ended) - max(since, began) > (ended - began) / 2
+            for since, until in self.world.spells("hinders", [read["server"]])
         )
 
     def judge_progress(self):
@@ -165,6 +174,7 @@ class ProgressRules:
                 and not event["stale"]
                 and event["ended"] < end
                 and not self.met_a_commit(event)
+                and not self.met_a_fault(event)
             ):
                 if (
                     longest_calm(

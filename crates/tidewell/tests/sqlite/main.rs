@@ -11,6 +11,7 @@ mod full;
 mod garbled;
 mod group_commit;
 mod large;
+mod lineage;
 mod many;
 mod past;
 mod pragmas;

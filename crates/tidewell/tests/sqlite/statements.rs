@@ -6,7 +6,7 @@ use tidewell_types::{Change, Entry, Lsn, PageNo};
 use tokio::process::Command;
 
 use crate::rig::Rig;
-use crate::shell::extension;
+use crate::shell::{Shell, extension};
 
 const FILL: &str = "CREATE TABLE t(k INTEGER PRIMARY KEY, v); \
     INSERT INTO t SELECT value, printf('%.*c', value % 900, 'x') FROM generate_series(1, 6000);";
@@ -131,12 +131,9 @@ async fn a_scan_of_more_than_the_cache_reads_ahead_and_fetches_each_page_once() 
     let pages = rig.open("shop").await.number(&format!("{fill} PRAGMA page_count;")).await;
     let mut shell = rig.open("shop?cache_mb=2").await;
     assert_eq!(shell.ok("SELECT sum(length(hex(v))) FROM t;").await, "28000000");
-    let fetched = shell.ok("PRAGMA tidewell_fetched;").await;
-    let counts: Vec<u64> = fetched.split(' ').filter_map(|word| word.parse().ok()).collect();
-    assert!(
-        (pages..pages + pages / 20).contains(&counts[0]) && counts[1] < pages / 10,
-        "{fetched}"
-    );
+    let (fetched, requests) = fetched(&mut shell).await;
+    assert!((pages..pages + pages / 20).contains(&fetched), "{fetched} pages");
+    assert!(requests < pages / 10, "{requests} requests");
 }
 
 #[tokio::test]
@@ -153,4 +150,78 @@ async fn a_tenant_can_be_attached_to_a_plain_file_whose_journal_mode_it_then_sha
     assert_eq!(shell.ok("SELECT count(*) FROM u;").await, "6000");
     let mut reader = rig.open("shop").await;
     assert_eq!(reader.ok("PRAGMA integrity_check; SELECT count(*) FROM t;").await, "ok\n3000");
+}
+
+/// How many pages the connection has fetched, and in how many requests.
+async fn fetched(shell: &mut Shell) -> (u64, u64) {
+    let fetched = shell.ok("PRAGMA tidewell_fetched;").await;
+    let mut counts = fetched.split(' ').filter_map(|word| word.parse().ok());
+    (counts.next().unwrap(), counts.next().unwrap())
+}
+
+#[tokio::test]
+async fn scattered_rows_of_a_cold_tenant_are_fetched_in_batches_along_their_index() {
+    let rig = Rig::for_sqlite(1).await;
+    for (name, page_bytes, order) in [("usual", 8192, "ASC"), ("small", 4096, "DESC")] {
+        let fill = "CREATE TABLE t AS SELECT value % 97 AS n, randomblob(1000) AS v \
+            FROM generate_series(1, 48500); CREATE INDEX i ON t(n);";
+        rig.open(name).await.ok(&format!("PRAGMA page_size={page_bytes}; {fill}")).await;
+        rig.tenant(name).evict().await.unwrap();
+        let slow = tidewell_emulator::Faults { latency_ms: 20.0, ..Default::default() };
+        rig.store().set_faults(&slow).await.unwrap();
+        let mut shell = rig.open(name).await;
+        let query =
+            format!("SELECT length(v) FROM t INDEXED BY i WHERE n = 5 ORDER BY rowid {order};");
+        assert_eq!(shell.ok(&query).await, ["1000"; 500].join("\n"));
+        let (pages, requests) = fetched(&mut shell).await;
+        // The server downloads the first 84 rows along with the header, so those are warm and come singly.
+        assert!(pages < 1000 && requests < 84 + 50, "{pages} pages in {requests} requests");
+    }
+}
+
+#[tokio::test]
+async fn a_tenants_name_that_is_taken_for_a_local_file_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("file:shop?vfs=tidewell");
+    let open = format!(".load {}\n.open {}", extension().display(), path.display());
+    Shell::start("").fails(&open, "SQLITE_USE_URI=1").await;
+    assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn after_anothers_commit_only_the_pages_that_it_changed_are_fetched_again() {
+    let rig = Rig::for_sqlite(1).await;
+    let (mut writer, mut reader) = (rig.open("shop").await, rig.open("shop").await);
+    writer
+        .ok("CREATE TABLE t AS SELECT 2 AS n, zeroblob(7000) FROM generate_series(1, 500);")
+        .await;
+    assert_eq!(reader.number("SELECT sum(n) FROM t;").await, 1000);
+    let (before, _) = fetched(&mut reader).await;
+    writer.ok("UPDATE t SET n = 3 WHERE rowid = 77;").await;
+    assert_eq!(reader.number("SELECT sum(n) FROM t;").await, 1001);
+    assert_eq!(fetched(&mut reader).await.0, before + 2);
+}
+
+#[tokio::test]
+async fn the_tail_that_a_commit_cuts_off_is_zeros_at_once_and_can_be_used_again() {
+    let rig = Rig::for_sqlite(1).await;
+    for (name, page_bytes, rows) in [("short", 8192, 50), ("long", 8192, 900), ("small", 1024, 900)]
+    {
+        let (mut first, mut second) = (rig.open(name).await, rig.open(name).await);
+        let fill = format!(
+            "CREATE TABLE t AS SELECT printf('%.3000c', 's') FROM generate_series(1, {rows});"
+        );
+        first.ok(&format!("PRAGMA page_size={page_bytes}; PRAGMA secure_delete=OFF; {fill}")).await;
+        let contents = first.checked_contents().await;
+        for is_refilled_by_first in [true, false] {
+            assert_eq!(second.checked_contents().await, contents);
+            let lsn = first.number("DROP TABLE t; VACUUM; PRAGMA tidewell_lsn;").await;
+            let pages = Vec::from_iter((1..500).map(tidewell_types::PageNo));
+            let read = rig.tenant(name).read(tidewell_types::Lsn(lsn), &pages).await.unwrap();
+            let mut tail = read.pages.iter().flat_map(|page| &page.bytes[..]).skip(page_bytes);
+            assert!(tail.all(|&byte| byte == 0), "{name}");
+            if is_refilled_by_first { &mut first } else { &mut second }.ok(&fill).await;
+            assert_eq!(rig.open(name).await.checked_contents().await, contents);
+        }
+    }
 }
