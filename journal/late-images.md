@@ -51,6 +51,8 @@ Each row is one whole soak on Zen 3. They differ in what the host withheld, and 
 Run B took 13.3 of its 16 cores and had a p99 of 7.4 ms. With C's design, `busy-cores` and `surge` failed no read in their last phase, but missed their p99 with 7 and 143 ms,
 and `busy-cores` failed 70,000 reads before that.
 
+**The design that was kept has not been timed.** It is that of run C without the three things that follow.
+
 ## What lost
 
 These judgements rest on runs A to C alone.
