@@ -2,9 +2,9 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -25,6 +25,30 @@ async fn a_role_without_a_cluster_id_says_what_to_run() {
     for role in ["server --id 0 --dir cache --store s3://b", "controller --dir records"] {
         Shell::default().fails(role, "`tidewell init --store s3://BUCKET` prints the id").await;
     }
+}
+
+/// Runs a server with a wrong flag, and with nobody to read its complaint.
+fn assert_reaches_its_flags(command: &mut Command) {
+    let (_, unread) = std::io::pipe().unwrap();
+    command.args(["server", "--wrong"]).env_remove("GLIBC_TUNABLES").stderr(unread);
+    let status = command.status().unwrap();
+    assert_eq!(status.code(), Some(2), "{status}");
+}
+
+#[test]
+fn a_server_that_cannot_execute_itself_again_survives_a_broken_pipe() {
+    let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::hard_link(TIDEWELL, dir.path().join("tidewell")).unwrap();
+    let deleted = fs::File::open(dir.path().join("tidewell")).unwrap();
+    drop(dir);
+    assert_reaches_its_flags(&mut Command::new(format!("/proc/self/fd/{}", deleted.as_raw_fd())));
+}
+
+#[test]
+fn a_server_can_be_started_through_the_dynamic_loader() {
+    let maps = fs::read_to_string("/proc/self/maps").unwrap();
+    let loader = maps.split_whitespace().find(|path| path.contains("/ld-")).unwrap();
+    assert_reaches_its_flags(Command::new(loader).arg(TIDEWELL));
 }
 
 #[tokio::test]
