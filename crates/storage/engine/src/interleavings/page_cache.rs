@@ -10,16 +10,17 @@ use futures::FutureExt;
 use itertools::Itertools;
 use tidewell_cache::{CachedBase, PageCache};
 use tidewell_index::Index;
+use tidewell_layer::Version;
 use tidewell_resources::Meter;
-use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo, pack};
+use tidewell_types::{Change, Lsn, PAGE_BYTES, PageNo, Record, Redo, SyntheticRedo, pack};
 
 use super::{any_index, empty_layer, explore, increments, page_after, spawn};
 use crate::read::peek_cached;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
-use crate::tails::Tails;
-use crate::write::retire::{fold_tails, retire_oldest};
+use crate::tails::{Tails, TailsBuilder};
+use crate::write::retire::{fold_tails, prepend_tails, retire_oldest};
 
 const PAGE: PageNo = PageNo(7);
 const SAVED: u64 = 1;
@@ -83,10 +84,30 @@ fn view_before_the_race(index: Arc<Index>, ends_in_an_image: bool) -> View {
     View { page_cache: kept, tails, recent: vec![retiring, open], ..View::of_saved(index) }
 }
 
-/// Retiring adds a layer's records to the page's tail, or replaces its base if they end in an image.
+/// Puts the saved changes beneath the tails.
+fn load_tails(view: &ArcSwap<View>) {
+    let mut builder = TailsBuilder::new(Lsn(0)..Lsn(SAVED), Meter::default());
+    let mut record = Vec::new();
+    Change::<&[u8]>::Add { offset: SAVED as u16, value: 1 }.encode(&mut record);
+    let version = Version { page: PAGE, lsn: Lsn(SAVED), record: Record::Plain(&record) };
+    builder.add(&SyntheticRedo, version).unwrap();
+    builder.end_page(PAGE);
+    prepend_tails(view, &builder.finish(), async || {}).now_or_never().unwrap().unwrap();
+}
+
 fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
+    race(&ACTORS, |_| {}, starts_cached, ends_in_an_image);
+}
+
+/// Retiring adds a layer's records to the page's tail, or replaces its base if they end in an image.
+fn race(
+    actors: &[Actor],
+    before_retiring: fn(&ArcSwap<View>),
+    starts_cached: bool,
+    ends_in_an_image: bool,
+) {
     let index = any_index();
-    let pairs = ACTORS.into_iter().combinations_with_replacement(2);
+    let pairs = actors.iter().copied().combinations_with_replacement(2);
     for (actors, limit_bytes) in pairs.cartesian_product([0, u64::MAX]) {
         print!("{actors:?}: ");
         let index = index.clone();
@@ -101,6 +122,7 @@ fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
                 spawn(move || actor.act(&view))
             };
             let threads = Vec::from_iter(actors.iter().map(start));
+            before_retiring(&view);
             retire_oldest(&view, &SyntheticRedo, limit_bytes, async || {}).now_or_never().unwrap();
             let fold = fold_tails(&view, &SyntheticRedo, Lsn(RETIRING), async || {});
             fold.now_or_never().unwrap().unwrap();
@@ -128,4 +150,10 @@ fn a_cached_page_gets_each_record_of_a_retiring_layer_once() {
 #[test]
 fn a_cached_page_that_a_retiring_layer_replaces_stays_exact() {
     race_with_every_pair_of_actors(true, true);
+}
+
+#[test]
+fn a_base_from_beneath_loaded_tails_is_never_used_without_them() {
+    let actors = [Actor::Miss(0), Actor::Miss(SAVED), Actor::Hit(INGESTED), Actor::Evict];
+    race(&actors, load_tails, false, false);
 }

@@ -94,8 +94,22 @@ async fn disturb(server: &Server, checked: &mut Checked, random: &mut Rng) {
     }
 }
 
+/// Now and then takes the tails away, so that they are loaded while jobs and slow reads go on.
+async fn lose_tails(server: &Server, checked: &mut Checked, random: &mut Rng) {
+    match random.u8(..16) {
+        0 => checked.tenant.evict().await,
+        1 => {
+            let ends = [any_page(random), any_page(random)];
+            let drop = Change::Drop { last_page: ends[0].max(ends[1]) };
+            checked.append(vec![vec![(ends[0].min(ends[1]), drop)]]).await;
+        }
+        2..5 => server.host.pause_compaction(random.bool()),
+        _ => {}
+    }
+}
+
 /// Returns how often images were made from tails, and how often tails were shed and loaded.
-async fn live(setup: Setup, seed: u64) -> [u64; 3] {
+async fn live(setup: Setup, seed: u64, loses_tails: bool) -> [u64; 3] {
     let mut server = Server::new(setup.with(|config| config.seed = seed));
     let mut checked = Checked::create(&server, "a").await;
     let mut random = Rng::with_seed(seed);
@@ -104,6 +118,9 @@ async fn live(setup: Setup, seed: u64) -> [u64; 3] {
         checked.append(any_entries(&mut random)).await;
         (0..random.usize(..24)).for_each(|_| begin_read(&checked, &mut random, &mut reads));
         disturb(&server, &mut checked, &mut random).await;
+        if loses_tails {
+            lose_tails(&server, &mut checked, &mut random).await;
+        }
     }
     reads.join_all().await;
     checked.check_at(checked.tip()).await;
@@ -118,11 +135,16 @@ async fn live(setup: Setup, seed: u64) -> [u64; 3] {
 }
 
 fn answers_and_the_bucket_are_exact(setup: Setup) {
+    check_histories(&setup, false);
+    check_histories(&setup, true);
+}
+
+fn check_histories(setup: &Setup, loses_tails: bool) {
     let cases = std::env::var("PROPTEST_CASES").map_or(CASES, |cases| cases.parse().unwrap());
     let mut totals = [0; 3];
     for seed in 0..cases {
         println!("seed {seed}, after {totals:?}");
-        let reached = simulate(live(setup.clone(), seed));
+        let reached = simulate(live(setup.clone(), seed, loses_tails));
         totals = std::array::from_fn(|at| totals[at] + reached[at]);
     }
     assert!(totals.iter().all(|&total| total > 0), "{totals:?}");
