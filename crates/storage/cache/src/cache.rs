@@ -327,13 +327,28 @@ impl LayerCache {
     /// Removes the files that an earlier run left for `tenant`, except those of `layers`.
     /// The files of a tenant for which this is never called are the first to be evicted.
     pub fn reconcile<'a>(&self, tenant: &TenantName, layers: impl Iterator<Item = &'a Layer>) {
+        self.reconcile_as(tenant, layers, false);
+    }
+
+    /// The tenants whose files from an earlier run have yet to be [reconciled](LayerCache::reconcile).
+    pub fn unreconciled_tenants(&self) -> Vec<TenantName> {
+        self.unreconciled.lock().keys().cloned().collect()
+    }
+
+    /// As [`LayerCache::reconcile`], but the files that stay may become a standby's copies.
+    pub fn reconcile_as<'a>(
+        &self,
+        tenant: &TenantName,
+        layers: impl Iterator<Item = &'a Layer>,
+        is_standby: bool,
+    ) {
         let Some(found) = self.unreconciled.lock().remove(tenant) else { return };
         let named: HashSet<LayerId> = layers.map(|layer| layer.id).collect();
         let (kept, stale): (Vec<_>, _) =
             found.into_iter().partition(|key| named.contains(&key.layer));
         for some in kept.chunks(CLAIMS_PER_HOLD) {
             let mut extent_table = self.disk_cache.extent_table();
-            some.iter().for_each(|&key| extent_table.claim_found(key));
+            some.iter().for_each(|&key| extent_table.claim(key, is_standby));
         }
         drop(self.disk_cache.evict(stale.into_iter(), Disposal::Remove));
     }

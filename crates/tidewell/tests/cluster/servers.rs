@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_local::Node;
+use tidewell_local::{Node, Options};
 use tidewell_protocol::http::Health;
 use tidewell_types::ServerId;
 use tokio::io::{copy, copy_bidirectional};
@@ -22,6 +22,11 @@ async fn is_without_tenants(rig: &Rig, server: usize) -> bool {
     counts(rig).await[server] == 0
 }
 
+/// A server that has lost a busy tenant could otherwise become its standby, and fetch its layers again.
+fn turn_standbys_off(options: &mut Options) {
+    options.servers.iter_mut().for_each(|it| it.args.push("--standby-link-percent=0".into()));
+}
+
 async fn has_dropped_everything(rig: &Rig, server: u32) -> bool {
     let status = rig.client.server_status(ServerId(server)).await.unwrap();
     (status.attached_tenants, status.disk_bytes) == (0, 0)
@@ -29,7 +34,11 @@ async fn has_dropped_everything(rig: &Rig, server: u32) -> bool {
 
 #[tokio::test]
 async fn a_dead_and_then_a_frozen_server_are_replaced_and_drop_what_they_lost_when_they_return() {
-    let rig = Rig::start_with(3, |options| flags(options, "--rebalance-ms 0")).await;
+    let adjust = |options: &mut Options| {
+        flags(options, "--rebalance-ms 0");
+        turn_standbys_off(options);
+    };
+    let rig = Rig::start_with(3, adjust).await;
     let load = Load::start(&rig, 6).await;
     rig.cluster.kill(Node::Server(0)).await;
     load.goes_on().await;
@@ -45,6 +54,32 @@ async fn a_dead_and_then_a_frozen_server_are_replaced_and_drop_what_they_lost_wh
             .await;
     }
     load.finish().await;
+}
+
+#[tokio::test]
+async fn a_former_owner_becomes_the_standby_and_keeps_nothing_of_a_deleted_tenant() {
+    let rig = Rig::start_with(2, |options| flags(options, "--rebalance-ms 0")).await;
+    let subject = &mut rig.create("busy", 0).await;
+    let writer = subject.tenant.open_writer(Default::default()).await.unwrap();
+    writer.append_all(&subject.compose(50)).await.unwrap();
+    writer.flush().await.unwrap();
+    let pages = Vec::from_iter(subject.author.pages().into_iter().cycle().take(200));
+    for standby in [1, 0] {
+        eventually("the standby fetches the hot data", async || {
+            subject.tenant.read(subject.tip.lsn, &pages).await.unwrap();
+            let metrics = rig.cluster.get(Node::Server(standby), "/metrics").await.unwrap();
+            let fetched =
+                metrics.lines().find_map(|it| it.strip_prefix("tidewell_standby_bytes_total "));
+            fetched.unwrap() != "0"
+        })
+        .await;
+        rig.migrate(subject, 1, false).await;
+    }
+    rig.client.delete_tenant(subject.tenant.name()).await.unwrap();
+    for server in [0, 1] {
+        eventually("it drops its copies", async || has_dropped_everything(&rig, server).await)
+            .await;
+    }
 }
 
 #[tokio::test]
@@ -95,7 +130,11 @@ async fn a_server_that_sends_heartbeats_but_takes_no_calls_is_replaced() {
 async fn a_server_whose_answers_reach_no_client_is_replaced() {
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let args = vec!["--advertise".into(), door.local_addr().unwrap().to_string()];
-    let rig = Rig::start_with(2, |options| options.servers[0].args = args).await;
+    let adjust = |options: &mut Options| {
+        options.servers[0].args = args;
+        turn_standbys_off(options);
+    };
+    let rig = Rig::start_with(2, adjust).await;
     let behind = rig.cluster.address_of(Node::Server(0)).unwrap();
     let cut = CancellationToken::new();
     let relay = |mut outer: TcpStream, behind: String, cut: CancellationToken| async move {

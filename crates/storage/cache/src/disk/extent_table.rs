@@ -225,8 +225,13 @@ impl<A: Clone> ExtentTable<A> {
     }
 
     /// A tenant that has been attached wants a file that was found.
-    pub fn claim_found(&mut self, key: ExtentKey) {
-        if let Some(entry) = self.entries.get_mut(&key).filter(|it| it.heat.is_cold(self.now)) {
+    ///
+    /// A standby's copy forgets its earlier reads, which date from when this server owned the tenant.
+    pub fn claim(&mut self, key: ExtentKey, is_standby: bool) {
+        let Some(entry) = self.entries.get_mut(&key) else { return };
+        if is_standby {
+            entry.heat = AccessStats::of_standby();
+        } else if entry.heat.is_cold(self.now) {
             entry.heat = AccessStats::fresh(self.now);
         }
     }
@@ -246,9 +251,8 @@ impl<A: Clone> ExtentTable<A> {
     /// As [`ExtentTable::begin_fetch`], for an extent that has had no chance to be read here.
     pub fn begin_prefetch(&mut self, extent: &Extent, arrival: A, is_standby: bool) -> bool {
         let begun = self.begin_fetch(extent, arrival);
-        if begun && self.entries[&extent.key].heat.is_cold(self.now) {
-            self.entries[&extent.key].heat =
-                if is_standby { AccessStats::of_standby() } else { AccessStats::fresh(self.now) };
+        if begun {
+            self.claim(extent.key, is_standby);
         }
         begun
     }
@@ -261,7 +265,7 @@ impl<A: Clone> ExtentTable<A> {
     /// A tenant of this server wants the extent, which may be a standby's copy.
     pub fn adopt(&mut self, key: ExtentKey) {
         if self.is_standby_copy(key) {
-            self.claim_found(key);
+            self.claim(key, false);
         }
     }
 

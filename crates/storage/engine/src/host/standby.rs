@@ -5,6 +5,7 @@
 //! - Its files take only room that is free or cold, and are evicted before any that is being read.
 //! - Its files go once the index or the heat map no longer asks for them, or the leader no longer lists
 //!   the tenant. If the tenant is attached here instead, they become ordinary files.
+//! - The leader does not know what a standby held before a restart, so files that nobody claims then expire.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,11 +36,18 @@ const HEAT_PERIOD: Duration = Duration::from_secs(60);
 const PASS_LIMIT: Duration = Duration::from_secs(10);
 /// A tenant leaves the list when it fails over to this server, and its attach may come later than that.
 const ATTACH_WAIT: Duration = Duration::from_secs(3);
+/// A leader has attached all of a server's tenants in far less time, unless the store is down.
+const UNCLAIMED_FILE_LIFE: Duration = Duration::from_secs(10 * 60);
 
-/// The leader's list.
-pub(super) type Standbys = BTreeMap<(TenantName, Incarnation), Listed>;
+#[derive(Default)]
+pub(super) struct Standbys {
+    /// The leader's list.
+    listed: BTreeMap<(TenantName, Incarnation), Listed>,
+    /// When the first list arrived, or the first after an outage of the store.
+    listed_since: Option<Instant>,
+}
 
-pub(super) struct Listed {
+struct Listed {
     place: Arc<AtomicUsize>,
     _unlisted: DropGuard,
 }
@@ -57,10 +65,32 @@ struct Follower {
 impl Host {
     /// Makes this server the standby for just these tenants, of which the heaviest comes first.
     pub fn stand_by_for(self: &Arc<Self>, orders: &[Standby]) {
-        if self.context.config.standby_bytes_per_second == 0 {
+        let orders = if self.context.config.standby_bytes_per_second > 0 { orders } else { &[] };
+        self.follow_only(orders);
+        self.drop_unclaimed_files();
+    }
+
+    /// Removes what an earlier run has left for tenants that are neither attached here nor listed.
+    fn drop_unclaimed_files(self: &Arc<Self>) {
+        let since = &mut self.standbys.lock().listed_since;
+        since.take_if(|_| self.context.store.seems_down_for_writes());
+        if since.get_or_insert_with(Instant::now).elapsed() < UNCLAIMED_FILE_LIFE {
             return;
         }
-        let standbys = &mut *self.standbys.lock();
+        let host = self.clone();
+        self.spawn(async move {
+            let listed = host.standing_by();
+            for name in host.context.cache.unreconciled_tenants() {
+                if host.slot(&name).is_none() && !listed.contains(&name) {
+                    host.context.cache.reconcile(&name, std::iter::empty());
+                }
+                consume_budget().await;
+            }
+        });
+    }
+
+    fn follow_only(self: &Arc<Self>, orders: &[Standby]) {
+        let standbys = &mut self.standbys.lock().listed;
         let mut earlier = std::mem::take(standbys);
         for (place, order) in orders.iter().enumerate() {
             let key = (order.tenant.clone(), order.incarnation);
@@ -72,7 +102,7 @@ impl Host {
 
     /// The tenants that it is the standby for.
     pub fn standing_by(&self) -> Vec<TenantName> {
-        self.standbys.lock().keys().map(|(name, _)| name.clone()).collect()
+        self.standbys.lock().listed.keys().map(|(name, _)| name.clone()).collect()
     }
 
     /// Makes ordinary files of what this server holds as the standby of a tenant that it has attached.
@@ -148,6 +178,9 @@ impl Follower {
                 wanted.insert(layer.id, layer);
             }
             consume_budget().await;
+        }
+        if self.host.slot(name).is_none() {
+            context.cache.reconcile_as(name, wanted.values().map(|layer| &**layer), true);
         }
         self.hold_only(wanted).await;
         Some(())

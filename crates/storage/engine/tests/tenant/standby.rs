@@ -114,3 +114,53 @@ fn standbys_that_do_not_all_fit_do_not_displace_each_other_and_make_few_requests
         assert!(requests.len() < 30 * 60, "{}", requests.len());
     });
 }
+
+/// Its disk cache still remembers that these extents were read.
+#[test]
+fn a_former_owner_drops_what_it_has_fetched_as_a_standby() {
+    simulate(async {
+        let first = Server::new(setup());
+        let subject = spread_out(&first, "t").await;
+        make_hot(&subject, &PLACES).await;
+        let second = first.neighbour();
+        let moved = subject.successor(&second).await;
+        first.host.detach(&subject.tenant.namespace().tenant, subject.tenant.generation()).await;
+        sleep(5 * MINUTE).await;
+        assert!(first.local_files().is_empty());
+
+        stand_by(&first, &[&moved]).await;
+        assert_eq!(first.local_files().len(), PLACES.len());
+        first.host.stand_by_for(&[]);
+        sleep(5 * MINUTE).await;
+        assert_eq!(first.host.usage().disk_bytes, 0);
+    });
+}
+
+#[test]
+fn a_standby_that_has_restarted_keeps_its_files_only_while_the_tenant_is_listed() {
+    for is_listed_again in [true, false] {
+        simulate(async {
+            let first = Server::new(setup());
+            let guest = spread_out(&first, "guest").await;
+            make_hot(&guest, &PLACES).await;
+            let mut second = first.neighbour();
+            let mut own = spread_out(&second, "own").await;
+            sleep(3 * MINUTE).await;
+            let of_own = BTreeSet::from_iter(second.local_files());
+            stand_by(&second, &[&guest]).await;
+            second.restart().await;
+            own.reattach(&second).await;
+            if is_listed_again {
+                for _ in 0..150 {
+                    stand_by(&second, &[&guest]).await;
+                }
+                assert_eq!(second.local_files().len(), of_own.len() + PLACES.len());
+                assert_eq!(second.metric("standby_bytes_total"), 0);
+            }
+            for _ in 0..150 {
+                stand_by(&second, &[]).await;
+            }
+            assert_eq!(BTreeSet::from_iter(second.local_files()), of_own);
+        });
+    }
+}

@@ -41,7 +41,7 @@ impl Cache {
         let mut extent_table = ExtentTable::new(ROOM * footprint(bytes), 4096, 1);
         for number in 0..ROOM {
             extent_table.found(file(number, bytes)).unwrap();
-            extent_table.claim_found(file(number, bytes).key);
+            extent_table.claim(file(number, bytes).key, false);
         }
         Cache { extent_table, bytes, blocks: bytes / BLOCK_BYTES, random: Rng::with_seed(1) }
     }
