@@ -13,7 +13,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use crate::{Malformed, Page, Redo};
+use crate::{Malformed, Page, Redo, compress_in_place};
 
 /// The lengths of records that are worth packing. A shorter one gains too little, and the packed form
 /// of a longer one might not fit a length of 16 bits.
@@ -26,13 +26,6 @@ const TRAILER_BYTES: usize = 5;
 const PLAIN: u8 = 0;
 const LZ4: u8 = 1;
 const MALFORMED: Malformed = Malformed("a packed record contradicts itself");
-
-thread_local! {
-    static SCRATCH: RefCell<(Vec<u8>, Vec<[u16; 2]>)> = RefCell::new((
-        vec![0; lz4_flex::block::get_maximum_output_size(u16::MAX.into())],
-        Vec::new(),
-    ));
-}
 
 /// A record as it is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,11 +67,6 @@ impl<'a> Record<'a> {
     }
 }
 
-/// Whether making `packed` took LZ4, which costs several times as much as leaving out zeros.
-pub fn was_slow_to_pack(packed: &[u8]) -> bool {
-    packed.last() == Some(&LZ4)
-}
-
 /// Shows `look` the bytes that were packed. It must not unpack anything itself.
 pub fn with_unpacked<T>(packed: &[u8], look: impl FnOnce(&[u8]) -> T) -> Result<T, Malformed> {
     thread_local!(static UNPACKED: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]));
@@ -98,25 +86,21 @@ pub fn pack_quickly(plain: &[u8], out: &mut Vec<u8>) {
 fn pack_with(plain: &[u8], out: &mut Vec<u8>, tries_lz4: bool) {
     let (start, (words, tail)) = (out.len(), plain.as_chunks::<WORD_BYTES>());
     let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
-    SCRATCH.with_borrow_mut(|(compressed, runs)| {
+    thread_local!(static RUNS: RefCell<Vec<[u16; 2]>> = const { RefCell::new(Vec::new()) });
+    out.reserve(plain.len() + MAX_GROWTH_BYTES);
+    RUNS.with_borrow_mut(|runs| {
         find_runs(words, runs);
         for &[first, count] in &*runs {
             out.extend_from_slice(words[first.into()..][..count.into()].as_flattened());
         }
         out.extend_from_slice(tail);
         let rest_bytes = out.len() - start;
-        let rest = Some(&out[start..]).filter(|rest| tries_lz4 && !looks_like_noise(rest));
-        let codec = match rest.map(|rest| lz4_flex::compress_into(rest, compressed)) {
-            Some(Ok(bytes)) if bytes < rest_bytes - rest_bytes / 8 => {
-                out.truncate(start);
-                out.extend_from_slice(&compressed[..bytes]);
-                LZ4
-            }
-            _ => PLAIN,
-        };
+        let is_compressed = tries_lz4
+            && !looks_like_noise(&out[start..])
+            && compress_in_place(out, start, rest_bytes - rest_bytes / 8);
         let numbers = runs.as_flattened().iter().copied().chain([runs.len() as u16, length]);
         numbers.for_each(|number| out.extend_from_slice(&number.to_le_bytes()));
-        out.push(codec);
+        out.push(if is_compressed { LZ4 } else { PLAIN });
     });
 }
 
@@ -139,9 +123,10 @@ fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> Option<&'a [u8]> {
         words[end..].as_flattened_mut().fill(0);
         (tail.len() == rest.len()).then(|| tail.copy_from_slice(rest))
     };
+    thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]));
     match codec {
         PLAIN => spread(rest),
-        LZ4 => SCRATCH.with_borrow_mut(|(scratch, _)| {
+        LZ4 => SCRATCH.with_borrow_mut(|scratch| {
             let bytes = lz4_flex::decompress_into(rest, scratch).ok()?;
             spread(&scratch[..bytes])
         }),
@@ -160,23 +145,29 @@ fn looks_like_noise(bytes: &[u8]) -> bool {
     seen.into_iter().map(u32::from).sum::<u32>() > 128
 }
 
-/// Finds the runs of words that are kept. One or two zero words are not worth ending a run for.
+/// Finds the runs of words that are kept. Within a run it looks only at one word of every possible gap.
 fn find_runs(words: &[[u8; WORD_BYTES]], runs: &mut Vec<[u16; 2]>) {
+    /// Fewer zero words than this are not worth ending a run for.
+    const GAP_WORDS: usize = 3;
+    let is_zero = |word: &&[u8; WORD_BYTES]| **word == [0; WORD_BYTES];
+    let after_zeros = |from: usize| {
+        let lines = words[from..].as_chunks::<4>().0.iter();
+        let from = from + 4 * lines.take_while(|line| **line == [[0; WORD_BYTES]; 4]).count();
+        from + words[from..].iter().take_while(is_zero).count()
+    };
     runs.clear();
-    for (group, words) in words.chunks(64).enumerate() {
-        let bit = |mask, word: &[u8; WORD_BYTES]| mask << 1 | u64::from(*word != [0; WORD_BYTES]);
-        let mut kept: u64 = words.iter().rev().fold(0, bit);
-        while kept != 0 {
-            let skipped = kept.trailing_zeros();
-            let count = (kept >> skipped).trailing_ones();
-            kept &= u64::MAX.unbounded_shl(skipped + count);
-            let (first, count) = (group as u16 * 64 + skipped as u16, count as u16);
-            match runs.last_mut() {
-                Some([start, length]) if *start + *length + 2 >= first => {
-                    *length = first + count - *start;
-                }
-                _ => runs.push([first, count]),
-            }
+    let mut first = after_zeros(0);
+    let mut kept = first;
+    while first < words.len() {
+        while words.get(kept).is_some_and(|word| !is_zero(&word)) {
+            kept += GAP_WORDS;
+        }
+        let zero = kept.min(words.len());
+        let end = zero - words[..zero].iter().rev().take_while(is_zero).count();
+        kept = after_zeros(zero);
+        if kept - end >= GAP_WORDS || kept == words.len() {
+            runs.push([first as u16, (end - first) as u16]);
+            first = kept;
         }
     }
 }
