@@ -224,13 +224,20 @@ impl Memtable {
         }
     }
 
-    /// The stored size of the base that the chain of `page` at `lsn` begins with, if it has that nearby.
-    pub(super) fn last_base_bytes(&self, page: PageNo, lsn: Lsn) -> Option<usize> {
+    /// The base that the chain of `page` at `lsn` begins with, if it has that nearby. No record is parsed.
+    pub fn last_base(&self, page: PageNo, lsn: Lsn) -> Option<Slot<'_>> {
         let lists = std::iter::successors(Some(self.history(page).up_to(self.start, lsn)), |it| {
             Some(it.older())
         });
-        let mut segments = lists.take(LONG_CHAIN.into()).map_while(|list| list.newest(self.start));
-        Some(segments.find(|it| it.begins_with_base())?.slots().next()?.stored.len())
+        let mut segments =
+            lists.take(MAX_SHORT_CHAIN / 2).map_while(|list| list.newest(self.start));
+        segments.find(|it| it.begins_with_base())?.slots().next()
+    }
+
+    /// Whether the last version of `page` up to `lsn` is a base.
+    pub fn ends_with_base(&self, page: PageNo, lsn: Lsn) -> bool {
+        let newest = self.history(page).up_to(self.start, lsn).newest(self.start);
+        newest.is_some_and(|it| it.begins_with_base() && Run(it, lsn).slots().nth(1).is_none())
     }
 
     /// The position of the newest version of one of its [pages](Memtable::pages).

@@ -222,9 +222,9 @@ impl Memtable {
     /// Adds `base` after the last version of `page` at `lsn`, where [`Memtable::insert`] has asked for
     /// a cut. It must be the page as of `lsn`, and all of that entry must have been inserted.
     pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
-        let mut packed = Vec::with_capacity(base.len() + 16);
-        let is_worn = |last_bytes| last_bytes > base.len() - base.len() / LEAST_SAVED_SHARE;
-        if self.last_base_bytes(page, lsn).is_some_and(is_worn) {
+        let mut packed = Vec::new();
+        let is_worn = |last: Slot| last.stored.len() > base.len() - base.len() / LEAST_SAVED_SHARE;
+        if self.last_base(page, lsn).is_some_and(is_worn) {
             pack_quickly(base, &mut packed);
         } else {
             pack(base, &mut packed);

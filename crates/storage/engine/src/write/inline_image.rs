@@ -151,13 +151,12 @@ fn records_in(layer: &Memtable, page: PageNo, lsn: Lsn) -> Option<usize> {
 /// Whether the cut is likely to need no file.
 fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
     let view = attachment.reader.view.load();
-    let has_base = |layer: &Memtable| matches!(layer.short_chain(page, Lsn(0), lsn), Ok(Some(chain)) if chain.has_base);
     let has_proven_base = || {
         let (bases, tails) = view.page_cache.as_ref().zip(view.tails.as_ref())?;
         let needed = tails.of(page).ok()?.anchor.max(tails.start()).max(Lsn(1));
         Some(bases.proven_through(page)? >= needed)
     };
-    view.recent.iter().rev().chain(view.open_layers()).any(|layer| has_base(layer))
+    view.recent.iter().rev().chain(view.open_layers()).any(|it| it.last_base(page, lsn).is_some())
         || has_proven_base() == Some(true)
 }
 
@@ -211,7 +210,7 @@ pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
 async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
     slice.yield_if_spent().await;
     let context = &attachment.context;
-    let is_wanted = || has_room_for_cut(context, layer) && records_in(layer, page, lsn) != Some(0);
+    let is_wanted = || has_room_for_cut(context, layer) && !layer.ends_with_base(page, lsn);
     if !is_wanted() {
         return;
     }

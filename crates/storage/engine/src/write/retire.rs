@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidewell_cache::{CachedBase, PageCache};
+use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo, Record, Redo, pack};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -48,6 +49,7 @@ const LARGE_BYTES: u64 = 4 << 20;
 const REBASE_WORK: usize = 24;
 /// Packing a page anew costs about as much as its long tail adds to this many reads.
 const READS_PER_REPACK: u8 = 4;
+const PAGES_AT_ONCE: usize = 16;
 const HAS_CACHES: &str = "an attachment's view has a page cache and tails";
 
 /// A standing job that retires frozen memtables, oldest first, and folds the tails.
@@ -237,7 +239,17 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
 
     async fn pages_with_tails(&mut self) {
         let tails = self.tails();
-        for page in tails.changed(PageNo(0)..=PageNo(u64::MAX)) {
+        let changed = || tails.changed(PageNo(0)..=PageNo(u64::MAX));
+        let mut coming = changed();
+        for (at, page) in changed().enumerate() {
+            if at % PAGES_AT_ONCE == 0 {
+                let batch = &mut PrefetchBatch::default();
+                coming
+                    .by_ref()
+                    .take(PAGES_AT_ONCE)
+                    .for_each(|it| self.bases().prefetch(it, 2, batch));
+                batch.issue();
+            }
             match tails.of(page) {
                 Ok(tail) if tail.anchor > self.lsn => self.spend(1).await,
                 Ok(tail) => self.page(page, tail.last_change(self.lsn)).await,
@@ -254,7 +266,10 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
         pages: &[(PageNo, VersionList<'_>)],
         tails: &Tails,
     ) {
-        for &(page, history) in pages {
+        for (at, &(page, history)) in pages.iter().enumerate() {
+            if at % PAGES_AT_ONCE == 0 {
+                self.prefetch(&pages[at..pages.len().min(at + PAGES_AT_ONCE)], tails);
+            }
             let anchor = tails.of(page).map_or(Lsn(0), |tail| tail.anchor);
             let is_left =
                 |changed_at| changed_at >= anchor && self.bases().reads(page) < READS_PER_REPACK;
@@ -265,6 +280,19 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
             } else {
                 self.page(page, layer.last_change(history)).await;
             }
+        }
+    }
+
+    /// Lets the waits for the memory of these pages overlap.
+    fn prefetch(&self, pages: &[(PageNo, VersionList)], tails: &Tails) {
+        let batch = &mut PrefetchBatch::default();
+        for step in 2..4 {
+            for &(page, history) in pages {
+                self.bases().prefetch(page, step, batch);
+                tails.prefetch(page, step, batch);
+                if step == 2 { history } else { history.older() }.add_to(batch);
+            }
+            batch.issue();
         }
     }
 
@@ -303,7 +331,7 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
         match peek_cached(self.redo, &self.view, page, self.lsn, &mut contents, &slice) {
             None => self.bases().remove_unless_later(page, self.lsn),
             Some(built) => {
-                let mut packed = Vec::with_capacity(PAGE_BYTES);
+                let mut packed = Vec::new();
                 pack(&self.redo.base_of(&contents), &mut packed);
                 let proven_through = if built.is_proven { self.lsn } else { Lsn(0) };
                 let base =
