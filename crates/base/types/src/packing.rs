@@ -75,21 +75,27 @@ pub fn with_unpacked<T>(packed: &[u8], look: impl FnOnce(&[u8]) -> T) -> Result<
 
 /// Appends the packed form of `plain`, which must be shorter than 64 KiB.
 pub fn pack(plain: &[u8], out: &mut Vec<u8>) {
-    pack_with(plain, out, true);
+    pack_with::<1>(plain, out, true);
 }
 
 /// As [`pack`], but it only leaves out zeros. That is for bytes that are soon packed again.
 pub fn pack_quickly(plain: &[u8], out: &mut Vec<u8>) {
-    pack_with(plain, out, false);
+    pack_with::<1>(plain, out, false);
 }
 
-fn pack_with(plain: &[u8], out: &mut Vec<u8>, tries_lz4: bool) {
+/// Like [`pack_quickly`], but leaves out zeros only 64 at a time. A page with many scattered changes then
+/// has far fewer runs to find and to copy.
+pub fn pack_coarsely(plain: &[u8], out: &mut Vec<u8>) {
+    pack_with::<8>(plain, out, false);
+}
+
+fn pack_with<const UNIT_WORDS: usize>(plain: &[u8], out: &mut Vec<u8>, tries_lz4: bool) {
     let (start, (words, tail)) = (out.len(), plain.as_chunks::<WORD_BYTES>());
     let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
     thread_local!(static RUNS: RefCell<Vec<[u16; 2]>> = const { RefCell::new(Vec::new()) });
     out.reserve(plain.len() + MAX_GROWTH_BYTES);
     RUNS.with_borrow_mut(|runs| {
-        find_runs(words, runs);
+        find_runs::<UNIT_WORDS>(words, runs);
         for &[first, count] in &*runs {
             out.extend_from_slice(words[first.into()..][..count.into()].as_flattened());
         }
@@ -145,30 +151,32 @@ fn looks_like_noise(bytes: &[u8]) -> bool {
     seen.into_iter().map(u32::from).sum::<u32>() > 128
 }
 
-/// Finds the runs of words that are kept. Within a run it looks only at one word of every possible gap.
-fn find_runs(words: &[[u8; WORD_BYTES]], runs: &mut Vec<[u16; 2]>) {
-    /// Fewer zero words than this are not worth ending a run for.
-    const GAP_WORDS: usize = 3;
-    let is_zero = |word: &&[u8; WORD_BYTES]| **word == [0; WORD_BYTES];
-    let after_zeros = |from: usize| {
-        let lines = words[from..].as_chunks::<4>().0.iter();
-        let from = from + 4 * lines.take_while(|line| **line == [[0; WORD_BYTES]; 4]).count();
-        from + words[from..].iter().take_while(is_zero).count()
-    };
+/// Finds the runs of words that are kept. One or two zero words are not worth ending a run for.
+fn find_runs<const UNIT_WORDS: usize>(words: &[[u8; WORD_BYTES]], runs: &mut Vec<[u16; 2]>) {
     runs.clear();
-    let mut first = after_zeros(0);
-    let mut kept = first;
-    while first < words.len() {
-        while words.get(kept).is_some_and(|word| !is_zero(&word)) {
-            kept += GAP_WORDS;
+    let (units, rest) = words.as_chunks::<UNIT_WORDS>();
+    let bit = |mask, unit: &[_; UNIT_WORDS]| {
+        let any = unit.iter().fold(0, |any, word| any | u64::from_ne_bytes(*word));
+        mask << 1 | u64::from(any != 0)
+    };
+    for (group, units) in units.chunks(64).enumerate() {
+        let mut kept: u64 = units.iter().rev().fold(0, bit);
+        while kept != 0 {
+            let skipped = kept.trailing_zeros();
+            let count = (kept >> skipped).trailing_ones();
+            kept &= u64::MAX.unbounded_shl(skipped + count);
+            let [first, count] =
+                [group as u32 * 64 + skipped, count].map(|units| units as u16 * UNIT_WORDS as u16);
+            match runs.last_mut() {
+                Some([start, length]) if *start + *length + 2 >= first => {
+                    *length = first + count - *start;
+                }
+                _ => runs.push([first, count]),
+            }
         }
-        let zero = kept.min(words.len());
-        let end = zero - words[..zero].iter().rev().take_while(is_zero).count();
-        kept = after_zeros(zero);
-        if kept - end >= GAP_WORDS || kept == words.len() {
-            runs.push([first as u16, (end - first) as u16]);
-            first = kept;
-        }
+    }
+    if !rest.is_empty() {
+        runs.push([(words.len() - rest.len()) as u16, rest.len() as u16]);
     }
 }
 
@@ -178,8 +186,11 @@ mod tests {
 
     fn packed_bytes(plain: &[u8]) -> usize {
         let mut packed = vec![9];
-        pack(plain, &mut packed);
-        assert!(unpack(&packed[1..], &mut vec![7; plain.len() + 3]) == Some(plain));
+        for pack in [pack_coarsely, pack] {
+            packed.truncate(1);
+            pack(plain, &mut packed);
+            assert!(unpack(&packed[1..], &mut vec![7; plain.len() + 3]) == Some(plain));
+        }
         packed.len() - 1
     }
 
