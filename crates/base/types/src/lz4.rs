@@ -1,16 +1,18 @@
-//! An encoder of LZ4 blocks for inputs of under 64 KiB. Any LZ4 decoder reads its output.
+//! An encoder of LZ4 blocks for inputs of under 16 KiB. Any LZ4 decoder reads its output.
 //!
 //! The usual encoder stops at each match, and a page has about 600 that the processor cannot foresee.
 //! This one makes three passes with next to no unpredictable branch: it *finds* repeated words,
 //! *extends* them to matches, and *writes* those. On pages and small records it takes 20 to
 //! 40% less time than `lz4_flex`, for 3% more bytes. See `journal/cost-of-writing.md`.
 //!
-//! Positions have 16 bits and the buffers have room for all of them, so most accesses need no check.
+//! The buffers' sizes are powers of two. Taking an index modulo that changes nothing, and spares its check.
 
 use std::cell::RefCell;
 use std::hint::select_unpredictable;
 
-const POSITIONS: usize = 1 << 16;
+/// Longer inputs, which are rare, are left to `lz4_flex`.
+const POSITIONS: usize = 1 << 14;
+const MOST_REPEATS: usize = (POSITIONS / STRIDE).next_power_of_two();
 const HASH_BITS: u32 = 12;
 /// Every position is remembered, but only one in this many is looked up. A match of six bytes has such
 /// a position, and is extended backwards from there.
@@ -38,12 +40,13 @@ pub fn compress_in_place(buffer: &mut Vec<u8>, start: usize, limit_bytes: usize)
         }
         is_shorter
     };
-    let Ok(length) = u16::try_from(buffer.len() - start) else {
+    let length = buffer.len() - start;
+    if length >= POSITIONS {
         let block = lz4_flex::compress(&buffer[start..]);
         return replace(buffer, &block);
-    };
+    }
     ENCODER.with_borrow_mut(|Encoder { input, repeats, matches, output }| {
-        input[BEFORE_BYTES..][..length.into()].copy_from_slice(&buffer[start..]);
+        input[BEFORE_BYTES..][..length].copy_from_slice(&buffer[start..]);
         let repeats = find_repeats(input, length, repeats);
         let matches = extend_to_matches(input, length, repeats, matches);
         replace(buffer, write_block(input, length, matches, output))
@@ -53,7 +56,7 @@ pub fn compress_in_place(buffer: &mut Vec<u8>, start: usize, limit_bytes: usize)
 /// What earlier inputs have left in these buffers has no effect on the output.
 struct Encoder {
     input: Box<Input>,
-    repeats: Box<[Repeat; POSITIONS]>,
+    repeats: Box<[Repeat; MOST_REPEATS]>,
     matches: Box<[Match; POSITIONS / WORD_BYTES]>,
     output: Box<Output>,
 }
@@ -67,7 +70,6 @@ type Match = [u16; 3];
 
 impl Encoder {
     fn new() -> Encoder {
-        /// Only the part that is used takes memory.
         fn zeros<T: Copy, const N: usize>(zero: T) -> Box<[T; N]> {
             vec![zero; N].try_into().unwrap_or_else(|_| unreachable!("the length is N"))
         }
@@ -83,44 +85,44 @@ impl Encoder {
 #[inline(never)]
 fn find_repeats<'a>(
     input: &Input,
-    length: u16,
-    repeats: &'a mut [Repeat; POSITIONS],
+    length: usize,
+    repeats: &'a mut [Repeat; MOST_REPEATS],
 ) -> &'a [Repeat] {
     let word_at = |at: usize| u32::from_le_bytes(bytes_at(input, BEFORE_BYTES + at));
     let hash_at = |at| (word_at(at).wrapping_mul(0x9e37_79b1) >> (32 - HASH_BITS)) as usize;
-    let (mut last_seen, mut count) = ([0u16; 1 << HASH_BITS], 0u16);
+    let (mut last_seen, mut count) = ([0u16; 1 << HASH_BITS], 0);
     let mut at = 1;
-    while at + LAST_START_BYTES <= length.into() {
+    while at + LAST_START_BYTES <= length % POSITIONS {
         let earlier = last_seen[hash_at(at)];
         (at..at + STRIDE).for_each(|at| last_seen[hash_at(at)] = at as u16);
-        repeats[usize::from(count)] = [at as u16, earlier];
-        count += u16::from(word_at(at) == word_at(earlier.into()));
+        repeats[count % MOST_REPEATS] = [at as u16, earlier];
+        count += usize::from(word_at(at) == word_at(earlier.into()));
         at += STRIDE;
     }
     // A repeat that only continues the one before would be extended to the same match.
-    let (mut kept, mut continuation) = (0u16, [0; 2]);
-    for number in 0..usize::from(count) {
+    let (mut kept, mut continuation) = (0, [0; 2]);
+    for number in 0..count {
         let repeat = repeats[number];
-        repeats[usize::from(kept)] = repeat;
-        kept += u16::from(repeat != continuation);
+        repeats[kept % MOST_REPEATS] = repeat;
+        kept += usize::from(repeat != continuation);
         continuation = repeat.map(|at| at + STRIDE as u16);
     }
-    &repeats[..kept.into()]
+    &repeats[..kept]
 }
 
 /// The matches are in order and do not overlap.
 #[inline(never)]
 fn extend_to_matches<'a>(
     input: &Input,
-    length: u16,
+    length: usize,
     repeats: &[Repeat],
     matches: &'a mut [Match; POSITIONS / WORD_BYTES],
 ) -> &'a [Match] {
     let before = |at| u64::from_be_bytes(bytes_at(input, at));
     let after = |at| u128::from_le_bytes(bytes_at(input, BEFORE_BYTES + at));
-    let (length, mut count, mut covered) = (usize::from(length), 0, 0);
+    let (mut count, mut covered) = (0, 0);
     for repeat in repeats {
-        let [at, earlier] = repeat.map(usize::from);
+        let [at, earlier] = repeat.map(|at| usize::from(at) % POSITIONS);
         let backwards = (before(at) ^ before(earlier)).trailing_zeros() as usize / 8;
         let mut forwards = WORD_BYTES;
         loop {
@@ -144,7 +146,7 @@ fn extend_to_matches<'a>(
 #[inline(never)]
 fn write_block<'a>(
     input: &Input,
-    length: u16,
+    length: usize,
     matches: &[Match],
     output: &'a mut Output,
 ) -> &'a [u8] {
@@ -163,7 +165,7 @@ fn write_block<'a>(
         written = write_long_count(output, written + 2, extra);
         covered = end.into();
     }
-    let literals = &input[covered..length.into()];
+    let literals = &input[covered..length];
     output[written] = (literals.len().min(15) << 4) as u8;
     written = write_long_count(output, written + 1, literals.len());
     output[written..][..literals.len()].copy_from_slice(literals);
@@ -221,20 +223,20 @@ mod tests {
         let mut random = fastrand::Rng::with_seed(1);
         for round in 0..20_000 {
             let length = match round % 100 {
-                0 => usize::from(u16::MAX) - random.usize(..20),
+                0 => POSITIONS - random.usize(..20),
                 1..10 => random.usize(..10_000),
                 _ => random.usize(..300),
             };
             let plain = mixture(&mut random, length);
             let block = block_of(&plain);
-            block_of(&vec![random.u8(..2); (length + 100).min(u16::MAX.into())]);
+            block_of(&vec![random.u8(..2); (length + 100).min(POSITIONS - 1)]);
             assert!(block_of(&plain) == block);
         }
     }
 
     #[test]
     fn counts_of_every_size_come_back() {
-        let mut noise = vec![0; u16::MAX.into()];
+        let mut noise = vec![0; POSITIONS - 1];
         fastrand::Rng::with_seed(1).fill(&mut noise);
         for count in 0..1000 {
             let block = block_of(&[&noise[..count], &vec![7; count], &noise[2000..2020]].concat());
