@@ -11,6 +11,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The cache and the log own their memory](owned-memory.md)
 - [Charging memory before it is allocated](charging-memory.md)
 - [Reusing the heap, and keeping the cache's memory for the cache](reusing-the-heap.md)
+- [Who gets the memory: in the soak, in an outage and on a small server](dividing-memory.md)
 - [Sharing the memory for log in an outage](sharing-the-log.md)
 - [The cost of a request outside the engine](cost-of-a-request.md)
 - [Bases and tails](bases-and-tails.md)
@@ -71,6 +72,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Failover, leaders and old records](failover.md)
 - [The serving lease: a replaced owner stops before its successor starts](serving-lease.md)
 - [Failing over early](early-failover.md)
+- [Zones, sizes, standbys and 100 servers](zones-and-scale.md)
 - [Short leases and revocations, on the server](leases-and-revocations.md), which replaces the rules of that page
 - [A client's report fails no server over](clients-reports.md)
 - [Deletion is the owner's last write, and no request is saved](exact-deletion.md)
@@ -89,6 +91,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Large appends, entries in parts, and large SQLite transactions](entries-in-parts.md)
 - [Dropped ranges and changed pages](drops-and-changed-pages.md)
 - [SQLite's writers take turns and share PUTs](sqlite-group-commit.md)
+- [Prefetching for SQLite, and its journals in large transactions](sqlite-prefetch.md)
 - [SQLite's exclusive mode is switched off](sqlite-exclusive-mode.md)
 - [A thousand databases in one process, with or without a controller](many-sqlite-databases.md)
 

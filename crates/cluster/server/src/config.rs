@@ -12,6 +12,7 @@ use tidewell_protocol::peers::Peers;
 use tidewell_protocol::serving::VERSION;
 use tidewell_types::{ClusterId, ServerId};
 
+use crate::admission::budget::WaitBudgets;
 use crate::runtime::memory_limit::{MEMORY_LIMIT_BYTES, default_memory_mb};
 
 const MB: u64 = 1_000_000;
@@ -77,6 +78,9 @@ pub struct Config {
     /// What its link to the store carries each way, in MB a second
     #[arg(long, default_value_t = 1250, value_parser = clap::value_parser!(u32).range(1..))]
     pub link_mb_s: u32,
+    /// The share of that link for caching the hot data of tenants that would fail over to it; 0 for none
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u8).range(..=50))]
+    pub standby_link_percent: u8,
     /// The age by which log is durable, unless the store is failing
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_undurable_seconds: u32,
@@ -169,8 +173,7 @@ impl Config {
     /// How many connections of the binary protocol, and of HTTP, fit in what waiting requests leave.
     /// Neither kind gets more than a quarter of the memory.
     pub(crate) fn affordable_connections(&self) -> [u64; 2] {
-        // There are four budgets, and each can be passed by a quarter.
-        let waiting_bytes = (self.client_bytes() / 11).min(128 * MB) * 5;
+        let waiting_bytes = WaitBudgets::most_bytes((self.client_bytes() / 11).min(128 * MB));
         let left = self.client_bytes() - waiting_bytes;
         let quarter = self.memory_bytes().max(LEAST_KEPT_MEMORY_BYTES) / 4;
         let binary = quarter.min(left / 8 * 5);
@@ -191,13 +194,16 @@ impl Config {
         let defaults = tidewell_engine::Config::for_memory(self.memory_bytes(), threads, seed);
         let max_undurable_bytes = self.max_undurable_bytes();
         // Log takes about three fifths of its size in memory. More room than that would only let a
-        // backlog of flushes evict the cache.
-        let log_memory_bytes = defaults.log_memory_bytes.min(max_undurable_bytes / 5 * 3);
+        // backlog of flushes evict the cache. Layers that wait for the store may evict it.
+        let memtable_memory_bytes = defaults.memtable_memory_bytes.min(max_undurable_bytes / 5 * 3);
         tidewell_engine::Config {
             max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
             max_undurable_bytes,
-            log_memory_bytes,
+            memtable_memory_bytes,
+            log_memory_bytes: defaults.log_memory_bytes.min(max_undurable_bytes),
             index_memory_bytes: self.index_limit_bytes.unwrap_or(defaults.index_memory_bytes),
+            standby_bytes_per_second: self.link_bytes_per_second() / 100
+                * u64::from(self.standby_link_percent),
             ..defaults
         }
     }
@@ -243,7 +249,9 @@ mod tests {
             let config = Config::from_arg_matches(&flags).unwrap();
             let [binary, http] = config.affordable_connections();
             let connections = binary * CONNECTION_BYTES + http * HTTP_CONNECTION_BYTES;
-            let bytes = connections + config.arriving_bytes() + 5 * config.waiting_bytes();
+            let bytes = connections
+                + config.arriving_bytes()
+                + WaitBudgets::most_bytes(config.waiting_bytes());
             assert!(bytes <= config.memory_bytes() / 5 * 4, "clients can keep {bytes} bytes");
             assert!(binary >= 1024 && http >= 120, "{binary} and {http} at {memory_mb} MB");
         }
