@@ -23,6 +23,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
 - [A page's records lie side by side in the memtable](memtable-segments.md)
+- [The processor's cost of writing](cost-of-writing.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
 - [Reads in rounds, on cores of their own](reads-in-rounds.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md), since replaced by the disk's queue
