@@ -15,7 +15,7 @@ import time
 from basics import now
 from nodes import EXT4_SHUTDOWN, FIFREEZE, FITHAW, shell
 from rig import Rig
-from wire import GREETING, frame, frame_header
+from wire import CHANGED_PAGES, GREETING, frame, frame_header
 
 SPELLS = {
     "down": {"down": True},
@@ -79,6 +79,8 @@ class FaultyRig(Rig):
                 return shutil.rmtree(f"{server.dir}/data/layers", ignore_errors=True)
         if kind in ("disk full", "disk frozen", "disk failing"):
             return self.disk_fault(server, kind, rng.uniform(4, 15))
+        if kind == "out of descriptors":  # without any it could not start, and would rightly exit
+            server.wait_until_ready()
         with self.fault(f"server: {kind}", server, hinders=mine, silences=mine):
             if kind == "paused":
                 server.signal(signal.SIGSTOP), time.sleep(rng.choice((0.5, 2, 5, 8, 14)))
@@ -319,7 +321,7 @@ class FaultyRig(Rig):
                     ),
                     "sends noise": lambda: b"".join(
                         frame(
-                            rng.randint(0, 5),
+                            rng.choice((0, 1, 2, 3, 4, 5, CHANGED_PAGES)),
                             target * rng.randrange(2) + rng.randbytes(rng.randrange(60)),
                         )
                         for _ in range(200)
@@ -429,11 +431,7 @@ class FaultyRig(Rig):
     def planned_work(self, rng, server, kind):
         path, mine, asked = f"/v1/servers/{server.number}", [server.number], now()
         # A process whose first registration comes after its removal counts as started again.
-        is_known = (
-            "removal" not in kind
-            or "registered"
-            in open(f"{server.dir}.log", errors="replace").read().rsplit("--- started", 1)[1]
-        )
+        is_known = "removal" not in kind or "registered" in server.output()
         with self.fault(
             f"operator: {kind}",
             server,
