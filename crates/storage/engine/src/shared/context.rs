@@ -30,6 +30,8 @@ const CONCURRENT_HEAT_READS: usize = 16;
 const CONCURRENT_COLD_CUTS: usize = 256;
 /// More would only share the same disk and cores, and all finish later.
 pub const CONCURRENT_TAIL_LOADS: usize = 8;
+/// So many steps of background work take about two milliseconds.
+const LATE_STEPS_PER_YIELD: u64 = 8;
 
 pub struct Context {
     pub config: Config,
@@ -76,6 +78,8 @@ pub struct Context {
 
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
+    /// For counting the pages of a tenant, which loads its tables.
+    pub page_count_turns: Semaphore,
     pub compactions: CompactionScheduler,
     /// One permit for each byte.
     inline_merge_memory: Semaphore,
@@ -88,6 +92,8 @@ pub struct Context {
     /// The leader's clock when it last answered a heartbeat, or 0.
     pub leader_unix_ms: AtomicU64,
 
+    /// Counts the calls of [`Context::give_way`] while compaction is late.
+    late_steps: AtomicU64,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -118,12 +124,14 @@ impl Context {
             carry_over_memory: Meter::default(),
             tail_memory: Meter::default(),
             tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
+            late_steps: AtomicU64::new(0),
             memory_was_divided: Notify::new(),
             undurable: Meter::default(),
             load_memory: LoadMemory::new(config.load_memory_bytes),
             index_memory: Meter::default(),
             residents: Residents::default(),
             memory_wanted: Notify::new(),
+            page_count_turns: Semaphore::new(4),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),
@@ -193,11 +201,16 @@ impl Context {
     /// hundred microseconds, since the kernel would leave a reader waiting until its next tick.
     /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
-        // Yielding the core costs the background some of its share, which flushes may need.
-        if !self.flushes_are_behind() {
-            yield_core();
+        // While cores are short, each yield lasts for milliseconds, and compaction would get next to no time.
+        if !self.cache.is_compaction_late()
+            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(LATE_STEPS_PER_YIELD)
+        {
+            // Yielding the core costs the background some of its share, which flushes may need.
+            if !self.flushes_are_behind() {
+                yield_core();
+            }
+            tokio::task::yield_now().await;
         }
-        tokio::task::yield_now().await;
         PROCESS_MEMORY.wait_for_room().await;
     }
 
