@@ -214,8 +214,7 @@ impl SlabCache {
         let (shard_number, hash) = self.address(group, number);
         let guarded = &self.shards[shard_number];
         if let ItemPart::Entry = part {
-            let address = std::ptr::from_ref(guarded).addr();
-            (address..address + size_of::<Guarded>()).step_by(64).for_each(prefetch_for_writing);
+            prefetch_all_for_writing(guarded);
             self.outlines[shard_number].prefetch::<Entry>(hash, batch);
         } else if let Some(shard) = guarded.0.try_lock()
             && let Some(index) = shard.find(group, number, hash)
@@ -419,6 +418,10 @@ impl Shard {
 
     /// Copies `bytes` to free cells, of which there must be enough.
     fn fill_cells(&mut self, bytes: &[u8]) -> [u16; MAX_CELLS] {
+        // Stores wait for cold memory one after another, and hints do not.
+        for &cell in self.free.iter().rev().take(bytes.len().div_ceil(CELL_BYTES)) {
+            prefetch_all_for_writing(self.cell(cell));
+        }
         let mut cells = [0; MAX_CELLS];
         for (cell, piece) in cells.iter_mut().zip(bytes.chunks(CELL_BYTES)) {
             *cell = self.free.pop().expect("room was made");
@@ -491,6 +494,11 @@ fn cells_for(bytes: usize) -> usize {
 /// An item's entry and its remainder take about two fifths of a cell.
 fn worth_per_cell(worth: f32, cells: usize) -> f32 {
     worth / (cells as f32 + 0.4)
+}
+
+fn prefetch_all_for_writing<T>(value: &T) {
+    let address = std::ptr::from_ref(value).addr();
+    (address..address + size_of::<T>()).step_by(64).for_each(prefetch_for_writing);
 }
 
 fn cell_mut(chunks: &mut [Chunk], cell: u16) -> &mut [u8; CELL_BYTES] {
