@@ -17,12 +17,14 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bases and tails](bases-and-tails.md)
 - [Images on demand](images-on-demand.md)
 - [Holding the soak](holding-the-soak.md)
+- [Late images](late-images.md)
 - [Measurements before bases and tails](measurements-before-tails.md)
 - [The disk's queue, and reusing the cache's files](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
 - [A page's records lie side by side in the memtable](memtable-segments.md)
+- [The processor's cost of writing](cost-of-writing.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
 - [Reads in rounds, on cores of their own](reads-in-rounds.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md), since replaced by the disk's queue
@@ -77,6 +79,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A client's report fails no server over](clients-reports.md)
 - [Deletion is the owner's last write, and no request is saved](exact-deletion.md)
 - [A new owner prefetches, and nobody holds a standing copy](warm-takeover.md)
+- [Standbys](standbys.md), which reverses that choice
+- [Loading tails](loading-tails.md), and why restarts had become slow
 - [Recorded runs of stampedes, thrashing, restarts, outages and failovers](recovery-runs.md)
 - [Runs on separate machines](separate-machines.md)
 - [Access control](access-control.md)
@@ -84,6 +88,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [What a writer's choice of positions may do](writers-positions.md)
 - [Bounding clients that flood, stall or vanish](unruly-clients.md)
 - [Requests whose cost the client chooses](slow-inputs.md)
+- [Limits and usage for each tenant](limits-and-usage.md)
 
 ## A real database
 
@@ -91,6 +96,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Large appends, entries in parts, and large SQLite transactions](entries-in-parts.md)
 - [Dropped ranges and changed pages](drops-and-changed-pages.md)
 - [SQLite's writers take turns and share PUTs](sqlite-group-commit.md)
+- [Prefetching for SQLite, and its journals in large transactions](sqlite-prefetch.md)
 - [SQLite's exclusive mode is switched off](sqlite-exclusive-mode.md)
 - [A thousand databases in one process, with or without a controller](many-sqlite-databases.md)
 

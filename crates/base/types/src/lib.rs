@@ -8,6 +8,7 @@ mod ids;
 mod index;
 mod lease;
 mod log;
+mod lz4;
 mod packed_page;
 mod packing;
 mod part;
@@ -15,6 +16,7 @@ mod redo;
 mod settings;
 mod throttle;
 mod time;
+mod usage;
 
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use changed_pages::{ChangedPages, LogStretch, MAX_CHANGED_PAGES, Unlisted};
@@ -27,15 +29,15 @@ pub use ids::{
 pub use index::{IndexState, Receipt, Revocation};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};
 pub use log::{DatedEntry, Entry, EntryHeader, LogEntry, LogRecord, LogScanner, scan_log};
+pub use lz4::compress_in_place;
 pub use packed_page::{PackedPageWriter, TooLong, packed_page_bytes, unpack_page};
-pub use packing::{
-    PACKABLE_BYTES, Record, pack, pack_coarsely, pack_quickly, was_slow_to_pack, with_unpacked,
-};
+pub use packing::{PACKABLE_BYTES, Record, pack, pack_coarsely, pack_quickly, with_unpacked};
 pub use part::{MAX_PARTS, Part};
 pub use redo::{InvalidRecord, Redo};
-pub use settings::{Retention, TenantSettings};
+pub use settings::{Retention, TenantLimits, TenantSettings};
 pub use throttle::ThrottleCause;
 pub use time::{LATEST_UNIX_MS, TimeRun, end_of_second_ms, last_unix_ms, unix_ms};
+pub use usage::UsageCounts;
 
 /// The size of every page, in bytes.
 pub const PAGE_BYTES: usize = 8192;

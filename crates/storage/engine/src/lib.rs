@@ -22,6 +22,7 @@ mod sync;
 mod tails;
 mod tenant;
 mod times;
+mod usage;
 mod write;
 
 pub use host::{AttachFailure, Host, Usage};
@@ -35,3 +36,4 @@ pub use state::reader::Progress;
 pub use state::traffic::Traffic;
 pub use tenant::{Tenant, UnfinishedRead};
 pub use times::FoundByTime;
+pub use write::prefetch::APPENDS_AT_ONCE;

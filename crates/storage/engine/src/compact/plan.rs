@@ -33,6 +33,8 @@ const JOB_BYTES: u64 = 1 << 20;
 pub const BYTES_PER_READ: u64 = 16 << 10;
 /// The most strata that one job reads, which bounds its memory.
 const MAX_INPUTS: usize = 128;
+/// A history of fewer strata takes little memory, and may expire before merging it has paid.
+const LONG_HISTORY: usize = 128;
 /// Small files collect near the top, so only this many strata are searched for them.
 const SEARCHED: usize = 4 * MAX_INPUTS;
 /// A commit does not yield, so a collection ends at the first image above this many layers.
@@ -70,6 +72,11 @@ impl Plan {
     pub fn deltas_saved(&self) -> usize {
         let deltas = self.inputs().filter(|it| is_delta(it)).count();
         deltas.saturating_sub(matches!(self, Plan::Merge(_)).into())
+    }
+
+    /// The position up to which it reads, unless it reads nothing.
+    pub fn end(&self) -> Option<Lsn> {
+        self.inputs().last().map(Stratum::end)
     }
 
     /// What it reads and writes, at most.
@@ -110,13 +117,22 @@ pub struct Demand {
     pub wants_images: bool,
     /// The reads of files that a job would have spared. A tenant without tails gets them back by these.
     pub excess_reads: u64,
+    /// Whether its tails reach down to its newest images, so that new ones need no scan of the deltas.
+    pub has_tails: bool,
 }
 
 impl Demand {
-    /// Whether memory or readers are waiting for a job.
-    pub fn is_pressing<'a>(self, strata: impl Strata<'a>) -> bool {
-        (self.wants_images || self.has_paid_for(JOB_BYTES))
-            && demanded(&Interval::top(strata.rev()), self).is_some()
+    /// If the host or readers are waiting for a job, the bytes that images would free or spare for
+    /// each byte that they cost.
+    pub fn payoff<'a>(self, strata: impl Strata<'a>) -> Option<f64> {
+        let top = (self.wants_images || self.has_paid_for(JOB_BYTES))
+            .then(|| Interval::top(strata.rev()))?;
+        demanded(&top, self)?;
+        let spared_bytes = self.excess_reads.saturating_mul(BYTES_PER_READ);
+        let gain_bytes = bytes(&top.deltas).max(spared_bytes);
+        let sizes = top.sizes();
+        let scanned_bytes = if self.has_tails { 0 } else { sizes.delta_bytes };
+        Some(gain_bytes as f64 / (sizes.image_cost_bytes() + scanned_bytes) as f64)
     }
 
     fn has_paid_for(self, cost_bytes: u64) -> bool {
@@ -134,7 +150,7 @@ pub fn plan<'a>(
     collect(strata.clone(), horizon)
         .or_else(|| flatten_top(strata.clone(), demand))
         .or_else(|| fold(strata.clone(), horizon))
-        .or_else(|| merge_small(strata, horizon, layer_bytes))
+        .or_else(|| merge_small(strata, horizon, layer_bytes, LONG_HISTORY))
 }
 
 /// The sizes of a tenant's newest images, and of the deltas above them that one job could cover.
@@ -149,6 +165,11 @@ impl TopSizes {
         Interval::top(strata.rev()).sizes()
     }
 
+    /// What reading the deltas would cost.
+    pub fn scan_cost_bytes(self) -> u64 {
+        JOB_BYTES + self.delta_bytes
+    }
+
     /// What writing new images would cost.
     pub fn image_cost_bytes(self) -> u64 {
         JOB_BYTES + self.image_bytes
@@ -159,6 +180,11 @@ impl TopSizes {
 pub fn are_images_due<'a>(strata: impl Strata<'a>, end: Lsn, demand: Demand) -> bool {
     let reaches = |deltas: &[Stratum]| deltas.last().is_some_and(|it| it.end() >= end);
     matches!(flatten_top(strata, demand), Some(Plan::Image { deltas, .. }) if reaches(&deltas))
+}
+
+/// Whether an image at or below the horizon covers the deltas up to `end`.
+pub fn is_garbage<'a>(strata: impl Strata<'a>, end: Lsn, horizon: Lsn) -> bool {
+    strata.take_while(|it| it.end() <= horizon).any(|it| !is_delta(it) && it.end() >= end)
 }
 
 /// As [`plan`], but reading nothing at or below `damaged`.
@@ -179,7 +205,7 @@ pub fn plan_around<'a>(
     };
     collect(strata, horizon)
         .or_else(flatten)
-        .or_else(|| merge_small(sound.clone(), horizon, layer_bytes))
+        .or_else(|| merge_small(sound.clone(), horizon, layer_bytes, LONG_HISTORY))
 }
 
 /// The strata, newest first, that compaction can keep few although it has met damage up to `damaged`.
@@ -208,7 +234,7 @@ pub fn plan_thorough<'a>(
     collect(strata.clone(), horizon)
         .or_else(|| Interval::expired(strata.clone(), horizon).image())
         .or_else(|| top.image())
-        .or_else(|| merge_small(strata, horizon, layer_bytes))
+        .or_else(|| merge_small(strata, horizon, layer_bytes, 0))
 }
 
 /// A merge of up to `most_bytes` of deltas above `floor`, which can run beside a long job below it.
@@ -259,7 +285,17 @@ impl<'a> Interval<'a> {
     }
 
     fn image(&self) -> Option<Plan> {
-        let deltas = owned(&self.deltas[..self.deltas.len().min(MAX_INPUTS)]);
+        self.image_of(MAX_INPUTS)
+    }
+
+    /// Tails give images only at the tip. If they fail, the job scans with smaller windows.
+    fn image_for(&self, demand: Demand) -> Option<Plan> {
+        let reaches_the_tip = demand.has_tails && self.deltas.len() <= 4 * MAX_INPUTS;
+        self.image_of(if reaches_the_tip { usize::MAX } else { MAX_INPUTS })
+    }
+
+    fn image_of(&self, most_deltas: usize) -> Option<Plan> {
+        let deltas = owned(&self.deltas[..self.deltas.len().min(most_deltas)]);
         (!deltas.is_empty()).then(|| Plan::Image { base: self.base.cloned(), deltas })
     }
 
@@ -307,7 +343,7 @@ fn demanded(top: &Interval, demand: Demand) -> Option<Plan> {
     let is_paid = |plan: &Plan| demand.has_paid_for(plan.cost_bytes());
     // Only images bring the tails back, so a merge must be far cheaper to go before them.
     let is_cheap = |merge: &Plan| 3 * merge.input_bytes() < top.base_bytes();
-    (top.image().filter(|image| demand.wants_images || is_paid(image)))
+    (top.image_for(demand).filter(|image| demand.wants_images || is_paid(image)))
         .or_else(|| top.merge_similar().filter(|merge| is_cheap(merge) && is_paid(merge)))
 }
 
@@ -318,7 +354,7 @@ fn flatten_top<'a>(strata: impl Strata<'a>, demand: Demand) -> Option<Plan> {
     let is_heavy = top.deltas.len() >= LEAST_INPUTS
         && delta_bytes / DELTAS_PER_IMAGE >= sizes.image_cost_bytes();
     if is_heavy || is_deep && 2 * delta_bytes >= image_bytes {
-        return top.image();
+        return top.image_for(demand);
     }
     if let plan @ Some(_) = demanded(&top, demand) {
         return plan;
@@ -357,14 +393,22 @@ fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
         .filter(|_| dropped_pages > tolerated_pages || freed >= worthwhile && !can_wait())
 }
 
-fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
+/// While the horizon keeps the history to `long_history` strata, only files that cost less than a job are small.
+fn merge_small<'a>(
+    strata: impl Strata<'a>,
+    horizon: Lsn,
+    layer_bytes: u64,
+    long_history: usize,
+) -> Option<Plan> {
+    let is_long = horizon == Lsn(0) || strata.clone().nth(long_history).is_some();
+    let small_bytes = if is_long { layer_bytes / 8 } else { JOB_BYTES.min(layer_bytes / 8) };
     // What the horizon has reached is about to go anyway.
     let under_newest_image = strata.rev().skip_while(|stratum| is_delta(stratum)).skip(1);
     let retained = under_newest_image.take_while(|stratum| stratum.start() >= horizon);
     let mut history: Vec<&Stratum> = retained.take(SEARCHED).collect();
     history.reverse();
 
-    let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < layer_bytes / 8;
+    let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < small_bytes;
     if let Some(run) = history.rsplit(|it| !is_small(it)).find(|run| run.len() > 1)
         && let Some(merge) = Plan::merge(&run[run.len().saturating_sub(MAX_INPUTS)..])
     {
