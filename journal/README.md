@@ -27,6 +27,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The processor's cost of writing](cost-of-writing.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
 - [Reads in rounds, on cores of their own](reads-in-rounds.md)
+- [The tail of reads](tail-of-reads.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md), since replaced by the disk's queue
 - [The background keeps off the readers' cores](readers-and-the-background.md)
 - [More reads than a server can answer](overload.md)

@@ -1,5 +1,7 @@
 # Reads in rounds, on cores of their own
 
+[The tail of reads](tail-of-reads.md) has since replaced the ring's workers and the rule for giving up reserved cores.
+
 ## The problem
 
 At 300,000 reads a second the read threads took 6.5 cores, and waited for a core for another 1.0 s of each

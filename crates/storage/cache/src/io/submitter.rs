@@ -16,8 +16,8 @@ use std::thread::{self, Thread};
 
 use rustix::thread::{Pid, gettid};
 
-/// This many rings take a submitter about 0.05 ms.
-const SHORT_QUEUE: usize = 4;
+/// This many rings take a submitter about 0.1 ms. The next one may have to wait longer for a core.
+const SHORT_QUEUE: usize = 6;
 
 /// The threads that submit read threads' reads of the disk. They end with the last clone and the last ring.
 #[derive(Clone)]

@@ -79,6 +79,8 @@ enum Queued {
 struct Ring {
     uring: IoUring,
     doorbell: Doorbell,
+    /// Whether it has entries that no submitter has been told of.
+    must_ring: bool,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
@@ -130,6 +132,7 @@ pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
     RING.set(Some(Ring {
         uring,
         doorbell,
+        must_ring: false,
         queue: FairQueue::default(),
         queued: queued.clone(),
         in_flight: Slab::new(),
@@ -214,7 +217,7 @@ impl Ring {
         {
             self.start(queued);
         }
-        if !self.uring.submission().is_empty() {
+        if std::mem::take(&mut self.must_ring) {
             self.doorbell.ring();
         }
     }
@@ -248,10 +251,13 @@ impl Ring {
         // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
         // until the completion has been seen. A ring that is dropped before then leaks both.
         unsafe { self.uring.submission().push(&read) }.expect("it is as deep as `in_flight`");
+        self.must_ring = true;
     }
 
     /// Tells the watchdog of slow reads. If the disk has stalled, all who wait go round it.
     fn look_for_slow_reads(&mut self) {
+        // The kernel leaves entries behind if it is short of memory.
+        self.must_ring = !self.uring.submission().is_empty();
         self.hand_out_completed();
         for (_, read) in &mut self.in_flight {
             let watchdog = read.transfer.opener.queue().watchdog();
