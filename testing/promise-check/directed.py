@@ -14,7 +14,7 @@ import traceback
 
 from directed_rig import CHECKS, cluster, promise
 
-for group in "disk", "bucket", "cluster", "requests", "lineage", "replicas":
+for group in "disk", "bucket", "cluster", "requests", "lineage", "replicas", "limits":
     importlib.import_module(f"directed_{group}")  # which enters its checks in CHECKS
 
 

@@ -379,7 +379,7 @@ class Judge(LineageRules, PageRules, ReplicaRules, TimeRules, ProgressRules):
         elif code == "no_such_tenant" and event["ended"] < self.doomed:
             self.find("a living tenant was denied", event)
         elif (
-            code in ("corrupt", "unauthorized", "redirect_loop")
+            code in ("corrupt", "unauthorized", "rate_limited", "full", "redirect_loop")
             or code.startswith("http_")
             or (
                 code == "invalid"

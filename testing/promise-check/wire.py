@@ -30,6 +30,8 @@ CODES = [
     "invalid",
     "unauthorized",
     "corrupt",
+    "rate_limited",  # retryable, but as wrong as a final refusal where no limit is set
+    "full",
 ]
 UNLISTED = None, "too_many", "below_horizon", "merged", "restored", "new_owner"
 FROM_STORE, ABOVE_DURABLE, PACKED = 1, 2, 4
