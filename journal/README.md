@@ -17,12 +17,14 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bases and tails](bases-and-tails.md)
 - [Images on demand](images-on-demand.md)
 - [Holding the soak](holding-the-soak.md)
+- [Late images](late-images.md)
 - [Measurements before bases and tails](measurements-before-tails.md)
 - [The disk's queue, and reusing the cache's files](reusing-files.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
 - [A page's records lie side by side in the memtable](memtable-segments.md)
+- [The processor's cost of writing](cost-of-writing.md)
 - [Most of a read was waiting for memory](waiting-for-memory.md)
 - [Reads in rounds, on cores of their own](reads-in-rounds.md)
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md), since replaced by the disk's queue

@@ -103,7 +103,7 @@ async fn try_admit<'a>(
     due_at: Instant,
 ) -> Option<JobPermit<'a>> {
     let bytes = Buffers::wanted_bytes(plan.input_bytes());
-    let turn = attachment.context.compactions.admit(bytes, due_at, requester.urgency(attachment));
+    let turn = attachment.context.compactions.admit(bytes, due_at, requester.handicap(attachment));
     timeout(REVIEW_PERIOD, turn).await.ok()
 }
 
@@ -258,7 +258,8 @@ impl<'a> Job<'a> {
     /// Waits for its turn. Each stall in a row doubles how far back it queues, so a job that stays
     /// stuck yields to all that can work.
     async fn admit(&mut self) -> JobPermit<'a> {
-        let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
+        let began = Instant::now();
+        let due_at = began + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
         loop {
             if let Some(permit) = self.permit.take() {
                 return permit;
@@ -266,7 +267,9 @@ impl<'a> Job<'a> {
             self.permit = try_admit(self.attachment, self.plan, self.requester, due_at).await;
             // Shedding cannot free these, and would take other tenants' tails instead.
             let context = &self.attachment.context;
-            if context.tail_memory.bytes() > context.tail_target_bytes.load(Relaxed) {
+            if began.elapsed() > STALL
+                && context.tail_memory.bytes() > context.tail_target_bytes.load(Relaxed)
+            {
                 self.tails = None;
             }
         }
@@ -327,8 +330,8 @@ async fn commit(
 }
 
 /// Whether only reads of the past will need what `plan` makes.
-fn is_under_an_image(view: &View, plan: &Plan) -> bool {
-    let end = plan.inputs().map(Stratum::end).max();
+pub fn is_under_an_image(view: &View, plan: &Plan) -> bool {
+    let end = plan.end();
     let mut above = view.index.map().iter().rev().take_while(|stratum| Some(stratum.end()) >= end);
     above.any(|stratum| stratum.kind() == StratumKind::Image)
 }
