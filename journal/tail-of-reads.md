@@ -61,9 +61,11 @@ That has no hot spot beside copying, so halving the cores needs a shorter path t
 
 ## Other loads
 
-These are single runs on 24 Zen 5 cores, with one submitter only.
+These ran on 24 Zen 5 cores with one submitter, and only once unless they say otherwise.
 
 - `fast-disk.toml` in memory answered every read on 8.4 cores, with 240,000 misses a second. Its p99 was 4.9 ms, and that of its calm seconds 0.85 to 1.3.
   `tmpfs` leaves every read to the kernel's workers, and with `fio` one submitting thread reached only 230,000 a second. That is why there is a second submitter.
 - The first submitter blocked in a channel's `recv`. Senders then wake it under a lock, for which the read threads waited 0.1 s a second. It now parks by itself.
 - With TLS and 4,000 connections the load tool's four reading cores were saturated, so the run says nothing of the p99. The read threads took 5.4 cores, of which TLS was about 0.5.
+- On the four cores of `neighbour.toml`, the calm tenants' p99 beside a writer rose from 1.4 to 2.0 ms in three runs to 4.6 and 12 in two, on a busy host. The builds
+  differed in other changes too, but I suspect the lasting reservations. So a server with fewer than seven cores now reserves none. That has not been timed.

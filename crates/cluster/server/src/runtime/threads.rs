@@ -97,9 +97,10 @@ impl Threads {
         });
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
-        let reservations = is_tied.then(|| CoreReservations {
+        // On a smaller server, reservations crowd the log and the other read threads onto too few cores.
+        let reservations = (is_tied && spares > 0).then(|| CoreReservations {
             readers: cores.iter().copied().zip(loads).collect(),
-            submitters: submitters.threads().take(spares.max(1)).collect(),
+            submitters: submitters.threads().take(spares).collect(),
             all: disk.cores.clone(),
         });
         let threads = Threads {
