@@ -40,6 +40,26 @@ parts shorten that to 20 s. Even then, no server's write was delayed until its n
 `late_writes` arranges that for a commit and for an attach. Backups, restores from them and the
 upgrade are not checked.
 
+## Drops, changed pages, the write lock and standbys
+
+These were added from the documents alone, as P110 to P118. Drops go only to a new kind of tenant and to those
+that are branched. A drop is written through and empties the page cache, so drops in every tenant would have
+weakened the check of memtables and cached pages. Every tenant got a client that follows its changed pages.
+
+The first run reported 37 lists from below the horizon. Each was the empty list of an empty stretch, which is true,
+so the new rule and `protocol.md` now make that exception. Of 13,236 lists, 11,899 were exact and none lacked a page.
+
+Two earlier failures were the check's own:
+
+| Failure | Why the product was right | The check now |
+|---|---|---|
+| `lone`, seed 1659710004: a read was refused after 25 s without a fault. | An outage of the store began 50 ms into the read, and the protocol promises that refusal. The rule ignored faults that began during a read. | Excuses the read only if a fault hindered its own server for over half of its wait. Excusing any overlap would have hidden a read that already hung, and a planted lie shows that this is still found. |
+| `many-tenants`, seed 390113640: a server ended by itself. | Its descriptors were taken while it started. In 12 arranged starts, 5 exited with "Too many open files" before `ready`, and none after it. | Waits for `ready`, for at most 30 s, and excuses no exit. |
+
+**A starved machine voids the bounds on time.** With seed 91580269, `etcd` had no leading controller for 60 s after
+its records were wiped. Some 240 runnable threads shared 8 cores, etcd twice lost its own leader, and the controllers'
+requests to it timed out. A controller led within 8 s of the return of all 32 cores. No answer was wrong.
+
 ## What the first runs found
 
 These runs were made at commit `b87f49a`. They found no wrong byte, lost durable data or panic.
