@@ -243,30 +243,16 @@ impl Request {
     pub fn peek_reads(
         received: &[u8],
     ) -> impl Iterator<Item = (&str, Lsn, impl Iterator<Item = PageNo>)> {
-        Request::peek(received, kind::READ).map_while(|(tenant, mut fields)| {
-            let lsn = Lsn(fields.u64().ok()?);
-            Some((tenant, lsn, std::iter::from_fn(move || fields.u64().ok().map(PageNo))))
-        })
-    }
-
-    /// Likewise, the tenant and the entries of each append that `received` begins with.
-    pub fn peek_appends(received: &[u8]) -> impl Iterator<Item = (&str, &[u8])> {
-        Request::peek(received, kind::APPEND).map_while(|(tenant, fields)| {
-            Some((tenant, fields.rest().get(size_of::<(Mark, Digest)>()..)?))
-        })
-    }
-
-    /// The tenant and the operation's fields of each request of this kind that `received` begins with.
-    fn peek(received: &[u8], kind: u8) -> impl Iterator<Item = (&str, Cursor<'_>)> {
         let mut frames = Cursor::new(received);
         std::iter::from_fn(move || {
             let mut header = Cursor::new(frames.take(Header::BYTES).ok()?);
             let body = frames.take(header.u32().ok()? as usize).ok();
-            let mut fields = Cursor::new(body.filter(|_| header.u8() == Ok(kind))?);
+            let mut fields = Cursor::new(body.filter(|_| header.u8() == Ok(kind::READ))?);
             let name_bytes = fields.u8().ok()?.into();
             let tenant = str::from_utf8(fields.take(name_bytes).ok()?).ok()?;
             fields.take(size_of::<(Incarnation, Generation)>() + size_of::<u32>()).ok()?;
-            Some((tenant, fields))
+            let lsn = Lsn(fields.u64().ok()?);
+            Some((tenant, lsn, std::iter::from_fn(move || fields.u64().ok().map(PageNo))))
         })
     }
 

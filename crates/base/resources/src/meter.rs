@@ -20,11 +20,6 @@ impl Meter {
         self.0.load(Ordering::Relaxed)
     }
 
-    /// Hints that it will be used soon.
-    pub fn prefetch(&self, batch: &mut crate::PrefetchBatch) {
-        batch.add(&*self.0);
-    }
-
     /// Starts a charge.
     pub fn charge(&self, bytes: u64) -> Charge {
         let mut charge = Charge { meter: self.clone(), bytes: 0 };
@@ -79,8 +74,6 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if self.bytes > 0 {
-            self.meter.0.fetch_sub(self.bytes, Ordering::Relaxed);
-        }
+        self.meter.0.fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }

@@ -13,7 +13,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use crate::{Malformed, Page, Redo, compress_in_place};
+use crate::{Malformed, Page, Redo};
 
 /// The lengths of records that are worth packing. A shorter one gains too little, and the packed form
 /// of a longer one might not fit a length of 16 bits.
@@ -26,6 +26,13 @@ const TRAILER_BYTES: usize = 5;
 const PLAIN: u8 = 0;
 const LZ4: u8 = 1;
 const MALFORMED: Malformed = Malformed("a packed record contradicts itself");
+
+thread_local! {
+    static SCRATCH: RefCell<(Vec<u8>, Vec<[u16; 2]>)> = RefCell::new((
+        vec![0; lz4_flex::block::get_maximum_output_size(u16::MAX.into())],
+        Vec::new(),
+    ));
+}
 
 /// A record as it is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +74,11 @@ impl<'a> Record<'a> {
     }
 }
 
+/// Whether making `packed` took LZ4, which costs several times as much as leaving out zeros.
+pub fn was_slow_to_pack(packed: &[u8]) -> bool {
+    packed.last() == Some(&LZ4)
+}
+
 /// Shows `look` the bytes that were packed. It must not unpack anything itself.
 pub fn with_unpacked<T>(packed: &[u8], look: impl FnOnce(&[u8]) -> T) -> Result<T, Malformed> {
     thread_local!(static UNPACKED: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]));
@@ -92,21 +104,25 @@ pub fn pack_coarsely(plain: &[u8], out: &mut Vec<u8>) {
 fn pack_with<const UNIT_WORDS: usize>(plain: &[u8], out: &mut Vec<u8>, tries_lz4: bool) {
     let (start, (words, tail)) = (out.len(), plain.as_chunks::<WORD_BYTES>());
     let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
-    thread_local!(static RUNS: RefCell<Vec<[u16; 2]>> = const { RefCell::new(Vec::new()) });
-    out.reserve(plain.len() + MAX_GROWTH_BYTES);
-    RUNS.with_borrow_mut(|runs| {
+    SCRATCH.with_borrow_mut(|(compressed, runs)| {
         find_runs::<UNIT_WORDS>(words, runs);
         for &[first, count] in &*runs {
             out.extend_from_slice(words[first.into()..][..count.into()].as_flattened());
         }
         out.extend_from_slice(tail);
         let rest_bytes = out.len() - start;
-        let is_compressed = tries_lz4
-            && !looks_like_noise(&out[start..])
-            && compress_in_place(out, start, rest_bytes - rest_bytes / 8);
+        let rest = Some(&out[start..]).filter(|rest| tries_lz4 && !looks_like_noise(rest));
+        let codec = match rest.map(|rest| lz4_flex::compress_into(rest, compressed)) {
+            Some(Ok(bytes)) if bytes < rest_bytes - rest_bytes / 8 => {
+                out.truncate(start);
+                out.extend_from_slice(&compressed[..bytes]);
+                LZ4
+            }
+            _ => PLAIN,
+        };
         let numbers = runs.as_flattened().iter().copied().chain([runs.len() as u16, length]);
         numbers.for_each(|number| out.extend_from_slice(&number.to_le_bytes()));
-        out.push(if is_compressed { LZ4 } else { PLAIN });
+        out.push(codec);
     });
 }
 
@@ -129,10 +145,9 @@ fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> Option<&'a [u8]> {
         words[end..].as_flattened_mut().fill(0);
         (tail.len() == rest.len()).then(|| tail.copy_from_slice(rest))
     };
-    thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]));
     match codec {
         PLAIN => spread(rest),
-        LZ4 => SCRATCH.with_borrow_mut(|scratch| {
+        LZ4 => SCRATCH.with_borrow_mut(|(scratch, _)| {
             let bytes = lz4_flex::decompress_into(rest, scratch).ok()?;
             spread(&scratch[..bytes])
         }),

@@ -4,7 +4,7 @@
 //! frame = payload plain_length:u32 codec:u8 checksum:u32
 //! ```
 
-use tidewell_types::{Cursor, Malformed, compress_in_place};
+use tidewell_types::{Cursor, Malformed};
 
 use crate::LayerId;
 
@@ -24,6 +24,7 @@ const MOST_UNTRIED: u32 = 16;
 /// without trying, after another the next two, and so on. So noise costs next to nothing.
 #[derive(Default)]
 pub struct Compressor {
+    scratch: Vec<u8>,
     /// How many frames it leaves plain after the next failure, and how many before the next trial.
     backoff: u32,
     untried: u32,
@@ -33,30 +34,37 @@ impl Compressor {
     /// Makes a frame at `offset` in a layer out of the bytes of `out` from `start` on.
     pub fn seal(&mut self, out: &mut Vec<u8>, start: usize, layer: LayerId, offset: u64) {
         let length = out.len() - start;
-        let codec = if self.compress(out, start) { LZ4 } else { PLAIN };
+        let mut codec = PLAIN;
+        if let Some(compressed) = self.compress(&out[start..]) {
+            out.truncate(start);
+            out.extend_from_slice(compressed);
+            codec = LZ4;
+        }
         seal(out, start, layer, offset, length, codec);
     }
 
-    fn compress(&mut self, out: &mut Vec<u8>, start: usize) -> bool {
-        let length = out.len() - start;
-        if length < LEAST_COMPRESSED_BYTES {
-            return false;
+    fn compress(&mut self, plain: &[u8]) -> Option<&[u8]> {
+        if plain.len() < LEAST_COMPRESSED_BYTES {
+            return None;
         }
         if self.untried > 0 {
             self.untried -= 1;
-            return false;
+            return None;
         }
+        let room = lz4_flex::block::get_maximum_output_size(plain.len());
+        self.scratch.resize(room.max(self.scratch.len()), 0);
+        let length = lz4_flex::compress_into(plain, &mut self.scratch).ok()?;
         // A smaller gain is not worth decompressing at every read.
-        if compress_in_place(out, start, length - length / 16) {
+        if length < plain.len() - plain.len() / 16 {
             self.backoff = 0;
-            return true;
+            return Some(&self.scratch[..length]);
         }
         // A short block between two bases says little about the others.
-        if length >= 8 * LEAST_COMPRESSED_BYTES {
+        if plain.len() >= 8 * LEAST_COMPRESSED_BYTES {
             self.backoff = (2 * self.backoff).clamp(1, MOST_UNTRIED);
             self.untried = self.backoff;
         }
-        false
+        None
     }
 }
 

@@ -235,12 +235,7 @@ impl Connection {
     /// takes more than that is the last, and the rest stay in the inbox.
     fn admit_arrivals(&mut self, now: Instant) -> Option<Turn> {
         let mut prefetched = Prefetched::default();
-        let mut prefetched_appends = Prefetched::default();
         loop {
-            if !self.requests.is_turn_over() && !self.requests.caller.is_stranger() {
-                let coming = Request::peek_appends(self.inbox.received());
-                prefetched_appends.before_append(&self.requests.server.host, coming);
-            }
             if self.requests.runs_arrivals_at_once() && !self.requests.caller.is_stranger() {
                 let coming = Request::peek_reads(self.inbox.received());
                 prefetched.before_read(&self.requests.server.host, coming);

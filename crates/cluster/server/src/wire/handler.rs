@@ -125,6 +125,9 @@ pub async fn answer_log_request(
         return refusal(error);
     }
     let Target { tenant, incarnation, generation } = target;
+    if matches!(operation, Operation::Append { .. }) {
+        server.host.prefetch_append(&tenant);
+    }
     let tenant = match server.find(&tenant, Some(incarnation), Some(generation), began, wait).await
     {
         Ok(tenant) => tenant,

@@ -1,30 +1,14 @@
-//! Tells the engine which reads and appends a connection will run next, so that their cache misses overlap.
+//! Tells the engine which reads a connection will run next, so that their cache misses overlap.
 
 use smallvec::SmallVec;
-use tidewell_engine::{APPENDS_AT_ONCE, ExpectedRead, Host, PAGES_AT_ONCE, READS_AT_ONCE};
+use tidewell_engine::{ExpectedRead, Host, PAGES_AT_ONCE, READS_AT_ONCE};
 use tidewell_types::{Lsn, PageNo};
 
-/// Counts down the requests of one kind that have been prefetched and have yet to run.
+/// Counts down the reads that have been prefetched and have yet to run.
 #[derive(Default)]
 pub struct Prefetched(usize);
 
 impl Prefetched {
-    /// As [`Prefetched::before_read`], for appends with their entries.
-    pub fn before_append<'a>(
-        &mut self,
-        host: &Host,
-        coming: impl Iterator<Item = (&'a str, &'a [u8])>,
-    ) {
-        if self.0 == 0 {
-            let appends = SmallVec::<[_; APPENDS_AT_ONCE]>::from_iter(coming.take(APPENDS_AT_ONCE));
-            self.0 = appends.len();
-            if !appends.is_empty() {
-                host.prefetch_appends(appends.into_iter());
-            }
-        }
-        self.0 = self.0.saturating_sub(1);
-    }
-
     /// Precedes each read. Unless that has been prefetched already, this prefetches the first few of
     /// the `coming` reads, which begin with it.
     pub fn before_read<'a>(

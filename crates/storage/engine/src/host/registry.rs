@@ -19,7 +19,7 @@ use super::Host;
 use super::slot::Slot;
 use crate::read::prefetch::{ExpectedRead, READS_AT_ONCE, prefetch_reads};
 use crate::tenant::Tenant;
-use crate::write::prefetch::{APPENDS_AT_ONCE, prefetch_appends};
+use crate::write::prefetch::prefetch_append;
 
 /// With a fixed hash, the order of tenants is the same in every run of a simulation.
 pub(super) type Slots = HashMap<TenantName, Arc<Slot>, FixedState>;
@@ -65,15 +65,9 @@ impl Host {
         prefetch_reads(&SmallVec::<[_; READS_AT_ONCE]>::from_iter(reads));
     }
 
-    /// Hints that these tenants are about to be sent these entries. It looks at the first [`APPENDS_AT_ONCE`].
-    pub fn prefetch_appends<'a>(&self, appends: impl Iterator<Item = (&'a str, &'a [u8])>) {
-        let slots = self.slots();
-        let appends: SmallVec<[_; APPENDS_AT_ONCE]> = (appends.take(APPENDS_AT_ONCE))
-            .filter_map(|(tenant, entries)| Some((&**slots.get(tenant)?, entries)))
-            .inspect(|(slot, _)| prefetch_memory(&slot.tenant))
-            .collect();
-        let appends = appends.into_iter().filter_map(|(slot, it)| Some((&slot.tenant()?.0, it)));
-        prefetch_appends(&SmallVec::<[_; APPENDS_AT_ONCE]>::from_iter(appends));
+    /// Hints that an append to the tenant of that name is about to begin.
+    pub fn prefetch_append(&self, name: &TenantName) {
+        self.slots().get(name).and_then(|slot| slot.tenant()).inspect(|it| prefetch_append(&it.0));
     }
 
     /// Every tenant that is attached, in no order.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool, PrefetchBatch};
+use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool, prefetch_memory_at};
 
 /// Every address and size that it gives out is a multiple of this.
 pub const WORD_BYTES: usize = 8;
@@ -36,8 +36,10 @@ impl Arena {
     }
 
     /// Hints at what will be allotted next.
-    pub fn prefetch(&self, batch: &mut PrefetchBatch) {
-        self.free.iter().for_each(|free| batch.add_at(free.start, free.len().min(HINTED_BYTES)));
+    pub fn prefetch(&self) {
+        self.free
+            .iter()
+            .for_each(|free| prefetch_memory_at(free.start, free.len().min(HINTED_BYTES)));
     }
 
     /// Addresses with no defined contents that nobody else has: `wanted_bytes` of them, or the end of

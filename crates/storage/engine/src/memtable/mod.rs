@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use crossbeam_utils::CachePadded;
-use tidewell_resources::{Charge, ChunkPool, Meter, PrefetchBatch};
+use tidewell_resources::{Charge, ChunkPool, Meter, prefetch_memory};
 use tidewell_types::{Lsn, PageNo, pack, pack_quickly};
 
 use self::arena::Arena;
@@ -43,8 +43,6 @@ use crate::sync::{ArcSwap, Mutex};
 
 /// A chain of this many records is due to be cut by a base.
 pub const LONG_CHAIN: u8 = 112;
-/// See [`Memtable::prefetch_insert`].
-pub const INSERT_PREFETCH_STEPS: usize = 3;
 /// A layer is frozen and opened under the log's lock, so it leaves the next at most this many pages.
 const MAX_INHERITED_PAGES: usize = 1 << 18;
 /// Once a page's base has shrunk by less than this share, its further cuts in the same memtable are
@@ -137,21 +135,13 @@ impl Memtable {
         self.writer.lock().pages as u64
     }
 
-    /// Hints that records of these pages will be inserted soon. The steps count from 0 up to
-    /// [`INSERT_PREFETCH_STEPS`], and each needs what the one before has asked for.
-    pub fn prefetch_insert(&self, pages: &[PageNo], step: usize, batch: &mut PrefetchBatch) {
+    /// Hints that a few records will be inserted soon.
+    pub fn prefetch_insert(&self) {
         let directory = self.directory.load();
-        match step {
-            0 => {
-                batch.add(&**directory);
-                let Some(writer) = self.writer.try_lock() else { return };
-                writer.arena.prefetch(batch);
-                writer.times.prefetch(batch);
-            }
-            1 => pages.iter().for_each(|&page| batch.add(directory.home_entry(page))),
-            _ => {
-                pages.iter().for_each(|&it| self.history_at(directory.find(it).1).add_end_to(batch))
-            }
+        if let Some(writer) = self.writer.try_lock() {
+            prefetch_memory(&**directory);
+            writer.arena.prefetch();
+            writer.times.prefetch();
         }
     }
 

@@ -153,13 +153,6 @@ impl<'a> VersionList<'a> {
         self.newest(Lsn(0)).and_then(|segment| segment.long).inspect(|long| batch.add(*long));
     }
 
-    /// The same for the place of its next item.
-    #[inline]
-    pub fn add_end_to(self, batch: &mut PrefetchBatch) {
-        let bytes = if self.is_empty() { 0 } else { MOST_SPARE_BYTES / 2 };
-        batch.add_at(address_of(self.word) + length_of(self.word), bytes);
-    }
-
     /// Gives the cut at `lsn` its packed base. Does nothing unless that cut is waiting for one.
     pub fn complete_cut(self, arena: &mut Arena, start: Lsn, lsn: Lsn, packed: &[u8]) {
         let list = self.up_to(start, lsn);

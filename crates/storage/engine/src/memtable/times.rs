@@ -1,7 +1,7 @@
 //! The times of the entries in a memtable.
 
 use smallvec::SmallVec;
-use tidewell_resources::PrefetchBatch;
+use tidewell_resources::prefetch_memory_at;
 use tidewell_types::{Lsn, TimeRun};
 
 use super::Memtable;
@@ -38,9 +38,9 @@ pub(super) struct Times {
 
 impl Times {
     /// Hints at the last run and the place of the next.
-    pub fn prefetch(&self, batch: &mut PrefetchBatch) {
+    pub fn prefetch(&self) {
         if let Some(last) = self.newest_chunk.last() {
-            batch.add_at(std::ptr::from_ref(last).addr(), 2 * size_of_val(last));
+            prefetch_memory_at(std::ptr::from_ref(last).addr(), 2 * size_of_val(last));
         }
     }
 

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use tidewell_index::Index;
-use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, Mark};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -47,8 +46,6 @@ pub struct Reader {
     pub storage_reads: TaskTracker,
     /// Its receivers are not woken by appends.
     progress: watch::Sender<Progress>,
-    /// Where its value lies, which is only for hints.
-    progress_address: usize,
     lsn_waiters: LsnWaiters,
 }
 
@@ -57,8 +54,6 @@ impl Reader {
     pub fn new(context: Arc<Context>, index: Arc<Index>) -> Reader {
         let durable = index.durable();
         let progress = Progress { ingested: durable, durable, horizon: index.horizon() };
-        let progress = watch::Sender::new(progress);
-        let progress_address = std::ptr::from_ref(&*progress.borrow()).addr();
         let page_cache = Some(context.cache.page_cache(durable.lsn));
         let tails = Some(Arc::new(Tails::empty(durable.lsn, context.tail_memory.clone())));
         Reader {
@@ -69,19 +64,13 @@ impl Reader {
             must_shed_tails: AtomicBool::new(false),
             tail_load: TailLoad::default(),
             storage_reads: TaskTracker::new(),
-            progress,
-            progress_address,
+            progress: watch::Sender::new(progress),
             lsn_waiters: LsnWaiters::new(durable.lsn),
         }
     }
 
     pub fn progress(&self) -> Progress {
         *self.progress.borrow()
-    }
-
-    pub fn prefetch_progress(&self, batch: &mut PrefetchBatch) {
-        // The word before the value is its lock.
-        batch.add_at(self.progress_address - size_of::<usize>(), size_of::<(usize, Progress)>());
     }
 
     /// Whether the tenant has a cached page, or its reads have needed a file lately.
