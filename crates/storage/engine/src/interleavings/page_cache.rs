@@ -35,6 +35,8 @@ enum Actor {
     Hit(u64),
     /// Drops the tenant's cached pages.
     Evict,
+    /// Acts on the view from before the race.
+    Slow(&'static Actor),
 }
 
 const ACTORS: [Actor; 6] = [
@@ -58,6 +60,7 @@ impl Actor {
             }
             Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn),
             Actor::Evict => current.rcu(|view| view.without_cached_pages()),
+            Actor::Slow(actor) => actor.act(current),
         }
     }
 }
@@ -118,7 +121,10 @@ fn race(
                 Actor::Miss(SAVED).act(&view);
             }
             let start = |&actor: &Actor| {
-                let view = view.clone();
+                let view = match actor {
+                    Actor::Slow(_) => Arc::new(ArcSwap::from_pointee(View::clone(&view.load()))),
+                    _ => view.clone(),
+                };
                 spawn(move || actor.act(&view))
             };
             let threads = Vec::from_iter(actors.iter().map(start));
@@ -154,6 +160,12 @@ fn a_cached_page_that_a_retiring_layer_replaces_stays_exact() {
 
 #[test]
 fn a_base_from_beneath_loaded_tails_is_never_used_without_them() {
-    let actors = [Actor::Miss(0), Actor::Miss(SAVED), Actor::Hit(INGESTED), Actor::Evict];
+    let actors = [
+        Actor::Miss(0),
+        Actor::Slow(&Actor::Miss(SAVED)),
+        Actor::Hit(INGESTED),
+        Actor::Slow(&Actor::Hit(INGESTED)),
+        Actor::Evict,
+    ];
     race(&actors, load_tails, false, false);
 }
