@@ -45,3 +45,5 @@ A timer would cost a PUT for each read-only tenant in each period: hourly for 4,
 The controller's records can be rebuilt from the bucket, and counts there would end that. So commits carry the counts,
 and an operator chooses how often to pay for more. A total that includes unsaved counts would fall at a crash,
 so the two are reported apart.
+
+In a single run on the Zen 5, `cost.toml` passed with 1,562 USD a month of requests, against a limit of 4,600, and a p99 of 0.18 ms.
