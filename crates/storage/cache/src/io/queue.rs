@@ -7,13 +7,15 @@
 //! - A transfer goes in pieces, one after another on one thread, and a class begins with one piece in
 //!   flight. So it slows down when readers lengthen the device's queue, and its bursts are spread out.
 //! - The longer its work has waited, the more a class puts in flight, up to its share. None can be starved.
+//! - A compaction waits for each of its calls, so none of them waits for long. While compaction is late,
+//!   its classes therefore have their whole share at once.
 //! - What a class leaves unused goes to the others, and pieces are largest while nobody reads.
 //! - Within a class, tenants take turns.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,12 +40,14 @@ const READ_WORTH_BYTES: usize = 24 << 10;
 /// Readers are absent once so many pieces have gone by without a read.
 const IDLE_PIECES: u32 = 256;
 
-/// Who a call is for. If all are busy, readers get half of the device and writes a quarter.
+/// Who a call is for. Each class of large writes may have half as much of the device as readers have.
 #[derive(Clone, Copy)]
 pub enum Class {
-    /// Large writes and removals.
+    /// Large writes of flushes and downloads.
     Change,
-    /// Small ones, and renames. They make room for the large, and should not wait for those.
+    /// Large writes of compaction. They free more than they take, so they must not wait for the others.
+    Compaction,
+    /// Small writes, renames and removals. They make room for the large, and should not wait for those.
     SmallChange,
     /// Large reads of background work.
     Scan,
@@ -54,8 +58,9 @@ pub enum Class {
 }
 
 impl Class {
-    pub fn of_change(bytes: u64) -> Class {
-        if bytes < PIECE_BYTES as u64 { Class::SmallChange } else { Class::Change }
+    /// The class of a write that belongs to this one if it is large.
+    pub fn for_write(self, bytes: u64) -> Class {
+        if bytes < PIECE_BYTES as u64 { Class::SmallChange } else { self }
     }
 
     pub fn of_background_read(bytes: u64) -> Class {
@@ -64,19 +69,28 @@ impl Class {
 
     /// What it may have in flight for work that has `waited`, beside so many `reads` of readers.
     fn allowance_bytes(self, waited: Duration, reads: usize) -> usize {
-        // Other processes may fill the device's queue too, and a flush that waits too long is dropped.
-        let share_bytes = match self {
-            Class::Change => (reads * READ_WORTH_BYTES / 2).max(LARGEST_PIECE_BYTES),
-            // Readers wait for these, so they get their whole share at once.
-            Class::Deep => return (reads * READ_WORTH_BYTES / 2).max(2 * PIECE_BYTES),
-            _ => (reads * READ_WORTH_BYTES / 4).max(2 * PIECE_BYTES),
-        };
+        // Readers wait for these, so they get their whole share at once.
+        if let Class::Deep = self {
+            return self.share_bytes(reads);
+        }
         let wanted_bytes = PIECE_BYTES as f64 * waited.div_duration_f64(DOUBLING_TIME).exp2();
-        share_bytes.min(wanted_bytes as usize)
+        self.share_bytes(reads).min(wanted_bytes as usize)
+    }
+
+    fn share_bytes(self, reads: usize) -> usize {
+        // Other processes may fill the device's queue too, and a flush that waits too long is dropped.
+        match self {
+            Class::Change | Class::Compaction => {
+                (reads * READ_WORTH_BYTES / 2).max(LARGEST_PIECE_BYTES)
+            }
+            Class::Deep => (reads * READ_WORTH_BYTES / 2).max(2 * PIECE_BYTES),
+            _ => (reads * READ_WORTH_BYTES / 4).max(2 * PIECE_BYTES),
+        }
     }
 }
 
 /// What is asked of the disk.
+#[derive(Clone)]
 pub struct Request {
     pub class: Class,
     pub tenant: TenantName,
@@ -108,10 +122,11 @@ struct Share {
 
 pub struct DiskQueue {
     files: Arc<dyn FileSystem>,
-    shares: [Mutex<Share>; 5],
+    shares: [Mutex<Share>; 6],
     /// Counts the readers' small reads that are in flight, and not bytes.
     reads: Meter,
     pieces_since_a_read: AtomicU32,
+    pub is_compaction_late: AtomicBool,
     watchdog: Arc<Watchdog>,
     background: Handle,
 }
@@ -136,8 +151,16 @@ impl DiskQueue {
         watchdog: Arc<Watchdog>,
         background: Handle,
     ) -> Arc<DiskQueue> {
-        let (shares, reads, pieces_since_a_read) = Default::default();
-        Arc::new(DiskQueue { files, shares, reads, pieces_since_a_read, watchdog, background })
+        let (shares, reads, pieces_since_a_read, is_compaction_late) = Default::default();
+        Arc::new(DiskQueue {
+            files,
+            shares,
+            reads,
+            pieces_since_a_read,
+            is_compaction_late,
+            watchdog,
+            background,
+        })
     }
 
     pub fn watchdog(&self) -> &Arc<Watchdog> {
@@ -172,7 +195,7 @@ impl DiskQueue {
     ) {
         let Request { class, tenant, bytes, since } = request;
         let least_bytes = match class {
-            Class::Change | Class::SmallChange => {
+            Class::Change | Class::Compaction | Class::SmallChange => {
                 2 * PIECE_BYTES / concurrent_changes(&self.background)
             }
             Class::Scan | Class::Lookup | Class::Deep => READ_WORTH_BYTES,
@@ -187,7 +210,7 @@ impl DiskQueue {
     fn dispatch(self: &Arc<Self>, class: Class) {
         while let Some(job) = self.take_next(class) {
             let lane = match class {
-                Class::Change | Class::SmallChange => Lane::Changes,
+                Class::Change | Class::Compaction | Class::SmallChange => Lane::Changes,
                 Class::Scan | Class::Lookup | Class::Deep => Lane::Reads,
             };
             let turn = self.turn(lane);
@@ -202,7 +225,9 @@ impl DiskQueue {
     /// At most two large jobs of a class run at once. Beyond that, their pieces grow.
     fn take_next(&self, class: Class) -> Option<Job> {
         let Share { waiting, running_bytes } = &mut *self.shares[class as usize].lock();
-        let room_bytes = |job: &Job| self.allowance_bytes(class, job.since).min(2 * PIECE_BYTES);
+        let pieces = if matches!(class, Class::Lookup) { 3 } else { 2 };
+        let room_bytes =
+            |job: &Job| self.allowance_bytes(class, job.since).min(pieces * PIECE_BYTES);
         let job = waiting.pop_if(|job| *running_bytes + job.weight_bytes <= room_bytes(job))?;
         *running_bytes += job.weight_bytes;
         Some(job)
@@ -213,9 +238,14 @@ impl DiskQueue {
     }
 
     fn allowance_bytes(&self, class: Class, since: Instant) -> usize {
-        match self.pieces_since_a_read.load(Relaxed) >= IDLE_PIECES {
-            true => 2 * LARGEST_PIECE_BYTES,
-            false => class.allowance_bytes(since.elapsed(), self.reads.bytes() as usize),
+        let reads = self.reads.bytes() as usize;
+        let is_compactions = matches!(class, Class::Compaction | Class::Scan | Class::Lookup);
+        if self.pieces_since_a_read.load(Relaxed) >= IDLE_PIECES {
+            2 * LARGEST_PIECE_BYTES
+        } else if is_compactions && self.is_compaction_late.load(Relaxed) {
+            class.share_bytes(reads).max(LARGEST_PIECE_BYTES)
+        } else {
+            class.allowance_bytes(since.elapsed(), reads)
         }
     }
 
