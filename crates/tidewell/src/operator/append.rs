@@ -122,7 +122,10 @@ async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
         Err(error) if matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt) => {
             return Err(anyhow!(error).context("the entries may or may not be saved"));
         }
-        Err(error) if error.code == ErrorCode::Full && !writer.withdraw() => {
+        Err(error)
+            if error.code == ErrorCode::Full
+                && !(writer.withdraw() && writer.progress().durable == start) =>
+        {
             return Err(in_doubt(error));
         }
         // One request may have been garbled after another had been taken.

@@ -10,7 +10,7 @@ use tidewell_types::{
 };
 use tokio::time::Instant;
 
-use crate::rig::{Rig, Subject, eventually, refusal};
+use crate::rig::{Rig, Subject, eventually, outage, refusal};
 
 /// Limits reads, log and stored bytes. 0 is no limit.
 async fn limit(subject: &Subject, limits: [u64; 3]) {
@@ -95,6 +95,12 @@ async fn a_full_tenant_stays_full_on_every_owner_until_a_drop_and_its_horizon_sh
     let shop = rig.create("shop", 0).await;
     limit(&shop, [0, 0, 100_000]).await;
     let tip = shop.owner().await.append(shop.tip, &images(1..=13)).await.unwrap().ingested;
+    rig.store().set_faults(&outage()).await.unwrap();
+    let hurried = shop.owner().await.waiting(Duration::from_millis(50));
+    let code = refusal(hurried.append(tip, &images(14..=14)).await);
+    // It is `full` if the flush timer came before the outage. Both say that nothing was changed.
+    assert!(matches!(code, ErrorCode::Overloaded | ErrorCode::Full), "{code}");
+    rig.store().set_faults(&Default::default()).await.unwrap();
     let drop = (PageNo(2), Change::Drop { last_page: PageNo(13) });
     let mut with_drop = images(14..=14);
     with_drop[0].changes.push(drop.clone());

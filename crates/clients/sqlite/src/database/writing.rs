@@ -174,6 +174,11 @@ impl Database {
             }
         };
         let sent = send.await;
+        // This comes before any wait, in which the writer would send the entry again.
+        let is_withdrawn = matches!(&sent, Ok((lsn, Err(error))) if error.code == ErrorCode::Full
+            && self.confirmed <= Some(pen.durable().lsn)
+            && pen.withdraw()
+            && pen.durable().lsn < *lsn);
         lock.release().await;
         let mut saved = pen.durable();
         let (lsn, outcome) = match sent {
@@ -181,10 +186,7 @@ impl Database {
             Err(error) => return Err(self.refused(error).await),
         };
         if let Err(error) = outcome {
-            if error.code == ErrorCode::Full
-                && self.confirmed <= Some(saved.lsn)
-                && self.pen.as_ref().is_some_and(Pen::withdraw)
-            {
+            if is_withdrawn {
                 return Err(self.refused(error).await);
             }
             self.in_doubt = Some(lsn);

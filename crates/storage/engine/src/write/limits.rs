@@ -50,7 +50,13 @@ pub async fn check_size(
         log.ingested == previous && !log.size_limit.has_room()
     };
     if lacks_room() {
-        flush_through(attachment, previous.lsn, deadline).await?;
+        // After `unavailable`, the writer could not tell that its append has changed nothing.
+        if flush_through(attachment, previous.lsn, deadline).await.is_err() {
+            attachment.check_live()?;
+            return Err(Error::overloaded(
+                "near the limit stored_bytes, earlier log must be saved first",
+            ));
+        }
         if lacks_room() {
             return Err(full(attachment));
         }
