@@ -202,7 +202,13 @@ impl Tenant {
         let attempts = self.persist(Retries::Budgeted, deadline, |owner, timing| async move {
             // An incarnation is the generation that created it, so a lower one was another tenant's.
             if (1..owner.route.incarnation.0).contains(&at.generation.0) {
-                return Err(self.replaced().into());
+                let (name, began) = (self.name(), owner.route.incarnation);
+                let why = format!(
+                    "the position is of generation {}, but the present {name} began in generation \
+                     {began}, when it was created or restored",
+                    at.generation
+                );
+                return Err(Error::no_such_tenant(why).into());
             }
             let read = Operation::Read { lsn: at.lsn, pages: pages.to_vec() };
             match self.send(&owner, read, timing).await? {

@@ -231,7 +231,7 @@ impl Tenant {
         }
     }
 
-    pub(crate) fn replaced(&self) -> Error {
+    fn replaced(&self) -> Error {
         Error::no_such_tenant(format!(
             "{} was restored, or deleted and its name used again",
             self.name()

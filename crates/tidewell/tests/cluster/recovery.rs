@@ -12,7 +12,7 @@ use tidewell_client::{Client, ClientOptions, Position, ReadConnections, Tenant, 
 use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::{Etcd, Node};
 use tidewell_protocol::http::{CreateTenant, Migrate, Route};
-use tidewell_types::{Generation, Lsn, PageNo, ServerId, TenantName};
+use tidewell_types::{Lsn, PageNo, ServerId, TenantName};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -21,12 +21,11 @@ use crate::rig::{A_MOMENT, PATIENCE, Rig, eventually, scratch};
 
 const SERVERS: u32 = 4;
 const LOST: Node = Node::Server(0);
-const START: Position = Position { lsn: Lsn(0), generation: Generation(1) };
 
 struct Fleet {
     rig: Rig,
-    /// The tenants of server 0.
-    computes: Vec<Tenant>,
+    /// The tenants of server 0, each with the position at which it was created.
+    computes: Vec<(Tenant, Position)>,
     /// The routes of the other servers' tenants.
     bystanders: Vec<Route>,
     _etcd: (Etcd, TempDir),
@@ -70,11 +69,11 @@ impl Fleet {
     /// Every compute reads once within half a second of the fault.
     async fn recovers_from(&self, what: &str, fault: impl Future<Output = ()>) {
         let began = Instant::now();
-        let reads = (0..).zip(self.computes.clone()).map(|(number, tenant)| {
+        let reads = (0..).zip(self.computes.clone()).map(|(number, (tenant, start))| {
             let delay = Duration::from_millis(500) * number / self.computes.len() as u32;
             tokio::spawn(async move {
                 sleep(delay).await;
-                tenant.read_page(START, PageNo(0)).await.unwrap();
+                tenant.read_page(start, PageNo(0)).await.unwrap();
             })
         });
         fault.await;
@@ -89,10 +88,11 @@ impl Fleet {
     }
 }
 
-async fn compute(rig: &Rig, number: u64) -> Tenant {
+async fn compute(rig: &Rig, number: u64) -> (Tenant, Position) {
     let name: TenantName = format!("t{number}").parse().unwrap();
     let create = CreateTenant { server: Some(ServerId(0)), ..CreateTenant::default() };
-    rig.client.create_tenant(&name, &create).await.unwrap();
+    let created = rig.client.create_tenant(&name, &create).await.unwrap();
+    let start = Position { lsn: Lsn(0), generation: created.state().await.unwrap().generation };
     let claims = Claims::lasting(Scope::Read(name.clone()), Duration::from_secs(3600));
     let token = rig.cluster.keys().unwrap().keyring.issue(&claims).unwrap();
     let options = ClientOptions {
@@ -104,8 +104,8 @@ async fn compute(rig: &Rig, number: u64) -> Tenant {
     };
     let client = Client::new(&rig.cluster.url(), options).unwrap();
     let tenant = client.with_deadline(PATIENCE).tenant(&name);
-    tenant.read_page(START, PageNo(0)).await.unwrap();
-    tenant
+    tenant.read_page(start, PageNo(0)).await.unwrap();
+    (tenant, start)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -164,7 +164,7 @@ async fn a_successor_takes_log_before_it_opens_but_neither_reports_nor_saves_it(
 #[tokio::test(flavor = "multi_thread")]
 async fn no_read_fails_during_planned_moves() {
     let fleet = Fleet::start().await;
-    let (tenant, stop) = (&fleet.computes[0], CancellationToken::new());
+    let (&(ref tenant, start), stop) = (&fleet.computes[0], CancellationToken::new());
     let moves = async {
         for server in (1..=8).map(|turn| ServerId(turn % SERVERS)) {
             let to = Migrate { server, force: false };
@@ -176,7 +176,7 @@ async fn no_read_fails_during_planned_moves() {
         let mut longest = Duration::ZERO;
         while !stop.is_cancelled() {
             let began = Instant::now();
-            tenant.read_page(START, PageNo(0)).await.unwrap();
+            tenant.read_page(start, PageNo(0)).await.unwrap();
             longest = longest.max(began.elapsed());
             sleep(Duration::from_millis(1)).await;
         }

@@ -2,11 +2,12 @@
 
 use reqwest::StatusCode;
 use reqwest::redirect::Policy;
+use tidewell_client::Position;
 use tidewell_emulator::{Hold, HoldId, Method};
 use tidewell_index::keys;
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
-use tidewell_types::{ErrorCode, PageNo, SERVING_LEASE, ServerId, TenantName};
+use tidewell_types::{ErrorCode, Generation, Lsn, PageNo, SERVING_LEASE, ServerId, TenantName};
 use tokio::time::sleep;
 
 use crate::rig::{Rig, eventually, outage, refusal};
@@ -79,6 +80,28 @@ async fn a_creation_that_the_records_lack_cannot_land_once_a_lookup_has_found_no
 #[tokio::test]
 async fn a_creation_that_the_records_lack_cannot_land_once_a_deletion_has_found_no_tenant() {
     assert_denial_is_final(true, true).await;
+}
+
+#[tokio::test]
+async fn a_creation_that_outlasts_its_leader_makes_one_tenant_in_a_later_generation() {
+    let (rig, late) = interrupt_creation(2, false, false).await;
+    let name = "shop".parse().unwrap();
+    let created = rig.client.create_tenant(&name, &CreateTenant::default()).await.unwrap();
+    let state = created.state().await.unwrap();
+    rig.store().release(late).await.unwrap();
+    rig.restart(Node::Controller).await;
+
+    let tenant = rig.new_client().tenant(&name);
+    let read = |generation| tenant.read_page(Position { lsn: Lsn(0), generation }, PageNo(0));
+    read(state.generation).await.unwrap();
+    assert_eq!(tenant.state().await.unwrap().incarnation, state.incarnation);
+    // It is 1 only if the machine was so slow that the PUT was sent again before the kill.
+    for generation in 1..state.incarnation.0 {
+        let error = read(Generation(generation)).await.unwrap_err().error;
+        assert_eq!(error.code, ErrorCode::NoSuchTenant);
+        let began = format!("began in generation {}", state.incarnation);
+        assert!(error.message.contains(&began), "{error}");
+    }
 }
 
 #[tokio::test]
