@@ -7,14 +7,20 @@ use tidewell_protocol::survey::{MOST_TENANTS, Survey, SurveyQuery, TenantLoad};
 use tidewell_types::TenantName;
 
 use super::Placement;
+use crate::weight::Weight;
 
 impl Placement {
     /// It looks once at each tenant, and sorts only as far as the end of the page.
     pub(crate) fn survey(&self, query: &SurveyQuery) -> Survey {
+        // A weight also counts commits, such as those of a creation, which the list does not show.
+        let rank = |name, weight: Weight| {
+            let counts = query.by_load && weight != Weight::IDLE;
+            if counts && self.load(name) != Load::default() { weight.rank() } else { 0 }
+        };
         let servers = self.owned.iter().filter(|(id, _)| query.server.is_none_or(|it| it == **id));
         let mut found: Vec<(Reverse<u64>, &TenantName)> = (servers.flat_map(|(_, owned)| owned))
             .filter(|(name, _)| name.as_str().contains(&query.text))
-            .map(|(name, it)| (Reverse(if query.by_load { it.weight.rank() } else { 0 }), name))
+            .map(|(name, it)| (Reverse(rank(name, it.weight)), name))
             .collect();
         let matching = found.len();
         let end = query.skip.saturating_add(query.limit.unwrap_or(MOST_TENANTS).min(MOST_TENANTS));
@@ -33,11 +39,14 @@ impl Placement {
         Survey { matching, tenants: page.iter().map(|(_, name)| self.describe(name)).collect() }
     }
 
+    fn load(&self, name: &TenantName) -> Load {
+        let loads = self.loads.get(&self.tenants[name].server());
+        loads.and_then(|loads| loads.get(name)).copied().unwrap_or_default()
+    }
+
     fn describe(&self, name: &TenantName) -> TenantLoad {
         let tenant = &self.tenants[name];
-        let load = self.loads.get(&tenant.server()).and_then(|loads| loads.get(name));
-        let Load { reads_per_second, ingest_kb_per_second, stored_mb } =
-            load.copied().unwrap_or_default();
+        let Load { reads_per_second, ingest_kb_per_second, stored_mb } = self.load(name);
         TenantLoad {
             tenant: name.clone(),
             server: tenant.server(),

@@ -46,6 +46,18 @@ fn forty_thousand_tenants_are_paged_searched_and_ranked() {
 }
 
 #[test]
+fn a_commit_without_traffic_makes_no_tenant_the_busiest() {
+    let mut world = World::new(1);
+    for tenant in ["db-0", "db-1"] {
+        world.create(&name(tenant), Some(0));
+    }
+    world.placement.note_commits(&name("db-1"), ServerId(0), 1);
+    world.report(0, HealthReport { loads: Some(Vec::new()), ..HealthReport::default() });
+    assert!(world.placement.weight(&name("db-1")) != world.placement.weight(&name("db-0")));
+    assert_eq!(numbers(&world, SurveyQuery { by_load: true, ..SurveyQuery::default() }).1, [0, 1]);
+}
+
+#[test]
 fn the_pages_of_a_listing_have_every_route_once() {
     let world = World::with_tenants(&[2100], false);
     let (first, after) = world.placement.routes(None);
