@@ -112,6 +112,11 @@ impl Control {
         fetch(self.request(Method::DELETE, &format!("holds/{}", id.0))).await
     }
 
+    /// Releases every hold that names this client, also one whose number never reached the caller.
+    pub async fn release_all_for(&self, access_key: &str) -> Result<()> {
+        order(self.request(Method::DELETE, "holds").query(&[("access_key", access_key)])).await
+    }
+
     /// Switches the change feed on, empty. Its first cursor is 0.
     pub async fn start_feed(&self, filter: &FeedFilter) -> Result<()> {
         order(self.request(Method::PUT, "feed").json(filter)).await

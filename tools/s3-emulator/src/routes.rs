@@ -54,7 +54,7 @@ pub fn router(store: Arc<Store>, traffic: Arc<Traffic>) -> Router {
         .route("/faults/{access_key}", get(client_faults).put(set_client_faults))
         .route("/stats", get(async |State(parts): State<Parts>| Json(stats(&parts))))
         .route("/log", get(read_log).put(start_log).delete(stop_log))
-        .route("/holds", post(place_hold))
+        .route("/holds", post(place_hold).delete(release_all_for))
         .route("/holds/{id}", get(held).delete(release))
         .route("/feed", get(read_feed).put(start_feed).delete(stop_feed))
         .route("/maintenance", get(hosted_maintenance_page))
@@ -149,6 +149,15 @@ async fn read_log(State(parts): State<Parts>) -> Answer<Json<Vec<LoggedRequest>>
 
 async fn place_hold(State(parts): State<Parts>, Json(hold): Json<Hold>) -> Answer<Json<HoldId>> {
     parts.traffic.holds.place(hold).map(Json).map_err(refuse(StatusCode::CONFLICT))
+}
+
+#[derive(Deserialize)]
+struct ClientQuery {
+    access_key: String,
+}
+
+async fn release_all_for(State(parts): State<Parts>, Query(query): Query<ClientQuery>) {
+    parts.traffic.holds.release_all_for(&query.access_key).await;
 }
 
 #[derive(Deserialize)]

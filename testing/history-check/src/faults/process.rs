@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewell_emulator::{Faults, Hold, Method};
+use tidewell_emulator::{ControlError, Faults, Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::Migrate;
 use tidewell_types::ServerId;
@@ -262,29 +262,34 @@ impl Lane<'_> {
             let Some(usual) = insist(|| store.faults()).await else { return };
             insist(|| async { store.set_faults(&worsen(usual)).await }).await;
             self.linger().await;
-            insist(|| store.set_faults(&usual)).await;
+            self.undo(|| store.set_faults(&usual)).await;
         } else {
             let faults = worsen(Faults::default());
             insist(|| store.set_faults_for(&key, &faults)).await;
             self.linger().await;
-            insist(|| store.clear_faults_for(&key)).await;
+            self.undo(|| store.clear_faults_for(&key)).await;
         }
     }
 
     /// Holds a server's requests, and lets them go once another process has taken its place.
     async fn hold(&mut self, hold: Hold) {
         let Lane { site: Site { store, cluster, .. }, node, .. } = *self;
-        let hold = hold.sent_by(node.to_string());
-        let Some(id) = insist(|| store.hold(hold.clone())).await else { return };
+        let key = node.to_string();
+        // Each attempt may place a hold, even one that is never answered.
+        insist(|| store.hold(hold.clone().sent_by(&key))).await;
         self.linger().await;
         cluster.kill(node).await;
         let mut rng = self.rng.fork();
         let release = async {
             dawdle(&mut rng, LONGEST_FAULT_MS).await;
-            // A store that was restarted meanwhile has forgotten the hold, and refuses.
-            insist(|| store.release(id)).await;
+            self.undo(|| store.release_all_for(&key)).await;
         };
         tokio::join!(self.start(), release);
+    }
+
+    /// Ends a fault of the store. One that stayed would look like a cluster that does not recover.
+    async fn undo<F: Future<Output = Result<(), ControlError>>>(&self, call: impl Fn() -> F) {
+        self.must(insist(call).await.ok_or("the emulator did not confirm the end of a fault"));
     }
 
     /// A running process's directory is copied too: that is what a snapshot of its disk would hold.

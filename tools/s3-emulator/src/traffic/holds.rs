@@ -74,6 +74,18 @@ impl Holds {
         Ok(*gate.caught.borrow())
     }
 
+    /// Removes every hold that names this client.
+    pub async fn release_all_for(&self, access_key: &str) {
+        let find = || {
+            let placed = self.0.read();
+            let names_it = |gate: &Gate| gate.hold.access_key.as_deref() == Some(access_key);
+            placed.holds.iter().find(|(_, gate)| names_it(gate)).map(|(&id, _)| id)
+        };
+        while let Some(id) = find() {
+            _ = self.release(id).await;
+        }
+    }
+
     /// Waits until no hold wants this request.
     pub async fn pass(
         &self,

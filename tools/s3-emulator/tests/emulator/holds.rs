@@ -75,6 +75,19 @@ async fn a_hold_lets_other_clients_methods_and_keys_pass() {
 }
 
 #[tokio::test]
+async fn one_clients_holds_are_released_without_their_numbers() {
+    let emulator = Running::start().await;
+    let control = &emulator.control;
+    let hold = |client| control.hold(Hold::before(Method::Put, "").sent_by(client));
+    let ids = [hold("a").await, hold("b").await, hold("a").await].map(Result::unwrap);
+    control.release_all_for("a").await.unwrap();
+    for (id, stays) in ids.into_iter().zip([false, true, false]) {
+        assert_eq!(control.held(id).await.is_ok(), stays);
+    }
+    put(&emulator.client("a"), "key", "x").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_request_passes_every_hold_that_wants_it_and_shutdown_drops_it() {
     let emulator = Running::start().await;
     let control = &emulator.control;
