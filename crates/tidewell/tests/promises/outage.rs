@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_emulator::Faults;
 use tidewell_local::Node;
-use tidewell_types::{ErrorCode, Lsn};
+use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 
-use crate::rig::{A_MOMENT, Rig, durable, ingested, outage, refusal};
+use crate::rig::{A_MOMENT, Rig, durable, eventually, ingested, outage, refusal};
 
 #[tokio::test]
 async fn in_an_outage_reads_are_refused_or_exact() {
@@ -94,4 +94,24 @@ async fn a_store_that_fails_cuts_and_garbles_alters_nothing() {
         rig.wipe(Node::Server(0)).await;
         shop.assert_exact().await;
     }
+}
+
+#[tokio::test]
+async fn a_drop_gets_through_a_slow_store_while_its_writer_goes_on_appending() {
+    let rig = Rig::start(1).await;
+    let tenant = rig.create("shop", 0).await.tenant;
+    let writer = tenant.open_writer(Default::default()).await.unwrap();
+    let entry = |lsn, change: Change| Entry { lsn: Lsn(lsn), changes: vec![(PageNo(1), change)] };
+    // An upload takes longer than the server may hold one request.
+    rig.store().set_faults(&Faults { latency_ms: 2500.0, ..Faults::default() }).await.unwrap();
+    writer.append(&entry(1, Change::Drop { last_page: PageNo(9) })).await.unwrap();
+    let mut last = 1;
+    let is_ingested = async || {
+        last += 1;
+        writer.append(&entry(last, Change::Add { offset: 0, value: 1 })).await.unwrap();
+        writer.progress().ingested.lsn > Lsn(0)
+    };
+    eventually("the drop is ingested", is_ingested).await;
+    let page = tenant.read_page(Lsn(last), PageNo(1)).await.unwrap();
+    assert_eq!(page.bytes[..8], (last - 1).to_le_bytes());
 }

@@ -10,8 +10,10 @@ async fn a_branch_and_a_restore_are_writable_at_once_although_the_lock_was_held_
     let (name, child) = ("shop".parse().unwrap(), "trial".parse().unwrap());
     let mut shop = rig.open("shop").await;
     shop.ok("CREATE TABLE orders AS SELECT 'tea' AS item;").await;
+    rig.append_old_lock("shop", 101).await;
     shop.ok("BEGIN IMMEDIATE; INSERT INTO orders VALUES ('cake');").await;
     let locked_at = rig.client.branch_tenant(&name, &child, Point::Newest, None).await.unwrap();
+    assert_eq!(locked_at.inherited_lsn.0, 101, "the last entry must be a lock");
 
     let all = "SELECT group_concat(item) FROM orders;";
     let mut trial = rig.open("trial").await;

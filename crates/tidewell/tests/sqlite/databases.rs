@@ -1,6 +1,9 @@
 //! What the tests of SQLite add to the rig.
 
-use tidewell_client::Tenant;
+use std::time::UNIX_EPOCH;
+
+use tidewell_client::{Tenant, WriterOptions};
+use tidewell_types::{Change, Entry, Lsn, PageNo};
 
 use crate::rig::Rig;
 use crate::shell::{PATIENCE, Shell};
@@ -45,6 +48,22 @@ impl Rig {
         shell.ok(".dbconfig defensive off").await;
         shell.ok(&format!("ATTACH 'file:{tenant}?vfs=tidewell' AS {tenant};")).await;
         shell
+    }
+
+    /// Appends the entry by which earlier versions took the write lock. Stored tenants have such entries.
+    pub async fn append_old_lock(&self, name: &str, lsn: u64) {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        self.append_stamp(name, lsn, &[now_ms, 600_000, lsn]).await;
+    }
+
+    /// Appends only a stamp, as a writer that dies before it asks for a flush.
+    pub async fn append_stamp(&self, name: &str, lsn: u64, last_fields: &[u64]) {
+        let fields = [&[7, lsn], last_fields].concat().into_iter().flat_map(u64::to_le_bytes);
+        let data = Vec::from_iter(b"TWSQLite".iter().copied().chain(fields));
+        let changes = vec![(PageNo(0), Change::Patch { offset: 0, data })];
+        let writer = self.tenant(name).open_writer(WriterOptions::default()).await.unwrap();
+        writer.append(&Entry { lsn: Lsn(lsn), changes }).await.unwrap();
+        writer.wait_ingested(Lsn(lsn)).await.unwrap();
     }
 
     pub fn tenant(&self, name: &str) -> Tenant {

@@ -68,8 +68,9 @@ async fn a_commit_on_top_of_a_lost_one_is_busy_and_neither_can_arrive_later() {
         assert!(second.answer().await.unwrap_err().contains(BUSY));
         first.process().signal(Signal::CONT);
         assert!(first.answer().await.unwrap_err().contains(BUSY));
-        second.ok("PRAGMA synchronous=FULL;").await;
         assert_eq!(second.ok(&format!("{} {NAMES}", admit("cy"))).await, "ann cy");
+        // A reader sees even a commit under `NORMAL`, and has it saved first.
+        assert_eq!(first.ok(NAMES).await, "ann cy");
         assert_saved(&rig, "ann cy").await;
     }
 }
@@ -131,4 +132,59 @@ async fn a_transaction_that_begins_by_reading_gets_its_turn_among_writers_that_n
         stop.cancel();
     };
     tokio::join!(join_all((0..4).map(write)), retry);
+}
+
+#[tokio::test]
+async fn the_unsaved_commit_of_a_dead_writer_does_not_keep_deferred_transactions_busy() {
+    let (rig, _first) = start().await;
+    // This is a commit under `FULL`, so readers neither see it nor have it saved.
+    rig.append_stamp("inn", 300, &[300]).await;
+    let transaction = format!("BEGIN; {NAMES} {} COMMIT;", admit("bo"));
+    let commits = async || rig.open("inn").await.run(&transaction).await.is_ok();
+    eventually("the transaction commits", commits).await;
+    assert_saved(&rig, "ann bo").await;
+}
+
+#[tokio::test]
+async fn a_write_transaction_finds_the_commit_in_doubt_that_a_reader_does_not_see_yet() {
+    let (rig, hold, first, mut second) = start_with_held_commit().await;
+    first.kill().await;
+    assert_eq!(second.ok(NAMES).await, "ann");
+    assert_eq!(second.ok(&format!("BEGIN IMMEDIATE; {NAMES}")).await, "ann bo");
+    rig.store().release(hold).await.unwrap();
+    second.ok("COMMIT;").await;
+    assert_saved(&rig, "ann bo").await;
+}
+
+#[tokio::test]
+async fn a_chain_of_commits_survives_a_crash_up_to_its_dead_writer_and_no_cache_keeps_the_rest() {
+    let (rig, _, mut first, mut second) = start_with_held_commit().await;
+    let mut third = rig.open("inn").await;
+    second.send("CREATE TABLE lost AS SELECT zeroblob(50000);").await;
+    wait_until_ingested(&rig, 400).await;
+    third.send(&format!("{WAIT_FOR_THE_LOCK}\nBEGIN IMMEDIATE; PRAGMA integrity_check;")).await;
+    third.answer().await.unwrap();
+    third.send("INSERT INTO guests SELECT count(*) FROM lost; COMMIT;").await;
+    wait_until_ingested(&rig, 500).await;
+    second.kill().await;
+    rig.restart(SERVER).await;
+    first.answer().await.unwrap();
+    assert!(third.answer().await.unwrap_err().contains(BUSY));
+    _ = third.run("ROLLBACK;").await;
+    // This has the pages, the change counter and the schema cookie of the commit that was lost.
+    first.ok("CREATE TABLE kept AS SELECT randomblob(50000);").await;
+    third.fails("SELECT count(*) FROM lost;", "no such table").await;
+    assert_eq!(third.checked_contents().await, first.checked_contents().await);
+    assert_saved(&rig, "ann bo").await;
+}
+
+#[tokio::test]
+async fn a_writer_that_is_refused_at_every_try_gives_up_after_its_busy_timeout() {
+    let (rig, mut holder) = start().await;
+    holder.ok("BEGIN IMMEDIATE;").await;
+    // Beside another database, a connection begins as a reader and is refused at a later lock.
+    for setup in ["", "ATTACH ':memory:' AS other;", "CREATE TEMP TABLE t(x);"] {
+        let mut shell = rig.open("inn").await;
+        shell.fails(&format!(".timeout 1000\n{setup} {}", admit("never")), BUSY).await;
+    }
 }

@@ -69,11 +69,14 @@ async fn a_past_that_is_not_kept_is_refused_and_the_present_still_opens() {
     now.ok("CREATE TABLE a(x); CREATE TABLE b(x); BEGIN IMMEDIATE; ROLLBACK;").await;
     let tip = rig.tenant("shop").state().await.unwrap().ingested_lsn;
     assert_eq!(tip, Lsn(200), "a rollback has left an entry");
-    rig.tenant("shop").raise_horizon(tip).await.unwrap();
+    // The horizon lies above the last commit.
+    rig.append_old_lock("shop", 201).await;
+    rig.tenant("shop").raise_horizon(Lsn(201)).await.unwrap();
 
     for name in ["shop?lsn=100", "shop?lsn=9000", "shop?at=1h ago", "shop?lns=200", "none?lsn=0"] {
         assert!(Shell::open(&rig.cluster.url(), name).await.is_err(), "{name}");
     }
     assert_eq!(rig.open("shop").await.ok("SELECT count(*) FROM sqlite_schema;").await, "2");
+    assert_eq!(now.ok("CREATE TABLE c(x); SELECT count(*) FROM sqlite_schema;").await, "3");
     assert_eq!(rig.client.list_tenants().await.unwrap().len(), 1);
 }

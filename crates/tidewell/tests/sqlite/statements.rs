@@ -164,18 +164,19 @@ async fn scattered_rows_of_a_cold_tenant_are_fetched_in_batches_along_their_inde
     let rig = Rig::for_sqlite(1).await;
     for (name, page_bytes, order) in [("usual", 8192, "ASC"), ("small", 4096, "DESC")] {
         let fill = "CREATE TABLE t AS SELECT value % 97 AS n, randomblob(1000) AS v \
-            FROM generate_series(1, 48500); CREATE INDEX i ON t(n);";
+            FROM generate_series(1, 58200); CREATE INDEX i ON t(n);";
         rig.open(name).await.ok(&format!("PRAGMA page_size={page_bytes}; {fill}")).await;
         rig.tenant(name).evict().await.unwrap();
         let slow = tidewell_emulator::Faults { latency_ms: 20.0, ..Default::default() };
         rig.store().set_faults(&slow).await.unwrap();
         let mut shell = rig.open(name).await;
-        let query =
-            format!("SELECT length(v) FROM t INDEXED BY i WHERE n = 5 ORDER BY rowid {order};");
+        // The server downloads the first 8 MiB along with the header, so those rows would not be cold.
+        let rows = "t INDEXED BY i WHERE n = 5 AND rowid > 9700";
+        let query = format!("SELECT length(v) FROM {rows} ORDER BY rowid {order};");
         assert_eq!(shell.ok(&query).await, ["1000"; 500].join("\n"));
         let (pages, requests) = fetched(&mut shell).await;
-        // The server downloads the first 84 rows along with the header, so those are warm and come singly.
-        assert!(pages < 1000 && requests < 84 + 50, "{pages} pages in {requests} requests");
+eprintln!("PROBE {pages} {requests}");
+        assert!(pages < 1000 && requests < 50, "{pages} pages in {requests} requests");
     }
 }
 

@@ -7,7 +7,7 @@ use tidewell_types::{
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, read, refusal};
-use crate::server::{HOUR, Server, Setup, simulate};
+use crate::server::{HOUR, MINUTE, Server, Setup, simulate};
 
 fn drop_of(first: u64, last: u64) -> (PageNo, Change<Vec<u8>>) {
     (PageNo(first), Change::Drop { last_page: PageNo(last) })
@@ -146,4 +146,63 @@ fn a_drop_over_a_lost_layer_is_refused_as_corrupt_and_succeeds_once_that_is_back
         );
         checked.check_history().await;
     });
+}
+
+#[test]
+fn drops_and_records_at_the_edges_of_the_windows_of_stored_pages_are_exact() {
+    const WINDOW_PAGES: u64 = 16 << 10;
+    for seed in 0..4 {
+        simulate(async {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let server = Server::new(Setup::manual().layers_of(64 << 10));
+            let mut checked = Checked::create(&server, "a").await;
+            for parity in [0, 1] {
+                checked.compact().await;
+                let pages = (parity..2 * WINDOW_PAGES + 9).step_by(2).chain([u64::MAX - parity]);
+                checked.append(vec![pages.map(add_to).collect()]).await;
+                checked.flush().await;
+            }
+            let mut change = || {
+                let [a, b] = [(); 2].map(|()| {
+                    (random.u64(..3) * WINDOW_PAGES + random.u64(..5)).wrapping_sub(1)
+                });
+                if random.bool() { add_to(a) } else { drop_of(a.min(b), a.max(b)) }
+            };
+            let entries = (1..=3).map(|step| Entry {
+                lsn: Lsn(100 + step),
+                changes: (0..4).map(|_| change()).collect(),
+            });
+            checked.try_append_at(entries.collect(), WAIT).await.unwrap();
+            for lsn in 101..=103 {
+                checked.check_at(Lsn(lsn)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_drop_that_an_outage_refuses_changes_nothing_and_may_go_to_the_next_owner() {
+    for fails_over in [false, true] {
+        simulate(async {
+            let mut server = Server::new(Setup::manual().without_cache().without_disk());
+            let mut checked = Checked::create(&server, "a").await;
+            checked.fill(0..9).await;
+            checked.flush().await;
+            let entries = vec![Entry { lsn: Lsn(100), changes: vec![drop_of(2, 6), add_to(3)] }];
+            server.bucket.set_down(true);
+            for _ in 0..5 {
+                assert!(refusal(checked.try_append_at(entries.clone(), MINUTE).await).is_retryable());
+            }
+            server.bucket.set_down(false);
+            sleep(HOUR).await;
+            assert_eq!(checked.tenant.progress().ingested, checked.end());
+            if fails_over {
+                server.wipe();
+                checked.reattach(&server).await;
+            }
+            checked.try_append_at(entries, WAIT).await.unwrap();
+            checked.check_history().await;
+            server.assert_bucket_is_tidy().await;
+        });
+    }
 }
