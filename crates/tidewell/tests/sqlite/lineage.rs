@@ -73,7 +73,10 @@ async fn a_database_equals_a_plain_one_through_branches_restores_and_drops_under
             let point = Point::Lsn(history[history.len() - 1].1);
             let go_back = async {
                 if let Restore = step {
-                    rig.client.restore_tenant_to(&name, point).await.unwrap();
+                    // The crash may take the answer. The comparison below still requires the restore.
+                    if let Err(error) = rig.client.restore_tenant_to(&name, point).await {
+                        assert!(error.message.contains("has probably been made"), "{error}");
+                    }
                     return;
                 }
                 let parent = std::mem::replace(&mut name, format!("db{number}").parse().unwrap());
