@@ -52,7 +52,7 @@ async fn by_time(link: &Link, unix_ms: u64) -> Result<(Position, bool), Error> {
         if marks.generation != generation {
             continue;
         }
-        // Only locks lie between the last commit and `lsn`, and they are not worth a flush.
+        // Only fences lie between the last commit and `lsn`, and they are not worth a flush.
         if last_commit(lsn) <= marks.durable.lsn {
             return Ok((Position { lsn: lsn.min(marks.durable.lsn), generation }, exact));
         }

@@ -9,7 +9,7 @@ use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_index::{Retired, keys, summarize_root};
 use tidewell_local::{Node, Options, Store};
 use tidewell_protocol::http::Point;
-use tidewell_types::{ErrorCode, Lsn, Retention, TenantSettings};
+use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo, Retention, TenantSettings};
 use tokio::process::Command;
 use tokio::time::sleep;
 
@@ -430,4 +430,27 @@ async fn a_backup_and_a_cluster_are_never_taken_for_each_other() {
 
     run(&rig, &format!("init --adopt --store {VAULT}")).await.unwrap();
     assert_fails(&format!("backup --to {VAULT}"), "is a cluster's bucket").await;
+}
+
+#[tokio::test]
+async fn a_backup_has_drops_and_what_they_hide_and_passes_a_scrub() {
+    let rig = Rig::start(1).await;
+    let tenant = rig.create("shop", 0).await.tenant;
+    let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
+    let pages = [1, 2, 3].map(PageNo);
+    let adds = pages.map(|page| (page, <Change>::Add { offset: 0, value: 7 })).to_vec();
+    let drop_of = |page| vec![(PageNo(page), Change::Drop { last_page: PageNo(page) })];
+    // The last drop affects no page, so its layer is empty.
+    for (lsn, changes) in (1..).zip([adds, drop_of(2), drop_of(9)]) {
+        writer.append(&Entry { lsn: Lsn(lsn), changes }).await.unwrap();
+        writer.flush().await.unwrap();
+    }
+    back_up(&rig).await;
+    run(&rig, "scrub --deep").await.unwrap();
+    run(&rig, &format!("scrub --deep --store {VAULT}")).await.unwrap();
+    let heir = adopt(&rig).await;
+    for (lsn, expected) in [(1, [7, 7, 7]), (2, [7, 0, 7]), (3, [7, 0, 7])] {
+        let read = heir.client.tenant(tenant.name()).read(Lsn(lsn), &pages).await.unwrap();
+        assert_eq!(Vec::from_iter(read.pages.iter().map(|page| page.bytes[0])), expected);
+    }
 }

@@ -175,7 +175,6 @@ async fn scattered_rows_of_a_cold_tenant_are_fetched_in_batches_along_their_inde
         let query = format!("SELECT length(v) FROM {rows} ORDER BY rowid {order};");
         assert_eq!(shell.ok(&query).await, ["1000"; 500].join("\n"));
         let (pages, requests) = fetched(&mut shell).await;
-eprintln!("PROBE {pages} {requests}");
         assert!(pages < 1000 && requests < 50, "{pages} pages in {requests} requests");
     }
 }

@@ -83,6 +83,8 @@ pub(super) struct ResendBuffer {
     flush_wanted: Lsn,
     /// The start and the end of the last entry that was sent [in parts](super::parts), which it does not hold.
     in_parts: Option<[Mark; 2]>,
+    /// The end of the last append, until a server has given marks again.
+    unanswered_end: Option<Lsn>,
     answers_without_foreign_log: u32,
     /// The ends of the acknowledged appends above `durable`. A resend never splits one of those,
     /// since a tenant that has become full takes only an append that it would have taken before.
@@ -103,6 +105,7 @@ impl ResendBuffer {
             flush_due: durable.lsn,
             flush_wanted: durable.lsn,
             in_parts: None,
+            unanswered_end: None,
             answers_without_foreign_log: 0,
             acknowledged: VecDeque::new(),
         }
@@ -175,10 +178,15 @@ impl ResendBuffer {
     }
 
     /// The append that continues a mark of this history, and the mark that it leads to.
+    ///
+    /// The retry of a refused append takes in no newer log. The server may be saving that append before
+    /// it ingests it, as it does for a drop, and would begin anew for a different one.
     pub fn append_after(&mut self, previous: Mark) -> Option<(Operation, Mark)> {
         self.seal();
         let sent = self.segments_through(previous).ok()?;
-        let unsent = self.segments.range(sent..).map(|segment| &segment.entries);
+        let retried = self.unanswered_end.filter(|&end| end > previous.lsn);
+        let is_due = move |segment: &&Segment| retried.is_none_or(|end| segment.end.lsn <= end);
+        let unsent = self.segments.range(sent..).take_while(is_due).map(|segment| &segment.entries);
         let first = unsent.clone().next()?;
         let mut size = 0;
         let fitting = unsent.take_while(move |entries| {
@@ -201,6 +209,7 @@ impl ResendBuffer {
             }
         };
         let end = self.segments[sent + count - 1].end;
+        self.unanswered_end = Some(end.lsn);
         let previous = self.foreign_end().filter(|_| sent == 0).unwrap_or(previous);
         Some((Operation::Append { previous, end_digest: end.digest, part: None, entries }, end))
     }
@@ -269,6 +278,7 @@ impl ResendBuffer {
         if marks.generation < self.generation {
             return Ok(());
         }
+        self.unanswered_end = None;
         if self.in_parts == Some([self.appended, marks.ingested]) {
             if marks.durable == marks.ingested {
                 let in_parts = self.in_parts;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewell_client::{Progress, WriteLock};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Database, durable};
 use crate::draft::Draft;
@@ -105,10 +105,20 @@ impl Database {
         let outcome = renew.await;
         if let Err(failure) = &outcome {
             self.lock.release().await;
+            if *failure == Failure::Overtaken {
+                _ = timeout(PATIENCE, self.save_whole_log()).await;
+            }
             self.refused_at =
                 matches!(failure, Failure::Locked | Failure::Overtaken).then(Instant::now);
         }
         outcome
+    }
+
+    /// Lets new readers see every commit. One whose writer died before it asked for a flush would
+    /// otherwise overtake each transaction that begins as a reader, until the server's timer saves it.
+    async fn save_whole_log(&self) -> Result<Marks, Error> {
+        let marks = self.link.tenant.marks().await?;
+        self.save_through(marks.ingested.lsn, marks).await
     }
 
     /// Checks that the draft could be committed now, and renews the lock so that it stays so. It

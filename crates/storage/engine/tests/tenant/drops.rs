@@ -167,9 +167,8 @@ fn drops_and_records_at_the_edges_of_the_windows_of_stored_pages_are_exact() {
                 checked.flush().await;
             }
             let mut change = || {
-                let [a, b] = [(); 2].map(|()| {
-                    (random.u64(..3) * WINDOW_PAGES + random.u64(..5)).wrapping_sub(1)
-                });
+                let [a, b] = [(); 2]
+                    .map(|()| (random.u64(..3) * WINDOW_PAGES + random.u64(..5)).wrapping_sub(1));
                 if random.bool() { add_to(a) } else { drop_of(a.min(b), a.max(b)) }
             };
             let entries = (1..=3).map(|step| Entry {
@@ -195,7 +194,9 @@ fn a_drop_that_an_outage_refuses_changes_nothing_and_may_go_to_the_next_owner() 
             let entries = vec![Entry { lsn: Lsn(100), changes: vec![drop_of(2, 6), add_to(3)] }];
             server.bucket.set_down(true);
             for _ in 0..5 {
-                assert!(refusal(checked.try_append_at(entries.clone(), MINUTE).await).is_retryable());
+                assert!(
+                    refusal(checked.try_append_at(entries.clone(), MINUTE).await).is_retryable()
+                );
             }
             server.bucket.set_down(false);
             sleep(HOUR).await;

@@ -12,7 +12,9 @@ use tidewell_types::{
 use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT};
-use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate};
+use crate::server::{
+    MINUTE, SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate,
+};
 use crate::timed_disk::TimedDisk;
 
 const MB: i64 = 1 << 20;
@@ -380,30 +382,6 @@ fn the_drops_of_many_tenants_wait_for_memory_for_their_zeros() {
         }
         sleep(SECOND).await;
         let taken = ALLOCATED_BYTES.get() - before;
-eprintln!("PROBE {taken} stored {}", tenants[0].tenant.index().map().bytes());
         assert!(taken <= 4 * MB, "{taken} bytes are taken");
     });
-}
-
-#[test]
-fn probe_millions() {
-  for (stored, n) in [(0, 3_000_000u64), (1_000_000, 1), (131_072, 1)] {
-    simulate(async {
-        let server = Server::new(small_server().with(|c| c.log_memory_bytes = 1 << 30));
-        let checked = &create(&server, 1).await[0];
-        patch(checked, 0..stored + 20).await.unwrap();
-        checked.tenant.flush(None, WAIT).await.unwrap();
-        sleep(MINUTE).await;
-        let mut changes = vec![(PageNo(0), Change::<Vec<u8>>::Drop { last_page: PageNo(5 + stored) }); n as usize];
-        changes.push((PageNo(9), Change::Drop { last_page: PageNo(9) }));
-        let mut encoded = Vec::new();
-        Entry { lsn: Lsn(9), changes }.encode(&mut encoded).unwrap();
-        let before = ALLOCATED_BYTES.get();
-        let b = checked.tenant.index().map().bytes();
-        let (mut peak, mut gap, t) = (0, Duration::ZERO, std::time::Instant::now());
-        let watch = async { for i in 0u64.. { let t = std::time::Instant::now(); tokio::task::yield_now().await; if i % 16 == 0 {tokio::time::advance(Duration::from_micros(100)).await;} gap = gap.max(t.elapsed()); peak = peak.max(ALLOCATED_BYTES.get() - before); } };
-        tokio::select! { r = checked.tenant.append(Lsn(1), None, &encoded, WAIT) => {r.unwrap();}, _ = watch => {} }
-        eprintln!("PROBE log {} stored {b} -> {} peak {peak} gap {gap:?} total {:?}", encoded.len(), checked.tenant.index().map().bytes(), t.elapsed());
-    });
-  }
 }

@@ -53,7 +53,9 @@ impl<'a, Changes: Iterator<Item = (u32, LogRecord<'a>)>> Expansion<'a, Changes> 
             let page = self.page;
             let next = self.changes.peek().copied().filter(|(_, change)| change.page == page);
             let until = next.map_or(u32::MAX, |(offset, _)| offset);
-            if let Some(drop) = self.written_at.and_then(|since| self.first_drop(since..until)) {
+            if let Some(since) = self.written_at
+                && let Some(drop) = self.first_drop(since..until).await
+            {
                 self.written_at = None;
                 return Ok(Some((LogRecord { page, ..drop }, true)));
             }
@@ -92,7 +94,7 @@ impl<'a, Changes: Iterator<Item = (u32, LogRecord<'a>)>> Expansion<'a, Changes> 
     }
 
     /// The first drop of the current page among the changes at `offsets`.
-    fn first_drop(&mut self, offsets: Range<u32>) -> Option<LogRecord<'a>> {
+    async fn first_drop(&mut self, offsets: Range<u32>) -> Option<LogRecord<'a>> {
         loop {
             let &offset = self.drops.range(offsets.clone()).next()?;
             let drop = self.log.record_at(offset);
@@ -100,6 +102,7 @@ impl<'a, Changes: Iterator<Item = (u32, LogRecord<'a>)>> Expansion<'a, Changes> 
                 return Some(drop);
             }
             self.drops.remove(&offset);
+            tokio::task::consume_budget().await;
         }
     }
 }

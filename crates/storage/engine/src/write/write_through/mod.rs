@@ -124,7 +124,7 @@ fn take(
     if log.has_stalled_upload {
         return Err(ThrottleCause::UndurableLog);
     }
-    let bytes = upload::memory_bytes(part.log_bytes);
+    let bytes = upload::memory_bytes(&part);
     let memory = match log.written_through.as_ref().map(|it| Arc::strong_count(&it.uploading) - 1) {
         None | Some(0) => turn::reserve_or_queue(attachment, log, bytes),
         Some(CONCURRENT_PARTS..) => None,

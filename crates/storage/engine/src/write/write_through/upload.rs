@@ -25,11 +25,15 @@ use crate::write::run_writer::{Destination, RunWriter, Written};
 /// An upload that has made no progress for this long is given up, if another tenant waits for its memory.
 const STALLED_AFTER: Duration = Duration::from_secs(60);
 const REVIEW_PERIOD: Duration = Duration::from_secs(5);
+/// A full layer of zeros takes 5 MiB while it is written, and the one before it 2.5 MiB while it is uploaded.
+const ZEROS_BYTES: u64 = 8 << 20;
 
-/// The most that the upload of this much log takes: the log itself, 4 bytes for each 14 to sort its
-/// records, and one layer's table and the extents on their way.
-pub fn memory_bytes(log_bytes: u64) -> u64 {
-    log_bytes + log_bytes / 3 + log_bytes.min(3 * EXTENT_BYTES)
+/// The most that the upload of a part takes: the log itself, 4 bytes for each 14 to sort its records, and
+/// one layer's table and the extents on their way. Drops add their zeros, and the set of those that
+/// overlap, which is smaller than their log.
+pub fn memory_bytes(&CheckedPart { log_bytes, last_dropped, .. }: &CheckedPart) -> u64 {
+    let drop_bytes = last_dropped.map_or(0, |_| ZEROS_BYTES + log_bytes);
+    log_bytes + log_bytes / 3 + log_bytes.min(3 * EXTENT_BYTES) + drop_bytes
 }
 
 /// Uploads the `entries` of a part whose stratum begins at `start`. Gives `None` if it has stalled in
