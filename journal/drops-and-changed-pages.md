@@ -4,7 +4,7 @@ A SQLite database that had shrunk to one page kept 121 MB in the bucket, and its
 because the log could not say that pages were gone. A replica also had to discard its whole cache after each
 commit of another writer, because it could not ask what had changed.
 
-Only the chosen designs were built. The others were judged by reading the code, and nothing here has been timed.
+Only the chosen designs were built. The others were judged by reading the code.
 
 ## Drops
 
@@ -23,6 +23,16 @@ A table cannot tell such a base from any other, so a range that is dropped again
 
 Zeros are tiny beside what they hide, so the planner, which weighs expired deltas against images, would never have folded them.
 Each stratum therefore counts its dropped pages, in the field that was reserved for a logical size. No logical size is kept.
+
+A `VACUUM` that cuts 1 GB to one page took 0.18 to 0.43 s in four runs, on a loaded AMD EPYC (Zen 5) with a store of 20 ms.
+The zeros take 20 bytes a page.
+
+Writing through was made for very large appends, and two of its assumptions failed for drops:
+
+| Assumption | How it failed | Fix |
+|---|---|---|
+| A retry is the same append. | A drop is small, so the client added newer log to each retry. With a store of 2.5 s, the upload began anew for all 120 s of a test. | The client repeats a refused append unchanged. |
+| The output is no larger than the log. | Drops of 30,000 pages in 20 tenants took 27 MB under a budget of 1 MB. | A drop reserves 8 MiB, and its log twice. The tenant's stored bytes are no bound: a million pages took 65 KB. |
 
 ## Changed pages
 

@@ -37,6 +37,9 @@ it is back, and gives up after about two seconds.
 What is weaker: statements *inside* a write transaction can see a commit that is later lost. Its `COMMIT` then
 fails. Its `ROLLBACK` waits for the same flush, but SQLite ignores an error there.
 
+A writer that died before it asked for its flush left a commit that no reader saved. That commit overtook every
+transaction that began as a reader, until the server's timer saved it. So a writer that is overtaken now asks for the flush.
+
 ## Options
 
 Only the chosen design was built.

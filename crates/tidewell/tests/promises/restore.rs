@@ -438,7 +438,7 @@ async fn a_backup_has_drops_and_what_they_hide_and_passes_a_scrub() {
     let tenant = rig.create("shop", 0).await.tenant;
     let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
     let pages = [1, 2, 3].map(PageNo);
-    let adds = pages.map(|page| (page, <Change>::Add { offset: 0, value: 7 })).to_vec();
+    let adds = pages.map(|page| (page, Change::<Vec<u8>>::Add { offset: 0, value: 7 })).to_vec();
     let drop_of = |page| vec![(PageNo(page), Change::Drop { last_page: PageNo(page) })];
     // The last drop affects no page, so its layer is empty.
     for (lsn, changes) in (1..).zip([adds, drop_of(2), drop_of(9)]) {
