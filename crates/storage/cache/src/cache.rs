@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -327,13 +328,28 @@ impl LayerCache {
     /// Removes the files that an earlier run left for `tenant`, except those of `layers`.
     /// The files of a tenant for which this is never called are the first to be evicted.
     pub fn reconcile<'a>(&self, tenant: &TenantName, layers: impl Iterator<Item = &'a Layer>) {
+        self.reconcile_as(tenant, layers, false);
+    }
+
+    /// The tenants whose files from an earlier run have yet to be [reconciled](LayerCache::reconcile).
+    pub fn unreconciled_tenants(&self) -> Vec<TenantName> {
+        self.unreconciled.lock().keys().cloned().collect()
+    }
+
+    /// As [`LayerCache::reconcile`], but the files that stay may become a standby's copies.
+    pub fn reconcile_as<'a>(
+        &self,
+        tenant: &TenantName,
+        layers: impl Iterator<Item = &'a Layer>,
+        is_standby: bool,
+    ) {
         let Some(found) = self.unreconciled.lock().remove(tenant) else { return };
         let named: HashSet<LayerId> = layers.map(|layer| layer.id).collect();
         let (kept, stale): (Vec<_>, _) =
             found.into_iter().partition(|key| named.contains(&key.layer));
         for some in kept.chunks(CLAIMS_PER_HOLD) {
             let mut extent_table = self.disk_cache.extent_table();
-            some.iter().for_each(|&key| extent_table.claim_found(key));
+            some.iter().for_each(|&key| extent_table.claim(key, is_standby));
         }
         drop(self.disk_cache.evict(stale.into_iter(), Disposal::Remove));
     }
@@ -423,6 +439,16 @@ impl LayerCache {
     /// The part of [`LayerCache::staged_bytes`] which waits to be written to the disk.
     pub fn unwritten_bytes(&self) -> u64 {
         self.stage.unwritten.bytes()
+    }
+
+    /// Says whether compaction is late, and so gets its whole share of the disk.
+    pub fn set_compaction_late(&self, is_late: bool) {
+        self.disk_cache.queue.is_compaction_late.store(is_late, Relaxed);
+    }
+
+    /// What [`LayerCache::set_compaction_late`] last said.
+    pub fn is_compaction_late(&self) -> bool {
+        self.disk_cache.queue.is_compaction_late.load(Relaxed)
     }
 
     /// Whether the disk has stopped answering. Nothing waits for it meanwhile.
