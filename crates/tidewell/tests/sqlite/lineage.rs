@@ -71,11 +71,16 @@ async fn a_database_equals_a_plain_one_through_branches_restores_and_drops_under
         } else {
             history.truncate(history.len().saturating_sub(random.usize(..3)).max(1));
             let point = Point::Lsn(history[history.len() - 1].1);
+            let incarnation = async |name: &TenantName| {
+                rig.new_client().tenant(name).state().await.unwrap().incarnation
+            };
+            let before = incarnation(&name).await;
             let go_back = async {
                 if let Restore = step {
-                    // The crash may take the answer. The comparison below still requires the restore.
+                    // The crash may take the answer, but the restore must have been made.
                     if let Err(error) = rig.client.restore_tenant_to(&name, point).await {
                         assert!(error.message.contains("has probably been made"), "{error}");
+                        assert_ne!(incarnation(&name).await, before);
                     }
                     return;
                 }
