@@ -55,7 +55,9 @@ async fn live_a_life(rig: Rig) {
     assert_eq!(refusal(ahead), ErrorCode::NotYetIngested);
 
     let saved = shop.tip;
-    rig.migrate(&shop, 1, true).await;
+    // The tenant has been failed over if its server was slow to start again.
+    let other = 1 - shop.state().await.server.0;
+    rig.migrate(&shop, other, true).await;
     _ = old.append(saved, &shop.compose(20)).await;
     assert!(refusal(old.flush(shop.tip).await).is_retryable());
     shop.tip = saved;
@@ -66,7 +68,7 @@ async fn live_a_life(rig: Rig) {
     shop.tenant.raise_horizon(saved.lsn).await.unwrap();
     shop.tenant.compact().await.unwrap();
     shop.tenant.sweep().await.unwrap();
-    rig.wipe(Node::Server(1)).await;
+    rig.wipe(Node::Server(other)).await;
     let below = shop.tenant.read_page(Lsn(saved.lsn.0 - 1), PageNo(0)).await;
     assert_eq!(refusal(below), ErrorCode::BelowHorizon);
     shop.assert_exact_from(saved.lsn).await;
