@@ -176,3 +176,27 @@ async fn log_that_compresses_counts_as_what_it_stores_and_parts_cannot_pass_the_
     assert_eq!(shop.state().await.ingested_lsn, Lsn(100));
     writer.append_in_parts(entry, pages(6)).await.unwrap();
 }
+
+#[tokio::test]
+async fn an_entry_in_parts_can_be_withdrawn_only_if_its_last_part_was_refused() {
+    let rig = Rig::start(1).await;
+    let shop = rig.create("shop", 0).await;
+    limit(&shop, [0, 0, 1]).await;
+    shop.owner().await.append(shop.tip, &images(1..=1)).await.unwrap();
+    let entry = LargeEntry::new(Lsn(2));
+    let page = || [Ok((PageNo(2), Change::Image { data: noise(2) }))];
+    let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
+    assert_eq!(refusal(writer.append_in_parts(entry, page).await), ErrorCode::Full);
+    assert!(writer.withdraw());
+
+    limit(&shop, [0, 0, 0]).await;
+    let marks = shop.tenant.marks().await.unwrap();
+    let hurried = shop.tenant.clone().with_deadline(Duration::from_millis(500));
+    let writer = hurried.open_writer_at(marks, WriterOptions::default());
+    rig.cluster.pause(Node::Server(0)).await.unwrap();
+    assert!(refusal(writer.append_in_parts(entry, page).await).is_retryable());
+    assert!(!writer.withdraw(), "the server has yet to read the part");
+    rig.cluster.resume(Node::Server(0)).unwrap();
+    eventually("it was saved", async || writer.append_in_parts(entry, page).await.is_ok()).await;
+    assert!(writer.withdraw());
+}

@@ -12,11 +12,11 @@ use tidewell_types::{Change, EntryHeader, Error, ErrorCode, Lsn, MAX_PARTS, Mark
 use tokio::time::Instant;
 
 use super::LogWriter;
-use super::send_task::ask_for_marks;
+use super::send_task::{ask_for_marks, has_changed_nothing};
 use crate::connection::transfer_time;
 use crate::read::Position;
 use crate::routes::Owner;
-use crate::tenant::{Retries, Timing};
+use crate::tenant::{Retries, Setback, Timing};
 
 /// How often an entry is begun before the call gives up.
 const MOST_ATTEMPTS: u32 = 8;
@@ -118,9 +118,23 @@ impl LogWriter {
     async fn send_part(&self, append: Operation) -> Result<Marks, Error> {
         let (tenant, append) = (&self.tenant, &append);
         let deadline = Instant::now() + tenant.context.deadline;
+        // Only the last part can change the log.
+        let continued = match append {
+            Operation::Append { previous, part: Some(part), .. } if part.is_last => {
+                Some(previous.lsn)
+            }
+            _ => None,
+        };
         let send = |owner: Arc<Owner>, timing: Timing| async move {
             let timing = Timing { deadline: timing.deadline + transfer_time(append), ..timing };
-            ask_for_marks(tenant, &owner, append.clone(), timing).await
+            continued.inspect(|_| self.state.note_sent(append));
+            let answer = ask_for_marks(tenant, &owner, append.clone(), timing).await;
+            if let (Some(previous), Err(Setback::Refused(error, _))) = (continued, &answer)
+                && (has_changed_nothing(error) || error.code == ErrorCode::Conflict)
+            {
+                self.state.note_refused(previous);
+            }
+            answer
         };
         tenant.persist(Retries::Unbudgeted, deadline, send).await.0
     }

@@ -265,6 +265,6 @@ impl SendTask {
 }
 
 /// Whether the owner has turned a request away, so that the log is as it was.
-fn has_changed_nothing(refusal: &Error) -> bool {
+pub(super) fn has_changed_nothing(refusal: &Error) -> bool {
     matches!(refusal.code, ErrorCode::Overloaded | ErrorCode::RateLimited | ErrorCode::Full)
 }

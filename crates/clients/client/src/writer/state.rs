@@ -263,6 +263,11 @@ impl WriterState {
         guarded.buffer.append_after(previous).inspect(|(append, _)| guarded.note_sent(append))
     }
 
+    /// Notes an append that does not come from the buffer.
+    pub fn note_sent(&self, append: &Operation) {
+        self.guarded.lock().note_sent(append);
+    }
+
     /// Notes that an append after `previous` has changed nothing.
     pub fn note_refused(&self, previous: Lsn) {
         let guarded = &mut *self.guarded.lock();
@@ -273,7 +278,8 @@ impl WriterState {
     pub fn withdraw(&self) -> bool {
         let guarded = self.guarded.lock();
         let durable = guarded.buffer.progress().durable.lsn;
-        let is_certain = (guarded.last_continued, guarded.unrefused_appends) <= (durable, 0);
+        let is_certain = (guarded.last_continued, guarded.unrefused_appends) <= (durable, 0)
+            && !self.are_appends_held.load(SeqCst);
         if is_certain {
             self.fail_under(guarded, Error::invalid("the writer has withdrawn its log"));
         }
