@@ -108,6 +108,7 @@ impl Attached {
         self.retire_in(&mut next, RetiredFor::Restore, grace)?;
         if self.header().state != IndexState::Live {
             next.namespace = self.new_namespace();
+            next.usage = Default::default();
         }
         next.marks = vec![self.fresh_mark(source.durable().lsn)];
         next.source = None;

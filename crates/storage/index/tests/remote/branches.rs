@@ -9,7 +9,7 @@ use tidewell_index::{
     ScrubOptions, TenantChange, attach, check_restorable, keys, scrub, write_borrower_key,
 };
 use tidewell_layer::Namespace;
-use tidewell_types::{ErrorCode, Generation, Lsn, TenantName};
+use tidewell_types::{ErrorCode, Generation, Lsn, TenantName, UsageCounts};
 use tokio::time::sleep;
 
 use crate::owner::{Owner, PAST_THE_DELAY, force, start_deleter, tenant, until_caught};
@@ -392,4 +392,27 @@ async fn an_undo_never_reaches_an_earlier_tenant_of_the_name() {
     assert_eq!(refusal(undo().await), ErrorCode::NoSuchTenant);
     change(&bucket, "t", TenantChange::Create(Default::default())).await;
     assert_eq!(refusal(undo().await), ErrorCode::Conflict);
+}
+
+/// Whoever bills starts each new value of `created` from zero.
+#[tokio::test(start_paused = true)]
+async fn usage_is_kept_for_exactly_as_long_as_the_tenant_keeps_its_namespace() {
+    let bucket = TestBucket::new(1);
+    let mut owner = parent(&bucket).await;
+    let used = UsageCounts { reads: 1, log_bytes: 2, store_requests: 3 };
+    owner.commit(Edit { used, ..Edit::default() }).await.unwrap();
+    let original = owner.committer.index().clone();
+    let restore =
+        || TenantChange::Restore { store: bucket.store(), index: original.clone(), grace: None };
+    let after = async |next| {
+        let index = change(&bucket, "t", next).await.committer.index().clone();
+        (index.namespace() == original.namespace(), index.header().usage)
+    };
+    for next in [rewind(Rewind::To(Lsn(15))), rewind(Rewind::Undo), restore()] {
+        assert_eq!(after(next).await, (true, used));
+    }
+    after(DELETE).await;
+    assert_eq!(after(TenantChange::Undelete(None)).await, (true, used));
+    after(DELETE).await;
+    assert_eq!(after(restore()).await, (false, UsageCounts::default()));
 }
