@@ -343,15 +343,26 @@ impl LayerCache {
         layers: impl Iterator<Item = &'a Layer>,
         is_standby: bool,
     ) {
-        let Some(found) = self.unreconciled.lock().remove(tenant) else { return };
-        let named: HashSet<LayerId> = layers.map(|layer| layer.id).collect();
-        let (kept, stale): (Vec<_>, _) =
-            found.into_iter().partition(|key| named.contains(&key.layer));
+        if self.unreconciled.lock().is_empty() {
+            return;
+        }
+        // The files of a layer that a branch has borrowed lie under the name of its writer.
+        let (named, writers): (HashSet<LayerId>, HashSet<_>) =
+            layers.map(|layer| (layer.id, &layer.object.namespace.tenant)).unzip();
+        let mut kept = Vec::new();
+        for writer in writers.into_iter().filter(|&writer| writer == tenant || !is_standby) {
+            if let Some(found) = self.unreconciled.lock().get_mut(writer) {
+                kept.extend(found.extract_if(.., |key| named.contains(&key.layer)));
+            }
+        }
+        let stale = self.unreconciled.lock().remove(tenant);
         for some in kept.chunks(CLAIMS_PER_HOLD) {
             let mut extent_table = self.disk_cache.extent_table();
             some.iter().for_each(|&key| extent_table.claim(key, is_standby));
         }
-        drop(self.disk_cache.evict(stale.into_iter(), Disposal::Remove));
+        if let Some(stale) = stale {
+            drop(self.disk_cache.evict(stale.into_iter(), Disposal::Remove));
+        }
     }
 
     /// How much of a layer is on the disk.

@@ -133,6 +133,7 @@ pub struct ExtentTable<A> {
     budget_bytes: u64,
     /// Each entry takes memory, however small its file is.
     pub most_entries: usize,
+    pub has_had_standby_copies: bool,
     used_bytes: u64,
     /// What downloads in progress will want, so that they do not all count on the same free space.
     arriving_bytes: u64,
@@ -153,6 +154,7 @@ impl<A: Clone> ExtentTable<A> {
             emptying: None,
             budget_bytes,
             most_entries: usize::MAX,
+            has_had_standby_copies: false,
             used_bytes: 0,
             arriving_bytes: 0,
             leaving: 0,
@@ -231,6 +233,7 @@ impl<A: Clone> ExtentTable<A> {
         let Some(entry) = self.entries.get_mut(&key) else { return };
         if is_standby {
             entry.heat = AccessStats::of_standby();
+            self.has_had_standby_copies = true;
         } else if entry.heat.is_cold(self.now) {
             entry.heat = AccessStats::fresh(self.now);
         }

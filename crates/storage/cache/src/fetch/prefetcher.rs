@@ -97,9 +97,9 @@ impl Prefetcher {
         true
     }
 
-    /// Whether anything has been downloaded for a standby.
+    /// Whether anything has been downloaded for a standby, or kept for one from an earlier run.
     pub fn has_stood_by(&self) -> bool {
-        self.metrics.standby_bytes.get() > 0
+        self.disk_cache.extent_table().has_had_standby_copies
     }
 
     /// Gives what a standby has fetched of `layer` the worth of a prefetch for an owner.

@@ -201,6 +201,19 @@ async fn after_a_restart_the_files_of_a_tenant_that_is_not_attached_again_go_fir
 }
 
 #[tokio::test(start_paused = true)]
+async fn after_a_restart_a_branch_keeps_what_it_borrows_when_its_parents_files_go() {
+    let mut rig = Rig::new();
+    let borrowed = rig.local(1, SMALL).await;
+    rig.local(2, SMALL).await;
+    rig.restart().await;
+    rig.cache.reconcile(&"branch".parse().unwrap(), [&*borrowed].into_iter());
+    rig.cache.reconcile(&borrowed.object.namespace.tenant, std::iter::empty());
+    settle().await;
+    assert_eq!(rig.cache.local_bytes(&borrowed), borrowed.bytes);
+    rig.assert_accounted_for(&[&borrowed]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_writes_over_what_it_evicts_and_leaves_no_spare_behind() {
     const BUDGET: u64 = 170 << 20;
     let rig = Rig::with(|config| (config.disk_bytes, config.cache_bytes) = (BUDGET, 1 << 20));

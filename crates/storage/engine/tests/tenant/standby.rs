@@ -164,3 +164,21 @@ fn a_standby_that_has_restarted_keeps_its_files_only_while_the_tenant_is_listed(
         });
     }
 }
+
+/// It has downloaded nothing since the restart.
+#[test]
+fn a_standby_that_has_restarted_takes_over_warm() {
+    simulate(async {
+        let first = Server::new(setup());
+        let subject = spread_out(&first, "t").await;
+        make_hot(&subject, &PLACES).await;
+        let mut second = first.neighbour();
+        stand_by(&second, &[&subject]).await;
+        second.restart().await;
+        stand_by(&second, &[&subject]).await;
+        second.host.stand_by_for(&[]);
+        let subject = subject.successor(&second).await;
+        sleep(MINUTE).await;
+        assert_eq!(warm_places(&second, &subject, subject.tip()).await, PLACES);
+    });
+}
