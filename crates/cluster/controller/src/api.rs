@@ -1,11 +1,11 @@
 //! The leader's HTTP paths. Every refusal, of a bad path, name or body too, is a JSON error.
 
 mod changes;
+mod registrations;
 mod routes;
 mod usage;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -24,8 +24,9 @@ use tidewell_protocol::http::{ClusterInfo, Leader, Removed, ServerInfo, TenantSt
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, ServerId};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
+pub(crate) use self::registrations::Registrations;
 use crate::console;
 use crate::lifecycle::Lifecycle;
 use crate::redirect::locate;
@@ -35,18 +36,13 @@ const MOST_BODY_BYTES: usize = 8 << 20;
 /// Enough for a registration with the receipts of 300,000 names.
 const MOST_REGISTRATION_BYTES: usize = 64 << 20;
 
-/// A server gives a registration up after 3 s, and its next one repeats all the work. If a whole
-/// cluster's were taken at once, none would ever be answered in time.
-pub(crate) const REGISTRATIONS_AT_ONCE: usize = 8;
-const REGISTRATION_QUEUE_LIMIT: Duration = Duration::from_secs(1);
-
 pub(crate) struct Api {
     /// The base URL of this controller.
     pub(crate) url: String,
     pub(crate) lifecycle: Arc<Lifecycle>,
     /// Bounds the lookups that wait for a new route, since each takes a connection.
     pub(crate) held_lookups: Semaphore,
-    pub(crate) registrations: Semaphore,
+    pub(crate) registrations: Registrations,
 }
 
 type Shared = State<Arc<Api>>;
@@ -102,9 +98,7 @@ async fn register(api: Shared, body: Body) -> Answer<Admission> {
     if reqwest::Url::parse(&run.url).is_err() || !run.url.bytes().all(|c| c.is_ascii_graphic()) {
         return Err(Error::invalid(format!("{:?} is not a URL", run.url)).into());
     }
-    let _turn = (timeout(REGISTRATION_QUEUE_LIMIT, api.registrations.acquire()).await)
-        .map_err(|_| Error::overloaded("too many servers are registering"))?;
-    let admission = api.lifecycle.ledger.with(|it| it.register(&run, Instant::now())).await??;
+    let admission = api.registrations.answer(&api.lifecycle.ledger, &run).await?;
     match &admission {
         Admission::Admitted { attach, .. } => {
             api.lifecycle.metrics.registrations.inc();

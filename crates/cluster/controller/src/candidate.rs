@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::api::{Api, REGISTRATIONS_AT_ONCE, router};
+use crate::api::{Api, Registrations, router};
 use crate::config::Policy;
 use crate::front::Role;
 use crate::lease::Lease;
@@ -109,7 +109,7 @@ impl Candidate {
         });
         let held_lookups = Semaphore::new(self.most_held_lookups);
         let api = router(Api {
-            registrations: Semaphore::new(REGISTRATIONS_AT_ONCE),
+            registrations: Registrations::default(),
             url: self.url.clone(),
             lifecycle: lifecycle.clone(),
             held_lookups,

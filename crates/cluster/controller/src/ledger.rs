@@ -75,9 +75,14 @@ impl Ledger {
     /// Reads or changes the placement, and returns once all that `work` saw or did is saved.
     pub(crate) async fn with<T>(&self, work: impl FnOnce(&mut Placement) -> T) -> Result<T, Error> {
         let (result, batch) = self.apply(work);
+        self.wait_until_saved(batch).await.map(|()| result)
+    }
+
+    /// Returns once the batch with this number is saved, if the controller still leads.
+    pub(crate) async fn wait_until_saved(&self, batch: u64) -> Result<(), Error> {
         let mut saved = self.saved.subscribe();
         match self.closed.run_until_cancelled(saved.wait_for(|&saved| saved >= batch)).await {
-            Some(Ok(_)) if self.lease.holds() => Ok(result),
+            Some(Ok(_)) if self.lease.holds() => Ok(()),
             _ => Err(stopping()),
         }
     }
@@ -142,7 +147,7 @@ impl Ledger {
     }
 
     /// Runs `work`, and says which batch must be saved before its result may be told.
-    fn apply<T>(&self, work: impl FnOnce(&mut Placement) -> T) -> (T, u64) {
+    pub(crate) fn apply<T>(&self, work: impl FnOnce(&mut Placement) -> T) -> (T, u64) {
         let mut state = self.state.lock();
         let result = work(&mut state.placement);
         let touched = state.placement.take_touched();

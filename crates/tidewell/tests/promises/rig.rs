@@ -173,7 +173,10 @@ impl Rig {
         let (before, name) = (urls().await, format!("server-{id}"));
         let mut command = Command::new(TIDEWELL);
         command.args(["server", "--shared-cores", "--memory-mb=256", "--id", &id.to_string()]);
-        command.args(["--controller", &self.cluster.url(), "--store", &store.cluster.store_url()]);
+        if !flags.contains(&"--controller") {
+            command.args(["--controller", &self.cluster.url()]);
+        }
+        command.args(["--store", &store.cluster.store_url()]);
         command.args(["--cluster-id", &self.cluster.id().to_string()]);
         command.arg("--dir").arg(tempfile::tempdir_in(&self.dir).unwrap().keep()).args(flags);
         command.env_clear().envs(store.cluster.store_env(&name)).stdout(Stdio::null());

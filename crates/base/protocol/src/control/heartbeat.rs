@@ -57,7 +57,8 @@ pub struct Register {
     pub server: ServerId,
     /// Tells this run of the server from every other.
     pub boot: u64,
-    /// Counts the registrations that this run has sent, so that the leader can ignore a late one.
+    /// Numbers the sessions of this run, so that the leader can ignore a late registration. One that got no
+    /// answer is repeated with the same number: nothing can have opened since, and heartbeats report any end.
     pub attempt: u64,
     /// How long the run has lasted, if some leader has admitted it before. It tells whether the
     /// run is older than a removal of its server.

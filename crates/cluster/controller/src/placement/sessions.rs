@@ -23,7 +23,10 @@ impl Placement {
         }
         let offered = Session(self.random.u64(..));
         let session = self.roster.register(run, offered, now, self.unix_ms())?;
-        // A duplicate of the last registration finds its session, and its claims are out of date.
+        if run.holding.is_empty() {
+            self.note_start(run.server, now);
+        }
+        // A repeat of the last registration finds its session, and its claims may be out of date.
         if session == offered {
             self.take_claims(run, now);
             run.receipts.iter().for_each(|(name, it)| _ = self.take_receipt(name, *it, now));
@@ -52,9 +55,6 @@ impl Placement {
             let owner = Owner { server, generation: it.generation };
             self.apply(&it.tenant, Event::Held { owner, incarnation: it.incarnation }, now);
             held.insert(&it.tenant, owner);
-        }
-        if held.is_empty() {
-            self.note_start(server, now);
         }
         let owned = self.owned_by(server).map(|(name, _)| name);
         let handing_over = self

@@ -44,7 +44,7 @@ pub const BRIEF: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 struct Gate {
-    /// If set, the next save is announced here, hangs until the test lets go, and fails.
+    /// If set, the next save is announced here, and hangs until the test decides its fate.
     failure: Mutex<Option<oneshot::Sender<oneshot::Sender<()>>>>,
     loses_next_revocation: AtomicBool,
 }
@@ -73,8 +73,8 @@ impl Storage for Gated {
         if let Some(test) = gate {
             let (hold, released) = oneshot::channel();
             test.send(hold).unwrap();
-            _ = released.await;
-            return Err(StorageError::Failed { location: "test".into(), why: "gated".into() });
+            let failure = |_| StorageError::Failed { location: "test".into(), why: "gated".into() };
+            released.await.map_err(failure)?;
         }
         self.0.save(records).await
     }
@@ -166,8 +166,8 @@ impl Rig {
         while self.get("/readyz").await.status != 200 {}
     }
 
-    /// The result arrives once the next save hangs. Dropping what it holds fails that save.
-    pub async fn fail_next_save(&self) -> oneshot::Receiver<oneshot::Sender<()>> {
+    /// The result arrives once the next save hangs. Sending lets that save go on, and dropping fails it.
+    pub async fn hold_next_save(&self) -> oneshot::Receiver<oneshot::Sender<()>> {
         let (gate, held) = oneshot::channel();
         *self.gate.failure.lock().await = Some(gate);
         held

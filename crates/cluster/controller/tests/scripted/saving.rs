@@ -1,11 +1,14 @@
 //! What is saved, and when.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_controller::RunError;
-use tidewell_protocol::control::ATTACH_PATH;
+use tidewell_protocol::control::{ATTACH_PATH, REGISTER_PATH};
+use tokio::time::timeout;
 
-use super::rig::{Rig, TIMELESS};
+use super::rig::{CLUSTER, Rig, TIMELESS};
 
 #[tokio::test]
 async fn nobody_hears_of_a_generation_that_could_not_be_saved() {
@@ -14,7 +17,7 @@ async fn nobody_hears_of_a_generation_that_could_not_be_saved() {
     target.script(&[ATTACH_PATH]);
     rig.create(&owner).await;
 
-    let held = rig.fail_next_save().await;
+    let held = rig.hold_next_save().await;
     let moving = rig.start("POST", "/v1/tenants/a/migrate", json!({"server": 1, "force": true}));
     let save = held.await.unwrap();
     let route = rig.start("GET", "/v1/tenants/a/route", Value::Null);
@@ -62,4 +65,30 @@ async fn concurrent_creates_share_commits_and_are_all_kept() {
     rig.restart().await;
     assert_eq!(rig.metric("tenants").await, TENANTS);
     assert_eq!(rig.metric("unfinished_tenants").await, 0);
+}
+
+#[tokio::test]
+async fn a_wave_of_registrations_is_taken_in_during_one_save_and_a_repeat_waits_for_no_later_one() {
+    let rig = Rig::new(TIMELESS).await;
+    let server = rig.add_server(0).await;
+    rig.create(&server).await;
+    rig.converged().await;
+    server.script(&[ATTACH_PATH]);
+    let register = |id: u32| {
+        let run = json!({
+            "cluster": CLUSTER, "store": "s3://bucket", "server": id, "boot": 2, "attempt": 1,
+            "address": "wire:1", "url": server.url, "holding": [], "receipts": [],
+        });
+        rig.start("POST", REGISTER_PATH, run)
+    };
+    let first = register(0).await.unwrap().body;
+    assert_eq!(first["admitted"]["attach"][0]["generation"], 2);
+
+    let held = rig.hold_next_save().await;
+    let wave = join_all((1..30).map(register));
+    let save = held.await.unwrap();
+    let repeat = timeout(Duration::from_secs(20), register(0)).await;
+    assert_eq!(repeat.expect("it waited for the others' records").unwrap().body, first);
+    save.send(()).unwrap();
+    assert!(wave.await.into_iter().all(|reply| reply.unwrap().status == 200));
 }

@@ -69,8 +69,8 @@ impl ClusterLink {
 
     async fn run_sessions(&self) -> Result<(), NotAdmitted> {
         let health = HealthReporter::start(&self.server);
-        let mut refusals_in_a_row = 0;
-        for attempt in 1.. {
+        let (mut attempt, mut refusals_in_a_row) = (1, 0);
+        loop {
             let began = Instant::now();
             let answer = self.register(attempt).await;
             let is_refused = answer.as_ref().is_err_and(HttpError::is_final);
@@ -82,6 +82,7 @@ impl ClusterLink {
                     let heartbeats = Heartbeats::begin(self, session, health.reports());
                     self.enter(session, attach);
                     heartbeats.run().await;
+                    attempt += 1;
                 }
                 Ok(Admission::Refused { why }) if !self.server.registered.initialized() => {
                     return Err(NotAdmitted(why));
@@ -98,7 +99,6 @@ impl ClusterLink {
             }
             sleep_until(began + HEARTBEAT_PERIOD).await;
         }
-        Ok(())
     }
 
     async fn register(&self, attempt: u64) -> Result<Admission, HttpError> {
