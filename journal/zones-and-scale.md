@@ -19,11 +19,16 @@ Two first guesses failed in the tests. An idle tenant cost 200 µs a second, so 
 at 5/2/2. It now costs 20 µs, and only a tenant's traffic counts towards preferring its standby. And standbys were replaced for a gap of 30%, which
 wavering loads on nearly idle servers reach. The gap must now be half a core as well.
 
+Rebalancing also passed tenants to and fro when a gap in one resource nearly cancelled a gap in another. In a model of 20 clusters
+whose loads wavered by 10%, it made 201 moves in the second half hour. A tenant must now cost a tenth less on its new server, which leaves 25.
+A fifth left 6, but stopped a new server at 86 of its 100 tenants, and not at 94.
+
 ## Losing a zone
 
 Silence got one early verdict a minute, so a zone's second server waited 4.5 s. The servers of a zone that fall silent within 2 s now
 share a verdict. Counting servers as witnesses was wrong both ways when one zone had most of them: that zone could not be failed over,
 and a controller that was cut off inside it failed all the others over. Among three zones or more, each now has the same say.
+That must be exact: rounding the shares of 17 servers let a controller that saw only one of three zones fail another over.
 
 ## What grew faster than the work
 
@@ -51,8 +56,8 @@ Standbys were chosen, but cached nothing yet.
 | `hundred-servers.toml` | With 400,000 tenants the leader took 0.27 cores in one run, and 730 MB in another. After the crash it moved the active tenants 0.3 s after its suspicion, and the last idle ones 1.2 s later. | 1 core, and 3 s |
 
 **The time to serve at that size is unknown,** because no run gave a report. The audit restarts all 100 servers at once, and only 42
-registrations had been answered 90 s later. So taking eight at a time was not enough. A registration should probably not wait for a save,
-nor give new generations when it is repeated. An earlier run with 100 servers and only 5,200 tenants served the 5,000 of a lost server after 2.7 s.
+registrations had been answered 90 s later. So taking eight at a time was not enough, and
+[has been replaced](bug-repeated-registrations-never-ended.md). An earlier run with 100 servers and only 5,200 tenants served the 5,000 of a lost server after 2.7 s.
 
 ## The question for separate machines
 

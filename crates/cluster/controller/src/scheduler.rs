@@ -86,6 +86,13 @@ impl Scheduler {
         (saving(0.75) >= 0.0).then(|| saving(0.5))
     }
 
+    /// Whether the tenant costs clearly less on `to`. A gap in one resource does not show that, since
+    /// a gap in another may cancel it, and wavering loads would then pass the tenant to and fro.
+    pub(crate) fn is_clearly_cheaper(&self, weight: Weight, from: ServerId, to: ServerId) -> bool {
+        let cost = |id| self.cost(weight, &self.candidates[&id], 0.0);
+        cost(to) < (1.0 - Gap::SMALL.fraction) * cost(from)
+    }
+
     /// Counts a move that has been chosen.
     pub(crate) fn note_move(&mut self, from: ServerId, to: ServerId, weight: Weight) {
         self.candidates.entry(from).and_modify(|it| {

@@ -164,7 +164,12 @@ impl<'a> Plan<'a> {
             let to = target.or(by_price.first().copied())?;
             let is_dearer = |&from: &_| self.scheduler.has_gap(resource, from, to, Gap::SMALL);
             let mut donors = by_price.into_iter().rev().take_while(is_dearer);
-            let (saving, name) = donors.find_map(|from| self.spare(from, to, &may_move))?;
+            let (saving, name) = donors.find_map(|from| {
+                let is_worth_it = |weight| self.scheduler.is_clearly_cheaper(weight, from, to);
+                self.spare(from, to, |name, weight| {
+                    may_move(name) && (target.is_some() || is_worth_it(weight))
+                })
+            })?;
             Some((saving, name, to))
         };
         let best = RESOURCES.into_iter().filter_map(offer).max_by(|a, b| a.0.total_cmp(&b.0));
@@ -176,7 +181,7 @@ impl<'a> Plan<'a> {
         &self,
         from: ServerId,
         to: ServerId,
-        may_move: impl Fn(&TenantName) -> bool,
+        may_move: impl Fn(&TenantName, Weight) -> bool,
     ) -> Option<(f64, &'a TenantName)> {
         let (placement, mut best) = (self.placement, None);
         for (name, placed) in placement.owned_by(from).filter(|(_, it)| !it.is_pinned) {
@@ -187,7 +192,7 @@ impl<'a> Plan<'a> {
             let saving = saving + bonus.unwrap_or(0.0);
             if best.is_none_or(|(most, _)| saving > most)
                 && !self.chosen.contains(name)
-                && may_move(name)
+                && may_move(name, placed.weight)
                 && placement.tenants[name].is_at_rest()
                 && placement.may_have_room(name, to)
             {

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::Roster;
 use crate::weight::Weight;
 
-/// The votes of one zone, which up to 16 servers can share without a remainder.
+/// The votes of one zone. Its servers share any remainder too, or rounding would break a tie between zones.
 const ZONE_VOTES: u64 = 720_720;
 
 /// The say that each server has in whether the controller is on the right side of a cut.
@@ -51,8 +51,9 @@ impl Roster {
         }
         let is_by_zone = zones.len() >= 3;
         let share = |zone: Vec<ServerId>| {
-            let votes = if is_by_zone { ZONE_VOTES / zone.len() as u64 } else { 1 };
-            zone.into_iter().map(move |id| (id, votes))
+            let size = zone.len() as u64;
+            let votes = move |at| if is_by_zone { (ZONE_VOTES + at) / size } else { 1 };
+            zone.into_iter().zip((0..size).map(votes))
         };
         Votes(zones.into_values().flat_map(share).collect())
     }

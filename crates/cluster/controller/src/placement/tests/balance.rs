@@ -5,7 +5,12 @@ use super::*;
 
 impl World {
     /// Runs a round of the balancer each second, and says how many moves each made.
-    fn balance(&mut self, balancer: &mut Balancer, seconds: u32, servers: &[Seems]) -> Vec<usize> {
+    pub(super) fn balance(
+        &mut self,
+        balancer: &mut Balancer,
+        seconds: u32,
+        servers: &[Seems],
+    ) -> Vec<usize> {
         let round = |_| {
             self.pass(1, servers);
             let mut moves = Balancer::ordered_moves(&mut self.placement, self.now);
@@ -48,11 +53,16 @@ fn a_small_gap_or_a_short_one_or_pinned_tenants_move_nothing() {
 
 #[test]
 fn reads_ingest_and_size_each_outweigh_the_count() {
-    for load in [[7500, 0, 0], [0, 12_500, 0], [0, 0, 5_000_000]] {
+    // An idle tenant takes no cache, so in the last case one moves the other way.
+    let [one_move, swap] = [(1, vec![2, 4]), (2, vec![3, 3])];
+    for (load, expected) in
+        [([7500, 0, 0], &one_move), ([0, 12_500, 0], &one_move), ([0, 0, 5_000_000], &swap)]
+    {
         let mut world = World::with_tenants(&[3, 3], false);
         let loads = Some(["0-0", "0-1", "0-2"].map(|tenant| (name(tenant), load.into())).into());
         world.report(0, HealthReport { loads, ..HealthReport::default() });
-        world.moves_in(1000, &[Well; 2]);
+        let moves = world.moves_in(1000, &[Well; 2]);
+        assert_eq!((moves, world.counts()), *expected);
         assert_eq!(["0-0", "0-1", "0-2"].map(|tenant| world.owner(tenant)), [1, 0, 0]);
     }
 }

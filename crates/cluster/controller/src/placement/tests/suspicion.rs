@@ -305,3 +305,44 @@ fn a_huge_failover_goes_in_steps_under_its_first_revocations_and_is_reviewed_in_
     let [first, second, third] = [(); 3].map(|()| placement.next_to_review());
     assert!(first.iter().chain(&second).eq(placement.unfinished()) && third == first);
 }
+
+#[test]
+fn a_leader_that_sees_one_of_three_zones_moves_nothing_whatever_their_sizes() {
+    for size in [1, 2, 16, 17, 33, 34] {
+        let mut it = Watched::in_zones(&format!("ab{}", "c".repeat(size)));
+        it.pass(6000, &[vec![Up], vec![Frozen; size + 1]].concat());
+        assert_eq!((it.made.len(), it.world.counts()), (0, vec![2; size + 2]));
+    }
+}
+
+#[test]
+fn a_server_that_returns_halfway_through_its_failover_is_renewed_for_just_what_it_kept() {
+    for registers_again in [false, true] {
+        let mut it = Watched::of(World::with_tenants(&[2000, 0, 0], false));
+        it.world.report_reads(0, &[]);
+        it.pass(1250, &[Frozen, Up, Up]);
+        let kept = it.tenants_of_first();
+        assert!((1..2000).contains(&kept) && it.relies_on_any());
+        if registers_again {
+            it.world.reconnect(0);
+        }
+        assert!(it.world.heartbeat(0));
+        it.pass(1000, &[Up; 3]);
+        assert_eq!(it.tenants_of_first(), kept);
+
+        let world = &mut it.world;
+        for name in Vec::from_iter(world.placement.tenants.keys().cloned()) {
+            let lease = |world: &World| world.placement.tenants[&name].lease_holder();
+            let revoked = world.placement.revocations.effective_for(&name, world.now);
+            if world.owner(name.as_str()) == 0 {
+                assert_eq!(revoked, None);
+            } else {
+                assert_eq!(lease(world), None);
+                world.obey(&name);
+                assert_eq!(lease(world).is_some(), revoked.is_some());
+                world.converge(&name);
+            }
+            assert_eq!(lease(world), Some(world.placement.tenants[&name].newest()));
+        }
+    }
+}

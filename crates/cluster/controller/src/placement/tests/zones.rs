@@ -198,3 +198,28 @@ fn a_record_that_was_saved_without_a_profile_opens() {
     let record: ServerRecord = serde_json::from_str(saved).unwrap();
     assert_eq!(record.profile, ServerProfile::default());
 }
+
+#[test]
+fn a_balanced_cluster_of_any_sizes_seldom_moves_a_tenant_because_loads_waver() {
+    let mut late_moves = 0;
+    for seed in 0..20 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let sizes = [(); 4].map(|()| 2 << random.u32(..4));
+        let mut world = World::with_tenants(&[30, 10, 0, 0], false).of_sizes(&sizes);
+        let mut amounts = || [17, 17, 23].map(|bits| random.u32(..1 << bits) >> random.u32(..12));
+        let usual =
+            Vec::from_iter(world.placement.tenants.keys().map(|it| (it.clone(), amounts())));
+        let (mut balancer, mut moves) = (Balancer::default(), Vec::new());
+        for _ in 0..1200 {
+            let mut waver = |amount| amount / 100 * random.u32(90..=110);
+            let loads = usual.iter().map(|(name, it)| (name.clone(), it.map(&mut waver).into()));
+            let health = HealthReport { loads: Some(loads.collect()), ..HealthReport::default() };
+            (0..4).for_each(|server| world.report(server, health.clone()));
+            moves.extend(world.balance(&mut balancer, 3, &[Well; 4]));
+        }
+        let [early, late] = [&moves[..1800], &moves[1800..]].map(|it| it.iter().sum::<usize>());
+        assert!(early >= 5);
+        late_moves += late;
+    }
+    assert!(late_moves <= 40, "20 clusters made {late_moves} moves in their second half hour");
+}
