@@ -3,6 +3,8 @@
 use std::io;
 use std::time::Duration;
 
+use axum::http::StatusCode;
+use bytes::Bytes;
 use futures::future::join_all;
 use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
@@ -10,6 +12,7 @@ use tidewell_protocol::http::Migrate;
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, ServerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::rig::{PATIENCE, Rig, eventually};
@@ -131,4 +134,31 @@ async fn a_busy_server_keeps_its_tenants_when_the_store_throttles_all_servers_al
     timeout(Duration::from_secs(25), join_all(writers)).await.expect_err("the writers go on");
     let metrics = rig.cluster.get(Node::Controller, "/metrics").await.unwrap();
     assert!(metrics.lines().any(|it| it == "tidewell_controller_failed_over_tenants_total 0"));
+}
+
+#[tokio::test]
+async fn a_server_that_gets_nothing_but_slow_down_is_failed_over() {
+    let rig = Rig::start(1).await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", door.local_addr().unwrap());
+    let store = rig.cluster.url_of(Node::Emulator).replace("http://", "");
+    let relaying = async {
+        let mut relays = JoinSet::new();
+        loop {
+            relays.spawn(relay(door.accept().await.unwrap().0, store.clone(), (true, usize::MAX)));
+        }
+    };
+    let setting_up = async {
+        rig.cluster.add_endpoint(&endpoint).await.unwrap();
+        (rig.add_server_at(1, &rig, &endpoint, &[]).await, rig.create("shop", 1).await)
+    };
+    let (_throttled, mut shop) = tokio::select! { it = relaying => it, it = setting_up => it };
+    let slow_down =
+        async |_: Bytes| (StatusCode::SERVICE_UNAVAILABLE, "<Error><Code>SlowDown</Code></Error>");
+    tokio::spawn(axum::serve(door, axum::Router::new().fallback(slow_down)).into_future());
+
+    let writer = shop.tenant.open_writer(Default::default()).await.unwrap();
+    writer.append_all(&shop.compose(1)).await.unwrap();
+    eventually("its log is saved", async || writer.flush().await.is_ok()).await;
+    assert_eq!(shop.tenant.state().await.unwrap().server, ServerId(0));
 }

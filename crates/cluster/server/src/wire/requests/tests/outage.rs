@@ -116,16 +116,17 @@ async fn a_caller_that_waits_for_log_and_floods_the_queue_still_leaves_room_for_
     scene.flood(NOT_INGESTED);
     let waiting_for_log = scene.queued_bytes();
     // This one is refused when it leaves the queue.
-    scene.offer_in_a_burst(NOT_INGESTED);
+    assert!(scene.offer_in_a_burst(NOT_INGESTED));
     assert!((0..10_000).any(|_| !scene.offer_in_a_burst(INGESTED)));
     assert!(scene.queued_bytes() < BUDGET_BYTES / 3 * 2);
-    scene.answer_queue();
-    assert_eq!(scene.queued_bytes(), waiting_for_log);
+    let refused = scene.refused();
+    assert!(scene.answer_queue() >= 100);
+    assert_eq!((scene.refused(), scene.queued_bytes()), (refused + 1, waiting_for_log));
 
     // Once those waits have ended, they earn the caller no more than one share of the queue.
     assert!(scene.are_answered_within(6 * SECOND).await);
     assert!((0..10_000).any(|_| !scene.offer_in_a_burst(INGESTED)));
-    assert!(scene.queued_bytes() < BUDGET_BYTES / 100 * 51);
+    assert!(scene.queued_bytes() < BUDGET_BYTES / 4 / 100 * 51);
 }
 
 #[tokio::test(start_paused = true)]
