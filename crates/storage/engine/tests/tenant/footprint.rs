@@ -12,7 +12,9 @@ use tidewell_types::{
 use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT};
-use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate};
+use crate::server::{
+    MINUTE, SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate,
+};
 use crate::timed_disk::TimedDisk;
 
 const MB: i64 = 1 << 20;
@@ -356,5 +358,30 @@ fn a_job_reads_every_block_of_an_input_whose_table_it_must_load_again() {
         }
         checked.compact().await;
         checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn the_drops_of_many_tenants_wait_for_memory_for_their_zeros() {
+    simulate(async {
+        let setup = small_server().with(|config| {
+            (config.log_memory_bytes, config.write_through_memory_bytes) = (1 << 30, MB as u64)
+        });
+        let server = Server::new(setup);
+        let tenants = create(&server, 20).await;
+        for checked in &tenants {
+            patch(checked, 0..30_000).await.unwrap();
+            checked.tenant.flush(None, WAIT).await.unwrap();
+        }
+        sleep(MINUTE).await;
+        let _uploads = server.bucket.hold(is_layer_write);
+        let before = ALLOCATED_BYTES.get();
+        for checked in &tenants {
+            let refused = append(checked, [0], Change::Drop { last_page: PageNo(u64::MAX) }).await;
+            assert_eq!(refused.unwrap_err().code, ErrorCode::Overloaded);
+        }
+        sleep(SECOND).await;
+        let taken = ALLOCATED_BYTES.get() - before;
+        assert!(taken <= 4 * MB, "{taken} bytes are taken");
     });
 }
