@@ -17,3 +17,11 @@ The lease rules are the same. A server without a session opens nothing, and its 
 So to the leader a repeat is no different from one answer that was slow to arrive. No generation is told before it is saved.
 
 The tests are `a_restart_takes_one_generation…` (`promises`) and `a_wave_of_registrations…` (the controller's).
+
+## What remains
+
+We restarted 40 servers with 120,000 tenants, once each way, on an AMD EPYC (Zen 5) that had five times as many runnable threads as cores.
+Before, a release build had admitted 15 when the run was stopped after 31 s. Now a debug build admitted all 40 in 26 s.
+
+But its audit had not ended two minutes after the restart. The leader took 980 MB, attaches timed out, and servers that were running
+were failed over as silent. The next thing to try is to pace the attaches of idle tenants after a restart, as after a failover.

@@ -53,7 +53,7 @@ The bugs that are still open are in [the README](../testing/known-issues/README.
 
 ### The controller
 
-- [Repeated registrations never ended](bug-repeated-registrations-never-ended.md)
+- [Repeated registrations never ended](bug-repeated-registrations-never-ended.md) (partly open)
 - [Old records gave a confirmed route to a deleted incarnation](bug-confirmed-route-to-a-deleted-incarnation.md)
 - [A creation landed after its name had been denied](bug-creation-landed-after-its-name-was-denied.md)
 - [A creation that the records had forgotten landed after a lookup had denied its name](bug-forgotten-creation-landed-after-a-lookup.md)

@@ -42,12 +42,24 @@ The log may now have 1,550 MB of 2,000. If the process then runs short, the recl
 
 At first the limit also rose from 480 to 616 MB on a server of 1,000. `memory-1000.toml` then reached 1,003 MB in one of four
 runs, just after its restart, and 942 to 945 MB in three shortened ones. Three such runs of the earlier code reached 925 to 938 MB.
-The limit there is now 550 MB, which has not been run. The other suspect is the
-[reserve for waiting requests](bug-many-floods-leave-room-for-one-read.md), which no cut shrinks.
+The limit there is now 550 MB, with which two runs reached 938 and 943 MB.
 
 A server of 8,000 MB had one limit of 2,340 MB for memtables and for layers that wait for the store. That limit now holds only
 for memtables. With the old limit, `store-down.toml` failed 1.0 million reads on Zen 3. It cannot avoid holds even now:
 1.5 GB of log are not durable when the outage begins, 2.5 GB follow, and `--max-undurable-mb` is 3,900.
+
+## After a restart
+
+We wiped a server of 1,000 MB 18 times under the load of `memory-1000.toml`, and sampled its metrics about 20 times a second. The highest peak
+was 962 MB. The backlog fills the memory at up to 1.6 GB a second, while the cache is empty and has nothing to give. About 470 MB are then neither
+log nor cache, of which waiting requests count for 80 to 130.
+
+The last rise comes when the budgets are already cut by 70%, and appends are held. In the worst trace the log grew from 399 to 491 MB in 150 ms, and
+waiting requests by 2 MB, so their reserve is not the cause. We infer that flushes were copying large memtables of pages that do not compress.
+Nothing reserves those copies, and work does not wait for an exhausted reclaimer. The next thing to try is one flush at a time while memory is short.
+
+The cut also began late, at up to 74%, since the reclaimer sleeps for 0.5 s unless the margin is reached. Measuring sooner (`a9a86fe8`)
+began it at 1 to 17%. But one of ten restarts then reached 971 MB, which is the trace above, so it was not kept.
 
 ## A small server after a burst
 
