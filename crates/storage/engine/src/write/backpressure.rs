@@ -106,6 +106,11 @@ pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
         .max(by_depth(depth, append_bytes as f64 / layer_bytes as f64))
 }
 
+/// Whether the tenant's appends are delayed or held until flushes have freed memory.
+pub fn lacks_log_memory(attachment: &Attachment) -> bool {
+    by_share(WritePressure::on(attachment).memory, 0, ThrottleCause::LogMemory) != Decision::Admit
+}
+
 /// How much of a shared budget one tenant may hold.
 fn allowance_bytes(used_bytes: u64, limit_bytes: u64) -> u64 {
     let free_bytes = limit_bytes.saturating_sub(used_bytes);

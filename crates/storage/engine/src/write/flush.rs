@@ -184,7 +184,7 @@ async fn flush(
         (stretch, &attachment.context);
     let cuts = Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)));
     // A cut that is made from here on may come too late for the stratum.
-    let is_uncut = cuts.await.is_err();
+    let is_uncut = cuts.await != Ok(true);
     let Written { stratum, waiting, copies, .. } = {
         let _turn = context.flush_turns.acquire().await;
         Box::pin(write(&attachment, &layer, end)).await

@@ -33,6 +33,7 @@ use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
+use crate::write::backpressure::lacks_log_memory;
 use crate::write::verify::check_cached_page;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
@@ -183,7 +184,7 @@ async fn condense(attachment: &Attachment) {
         tokio::select! {
             biased;
             () = flushed => {}
-            () = write_deferred_images(attachment, &layer) => {}
+            _ = write_deferred_images(attachment, &layer) => {}
         }
     }
 }
@@ -192,18 +193,32 @@ fn is_open(view: &View, layer: &Memtable) -> bool {
     view.open_layers().any(|open| std::ptr::eq(&**open, layer))
 }
 
-/// Returns when every cut that was waiting in `layer` has been made.
-pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
+/// Makes the cuts that are waiting in `layer`, and tells whether it has made them all. It stops at one
+/// that needs a file while the tenant lacks memory for log, since its appends would then wait for those reads.
+pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) -> bool {
     // Taking turns by the batch lets a flush in, however fast new cuts arrive.
     loop {
         let _turn = attachment.imaging.lock().await;
-        let batch = std::iter::from_fn(|| layer.next_cut()).take(16 * CONCURRENT_CUTS);
-        let (batch, slice) = (Vec::from_iter(batch), TimeSlice::default());
-        if batch.is_empty() {
-            return;
+        let (slice, mut outcome) = (TimeSlice::default(), None);
+        let batch = std::iter::from_fn(|| {
+            match layer.next_cut() {
+                None => outcome = Some(true),
+                Some((page, lsn))
+                    if lacks_log_memory(attachment) && !is_in_memory(attachment, page, lsn) =>
+                {
+                    layer.defer_cut(page, lsn);
+                    outcome = Some(false);
+                }
+                next => return next,
+            }
+            None
+        });
+        let cuts = stream::iter(batch.take(16 * CONCURRENT_CUTS));
+        let make = |(page, lsn)| cut(attachment, layer, page, lsn, &slice);
+        cuts.for_each_concurrent(CONCURRENT_CUTS, make).await;
+        if let Some(has_made_all) = outcome {
+            return has_made_all;
         }
-        let cuts = stream::iter(batch).map(|(page, lsn)| cut(attachment, layer, page, lsn, &slice));
-        cuts.buffer_unordered(CONCURRENT_CUTS).collect::<()>().await;
         attachment.context.give_way().await;
     }
 }
