@@ -23,3 +23,4 @@ pub use restart::acquire_when_released;
 pub use stream::{Detached, Stream};
 pub use tls::Session;
 pub use write_timeout::WriteTimeout;
+pub mod knobs;

@@ -181,7 +181,7 @@ impl Pool {
             let mut shortest = (u64::MAX, 0);
             for (index, slot) in self.slots.iter().enumerate() {
                 shortest = shortest.min((slot.lock().queue(), index));
-                if shortest.0 < SHORT_QUEUE {
+                if shortest.0 < SHORT_QUEUE.max(tidewell_net::knobs::knob(1)) {
                     break;
                 }
             }

@@ -269,6 +269,7 @@ impl Reader {
             let horizon = Lsn(run.known[tenant].horizon_confirmed.get());
             query.lsn = position(plan, group, tenant, query.at_s, horizon);
             query.late_us = micros(now() - due);
+            tidewell_net::knobs::note(1, (now() - due) * 1e6);
             query.clone()
         };
         let (tenant, group) = (tenant as usize, &plan.workload.groups[group as usize]);
@@ -284,6 +285,7 @@ impl Reader {
             let (reads, ended) = self.backlog.admit(read).await;
             self.sheet.borrow_mut().reads[step].copy_from_slice(&reads);
             self.ended_reads.update(|count| count + reads.len() as u64);
+            reads.iter().for_each(|_| tidewell_net::knobs::note(0, (ended - due) * 1e6));
             due = ended;
         }
         self.open_queries.update(|open| open - 1);

@@ -71,7 +71,7 @@ impl Cores {
             };
         }
         let (spare, of_servers) = cpus.split_at(cpus.len() - servers * each);
-        let (others, of_readers) = spare.split_at(spare.len() - readers(spare.len() / 2));
+        let (others, of_readers) = spare.split_at(spare.len() - readers(if spare.len() == 12 { 8 } else { spare.len() / 2 }));
         Cores {
             servers: of_servers.chunks(each).map(Vec::from).collect(),
             readers: of_readers.chunks(1).map(Vec::from).collect(),

@@ -79,13 +79,14 @@ impl Driver {
     pub async fn run(mut self, network: Network) {
         let address = self.link.address.to_string();
         let mut connecting = pin!(network.connect(&address));
-        let mut socket = None;
+        let (mut socket, mut cc) = (None, 0);
         let mut step = |context: &mut Context| {
             if socket.is_none()
                 && let Poll::Ready(stream) = connecting.as_mut().poll(context)?
             {
                 socket = Some(stream);
             }
+            socket.iter().for_each(|it| tidewell_net::knobs::follow_congestion(it, &mut cc));
             self.turn(socket.as_mut(), context)
         };
         let ended = poll_fn(|context| step(context).map_or_else(Poll::Ready, |()| Poll::Pending));

@@ -67,13 +67,14 @@ impl ThreadLoad {
         connection: &mut BusyShare,
         Range { start, end: now }: Range<Instant>,
         all: impl FnOnce() -> All,
+ must: bool,
     ) -> Option<usize> {
         let share = (now - start).div_duration_f32(AVERAGE_OVER);
         connection.add(now, share);
         let own = {
             let (busy, compared_at) = &mut *self.0.lock();
             busy.add(now, share);
-            if busy.share < BUSY || now < *compared_at + COMPARISON_PERIOD {
+            if (busy.share < BUSY && !must) || now < *compared_at + COMPARISON_PERIOD {
                 return None;
             }
             *compared_at = now;
@@ -83,7 +84,7 @@ impl ThreadLoad {
         let share_of = |(at, load): (_, &'a Self)| Some((load.0.try_lock()?.0.at(now), at, load));
         let (idlest, at, other) =
             all().enumerate().filter_map(share_of).min_by(|a, b| a.0.total_cmp(&b.0))?;
-        if idlest + connection.share >= own * (1.0 - LEAST_GAIN) {
+        if !must && idlest + connection.share >= own * (1.0 - LEAST_GAIN) {
             return None;
         }
         other.0.try_lock()?.0.add(now, connection.share);

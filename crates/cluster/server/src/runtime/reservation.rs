@@ -39,6 +39,7 @@ impl CoreReservations {
         let (mut reserved, mut times) = (Vec::new(), Vec::new());
         loop {
             sleep(PERIOD).await;
+            if tidewell_net::knobs::knob(6) == 1 { continue; }
             let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
             let earlier = std::mem::replace(&mut times, core_times(&stat));
             let is_shared = |core| self.all.contains(&core) && !reserved.contains(&core);

@@ -132,8 +132,10 @@ impl Threads {
         connection: &mut BusyShare,
         turn: Range<Instant>,
     ) -> Option<ReadThread> {
-        let candidates = || self.readers.iter().map(|thread| &*thread.load);
-        own.load.record_turn(connection, turn, candidates).map(|at| self.readers[at].clone())
+        let n = match tidewell_net::knobs::knob(2) as usize { 0 => self.readers.len(), n => n };
+ let must = self.readers[n..].iter().any(|it| Arc::ptr_eq(&it.load, &own.load));
+        let candidates = || self.readers[..n].iter().map(|thread| &*thread.load);
+        own.load.record_turn(connection, turn, candidates, must).map(|at| self.readers[at].clone())
     }
 }
 
@@ -157,6 +159,8 @@ fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
     Builder::new_current_thread()
         .thread_name("disk")
         .on_thread_start(move || disk.apply())
+        .on_thread_park(pace)
+        .on_thread_unpark(|| ROUND.set(Some(Instant::now())))
         .max_blocking_threads(threads)
         .enable_all()
         .build()
@@ -179,6 +183,7 @@ fn reader(
     });
     let run = move || {
         own.apply();
+        let _ = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1000));
         runtime.block_on(stop.cancelled());
     };
     thread::Builder::new().name("reader".into()).spawn(run)?;
@@ -195,4 +200,14 @@ fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::R
     });
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
+}
+
+thread_local!(static ROUND: std::cell::Cell<Option<Instant>> = const { std::cell::Cell::new(None) });
+fn pace() {
+    if let Some(began) = ROUND.take() {
+        let spent = began.elapsed();
+        tidewell_net::knobs::note(3, spent.as_secs_f64() * 1e6);
+        let left = Duration::from_micros(tidewell_net::knobs::knob(0)).saturating_sub(spent);
+        if left > Duration::from_micros(15) { thread::sleep(left); }
+    }
 }

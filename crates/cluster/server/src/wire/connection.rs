@@ -107,6 +107,7 @@ struct Connection {
     /// The read thread that it will move to with its next read.
     next_thread: Option<ReadThread>,
     busy: BusyShare,
+    cc: u64,
 }
 
 impl Connection {
@@ -120,6 +121,7 @@ impl Connection {
             has_client_closed: false,
             thread: None,
             next_thread: None,
+ cc: 2,
             busy: BusyShare::idle(Instant::now()),
         }
     }
@@ -163,6 +165,7 @@ impl Connection {
         self.decide_frugality();
         let turn = self.poll_turn(context, began);
         self.charge_buffers();
+ if self.thread.is_some() { tidewell_net::knobs::follow_congestion(&self.socket.stream, &mut self.cc); tidewell_net::knobs::note(2, began.elapsed().as_secs_f64() * 1e6); }
         if let Some(thread) = &self.thread
             && self.next_thread.is_none()
         {

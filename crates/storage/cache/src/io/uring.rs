@@ -82,6 +82,8 @@ struct Ring {
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
     in_flight: Slab<InFlight>,
+    bell: Arc<Bell>,
+    unrung: bool,
 }
 
 struct InFlight {
@@ -90,6 +92,7 @@ struct InFlight {
     transfer: Transfer,
     _counted: Charge,
     has_been_seen: bool,
+ began: tokio::time::Instant,
     /// Set once it is slow.
     call: Option<Call>,
     span: AlignedBuffer,
@@ -134,6 +137,7 @@ pub async fn serve_disk_reads(worker_cores: &[usize]) -> io::Result<()> {
     let completions = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE)? };
     let queued = Arc::new(Notify::new());
     RING.set(Some(Ring {
+ bell: Bell::new(uring.as_raw_fd()), unrung: false,
         uring,
         queue: FairQueue::default(),
         queued: queued.clone(),
@@ -229,6 +233,13 @@ impl Ring {
         {
             self.start(queued);
         }
+        if tidewell_net::knobs::knob(3) == 2 {
+            if std::mem::take(&mut self.unrung) {
+                self.bell.rung.store(true, SeqCst);
+                SUBMITTER.unpark();
+            }
+            return false;
+        }
         if !self.uring.submission().is_empty() {
             let _ = self.uring.submit();
             self.hand_out_completed();
@@ -252,12 +263,13 @@ impl Ring {
         let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
         let target = &mut span.buffer[span.target.clone()];
         let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
-        let read = read.offset(span.offset).build().flags(squeue::Flags::ASYNC);
+        let read = read.offset(span.offset).build().flags(if tidewell_net::knobs::knob(3) == 0 { squeue::Flags::ASYNC } else { squeue::Flags::empty() });
+ self.unrung = true;
         let number = self.in_flight.insert(InFlight {
             _opened: opened,
             _counted: transfer.opener.queue().count_read(),
             transfer,
-            has_been_seen: false,
+            has_been_seen: false, began: tokio::time::Instant::now(),
             call: None,
             span,
             reply: Some(reply),
@@ -285,8 +297,9 @@ impl Ring {
 
     fn hand_out_completed(&mut self) {
         for completion in self.uring.completion() {
-            let InFlight { span, reply, .. } =
+            let InFlight { span, reply, began, .. } =
                 self.in_flight.remove(completion.user_data() as usize);
+            tidewell_net::knobs::note(4, began.elapsed().as_secs_f64() * 1e6);
             let Some(reply) = reply else { continue };
             let _ = reply.send(Outcome::Read(match usize::try_from(completion.result()) {
                 Ok(filled) => span.into_wanted(filled),
@@ -301,3 +314,31 @@ impl Drop for Ring {
         self.in_flight.drain().for_each(|it| std::mem::forget(it.span.buffer));
     }
 }
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+struct Bell { rung: AtomicBool, ring: i32 }
+static BELLS: parking_lot::Mutex<Vec<Arc<Bell>>> = parking_lot::Mutex::new(Vec::new());
+impl Bell {
+    fn new(ring: i32) -> Arc<Bell> {
+        let bell = Arc::new(Bell { rung: false.into(), ring });
+        BELLS.lock().push(bell.clone());
+        SUBMITTER.unpark();
+        bell
+    }
+}
+#[allow(unsafe_code)]
+static SUBMITTER: std::sync::LazyLock<std::thread::Thread> = std::sync::LazyLock::new(|| {
+    let run = || {
+        let mut last = tokio::time::Instant::now();
+        loop {
+            for bell in BELLS.lock().iter() {
+                if bell.rung.load(SeqCst) && bell.rung.swap(false, SeqCst) {
+                    unsafe { libc::syscall(libc::SYS_io_uring_enter, bell.ring, 32, 0, 0, 0, 0) };
+                    last = tokio::time::Instant::now();
+                }
+            }
+            if (last.elapsed().as_micros() as u64) < tidewell_net::knobs::knob(4) { std::thread::yield_now() } else { std::thread::park() }
+        }
+    };
+    std::thread::Builder::new().name("submitter".into()).spawn(run).unwrap().thread().clone()
+});
