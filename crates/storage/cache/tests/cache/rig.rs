@@ -50,7 +50,9 @@ impl Rig {
     }
 
     pub fn with(adjust: impl FnOnce(&mut Config)) -> Rig {
-        let (directory, bucket) = (TempDir::new().unwrap(), TestBucket::new(1));
+        // Some tests count reads from a device, and `/tmp` may be in memory.
+        let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let bucket = TestBucket::new(1);
         bucket.set_faults(faults());
         let mut config = Config {
             files: LocalFiles::under(directory.path()).unwrap(),
