@@ -35,7 +35,7 @@ The first four have deterministic tests, in the engine's `tests/tenant/catching_
 | A job's writes queued behind its own tenant's flushes, and removals that make room queued behind all large writes. | Compaction's writes have their own class, and removals go with the small changes. |
 | A job yields its core after each 0.2 ms, and may then wait 5 ms. That fits the 0.2 cores that five jobs got. | Late compaction yields an eighth as often, and has its whole share of the disk. |
 | All jobs that were asked for had one rank, so hundreds of small ones could precede one that frees gigabytes. | They go by their payoff. |
-| Deltas of up to 8 MB were merged under the newest images, shortly before they expired. | In a short history that is expiring, only those under 1 MiB are. |
+| Deltas of up to 8 MB were merged under the newest images, shortly before they expired. | In a short history that is expiring, only those under 1 MiB are. Counting strata alone left a tenant that trickles for a month with 44 files, so a history that spans 16 times its newest interval is not short (34 files). |
 | Shedding took the largest tails, which are the dearest to get back. | It takes those with the fewest bytes of deltas for each byte of tails. |
 
 ## Results

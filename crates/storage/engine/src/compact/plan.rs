@@ -35,6 +35,8 @@ pub const BYTES_PER_READ: u64 = 16 << 10;
 const MAX_INPUTS: usize = 128;
 /// A history of fewer strata takes little memory, and may expire before merging it has paid.
 const LONG_HISTORY: usize = 128;
+/// Merging does pay in a history that spans this many times as much log as its newest whole interval.
+const LASTING_INTERVALS: u64 = 16;
 /// Small files collect near the top, so only this many strata are searched for them.
 const SEARCHED: usize = 4 * MAX_INPUTS;
 /// A commit does not yield, so a collection ends at the first image above this many layers.
@@ -393,7 +395,8 @@ fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
         .filter(|_| dropped_pages > tolerated_pages || freed >= worthwhile && !can_wait())
 }
 
-/// While the horizon keeps the history to `long_history` strata, only files that cost less than a job are small.
+/// While the horizon keeps the history to `long_history` strata and to less than [`LASTING_INTERVALS`],
+/// only files that cost less than a job are small.
 fn merge_small<'a>(
     strata: impl Strata<'a>,
     horizon: Lsn,
@@ -401,13 +404,16 @@ fn merge_small<'a>(
     long_history: usize,
 ) -> Option<Plan> {
     let is_long = horizon == Lsn(0) || strata.clone().nth(long_history).is_some();
-    let small_bytes = if is_long { layer_bytes / 8 } else { JOB_BYTES.min(layer_bytes / 8) };
     // What the horizon has reached is about to go anyway.
     let under_newest_image = strata.rev().skip_while(|stratum| is_delta(stratum)).skip(1);
     let retained = under_newest_image.take_while(|stratum| stratum.start() >= horizon);
     let mut history: Vec<&Stratum> = retained.take(SEARCHED).collect();
     history.reverse();
 
+    let end = history.last()?.end().0;
+    let newest = history.split_inclusive(|it| !is_delta(it)).next_back()?;
+    let lasts = end - newest[0].start().0 <= (end - horizon.0) / LASTING_INTERVALS;
+    let small_bytes = (layer_bytes / 8).min(if is_long || lasts { u64::MAX } else { JOB_BYTES });
     let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < small_bytes;
     if let Some(run) = history.rsplit(|it| !is_small(it)).find(|run| run.len() > 1)
         && let Some(merge) = Plan::merge(&run[run.len().saturating_sub(MAX_INPUTS)..])

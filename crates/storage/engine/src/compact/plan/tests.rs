@@ -234,6 +234,17 @@ fn small_files_under_the_newest_image_are_merged_but_not_where_the_horizon_has_r
 }
 
 #[test]
+fn files_that_cost_more_than_a_job_are_merged_only_if_they_will_last() {
+    check(
+        |stack| plan(stack.strata.iter(), stack.horizon, LAYER_BYTES, USUAL),
+        &"[90M] | 50M*29 [90M] 2M 2M [90M]
+          [90M] | 50M*30 [90M] merge(2M 2M) [90M]
+          [90M] | 50M*29 [90M] merge(1M 1M) [90M]"
+            .replace('M', "000000"),
+    );
+}
+
+#[test]
 fn old_images_that_outweigh_their_deltas_are_merged_away() {
     check(
         routine,
