@@ -66,6 +66,8 @@ fn a_resend_does_not_split_an_append_that_was_acknowledged() {
     assert_eq!(send_all(&mut buffer, 1), [1]);
     buffer.push(&[entry(2, 240)]).unwrap();
     let _refused = next(&mut buffer);
+    // Only after new marks does a retry take in newer log.
+    buffer.observe(marks(1, buffer.ingested(), Mark::default())).unwrap();
     buffer.push(&[entry(3, 240)]).unwrap();
     assert_eq!(send_all(&mut buffer, 1), [3]);
     buffer.observe(marks(2, Mark::default(), Mark::default())).unwrap();
