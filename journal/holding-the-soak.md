@@ -35,7 +35,7 @@ Each is one run on 32 Zen 3 EPYC cores, of which the server has 16. The short so
 | `26ad8c8f` | The disk's target is 3/4, not 13/16 | `soak` | Unfinished after 490 s | | | 193 |
 | | | `peak` | 0 | 81 | 12.7 | 10 |
 
-`stampede` and `thrash` passed at `fc0dd3ab`, and `alone` and `stampede` at `759b8ac7`. There `surge` had not recovered
+`hot-restart` passed on 2.1 cores, and was served again after 1.2 s. `stampede` and `thrash` passed at `fc0dd3ab`, and `alone` and `stampede` at `759b8ac7`. There `surge` had not recovered
 after 15 s, and `neighbour` missed with 3.1 ms for the calm tenant beside a writer. The collapsed `soak` also outgrew the
 emulator's bound, after which its audit's reads failed. `crash-at-peak` at `26ad8c8f` says little: the host withheld 333 s,
 the load tool ran 7 s late, and 10,697 reads failed.

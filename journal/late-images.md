@@ -67,6 +67,34 @@ These judgements rest on runs A to C alone.
   512 pages wait for their slowest base.
 - **That a share for upkeep is enough.** In run C the backlog stood still for 140 s, but reads failed all that time.
 
+## With the readers' changes
+
+These runs take the changes above together with [those to the read threads](tail-of-reads.md), so they isolate neither.
+They are 75 s of the soak on Zen 3, three times in turns.
+
+| | `b3f39324` | `23568f0e` |
+|---|---|---|
+| Withheld by the host, s | 57; 27; 2 | 64; 20; 10 |
+| Failed reads, thousands | 1,613; 1,054; 0 | 1,814; 0; 0 |
+| p99, ms | Collapsed; collapsed; 2.9 | Collapsed; 3.5; 1.6 |
+| Cores | 13.3; 13.2; 12.4 | 12.5; 12.0; 11.9 |
+| Backlog at the end, GB | 16; 13; 5.6 | 7.6; 4.6; 4.7 |
+
+**The new code's collapse is of a new kind.** Its backlog stayed flat and its readers never waited for a core, but the
+threads for log waited 2.8 s a second for one, ingest fell 4.7 s behind, and reads presumably failed while they waited for log. So
+the lasting reservations and late compaction together seem to leave ingest too little. A reservation should yield to late log.
+
+**The second stable state is confirmed.** In one whole soak at `21ccf092` the host withheld 4.3 cores during the first 40 s, and
+next to nothing afterwards. The server never recovered: 42 million reads failed, and the backlog reached 48 GB. The background
+threads took up to 4.4 cores and yet wrote only 25 to 49 MB/s of images, while GETs rose to 14,000 a second. What those threads
+did was not profiled; cold cuts, deep reads and loads of tails are the suspects. A pause of the server should reproduce it.
+
+75 s of `real-steady` collapsed within 10 s of the peak's start on a quiet host, before any image job had run. Readers took
+7.5 cores, ingest 3.3 and the background threads 3.3, so that workload is short of cores, whatever the planner does.
+
+A wrong guess was that TCP's BBR causes the stalls of 200 to 500 ms, by cutting its window every 10 s. In one run each on Zen 5,
+BBR gave a p99 of 0.40 ms on 7.0 cores, and Reno 0.52 ms on 7.2.
+
 ## What remains
 
 - **A server without spare cores still has a second stable state.** Once reads queue, memtables are kept for them and buffers grow, so the cache falls from 5.0 to 3.7 GB.
