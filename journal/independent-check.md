@@ -49,12 +49,13 @@ weakened the check of memtables and cached pages. Every tenant got a client that
 The first run reported 37 lists from below the horizon. Each was the empty list of an empty stretch, which is true,
 so the new rule and `protocol.md` now make that exception. Of 13,236 lists, 11,899 were exact and none lacked a page.
 
-Two earlier failures were the check's own:
+Three failures were the check's own:
 
 | Failure | Why the product was right | The check now |
 |---|---|---|
 | `lone`, seed 1659710004: a read was refused after 25 s without a fault. | An outage of the store began 50 ms into the read, and the protocol promises that refusal. The rule ignored faults that began during a read. | Excuses the read only if a fault hindered its own server for over half of its wait. Excusing any overlap would have hidden a read that already hung, and a planted lie shows that this is still found. |
 | `many-tenants`, seed 390113640: a server ended by itself. | Its descriptors were taken while it started. In 12 arranged starts, 5 exited with "Too many open files" before `ready`, and none after it. | Waits for `ready`, for at most 30 s, and excuses no exit. |
+| `etcd`, seed 894635661: sweeps left 9 superseded indexes. | The tenant was moved 3 s before the first of them was due. By rule 9 its new owner had to keep them for two minutes, which ended 16 s after the check's deadline. | Counts the same time from such a move. |
 
 **A starved machine voids the bounds on time.** With seed 91580269, `etcd` had no leading controller for 60 s after
 its records were wiped. Some 240 runnable threads shared 8 cores, etcd twice lost its own leader, and the controllers'
