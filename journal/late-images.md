@@ -89,6 +89,10 @@ next to nothing afterwards. The server never recovered: 42 million reads failed,
 threads took up to 4.4 cores and yet wrote only 25 to 49 MB/s of images, while GETs rose to 14,000 a second. What those threads
 did was not profiled; cold cuts, deep reads and loads of tails are the suspects. A pause of the server should reproduce it.
 
+A whole soak at `449e6e66` lost about one core for its first 80 s, and 102 s in all. Ingest starved as above, and 1.5 million reads
+failed. But the backlog never passed 8.5 GB, and the server had recovered by 180 s. It ended with 5.8 GB, and its last minute had a p99 of 4.8 ms.
+Compaction then wrote 275 MB/s, against the 150 that the soak was thought to need, and the disk served 41,000 reads a second.
+
 75 s of `real-steady` collapsed within 10 s of the peak's start on a quiet host, before any image job had run. Readers took
 7.5 cores, ingest 3.3 and the background threads 3.3, so that workload is short of cores, whatever the planner does.
 
