@@ -117,4 +117,4 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The independent check](independent-check.md)
 - [A review of numbered indexes, leases and changes to a name](review-of-the-index-protocol.md)
 - [A review of the tests that the redesign replaced](review-of-replaced-tests.md)
-- [Bugs](bugs.md)
+- [Bugs](bugs/README.md)

@@ -22,11 +22,11 @@ The last row is the narrowest margin, and a loan's room is where to look again. 
 
 | Tokens | What happened | Now |
 |---|---|---|
-| None | [Connections that left within their grace](bug-a-flood-filled-the-accept-queue.md#attempts-to-break-it) let none of 21 newcomers into a server's ports within 2 s. | Fixed |
+| None | [Connections that left within their grace](bugs/a-flood-filled-the-accept-queue.md#attempts-to-break-it) let none of 21 newcomers into a server's ports within 2 s. | Fixed |
 | None | Their recorded handshakes then used the cores: 0.5 ms for each connection. | 0.06 to 0.08 ms. All of 64 newcomers got in within 1.8 s. In a run beside other attacks, 9 of 21 did within 2 s, since the server could not accept fast enough. |
-| 1 | [Unfinished requests](bug-one-unfinished-append-kept-out-large-ones.md) kept out appends of over 32 MiB. | Fixed for frames. JSON bodies and the victims of two tokens now [get a turn, but may wait long](bug-large-appends-had-no-order.md). |
-| 1 | [A cut of the budgets](bug-a-cut-let-one-flood-shut-others-out.md) got a calm tenant's requests refused, and 35 of 234 with six tokens. | Fixed: none of 226 in the same run |
-| 1 | [A loan without room](bug-a-loan-without-room-held-up-all-others.md) held up all others. | Fixed. That a flood can hold back the largest loan at 500 MB is a known issue. |
+| 1 | [Unfinished requests](bugs/one-unfinished-append-kept-out-large-ones.md) kept out appends of over 32 MiB. | Fixed for frames. JSON bodies and the victims of two tokens now [get a turn, but may wait long](bugs/large-appends-had-no-order.md). |
+| 1 | [A cut of the budgets](bugs/a-cut-let-one-flood-shut-others-out.md) got a calm tenant's requests refused, and 35 of 234 with six tokens. | Fixed: none of 226 in the same run |
+| 1 | [A loan without room](bugs/a-loan-without-room-held-up-all-others.md) held up all others. | Fixed. That a flood can hold back the largest loan at 500 MB is a known issue. |
 
 One token cannot have an honest writer displaced. It holds at most half of the budget, and displacing begins at fifteen sixteenths. A newcomer that shares a flood's address is a known issue.
 
@@ -34,5 +34,5 @@ One token cannot have an honest writer displaced. It holds at most half of the b
 
 - 500 JSON bodies, of which 285 were valid, went to the old decoder and the new. They had escapes, fields that were null, repeated or out of order, wrong bytes and trailing text, at the ends of pieces too.
   Both gave the same status and digest for each, and no refused body left any log.
-- With `journal_size_limit`, another VFS could still [call a tenant's commit "full"](bug-busy-commit-had-happened-in-another-database.md#attempts-to-break-it), which is fixed.
-- A statement could [make its own authority trusted](bug-attach-sent-the-token-to-any-host.md#attempts-to-break-it), which is fixed.
+- With `journal_size_limit`, another VFS could still [call a tenant's commit "full"](bugs/busy-commit-had-happened-in-another-database.md#attempts-to-break-it), which is fixed.
+- A statement could [make its own authority trusted](bugs/attach-sent-the-token-to-any-host.md#attempts-to-break-it), which is fixed.

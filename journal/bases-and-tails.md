@@ -122,7 +122,7 @@ machine had no cores for that. It failed more reads, so it was merged only toget
 
 - One run of `hot-restart.toml` was no better: 39,000 reads failed after the crash.
 - The `heavy` part of the independent check failed in its one run: 4,191 objects that no index named
-  outlived 90 s of sweeps, and one tenant committed nothing for 113 s. See [the likely cause](bug-a-tenant-is-held-for-a-whole-compaction.md).
+  outlived 90 s of sweeps, and one tenant committed nothing for 113 s. See [the likely cause](bugs/a-tenant-is-held-for-a-whole-compaction.md).
 - Of 20,000 seeds of the simulation, five failed, none with a wrong page. Four were faults of the
   client and of the grace period, which are fixed. The fifth, which was not replayed, looks like a
   damaged footer in a local copy, which is fixed too.

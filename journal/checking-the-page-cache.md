@@ -19,7 +19,7 @@ Open layers and decoded tables are in memory too, and still have no checksum.
 
 ## Wrong pages: a sample
 
-The sample has since been replaced: [nothing durable is made from the cache any more](bug-a-wrong-cached-page-became-durable.md).
+The sample has since been replaced: [nothing durable is made from the cache any more](bugs/a-wrong-cached-page-became-durable.md).
 
 A checksum says nothing about a page that was built wrongly, or that missed a change. Only the layers can tell.
 

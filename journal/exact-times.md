@@ -10,7 +10,7 @@ A stamp also recorded when a commit became *durable*, which its own proposal can
 guessed that afterwards from its clock, the store's `Date` and the root's `Last-Modified`. That took
 pending stamps, a doubt on each stamp, a record of clock steps, a second commit after a slow one, and
 an operator's flag. Five kinds of wrong answer and one needless refusal
-[could not be fixed](bug-lsn-at-cannot-know-the-time.md), because two different histories showed a
+[could not be fixed](bugs/lsn-at-cannot-know-the-time.md), because two different histories showed a
 server the same inputs.
 
 ## The decision

@@ -70,7 +70,7 @@ etcd, a store that takes 20 ms, and no load. The load average was above 100 thro
 Only the idle cost grows with the servers. Of a change of leader, 3 s are the lease. The rest was not
 taken apart; it includes loading the records and listing the bucket.
 
-At `34f0098`, where an attach [waits for a heartbeat](bugs.md#an-attach-that-outlived-its-leader), one run with 100 servers on a calm machine created them all in 10.7 s. The idle leader
+At `34f0098`, where an attach [waits for a heartbeat](bugs/README.md#an-attach-that-outlived-its-leader), one run with 100 servers on a calm machine created them all in 10.7 s. The idle leader
 took 0.027 cores, the failover 4.6 s, and the change of leader 7.2 s.
 
 ## Old records

@@ -1,6 +1,6 @@
 # Images from kept pages
 
-This design has been removed, because [it could save a wrong page](bug-a-wrong-cached-page-became-durable.md).
+This design has been removed, because [it could save a wrong page](bugs/a-wrong-cached-page-became-durable.md).
 
 ## The problem
 

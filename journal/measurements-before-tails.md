@@ -54,13 +54,13 @@ Its late reads [wait for the log of writers that are held](#why-outagetoml-misse
 
 A dash means that over 1% never came. We have not measured which fix costs most. These are known to add work or time:
 
-- Images [are no longer made from kept pages](bug-a-wrong-cached-page-became-durable.md#what-it-cost), so `alone.toml` fails a quarter of its reads on that machine.
-- Each read of the disk [goes through a worker of the kernel](bug-read-threads-slept-in-the-kernel.md).
+- Images [are no longer made from kept pages](bugs/a-wrong-cached-page-became-durable.md#what-it-cost), so `alone.toml` fails a quarter of its reads on that machine.
+- Each read of the disk [goes through a worker of the kernel](bugs/read-threads-slept-in-the-kernel.md).
 - Each commit writes a floor marker, which is one more round trip to the store.
 - Every frame has two [checksums](../docs/protocol.md#checksums), which cost each side about 0.14 µs for a
   read of one page. That was measured in a loop, and not in these runs.
 - [The serving lease](serving-lease.md) adds 2.1 s to a restart and to a failover.
-- Log [no longer spills to the disk](bug-uploads-were-read-from-the-disk.md#what-it-cost), so writers are held sooner in an outage of the store.
+- Log [no longer spills to the disk](bugs/uploads-were-read-from-the-disk.md#what-it-cost), so writers are held sooner in an outage of the store.
 
 **`restart.toml` now misses its bound in every run,** mostly by the lease's wait. The other three workloads below passed all their runs.
 These runs also took turns on the AMD machine. In the first run of `e72a7db`, the cores waited 447 s for the host, and in the others under 30 s.
@@ -88,7 +88,7 @@ Three of them were repeated at `b526380`, in the same way. No read failed, and o
 ### Why `outage.toml` misses its bound
 
 The workload reads each tenant at the position that was due 100 ms earlier, whether or not the server has taken that log. Its outage leaves more log than fits in memory, so the
-largest writers [are held](bug-uploads-were-read-from-the-disk.md#what-it-cost), and the reads of their newest positions wait until the store is back.
+largest writers [are held](bugs/uploads-were-read-from-the-disk.md#what-it-cost), and the reads of their newest positions wait until the store is back.
 
 We traced that on a copy with a tenth of the reads, the log and the pages, and a server of 500 MB, which has a tenth of the memory for log. Two groups were added. One read the same tenants
 22 s behind (`tenants_of` and `lag_ms`), at positions from before the outage. The other read tenants that took no log. These are four seeds on a debug build and a busy machine, where
@@ -101,7 +101,7 @@ any read could take some milliseconds, so only the large differences count. No r
 | Reads of the same tenants at earlier positions | 7, 8, 18, 18 |
 | Reads of the tenants that took no log | 7, 7, 16, 18 |
 
-The trace also showed a bug: the waiting reads [got a few reads of earlier positions refused](bug-reads-that-waited-for-log-shut-out-local-reads.md), which then took 5 to 7 s. The table is from after its fix,
+The trace also showed a bug: the waiting reads [got a few reads of earlier positions refused](bugs/reads-that-waited-for-log-shut-out-local-reads.md), which then took 5 to 7 s. The table is from after its fix,
 and none of those reads took over 100 ms. `outage.toml` itself has not been timed since.
 
 ## Recovery from overloads
@@ -119,7 +119,7 @@ A server that has recovered fails no read in the last 10 s. These are all the ru
 | `soak.toml` | | Not run | Not run |
 
 The peak itself is a lack of capacity there. What followed it at `4025ed5` was a lasting state, in which
-[merges kept the busiest tenants from their images](bug-merges-kept-a-tenant-from-its-images.md). The last two failures are a known issue, and have not been traced.
+[merges kept the busiest tenants from their images](bugs/merges-kept-a-tenant-from-its-images.md). The last two failures are a known issue, and have not been traced.
 A server that has recovered still takes 9 to 10 cores for the light load, with compactions waiting.
 
 An earlier run of `busy-cores.toml` at `485c7ee` failed 72% of its last reads, having outgrown the workload's bound on the emulated store. The script now allows for what its own phases write.
@@ -283,7 +283,7 @@ Memory has since been [charged before it is allocated](charging-memory.md). `mem
 with 949, 960 and 957 MB. `memory-500.toml` took 471 to 484 MB in five runs and **502** in one, and still fails reads
 afterwards. `idle.toml` took 0.039 cores.
 
-Since log [no longer spills to the disk](bug-uploads-were-read-from-the-disk.md#what-it-cost), `outage.toml` **fails reads:** its server
+Since log [no longer spills to the disk](bugs/uploads-were-read-from-the-disk.md#what-it-cost), `outage.toml` **fails reads:** its server
 has too little memory for the log of that outage, and holds its busiest tenants back. With 4,000 MB none failed.
 
 The rows from `outage.toml` on are all worse than [before the redesign](#on-small-machines), though those runs did not
@@ -343,7 +343,7 @@ A dash means that over 1% never came. The waits for the host include the two wor
 
 The third AMD run had the starved host. In the slow run of `alone.toml` the log was 0.3 s late, and we do not know why. The Intel machine can nearly answer all of `overload.toml`, so
 that is no test of twice its best. On an AMD machine, `a5aa3a8` passed it and `neighbour.toml` in one run of two each, and missed with 2.06 and 2.07 ms.
-`cost.toml` passed once on the Intel machine just before `a5aa3a8`, with $2,998 a month for requests (4,600). Floor markers have since [added an estimated $1,150 or more](bug-rollback-unnoticed-without-floors.md#what-it-cost).
+`cost.toml` passed once on the Intel machine just before `a5aa3a8`, with $2,998 a month for requests (4,600). Floor markers have since [added an estimated $1,150 or more](bugs/rollback-unnoticed-without-floors.md#what-it-cost).
 [journal/recovery-runs.md](recovery-runs.md) has stampedes, restarts and failovers, with their misses.
 
 `killed.toml` loses a server at half the peak, on servers of half the size, since three must fit one machine. The survivors need about 30 s to work off what has piled up.

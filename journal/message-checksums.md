@@ -7,11 +7,11 @@ and a server found a series of wrong results. Each got a fix that older peers co
 
 | Wrong result | Its fix |
 |---|---|
-| [A garbled append was saved](bug-a-garbled-append-was-saved.md) | A second kind of append, with the digest of its end |
-| [A garbled answer was believed](bug-a-garbled-answer-was-believed.md) | A request for checksums, a checksum frame before each response, and a running sum of the requests |
-| [The refusal of a garbled kind was believed](bug-a-garbled-kind-was-believed.md) | A search through the requests that the sum had not confirmed |
-| [Another tenant ingested an append](bug-another-tenant-ingested-a-garbled-append.md) | An announcement before each append |
-| [A garbled lookup passed for a deletion](bug-a-garbled-request-passed-for-a-deletion.md) | A digest of the names, and a Python client that parsed error messages |
+| [A garbled append was saved](bugs/a-garbled-append-was-saved.md) | A second kind of append, with the digest of its end |
+| [A garbled answer was believed](bugs/a-garbled-answer-was-believed.md) | A request for checksums, a checksum frame before each response, and a running sum of the requests |
+| [The refusal of a garbled kind was believed](bugs/a-garbled-kind-was-believed.md) | A search through the requests that the sum had not confirmed |
+| [Another tenant ingested an append](bugs/another-tenant-ingested-a-garbled-append.md) | An announcement before each append |
+| [A garbled lookup passed for a deletion](bugs/a-garbled-request-passed-for-a-deletion.md) | A digest of the names, and a Python client that parsed error messages |
 
 Four known issues remained. One garbled byte could turn the checksums off, because the server's
 refusal looked like an older server's. A second garbled byte defeated an announcement. An append

@@ -62,7 +62,7 @@ And a deletion follows its proof within 2 s, so it seldom meets a tenant that ha
 
 No wrong page, and no living tenant lost durable log. A run of 300 s with seed 2, just before ae18a25, had 4,152 violations
 from three bugs, and the short run found a fourth. All four needed a controller on old or lost records, and
-are in [bugs.md](bugs.md). The worst left a living tenant's writer stopped for good.
+are in [bugs.md](bugs/README.md). The worst left a living tenant's writer stopped for good.
 
 We took one group of refusals for a stale record of a deletion. Its directed test passed, and the log showed a creation
 under way at the backup. The check had also forgiven `no_such_tenant` from a wiped controller, and created
@@ -116,7 +116,7 @@ Those were before the check was made strict again, and these after. Seconds do n
 | 34f0098 | 8 cores, a lone controller, seed 1008380464 | 1,800 | 11,375,594 | 6,785,861 | 815 | 0 |
 | 34f0098 | 8 cores, etcd, tokens and TLS, the same seed | 1,800 | 10,808,779 | 6,875,504 | 764 | 0 |
 
-**The long runs at 27ac77b and a3e1fb2 failed,** on the promise about routes. 66c5d94 [mends that](bugs.md#an-attach-that-outlived-its-leader), and both seeds
+**The long runs at 27ac77b and a3e1fb2 failed,** on the promise about routes. 66c5d94 [mends that](bugs/README.md#an-attach-that-outlived-its-leader), and both seeds
 passed there. We do not have the counts of those runs. The bug is rare, and 60 s of this check miss both of its planted forms, so its directed tests
 and [the simulation](simulation.md#routes) are the stronger evidence.
 
@@ -160,7 +160,7 @@ through 3,481 faults. The lone cluster's metrics showed back-pressure from memor
 writes to the disk, and memtables that were kept for late reads. They never showed a flush that skipped the disk,
 back-pressure from compaction, or a read that expired in its queue. No quota of the check demands any of these yet.
 
-The short run in the test suite failed once at that commit, on [a refused fill](bugs.md), which `e7aabf3` fixed.
+The short run in the test suite failed once at that commit, on [a refused fill](bugs/README.md), which `e7aabf3` fixed.
 The same check then passed another 1,800 s on both layouts at `e7aabf3`, with seed 2414419465.
 
 ## After packed pages, layer format 2 and the record cache
@@ -179,7 +179,7 @@ The table has what is new since `086ff36`.
 | The queue for the disk | No quota demands a read that queues, and no fault stops a disk. | The simulation has no `io_uring`, and so never uses this queue. One directed test floods it, with no faults. |
 
 **A review** of packed pages from the page cache to the client, of the search through recent memtables and of the connection's
-queues found no wrong answer and no lost wake-up. It found [two bugs in the queue for the disk](bugs.md#from-a-review-of-the-queue-for-the-disk),
+queues found no wrong answer and no lost wake-up. It found [two bugs in the queue for the disk](bugs/README.md#from-a-review-of-the-queue-for-the-disk),
 which are fixed. Two small departures from protocol.md remain:
 
 - While a disk does not answer, a read in that queue may be refused up to 1 s after its deadline. If its attachment ends
@@ -252,10 +252,10 @@ wrong prefix wrote a tenant's data. No page was wrong and no durable log was los
 
 | Violation | How often | Cause |
 |---|---|---|
-| **Lost data.** An index that had been rolled back was adopted. Durable fell, and its positions were written again with other bytes. | 4 of 36 rollbacks, with 1,817 wrong reports, reads and commits | [The floor's recorded limit](bug-rolled-back-index-adopted.md), which is wider than that page says. Three times the owner had ended and the records were lost or *set back*. Once the records were intact: an owner died with two commits unreported, and by the logs a later attach, which was held for 4.6 s, still went by the floor in its order although another owner had committed since. |
+| **Lost data.** An index that had been rolled back was adopted. Durable fell, and its positions were written again with other bytes. | 4 of 36 rollbacks, with 1,817 wrong reports, reads and commits | [The floor's recorded limit](bugs/rolled-back-index-adopted.md), which is wider than that page says. Three times the owner had ended and the records were lost or *set back*. Once the records were intact: an owner died with two commits unreported, and by the logs a later attach, which was held for 4.6 s, still went by the floor in its order although another owner had committed since. |
 | A confirmed route had a lower generation than one that had answered. The tenant was `corrupt`, so no page was served by it. | 124 lookups, in two events | **New.** On old records, a registration raises the generation and leaves the record attached. The attach fails on a damaged or old index, so the server does not list the tenant as unchecked, and its heartbeat confirms the route. A directed case showed it four times of four. |
 | Undurable log passed `--max-undurable-mb`. | 104% in a directed case | **New,** in code that had not changed. A tenant that holds nothing is admitted at any size while the budget is not yet exceeded. Two appends of 66 MB take a limit of 120 MB to 111%. |
-| `lsn-at` was too early by more than a tenth of the time's age, in runs with wrong clocks. | 3,842 answers, by up to 333 s | Partly [a recorded cost](bug-wrong-date-spoiled-lsn-at.md): a commit is dated by the later clock, or not at all. **New** is how long and how silently it lasts. After one clock was 10 minutes ahead for two commits, the next owner dates nothing until that time comes, and counts no undated commit. We sorted these answers by their clock faults, and did not trace each. |
+| `lsn-at` was too early by more than a tenth of the time's age, in runs with wrong clocks. | 3,842 answers, by up to 333 s | Partly [a recorded cost](bugs/wrong-date-spoiled-lsn-at.md): a commit is dated by the later clock, or not at all. **New** is how long and how silently it lasts. After one clock was 10 minutes ahead for two commits, the next owner dates nothing until that time comes, and counts no undated commit. We sorted these answers by their clock faults, and did not trace each. |
 | The same, in runs with rollbacks. | 52 answers | Most were of tenants whose rollback was adopted. In the others the newest index had been put back, and an attach dates the last commit by the index's `Last-Modified`. |
 | A hung disk stopped reads and ingest while its server was `well`, and a server with no cache did not start on a full disk. | 3 directed cases | Known, and open at those commits. |
 | A packed page's base was a state in the middle of an entry. The page itself was exact. | 74,630 of 5.2 million packed pages | [Known](#after-packed-pages-layer-format-2-and-the-record-cache), and open at those commits. |
@@ -286,13 +286,13 @@ Each of the eight clusters broke at least one promise:
 
 | Violation | How often | Cause |
 |---|---|---|
-| **Lost data.** A rolled-back index was adopted, and durable fell from 20 to 10. | 1 directed case | Known and open: the owner restarted and the records were lost, so [no floor survived](bug-rolled-back-index-adopted.md). |
+| **Lost data.** A rolled-back index was adopted, and durable fell from 20 to 10. | 1 directed case | Known and open: the owner restarted and the records were lost, so [no floor survived](bugs/rolled-back-index-adopted.md). |
 | A hung disk stopped reads and ingest while its server was `well`, and a server with no cache did not start on a full disk. | 3 directed cases | Known and open. |
 | A read failed after 10 s, although the store was well. | 3 reads | The same bug. Their server's disk had been frozen for about 25 s when they were sent. |
 | A packed page's base was a state in the middle of an entry. The page itself was exact. | 77,387 of 4.4 million packed pages, in every cluster | Known and open. |
 | Undurable log reached 111% of `--max-undurable-mb`. | 1 directed case, with appends of 66 MB | Known and open. The unchanged check's outage reached 99% this time. |
-| `lsn-at` was too early by more than a tenth of the time's age, in runs with wrong clocks. | 1,159 answers, by up to 199 s, and 1 directed case | Known and open, and partly [a recorded cost](bug-wrong-date-spoiled-lsn-at.md). Each missed commit was made during or after a fault of a clock; we did not trace them further. The new owner of the directed case now counts its undated commits. |
-| The same, with right clocks, in the run with rollbacks. | 4 answers of two tenants, by up to 10 s | A cost of [dating an inherited commit by `Last-Modified`](bug-lsn-at-too-new.md). Each missed commit was the last before a rollback, and putting its index back gave that index a later date. |
+| `lsn-at` was too early by more than a tenth of the time's age, in runs with wrong clocks. | 1,159 answers, by up to 199 s, and 1 directed case | Known and open, and partly [a recorded cost](bugs/wrong-date-spoiled-lsn-at.md). Each missed commit was made during or after a fault of a clock; we did not trace them further. The new owner of the directed case now counts its undated commits. |
+| The same, with right clocks, in the run with rollbacks. | 4 answers of two tenants, by up to 10 s | A cost of [dating an inherited commit by `Last-Modified`](bugs/lsn-at-too-new.md). Each missed commit was the last before a rollback, and putting its index back gave that index a later date. |
 
 The check allows two things that it saw. It counted 896 reads that were refused as `overloaded` while nothing had failed, apart from local disks.
 And two servers exited 28 times at their start while the store refused their clocks as too far off, which is documented.
@@ -307,7 +307,7 @@ Somebody who wrote none of the code ran the unchanged check once more at `d3540d
 with 11,950,261 pages checked and 175,934 appends acknowledged, no page was wrong and no durable log was lost, and 16 of the 19 directed cases and the first cases of nine fixed bugs passed.
 All four clusters broke a promise, and the known and open bugs explain the three directed cases (a hung disk twice, and a start on a full disk), 7 reads that failed on frozen disks, and 54,130 packed pages whose base was in the middle of an entry.
 Two violations are not among the known issues: one tenant seemed to take no log for 48 s, which is an error of the check, since it ignored 414 appends that its own client with an old route had had acknowledged meanwhile;
-and one server could not be filled, because an unanswered removal, asked for while etcd was failing, ended 24 s after the restarted server had registered again (no fill had called it off, so [that is no bug](bugs.md#the-controller)).
+and one server could not be filled, because an unanswered removal, asked for while etcd was failing, ended 24 s after the restarted server had registered again (no fill had called it off, so [that is no bug](bugs/README.md#the-controller)).
 
 ## Both forms, after the fixes for disks, uploads, compaction, clocks and floors
 
@@ -335,11 +335,11 @@ The extension adds these faults. Some clusters had one or two kinds and next to 
 
 | Violation | How often | Cause |
 |---|---|---|
-| **A wrong answer.** `lsn-at` became too new for times at which every clock had been right. | 8 answers, and a directed case twice of twice | **New.** The next owner started with both clocks behind. When they reached the former owner's time, the last stamp was still a second ahead, so it was dated anew by measured time and outdid the true stamps before it. [Fixed](bug-new-owner-dated-earlier-commits-anew.md) in `ce4639c`. |
-| A read of a tenant on a sound server was refused for up to 2 s. | 21 reads, 11 of them in the unchanged check | **New.** A move to a server whose disk had stalled was accepted, and a failover at once undid it. The tenant then waited for a lease. [Fixed](bug-move-to-a-stalled-disk-was-undone.md) in `ce4639c`. |
-| `lsn-at` was too new, by up to 31 s. | 99 answers | [Known, and given up](bug-lsn-at-cannot-know-the-time.md): the server that made each commit had started with both clocks behind. |
+| **A wrong answer.** `lsn-at` became too new for times at which every clock had been right. | 8 answers, and a directed case twice of twice | **New.** The next owner started with both clocks behind. When they reached the former owner's time, the last stamp was still a second ahead, so it was dated anew by measured time and outdid the true stamps before it. [Fixed](bugs/new-owner-dated-earlier-commits-anew.md) in `ce4639c`. |
+| A read of a tenant on a sound server was refused for up to 2 s. | 21 reads, 11 of them in the unchanged check | **New.** A move to a server whose disk had stalled was accepted, and a failover at once undid it. The tenant then waited for a lease. [Fixed](bugs/move-to-a-stalled-disk-was-undone.md) in `ce4639c`. |
+| `lsn-at` was too new, by up to 31 s. | 99 answers | [Known, and given up](bugs/lsn-at-cannot-know-the-time.md): the server that made each commit had started with both clocks behind. |
 | `lsn-at` was too old by more than a tenth of the time's age, by up to 30 s, and did not refuse. | 140 answers, and two directed cases | Known, and given up: an error of under a minute is taken for skew. For 25 answers every clock was right, and an index had been put back, which renewed its date. The other 115 missed commits that were made while a clock was wrong; we did not trace each further. |
-| The directed case of a lost only copy could not set itself up. | all three runs | It needs a server of 500 MB to take 164 MB of one tenant's log in an outage. Log [no longer spills to the disk](bug-uploads-were-read-from-the-disk.md), so the writer is held back after 41 MB. The case passes with 1,500 MB, and at 500 MB if the writer may be held back. |
+| The directed case of a lost only copy could not set itself up. | all three runs | It needs a server of 500 MB to take 164 MB of one tenant's log in an outage. Log [no longer spills to the disk](bugs/uploads-were-read-from-the-disk.md), so the writer is held back after 41 MB. The case passes with 1,500 MB, and at 500 MB if the writer may be held back. |
 | Sweeps left objects that no index names, 90 s after the read-back. | 2 clusters, one of them in the unchanged check | The check does not wait for compaction. Each was a flooding tenant with layers of 64 KiB. In a run made to trace that, compaction went on for 290 s after the last append, the objects were its outputs and the inputs that it held, and the bucket was clean when it ended. The two clusters fit that, but were not watched to the end. |
 | A read was refused with no fault on record. | 1 read of the unchanged check | The check's own forced move of that tenant took 4.7 s, at a load average of 287, and the read waited only 1 s for the attach. |
 | The same. | 1 read, and 1 in the tracing run | Errors of the check: the store's fault began after the read was sent, and before it was answered. |
@@ -350,7 +350,7 @@ The directed cases of the two new bugs pass at `2918d04`. No run with random fau
 The check allows reads that are refused as `overloaded` while nothing but a local disk has failed. It counted 1,051 unchanged, and 9,440 extended.
 
 [The simulation](simulation.md) passed 8,951 fresh seeds from 4163568187000000 at `0bbb80f`, with debug assertions, and failed none. `scripts/check-sqlite 60` passed at `589ebd9`, with the seed 1943464186.
-At `0bbb80f` we also ran the cases that first showed 48 bugs of memory, abuse and stuck work, and 47 passed. The other is [the small server that recovers slowly](bug-a-small-server-stayed-collapsed.md),
+At `0bbb80f` we also ran the cases that first showed 48 bugs of memory, abuse and stuck work, and 47 passed. The other is [the small server that recovers slowly](bugs/a-small-server-stayed-collapsed.md),
 which is known and open: 20% of its reads still failed 35 to 50 s after the burst.
 
 ## Both forms, after the seals and the line for large appends
@@ -394,7 +394,7 @@ since it acknowledges nothing in an outage. The case's two replacements pass at 
 
 The extension adds these requests and faults. On a build from before their fixes, it finds the bugs of the forced deletion, the late note and the early fill. We did not try the others there.
 
-- 2,508 appends of over 0.5 MB that were durable when they were acknowledged, nearly all of them on servers with a small `--max-undurable-mb`, which [writes them through](bug-an-append-without-room-was-never-taken.md).
+- 2,508 appends of over 0.5 MB that were durable when they were acknowledged, nearly all of them on servers with a small `--max-undurable-mb`, which [writes them through](bugs/an-append-without-room-was-never-taken.md).
   A directed case also holds such an append's upload, commit, answer or marker, and then kills, freezes or replaces the owner, stops the store, or sends a rival append. All 20 combinations held at three commits.
 - 30 forced deletions of a tenant whose index had been rolled back, and 24 other rollbacks. No old index was served.
 - 23 names that a restore took out, and that were created again before their former owner came back with its note.
@@ -416,7 +416,7 @@ The extension adds these requests and faults. On a build from before their fixes
 | A read was refused with no fault on record. | 1 | An error of the check: the store's fault began after the read was sent. |
 
 The check allows reads that are refused as `overloaded`. It counted 1,811 unchanged, and 2,352 extended. We looked at those of the rolling restarts. Nearly all came during or just after a flood of waiting reads by another client, and a run without such clients had none.
-Servers whose devices hung dropped 13 local files with bad checksums, as they had in earlier runs. Those were [downloads that the store's faults had garbled](bugs.md#the-local-disk).
+Servers whose devices hung dropped 13 local files with bad checksums, as they had in earlier runs. Those were [downloads that the store's faults had garbled](bugs/README.md#the-local-disk).
 
 ## Both forms, after floors were kept for each origin
 
@@ -446,8 +446,8 @@ The extension adds these requests and faults. It was not tried on builds from be
 
 | Violation | Count | Cause |
 |---|--:|---|
-| A server that could use only part of the store stayed `well`, and its tenants were not read, saved or attached for the 60 s that we waited. | 4 kinds of fault, each at least twice | [A new bug](bug-a-narrow-path-to-the-store-passed-its-trial.md). The trial of the store writes 49 bytes, reads no whole body and lists nothing, and its success outweighs the failures of real requests. |
-| One flipped bit in the lone controller's database made a sound tenant `corrupt`. Other damage made it panic or exit at every start, and a full or failing disk ended it. | 6 kinds of fault, each at least twice | [A new bug](bug-damaged-records-were-believed.md). The records have no checksum that is checked after a clean stop, and a damaged file is not set aside. |
+| A server that could use only part of the store stayed `well`, and its tenants were not read, saved or attached for the 60 s that we waited. | 4 kinds of fault, each at least twice | [A new bug](bugs/a-narrow-path-to-the-store-passed-its-trial.md). The trial of the store writes 49 bytes, reads no whole body and lists nothing, and its success outweighs the failures of real requests. |
+| One flipped bit in the lone controller's database made a sound tenant `corrupt`. Other damage made it panic or exit at every start, and a full or failing disk ended it. | 6 kinds of fault, each at least twice | [A new bug](bugs/damaged-records-were-believed.md). The records have no checksum that is checked after a clean stop, and a damaged file is not set aside. |
 | Durable log was lost, or an earlier tenant was served, after a restore. | 3 directed cases | Known issues: no floor had survived; the two tenants were created within two minutes; the second restore deleted nothing. With any one floor, or two minutes apart, the restore was refused. |
 | Log that a server on a replica had reported durable was not in the bucket. | 1 directed case | A known issue. |
 | A garbled append without a digest was taken. | 1 directed case | A known issue. |
@@ -495,7 +495,7 @@ The extension now also has these requests and faults. They were not tried on bui
 
 | Violation | Count | Cause |
 |---|--:|---|
-| In the unchanged check, a flooding tenant took no log for 36 s with no fault. | 1 | [New, and open](bug-a-tenant-is-held-for-a-whole-compaction.md). It was held for its compaction, and a job commits only at its end. With layers of 64 KiB and no faults beyond the store's usual weather, the longest holds were 105 s and 18 s, and 93 s at `85d1db8`. Uploads went on throughout. That the first event was the same is inferred. |
+| In the unchanged check, a flooding tenant took no log for 36 s with no fault. | 1 | [New, and open](bugs/a-tenant-is-held-for-a-whole-compaction.md). It was held for its compaction, and a job commits only at its end. With layers of 64 KiB and no faults beyond the store's usual weather, the longest holds were 105 s and 18 s, and 93 s at `85d1db8`. Uploads went on throughout. That the first event was the same is inferred. |
 | Reads were refused with no fault on record, while their tenant waited for its former owner's lease. | 7 reads, in 2 clusters | They allowed at most 1 s. Six came during the check's own forced move, which overtook another move. The seventh allowed 0.2 s, and came 0.6 s after a server with a frozen disk had been failed over. We infer that its tenant was among those moved. |
 | The same, since an object kept arriving damaged. | 1 | An error of the unchanged check: the store began to garble replies just as the read was sent. |
 | A server exited at its start. | 1 | The check took its descriptors away 0.1 s after starting it, so it could not listen. |
@@ -505,7 +505,7 @@ The extension now also has these requests and faults. They were not tried on bui
 | A throttled server was failed over, one whose listings hung was not, and a lone controller exited on a full or read-only disk. | 4 directed cases | Known issues. |
 | A restore with no floor, an earlier tenant within two minutes, a garbled append without a digest, and a mistyped prefix went unnoticed. | 4 directed cases | Known issues. A server on a replica, and an earlier tenant that is copied over a new one, are now refused. |
 
-The fix that [grants no second loan in an outage](bug-a-second-loan-held-modest-tenants.md) was attacked with 120,000 tiny appends beside four large senders, for 150 s. It holds if the store is down, and is incomplete if only layers hang.
+The fix that [grants no second loan in an outage](bugs/a-second-loan-held-modest-tenants.md) was attacked with 120,000 tiny appends beside four large senders, for 150 s. It holds if the store is down, and is incomplete if only layers hang.
 No run passed 420 MB of 500, and all tiny appends that were taken became durable.
 
 | The store | Tiny appends refused at `013aa9f`, by run | At `85d1db8` |
@@ -518,7 +518,7 @@ No run passed 420 MB of 500, and all tiny appends that were taken became durable
 The check allows reads that are refused as `overloaded`. It counted 1,566 unchanged, and 376 extended.
 
 At `b526380`, `scripts/check-promises 1800` had no violation on either cluster (seed 2749608286), and `scripts/check-sqlite 600` passed (seed 154714149, 9,080 transfers).
-After `ba86bc0`, one part of that commit was [undone](bug-a-late-note-was-dropped-before-the-census.md#a-note-that-a-leader-had-acknowledged), which put that file back as it was at `013aa9f`.
+After `ba86bc0`, one part of that commit was [undone](bugs/a-late-note-was-dropped-before-the-census.md#a-note-that-a-leader-had-acknowledged), which put that file back as it was at `013aa9f`.
 
 ## Both forms, with threads that stop
 
@@ -549,7 +549,7 @@ Its five directed cases for recent fixes held. Its other directed cases, those o
 
 The check allows reads that are refused as `overloaded`. It counted 332 unchanged, and 459 extended, the latter all on servers of 64 and 120 MB.
 
-A directed search found one bug, which [cost only space](bug-one-index-stopped-all-deletions.md).
+A directed search found one bug, which [cost only space](bugs/one-index-stopped-all-deletions.md).
 
 The suite's own history check once failed on the cluster with etcd, at a load average of about 190 on 32 cores. It broke no promise, but in 11 minutes had checked no route during a drain, which its coverage demands.
 The leader had changed over 20 times, and only one drain had been answered. The test is unchanged.
@@ -587,13 +587,13 @@ The new redirects needed no change to either check, whose client already follows
 In a directed case, a `horizon` that was sent straight to the owner took one redirect and needed no controller, and old requests of both kinds spared a later tenant of the name.
 
 Two things differ from the frozen list, and lose no data. "Redirects cannot loop" (P73) no longer holds for a caller that takes over 10 s to follow each redirect of a deletion: at 11 s it got four in a row, and deleted nothing.
-And a caller that follows no redirect can no longer delete a tenant, or raise a horizon at the owner without naming the incarnation. For deletions, both are [a recorded cost](bug-a-late-deletion-deleted-a-restored-tenant.md#what-it-cost).
+And a caller that follows no redirect can no longer delete a tenant, or raise a horizon at the owner without naming the incarnation. For deletions, both are [a recorded cost](bugs/a-late-deletion-deleted-a-restored-tenant.md#what-it-cost).
 
 At `cc0f6e0`, `scripts/check-promises 1800` (seed 3230188080) ran at load averages of 100 to 190, and **failed** on the cluster with a lone controller. No page was wrong and no durable log was lost.
 
 | Violation | Cause |
 |---|---|
-| A route named a drained server. | [New, and open](bug-drain-answered-from-unchecked-records.md#what-remains): the drain of a server that was cut off was answered from old records. |
-| One tenant did not answer within 120 s while it was flushed, read back and compacted at the end. | Its layers are of 16 KiB, and the store shows over 1,400 of them written in the last minute before that deadline. We infer that the compaction which the check asks for was [slow with such layers](bug-a-tenant-is-held-for-a-whole-compaction.md), and not stuck. The tenant then came back from the store and failed over. |
+| A route named a drained server. | [New, and open](bugs/drain-answered-from-unchecked-records.md#what-remains): the drain of a server that was cut off was answered from old records. |
+| One tenant did not answer within 120 s while it was flushed, read back and compacted at the end. | Its layers are of 16 KiB, and the store shows over 1,400 of them written in the last minute before that deadline. We infer that the compaction which the check asks for was [slow with such layers](bugs/a-tenant-is-held-for-a-whole-compaction.md), and not stuck. The tenant then came back from the store and failed over. |
 
 Its second half, on etcd, was stopped after 11 minutes to free the machine, and has no verdict.

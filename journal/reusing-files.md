@@ -102,7 +102,7 @@ the 23 µs that its pacing took.
 | And with registered buffers | 27 | 119 to 130; 213 to 339 |
 | All workers on one other core | 30 to 33 | 138 to 140; 228 to 237 |
 
-Inline submission would save about 0.2 cores, but [can put a read thread to sleep](bug-read-threads-slept-in-the-kernel.md).
+Inline submission would save about 0.2 cores, but [can put a read thread to sleep](bugs/read-threads-slept-in-the-kernel.md).
 Registered buffers would save under 0.1. The guess that one core for all workers would be cheaper, through
 warm caches and no contention, was wrong. So was the belief that a mask of all cores frees the workers: they keep to
 their reader's core unless the mask leaves that core out, which it now does.

@@ -44,7 +44,7 @@ may have overtaken its first listing. No model covers this; three tests do
 ## Two faults of the new controller
 
 **A removed server could join again** without a restart, if it was frozen and the records had been
-restored from before its run. [That is fixed](bug-removed-server-joined-again.md#the-second-fix), and
+restored from before its run. [That is fixed](bugs/removed-server-joined-again.md#the-second-fix), and
 its two tests are back.
 
 **Unanswered heads held up the scan.** After the records were lost, 200 heads that the store did not

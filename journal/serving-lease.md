@@ -1,6 +1,6 @@
 # The serving lease: a replaced owner stops before its successor starts
 
-The index fences a replaced owner's writes, but nothing [ended its service](bug-a-replaced-owner-served-for-ever.md). We want
+The index fences a replaced owner's writes, but nothing [ended its service](bugs/a-replaced-owner-served-for-ever.md). We want
 this: once a higher generation has answered, or a deletion has been confirmed, no lower generation answers a request that is sent
 afterwards. An owner that is cut off from everybody cannot learn that it was replaced, so it must stop by the clock.
 [index-protocol.md](../docs/index-protocol.md#the-serving-lease) has the rules. This page says why they are as they are.
@@ -52,7 +52,7 @@ Clocks run at the same rate within 5%. A machine that is suspended with its cloc
 A lone controller is stopped before another replaces it. A restored etcd has a lower revision than the one that was lost, or
 holds the key of a leader, whose lease then has to run out. Nobody deletes that key or revokes its lease by hand.
 
-No restore both sets an index back and deletes the [floor markers](bug-set-back-index-gave-a-lease.md) of its later owners. A replaced owner then sees exactly
+No restore both sets an index back and deletes the [floor markers](bugs/set-back-index-gave-a-lease.md) of its later owners. A replaced owner then sees exactly
 what it would see if it had never been replaced and no controller led, in which case it has to serve. So no rule on its side can tell the
 two apart. `a_whole_bucket_that_is_set_back…` in `tenant/tests/tenant/leases.rs` shows the case, and is expected to fail.
 

@@ -100,11 +100,11 @@ the servers' own counters.
 
 ## What it found
 
-Eight bugs, which [bugs.md](bugs.md#found-by-the-simulation) lists. Seven were in the controller's
+Eight bugs, which [bugs.md](bugs/README.md#found-by-the-simulation) lists. Seven were in the controller's
 dealings with servers and clients, and none in the index protocol. It also met two that the history
 check had found minutes before. Five batches of 100,000 were run: 7 seeds failed in the first, 19 in
 the second after the network had been made crueller, 2 in the third and none in the last two, at `63ac5ae` and
-`6dbb27d`. Between those two a fresh seed found [the eighth bug](bugs.md#an-attach-from-a-forgotten-term), which the
+`6dbb27d`. Between those two a fresh seed found [the eighth bug](bugs/README.md#an-attach-from-a-forgotten-term), which the
 fourth batch had missed. So a batch that passes does not rule out a bug as rare as that.
 
 The worst bug did not show in the first 100,000. From reading the code we suspected that a deletion
@@ -156,14 +156,14 @@ server was asked for its new generation, which would hide a stale owner that an 
 Now only a server whose last attachment such a move displaced is asked. We first took that to be the index's owner, and
 one seed of 3,000 failed: the displaced owner's attach had landed a second after the move. It is the owner on record that
 goes untold, so the controller now logs whom it displaces, and the simulation listens. With that check, and the fixes for
-[late deletions](bugs.md#a-detach-or-a-deletion-from-a-forgotten-term), seeds 100,000 to 199,999 pass at `019b8d4`.
+[late deletions](bugs/README.md#a-detach-or-a-deletion-from-a-forgotten-term), seeds 100,000 to 199,999 pass at `019b8d4`.
 
 A second review agreed that the check was wrong there, and not the system: the protocol says that the old owner is not told of a move
 by force, whenever its attach lands. But the excuse had come to rest on the controller's word alone. Now an operator must have asked too.
 
 ## Clients that write and then read
 
-The simulation missed [a bug that gave wrong bytes](bugs.md#from-a-review-of-the-clients) in more than 100,000 seeds, because
+The simulation missed [a bug that gave wrong bytes](bugs/README.md#from-a-review-of-the-clients) in more than 100,000 seeds, because
 each of its clients either wrote or read, and the bug lay in what the library remembered of its own appends. Now every
 library writer also reads at bare positions with the same handle, and a tenant with rivals has a *compute*, which writes
 beside them through the library and then reads for a while. A compute keeps one client for the whole run, and sometimes
@@ -198,7 +198,7 @@ Now one seed in ten has a tenant that keeps beginning new pages, with a reader c
 
 ## Routes
 
-The history check found [an attach that outlived its leader](bugs.md#an-attach-that-outlived-its-leader), which hundreds of thousands of seeds had not.
+The history check found [an attach that outlived its leader](bugs/README.md#an-attach-that-outlived-its-leader), which hundreds of thousands of seeds had not.
 The model had no rule on routes. Its clients used the library, which hides whether a route is confirmed, and it lets any generation answer
 a bare position above the durable one. It also takes an attach whose commit waits for seconds, records that are lost just then, and a client that
 goes on asking the announced owner.
@@ -217,7 +217,7 @@ Not calling attaches off fails 29, of which 5 break *Routes* and the rest *Recov
 A real disk has spares only above 128 MB, so no seed had any. A simulated one now sets aside a third of its room, and one seed in 25
 rewrites a tenant on disks that hold a few copies of it. There the power fails during a reuse, and blocks of the former layer stay.
 
-No byte was wrong, but 24 of the first 100,000 seeds failed, on [two bugs](bugs.md#from-power-cuts-while-files-are-reused). Three of them passed their budget, so
+No byte was wrong, but 24 of the first 100,000 seeds failed, on [two bugs](bugs/README.md#from-power-cuts-while-files-are-reused). Three of them passed their budget, so
 the disk now fails any run in which a file that was written over gets its old name back. That catches the planted form of the bug at seed 33.
 
 We also planted a checksum that leaves out the layer, expecting these seeds to catch it. The two of 2,000 that did were ordinary ones.
@@ -324,7 +324,7 @@ With packed pages, layer format 2 and the record cache, the 100,000 fresh seeds 
 first try. 500 of them were overload runs. They checked 283 million pages, 42 million reports of marks and 14 million routes, in 999 simulated
 hours. In 64,257 of the seeds a read used cached records, 2.4 million times in all. No count says how many pages were sent packed.
 
-The overload runs found [two bugs](bugs.md#from-the-simulations-overload-runs). With retries that went newest first, 2 of 60 pauses
+The overload runs found [two bugs](bugs/README.md#from-the-simulations-overload-runs). With retries that went newest first, 2 of 60 pauses
 had not recovered in time, and 10,245 reads failed. With the oldest first, all 60 recovered and 6,619 reads failed.
 
 The check itself was wrong once. It blamed the baseline for reads that were sent in its last moments and were then caught
@@ -347,4 +347,4 @@ caught in only 1 seed of 50, so the bulk writer now writes 800 KB a second in pl
 
 At `b526380`, the 29,132 fresh seeds from 869,164,275,000,000 on passed, which was all that fitted in 40 minutes on a busy machine.
 
-At `e1dd3db`, 43,666 of the 43,668 fresh seeds from 3,076,675,525,000,000 on passed in 35 minutes. The other two, 3076675525014775 and 3076675525027061, stopped because [a process started a thread](bug-the-simulations-last-reads-can-ask-too-much.md).
+At `e1dd3db`, 43,666 of the 43,668 fresh seeds from 3,076,675,525,000,000 on passed in 35 minutes. The other two, 3076675525014775 and 3076675525027061, stopped because [a process started a thread](bugs/the-simulations-last-reads-can-ask-too-much.md).

@@ -115,7 +115,7 @@ failed at once. We profiled the server's two cores and kept the samples that fel
 Each range is the bystander's longest request in each of two to nine runs, and most runs were under the profiler. For
 the last shape we first counted a request's reply in its tenant's turn. That bound is right, and changed nothing that
 we could measure. Three more causes were found by reading: the copy of long chains for the record cache, a collection
-of very many layers, and a sweep of them. [The list of bugs](bugs.md#from-requests-that-are-valid-and-slow) has the tests.
+of very many layers, and a sweep of them. [The list of bugs](bugs/README.md#from-requests-that-are-valid-and-slow) has the tests.
 
 We also guessed that the limit on a read's loads should weigh each small layer by its size. A cold read of many pages
 would then have needed many more round trips, so the limit on bytes is in the fetcher, which can ask for a range instead.
@@ -214,4 +214,4 @@ seeds passed, of which 153 had such entries.
 - The search has one attacker, which sends one large request at a time to an otherwise idle server. Its store has no
   delay. Its longest history has about 131,000 layers, and it does not fill the server's memory or its disk.
 - An append of the smallest records takes about three times its size as a memtable. That is
-  [admitted first](bug-one-append-passed-the-memory-budget.md).
+  [admitted first](bugs/one-append-passed-the-memory-budget.md).

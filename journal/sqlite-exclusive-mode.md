@@ -8,9 +8,9 @@ from other calls. It let a writer through without the lock, told a rollback by t
 writes, ignored the playback of journals, and changed SQLite's `const` copy of the header. Three faults
 remained, in which SQLite makes no call at all:
 
-- [A commit on an old snapshot was confirmed.](bug-exclusive-commit-had-no-effect.md)
-- [A rollback kept the write lock.](bug-exclusive-rollback-keeps-the-lock.md)
-- [A connection whose schema had expired failed for good.](bug-sqlite-snapshot-expired-for-good.md)
+- [A commit on an old snapshot was confirmed.](bugs/exclusive-commit-had-no-effect.md)
+- [A rollback kept the write lock.](bugs/exclusive-rollback-keeps-the-lock.md)
+- [A connection whose schema had expired failed for good.](bugs/sqlite-snapshot-expired-for-good.md)
 
 The mode kept nobody out. It only saved a reader one round trip, about 0.1 ms on loopback, and
 `BEGIN` saves the same.
@@ -28,7 +28,7 @@ The mode kept nobody out. It only saved a reader one round trip, about 0.1 ms on
 ## Four obstacles in SQLite
 
 - **Every statement restarts `busy_timeout`,** so a pragma at each lock would make a writer
-  [wait for ever](bug-busy-timeout-never-ended.md). But `sqlite3_file_control` saves and restores that
+  [wait for ever](bugs/busy-timeout-never-ended.md). But `sqlite3_file_control` saves and restores that
   counter. The extension calls it on its own file, and runs the pragma inside.
 - **While a schema is being read, a pragma that names a database fails,** and logs "corrupt database".
   So the extension first asks for the connection's default mode, and waits until the schema is read.

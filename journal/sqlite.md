@@ -15,7 +15,7 @@ Writes gather in memory, and become one entry on `SQLITE_FCNTL_SYNC`.
 | A write-ahead log | It needs memory that all connections share, and checkpoints for what the server does already. |
 
 In a transaction over several databases, most tenants commit in phase two after all:
-[that page](bug-failed-commit-over-two-databases-corrupted-the-first.md) says why.
+[that page](bugs/failed-commit-over-two-databases-corrupted-the-first.md) says why.
 
 A sync does not say whether the level is `FULL` or `NORMAL`, so the VFS listens to the pragma. It sees a
 pragma even if SQLite then refuses it, as it does inside a transaction. Obeying that one would have lost

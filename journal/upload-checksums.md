@@ -35,7 +35,7 @@ of the first eight seeds fail the rule *Bucket*. Without it, 2,000 seeds passed 
 The start-up probe sends one write with a wrong checksum. A store that ignores *conditions* is refused, because it
 loses data with no hardware fault at all. A store that ignores *checksums*, as moto does, loses data only if the path
 to it garbles bytes, and TLS excludes most of that. So the server at first only warned, raised an alert and served.
-That was [a bug](bug-garbled-upload-reported-durable.md).
+That was [a bug](bugs/garbled-upload-reported-durable.md).
 
 ## Telling damage from garbling
 

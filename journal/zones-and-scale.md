@@ -57,7 +57,7 @@ Standbys were chosen, but cached nothing yet.
 
 **The time to serve at that size is unknown,** because no run gave a report. The audit restarts all 100 servers at once, and only 42
 registrations had been answered 90 s later. So taking eight at a time was not enough, and
-[has been replaced](bug-repeated-registrations-never-ended.md). An earlier run with 100 servers and only 5,200 tenants served the 5,000 of a lost server after 2.7 s.
+[has been replaced](bugs/repeated-registrations-never-ended.md). An earlier run with 100 servers and only 5,200 tenants served the 5,000 of a lost server after 2.7 s.
 
 ## The question for separate machines
 

@@ -33,14 +33,14 @@ pub struct Config {
     // This keeps the machine's other users away from the objects, for four system calls a
     // connection. It is off because it needs a kernel with socket diagnostics, and shuts out
     // servers that run as another user. Turn it on where others use the machine, as `up --secure`
-    // does. See journal/bug-other-users-could-reach-the-emulator.md.
+    // does. See journal/bugs/other-users-could-reach-the-emulator.md.
     /// Serve only this user's processes on this machine, and close the directory to other users.
     #[arg(long, value_name = "UID", conflicts_with = "insecure")]
     pub only_user: Option<u32>,
     // This makes confirmed writes survive a power cut. It is off because each PUT then waits for
     // two syncs, which tests and benchmarks do not need. The time that those take was not measured.
     // Turn it on whenever the objects are to be kept, as `up` does. See
-    // journal/bug-power-cut-under-up.md.
+    // journal/bugs/power-cut-under-up.md.
     /// Confirm no write before it is on the disk, so that a power cut loses nothing.
     #[arg(long)]
     pub sync: bool,

@@ -97,7 +97,7 @@ pub struct Config {
     // This gains only that the server starts on such a store, so there is no figure to measure. It
     // is off because an upload that is garbled in transit would be reported durable. Turn it on
     // only for data that may be lost, as in tests against moto. See
-    // journal/bug-garbled-upload-reported-durable.md.
+    // journal/bugs/garbled-upload-reported-durable.md.
     /// Runs even on a store that verifies no upload, where one that is garbled loses durable data
     #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
     pub accept_unverified_uploads: bool,
