@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-The [history check](../docs/promises.md#the-history-check) is written from the documents and the client's
+The [history check](../testing/history-check/README.md) is written from the documents and the client's
 side, without reading the code of the server or the controller. Its first form had one controller, no
 deletions and a network that never failed, kept every event until the end, and ran only on clusters of its own.
 
@@ -165,7 +165,7 @@ The same check then passed another 1,800 s on both layouts at `e7aabf3`, with se
 
 ## After packed pages, layer format 2 and the record cache
 
-Somebody who wrote none of these changes listed the promises of the README, of [promises.md](../docs/promises.md) and of
+Somebody who wrote none of these changes listed the promises of the README, of [guarantees.md](../docs/guarantees.md) and of
 [protocol.md](../docs/protocol.md) again. Each of the five promises has a rule of the check, and a quota of answers that try it.
 The table has what is new since `086ff36`.
 

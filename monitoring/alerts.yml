@@ -119,7 +119,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The store accepted a write from {{ $labels.instance }} with a wrong checksum"
-          description: "Uploads are hashed instead, and unless the store verifies that, it would keep a garbled one. See Checksums in docs/operations.md."
+          description: "Uploads are hashed instead, and unless the store verifies that, it would keep a garbled one. See Checksums in docs/operating/object-store.md."
 
       - alert: TidewellClocksDisagree
         expr: tidewell_store_clock_skew_seconds > 10
@@ -127,7 +127,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.instance }} is over 10 s from the store's"
-          description: "History is kept longer, and entries that the server dates may get wrong times. See Clocks in docs/operations.md."
+          description: "History is kept longer, and entries that the server dates may get wrong times. See Clocks in docs/operating/deployment.md."
 
   - name: tidewell-caches
     rules:

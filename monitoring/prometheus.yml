@@ -1,4 +1,4 @@
-# A Prometheus for a cluster like the one in docs/operations.md. The rules rely on these job names.
+# A Prometheus for the cluster of docs/operating/deployment.md. The rules rely on these job names.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -351,7 +351,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 | Such reports about the survivors kept a frozen server from being failed over. | `false_reports_about_every_survivor_do_not_hold_up_a_failover` |
 | A controller, a server or an emulator without keys obeyed cross-site requests and rebound host names, so a web page could raise a horizon or delete a tenant. | `no_role_obeys_a_page_of_another_site_or_a_rebound_name` |
 | A process that was restarted at once after `kill -9` could exit, because its predecessor still held the port or the directory. | `a_role_waits_for_the_directory_and_the_port_of_a_process_that_is_ending` |
-| `docs/operations.md` did not say how to set up, back up or restore etcd, nor that a server's clock must be near the store's. | None, since only the document changed: see [etcd](../../docs/operations.md#etcd) and [Clocks](../../docs/operations.md#clocks). |
+| `docs/operations.md` did not say how to set up, back up or restore etcd, nor that a server's clock must be near the store's. | None, since only the document changed: see [etcd](../../docs/operating/etcd.md) and [Clocks](../../docs/operating/deployment.md#clocks). |
 
 ## Requests that outlived their leader
 

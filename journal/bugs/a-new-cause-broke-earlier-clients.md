@@ -23,7 +23,7 @@ The protocol has one more optional field in two answers. An earlier client names
 ## Other mixtures
 
 The protocol's other changes were read for the same mistake. The commands for tenants and nodes were also run with the earlier command line, against new controllers with new, earlier and mixed servers, and against an earlier controller
-with new servers. The new command line was run against an earlier cluster. One break was not yet in [the list](../../docs/operations.md#upgrading): an earlier controller cannot parse an upgraded server's answer to a detach. It repeats the call, and every command still succeeded.
+with new servers. The new command line was run against an earlier cluster. One break was not yet in [the list](../../docs/operating/upgrades.md): an earlier controller cannot parse an upgraded server's answer to a detach. It repeats the call, and every command still succeeded.
 
 ## Attempts to break it
 

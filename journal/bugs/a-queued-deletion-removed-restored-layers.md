@@ -44,5 +44,5 @@ A deletion can still remove restored layers in two cases. Each has a test in `re
 
 If `accept-rollback` copied every layer to a new key, a deletion that lands after the copy would be harmless. That would rewrite the whole tenant, and would not stop one that lands before, so it has not been built.
 
-A read that needs a removed layer is refused as `corrupt`, and never answered wrongly. The backup still has the layer. So [the procedure](../../docs/operations.md#when-the-bucket-has-lost-keys)
+A read that needs a removed layer is refused as `corrupt`, and never answered wrongly. The backup still has the layer. So [the procedure](../../docs/operating/failures.md#when-the-bucket-has-lost-objects)
 has the operator scrub once more after the acceptance, and keep the backup until then.

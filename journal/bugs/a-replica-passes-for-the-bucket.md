@@ -22,7 +22,7 @@ A bucket is known by its URL and its label, and a replica has both. The endpoint
 
 Nothing that a server reads tells a replica that is up to date from the bucket, but a write does. A server reports a checksum of its endpoint and region, and its record keeps that. If no server on record has the same,
 the leader has the newcomer write a random key, the *challenge* (`remote/src/challenge.rs`), and asks the servers on record to look for it (`controller/src/placement/bucket.rs`).
-[operations.md](../../docs/operations.md#which-bucket-is-the-clusters) has the rules.
+[object-store.md](../../docs/operating/object-store.md#the-cluster-label) has the rules.
 
 - Only a store's answer that the key is missing refuses a server. Silence does not, since a sound server may be the only one that runs.
 - An endpoint on record needs no challenge. So an ordinary start waits for nobody, and a replica that did get in cannot shut out the sound servers when they return.

@@ -36,7 +36,7 @@ An independent tester who attacked this fix found both.
 - **A late PUT took the mark off an origin.** The origin was written on no condition, so a first try that landed after its repeat and after the mark left the short body until the next attach. A copy then went unnoticed.
   The origin is now written only if its key is absent, which costs a GET when a try is repeated. The test is `a_late_put_of_an_origin…` in `origins.rs`.
 - **The procedure for getting the new tenant back lacked a step.** A leader that has lost its records adopts the mixed name, and keeps the first tenant's generation as a floor. To undo the copy then sets the index back below that floor,
-  and the tenant stays `corrupt`. The floor is kept, since it is what shows a rollback of an adopted tenant. [The procedure](../../docs/operations.md) now ends with `accept-rollback`, which gives up nothing of the new tenant.
+  and the tenant stays `corrupt`. The floor is kept, since it is what shows a rollback of an adopted tenant. [The procedure](../../docs/operating/deployment.md) now ends with `accept-rollback`, which gives up nothing of the new tenant.
 
 ## What remains
 

@@ -1,7 +1,7 @@
 # Four small bugs around restores
 
 An independent tester of the operator's tools found these. All four are open. None loses data or gives a wrong page, and each has a way round, which has been
-tried on real processes and is in [the procedure](../../docs/operations.md#when-the-bucket-has-lost-keys). No fix has been tried: each would change a rule that protects data.
+tried on real processes and is in [the procedure](../../docs/operating/failures.md#when-the-bucket-has-lost-objects). No fix has been tried: each would change a rule that protects data.
 Their tests are in `placement::tests` (`controller`), and are expected to fail.
 
 ## A refused creation stays in force

@@ -16,7 +16,7 @@ The body is compared with the checksum that the store reports, and is read again
 A checksum in the body would not have covered the seals that exist, and an earlier version could not have read it.
 
 No other body is believed unchecked. Markers, origins and announcements of creations say everything in their keys. The label, heat maps and a server's note have checksums of their own.
-Listings have none, and [need TLS](../../docs/operations.md#checksums) as before.
+Listings have none, and [need TLS](../../docs/operating/object-store.md#checksums) as before.
 
 ## The test
 

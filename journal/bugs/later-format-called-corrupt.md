@@ -33,4 +33,4 @@ had found damage. A later format now counts as damage does there (`a_tenant_of_a
 
 An independent review upgraded a cluster of `b87f49a`, with three servers, one process at a time and in three orders, under appends, reads, creations and deletions. Between the steps it moved tenants, killed and paused servers, and erased
 their directories and the records. No page was wrong, no durable log was lost, and no deleted tenant came back. An earlier server answered `corrupt` for a tenant that an upgraded one had attached, as
-[operations.md](../../docs/operations.md#upgrading) says. With a drain before each restart and no faults, that never happened. Stopping everything and starting the new binary on the same bucket, records and directories kept every page too.
+[upgrades.md](../../docs/operating/upgrades.md) says. With a drain before each restart and no faults, that never happened. Stopping everything and starting the new binary on the same bucket, records and directories kept every page too.

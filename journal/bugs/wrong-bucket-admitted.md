@@ -20,7 +20,7 @@ A server that has not been admitted also refuses to list, inspect, purge or warm
 
 The hard case is a leader that has lost its records, because the wrong server may come first. That leader takes the word of a
 server that is already serving, and makes the others wait, longest those with an empty bucket.
-[operations.md](../../docs/operations.md#which-bucket-is-the-clusters) has the rules.
+[object-store.md](../../docs/operating/object-store.md#the-cluster-label) has the rules.
 
 A server also leaves a note in its directory of the bucket with which it was admitted (`server/src/cluster/directory_note.rs`). A leader with no bucket on
 record refuses a server whose bucket has changed since, unless the controllers' `--store` names the new one.

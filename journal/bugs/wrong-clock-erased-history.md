@@ -17,7 +17,7 @@ said that the newest position was old.
 
 ## The fix
 
-`remote/src/clock.rs` has the rules, and [operations.md](../../docs/operations.md#clocks) explains them.
+`remote/src/clock.rs` has the rules, and [deployment.md](../../docs/operating/deployment.md#clocks) explains them.
 
 - The store's time comes only from successful replies to the bucket's own client.
 - The monotonic clock shows steps. Until a step has lasted as long as it is large, commits are dated by the later time and

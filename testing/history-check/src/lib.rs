@@ -1,4 +1,4 @@
-//! Tries to catch a running cluster breaking a promise of `docs/promises.md`.
+//! Tries to catch a running cluster breaking a promise of `docs/guarantees.md`.
 //!
 //! [`run`] starts a cluster, puts clients and faults on it, and records what the clients sent and
 //! got back. [`visit`] puts the same clients on a cluster that someone else runs and breaks.

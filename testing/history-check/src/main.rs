@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use tidewell_auth::{read_token, trusting};
 use tidewell_check::{Door, Layout, Outcome, run, visit};
 
-/// Records what clients see while a cluster fails, and checks it against docs/promises.md
+/// Records what clients see while a cluster fails, and checks it against docs/guarantees.md
 #[derive(Parser)]
 struct Args {
     /// How long the faults last at least, not counting lulls

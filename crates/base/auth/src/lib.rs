@@ -1,4 +1,4 @@
-//! Who may do what, and how much. `docs/operations.md` tells how to set it up.
+//! Who may do what, and how much. `docs/operating/security.md` tells how to set it up.
 //!
 //! A token is signed, expires, and has one [`Scope`]. A [`Keyring`] makes tokens and certificates,
 //! a client keeps its tokens in [`Credentials`], and a [`Verifier`] finds out whether to believe one.

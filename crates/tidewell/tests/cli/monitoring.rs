@@ -140,9 +140,13 @@ async fn every_panel_has_data_and_every_rule_its_metrics_and_trouble_raises_aler
         let query = query.replace("$server", ".*").replace("$__rate_interval", "5m");
         eventually(&query, async || prometheus.has_data(&query).await).await;
     }
-    let texts = ["monitoring/alerts.yml", "docs/operations.md"].map(read).join(" ");
+    let mut texts = read("monitoring/alerts.yml");
+    for page in fs::read_dir(root().join("docs/operating")).unwrap() {
+        texts += &read(page.unwrap().path());
+    }
     let words = texts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-    for metric in words.filter(|word| word.starts_with("tidewell_")) {
+    let packages = ["tidewell_", "tidewell_sqlite"];
+    for metric in words.filter(|word| word.starts_with("tidewell_") && !packages.contains(word)) {
         assert!(prometheus.has_data(metric).await, "there is no {metric}");
     }
     // A rule may have been judged before the first scrape, and this server has too little memory.

@@ -1,4 +1,4 @@
-//! Does what the README says, in its order, and expects what it says is printed.
+//! Does what the README and then the tutorial say, and expects what they say is printed.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -43,8 +43,9 @@ fn script(readme: &str) -> String {
 
 #[tokio::test]
 async fn every_example_runs_and_prints_what_is_said() {
-    let (readme, dir) =
-        (fs::read_to_string(root().join("README.md")).unwrap(), TempDir::new().unwrap());
+    let pages = ["README.md", "docs/tutorial.md"];
+    let readme = pages.map(|page| fs::read_to_string(root().join(page)).unwrap()).concat();
+    let dir = TempDir::new().unwrap();
     let built = dir.path().join("target/release");
     fs::create_dir_all(&built).unwrap();
     symlink(TIDEWELL, built.join("tidewell")).unwrap();
@@ -67,7 +68,9 @@ async fn every_example_runs_and_prints_what_is_said() {
 
 #[test]
 fn every_link_between_documents_leads_somewhere() {
-    for directory in ["", "docs", "journal"].map(|name| root().join(name)) {
+    for directory in
+        ["", "docs", "docs/operating", "testing", "journal"].map(|name| root().join(name))
+    {
         let files = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
         for file in files.filter(|file| file.extension().is_some_and(|it| it == "md")) {
             let text = fs::read_to_string(&file).unwrap();

@@ -5,7 +5,7 @@ use std::fmt;
 
 use crate::record::Record;
 
-/// What a record is held against. `docs/promises.md` has the rules of each.
+/// What a record is held against. This crate's `README.md` has the rules of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// What was reported durable is never lost or changed.

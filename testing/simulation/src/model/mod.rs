@@ -2,7 +2,7 @@
 //!
 //! It is told of each entry before that is sent, of each index as the store takes it, and of each
 //! answer as a client gets it, and ends the run at the first that breaks a promise. The rules have
-//! the names that `docs/promises.md` gives them.
+//! the names that `testing/history-check/README.md` gives them.
 
 mod answers;
 mod branches;
