@@ -1,120 +1,135 @@
 # The journal
 
-One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses.
+The journal says why Tidewell is built as it is. Each page covers one decision: the problem, the
+options, their numbers, and the wrong guesses. A page describes the code of its own day, so go to
+[the manual](../docs/README.md) for the present design. Each bug has a page in
+[bugs](bugs/README.md).
 
-## The job and its speed
+The pages use the code's names. A *position* is an LSN, the *log* is the WAL, an *open layer* is a
+memtable, a *stratum* is a sorted run, and a *table* is a block index. A *cut* materializes a page,
+and a *kept page* is a cached one.
 
-- [The main job, and the numbers that shape it](main-job.md)
-- [The baseline](baseline.md)
-- [The read path, after the baseline collapsed](read-path.md)
-- [Holding a server to its memory](memory.md)
-- [The cache and the log own their memory](owned-memory.md)
-- [Charging memory before it is allocated](charging-memory.md)
-- [Reusing the heap, and keeping the cache's memory for the cache](reusing-the-heap.md)
-- [Who gets the memory: in the soak, in an outage and on a small server](dividing-memory.md)
-- [Sharing the memory for log in an outage](sharing-the-log.md)
-- [The cost of a request outside the engine](cost-of-a-request.md)
-- [Bases and tails](bases-and-tails.md)
-- [Images on demand](images-on-demand.md)
-- [Holding the soak](holding-the-soak.md)
-- [Late images](late-images.md)
-- [Measurements before bases and tails](measurements-before-tails.md)
-- [The disk's queue, and reusing the cache's files](reusing-files.md)
-- [Towards the peak: what bound, and the designs that lost](peak.md)
-- [Sharing the disk between readers and everything else](sharing-the-disk.md)
-- [Readers of the log take no lock](lock-free-log.md)
-- [A page's records lie side by side in the memtable](memtable-segments.md)
-- [The processor's cost of writing](cost-of-writing.md)
-- [Most of a read was waiting for memory](waiting-for-memory.md)
-- [Reads in rounds, on cores of their own](reads-in-rounds.md)
-- [The tail of reads](tail-of-reads.md)
-- [A busy disk is spared the files that nobody will read](files-nobody-reads.md), since replaced by the disk's queue
-- [The background keeps off the readers' cores](readers-and-the-background.md)
-- [More reads than a server can answer](overload.md)
-- [A serving path that does not collapse](serving-without-collapse.md), which replaces much of the five pages above
-- [The client's side of overload: a send window and a retry budget](retry-budget.md)
-- [Where reads queue under overload](queues-under-overload.md)
-- [One read of the disk for a miss](one-disk-read.md)
+## Start here
+
+1. [The main job](main-job.md) sets the numbers that every design is judged by.
+2. [The writer keeps the WAL](who-keeps-the-log.md) until it is durable, because frequent PUTs cost
+   too much.
+3. [History is a stack of sorted runs](strata.md), so the layer map is a sorted list.
+4. [Indexes are numbered and only ever created](numbered-indexes.md), which fences former owners and
+   exposes rollbacks.
+5. [Short leases and revocations](leases-and-revocations.md) keep a replaced owner from answering.
+6. [Tails stay in memory](bases-and-tails.md), so reads do not wait for compaction.
+7. [Holding the soak](holding-the-soak.md) measures the engine's changes together, and shows how it
+   collapses.
+
+## Formats and the object store
+
+- [The layer format](layer-format.md), and [a compact block index in memory](compact-block-index.md)
 - [A page is compressed once](compress-once.md)
-- [Packed pages on the wire, and what a hit costs](packed-pages.md)
-
-## History
-
-- [History as a stack of strata](strata.md)
-- [The layer format](layer-format.md)
-- [Exact times: entries carry them, and layers list them](exact-times.md)
-- [Branches and restores that copy nothing](branches.md)
-- [A compact block index in memory](compact-block-index.md)
-- [Bounded chains](bounded-chains.md)
-- [Compaction: tiered merges, and old images thinned](compaction.md)
-- [Images from kept pages](images-from-memory.md)
-- [Checking the page cache: checksums, samples, a stress test and a model checker](checking-the-page-cache.md)
-- [When to flush](flush-policy.md)
-- [A small commit takes one request](inline-layers.md)
-- [An attachment is a reader and a writer](reader-and-writer.md)
-- [Who keeps the log that is not yet durable](who-keeps-the-log.md)
-
-## The store and the disk
-
-- [One conditionally written index](one-conditional-index.md)
-- [Numbered indexes that are only ever created](numbered-indexes.md), which replaces it
-- [Upgrading a bucket to numbered indexes](upgrade.md)
+- [A commit costs only what changed](chunked-index.md), and
+  [a small one takes one PUT](inline-layers.md)
+- [Entries carry exact times](exact-times.md)
+- [Branches and restores copy nothing](branches.md)
 - [Backup and restore](backup-and-restore.md)
-- [An index whose commits cost what changed](chunked-index.md)
-- [The store verifies every upload](upload-checksums.md)
-- [Refusals, permissions, credentials and limits](deploying.md)
+- [Upgrading a bucket to numbered indexes](upgrade.md)
+- [The object store verifies every upload](upload-checksums.md)
+- [Refusals, permissions and credentials](deploying.md)
+
+## Writing and compaction
+
+- [Memtable readers take no lock](lock-free-log.md)
+- [A page's records lie side by side in the memtable](memtable-segments.md)
+- [Chains of records are bounded](bounded-chains.md)
+- [When to flush](flush-policy.md)
+- [Compaction merges in tiers, and thins old images](compaction.md)
+- [Images are made on demand](images-on-demand.md), and [why they came late](late-images.md)
+- [The processor's cost of writing](cost-of-writing.md)
+- [An attached tenant is a reader and a writer](reader-and-writer.md)
+
+## Reading
+
+- [The untuned baseline](baseline.md), and [the read path that followed it](read-path.md)
+- [Towards the peak](peak.md), with the designs that lost
+- [Most of a read was waiting for memory](waiting-for-memory.md)
+- [A miss takes one read of the disk](one-disk-read.md)
+- [Pages travel packed](packed-pages.md)
+- [The cost of a request outside the engine](cost-of-a-request.md)
+- [Reads run in rounds, on cores of their own](reads-in-rounds.md)
+- [The tail latency of reads](tail-of-reads.md)
+- [Tails are loaded after an attach](loading-tails.md)
+
+## Memory and the disk
+
+- [The cache and the WAL own their memory](owned-memory.md)
+- [Memory is charged before it is allocated](charging-memory.md)
+- [The heap is reused](reusing-the-heap.md)
+- [Who gets the memory](dividing-memory.md), and
+  [how writers share it in an outage](sharing-the-log.md)
 - [What the disk keeps](cache-policy.md)
-- [Why the stampede test failed on busy cores](stampede-test.md)
+- [Readers share the disk with background work](sharing-the-disk.md)
+- [The disk has one queue, and its files are reused](reusing-files.md)
 - [A restart among 230,000 layers](restart.md)
+
+## Overload and untrusted clients
+
+- [A serving path that does not collapse](serving-without-collapse.md)
+- [Where reads queue under overload](queues-under-overload.md)
+- [The client has a send window and a retry budget](retry-budget.md)
+- [Clients that flood, stall or vanish](unruly-clients.md)
+- [Requests whose cost the client chooses](slow-inputs.md)
+- [A writer's choice of LSNs cannot erase history](writers-positions.md)
+- [Access control](access-control.md)
+- [Limits and usage for each tenant](limits-and-usage.md)
+- [Every message has a CRC](message-checksums.md)
 
 ## The cluster
 
-- [The controller records what is wanted, and converges](controller-converges.md)
+- [The controller reconciles](controller-converges.md), with
+  [a state machine for each name](controller-state-machine.md)
+- [A request to delete a tenant is never saved](exact-deletion.md)
 - [Every role is told its cluster's id](cluster-id.md)
-- [One state machine for each name](controller-state-machine.md)
-- [Failover, leaders and old records](failover.md)
-- [The serving lease: a replaced owner stops before its successor starts](serving-lease.md)
-- [Failing over early](early-failover.md)
-- [Zones, sizes, standbys and 100 servers](zones-and-scale.md)
-- [Short leases and revocations, on the server](leases-and-revocations.md), which replaces the rules of that page
+- [Failover, leaders and old records](failover.md), and [failing over early](early-failover.md)
 - [A client's report fails no server over](clients-reports.md)
-- [Deletion is the owner's last write, and no request is saved](exact-deletion.md)
-- [A new owner prefetches, and nobody holds a standing copy](warm-takeover.md)
-- [Standbys](standbys.md), which reverses that choice
-- [Loading tails](loading-tails.md), and why restarts had become slow
-- [Recorded runs of stampedes, thrashing, restarts, outages and failovers](recovery-runs.md)
-- [Runs on separate machines](separate-machines.md)
-- [Access control](access-control.md)
-- [Every message has a CRC, and nothing is negotiated](message-checksums.md)
-- [What a writer's choice of positions may do](writers-positions.md)
-- [Bounding clients that flood, stall or vanish](unruly-clients.md)
-- [Requests whose cost the client chooses](slow-inputs.md)
-- [Limits and usage for each tenant](limits-and-usage.md)
+- [A new owner prefetches](warm-takeover.md), and [why standbys were added after all](standbys.md)
+- [Zones, sizes and 100 servers](zones-and-scale.md)
 
-## A real database
+## SQLite
 
 - [SQLite on a tenant](sqlite.md)
-- [Large appends, entries in parts, and large SQLite transactions](entries-in-parts.md)
+- [Large transactions are entries in parts](entries-in-parts.md)
 - [Dropped ranges and changed pages](drops-and-changed-pages.md)
-- [SQLite's writers take turns and share PUTs](sqlite-group-commit.md)
-- [Prefetching for SQLite, and its journals in large transactions](sqlite-prefetch.md)
-- [SQLite's exclusive mode is switched off](sqlite-exclusive-mode.md)
-- [A thousand databases in one process, with or without a controller](many-sqlite-databases.md)
+- [Writers take turns and share PUTs](sqlite-group-commit.md)
+- [Prefetching](sqlite-prefetch.md)
+- [Exclusive mode is switched off](sqlite-exclusive-mode.md)
+- [A thousand databases in one process](many-sqlite-databases.md)
 
-## Tools, and what they found
+## Tools, checks and recorded runs
 
-- [The benchmark tool](benchmark-tool.md)
-- [Pages like a database's](real-pages.md)
-- [An emulator that tests can steer and that the benchmark does not wait for](emulator.md)
-- [Launching child processes](launching-child-processes.md)
-- [A console for 40,000 tenants, and counting every read](console.md)
-- [A model of the index protocol](index-model.md)
-- [Fuzzing](fuzzing.md)
-- [The deterministic simulation](simulation.md)
-- [Simulating numbered indexes and revocations](simulating-numbered-indexes.md)
-- [Checking the promises from outside](promise-check.md)
-- [Checking branches, restores and entries in parts from outside](checking-branches.md)
-- [The independent check](independent-check.md)
-- [A review of numbered indexes, leases and changes to a name](review-of-the-index-protocol.md)
-- [A review of the tests that the redesign replaced](review-of-replaced-tests.md)
-- [Bugs](bugs/README.md)
+- [The benchmark tool](benchmark-tool.md), and [pages like a database's](real-pages.md)
+- [The emulator](emulator.md), [the console](console.md) and
+  [launching child processes](launching-child-processes.md)
+- [The simulation](simulation.md), and
+  [how it judges numbered indexes](simulating-numbered-indexes.md)
+- [The history check](promise-check.md), [the independent check](independent-check.md) and
+  [its rules for branches](checking-branches.md)
+- [Fuzzing](fuzzing.md), and [checking the page cache](checking-the-page-cache.md)
+- [Why the stampede test failed on busy cores](stampede-test.md)
+- Reviews of [the index protocol](review-of-the-index-protocol.md),
+  [replaced tests](review-of-replaced-tests.md) and
+  [the memory limits](attack-on-memory-and-shares.md)
+- Runs of [recovery](recovery-runs.md), [on separate machines](separate-machines.md) and
+  [from before tails](measurements-before-tails.md)
+
+## Designs that were replaced
+
+- [One overwritten index](one-conditional-index.md) and [its model](index-model.md) gave way to
+  numbered indexes.
+- [The first serving lease](serving-lease.md) gave way to short leases and revocations.
+- [Images from cached pages](images-from-memory.md) could save a wrong page, and gave way to proven
+  bases and tails.
+- [The first memory budget](memory.md) gave way to owned and charged memory.
+- [Sparing the disk the files that nobody reads](files-nobody-reads.md) gave way to the disk's
+  queue.
+- [The first load shedding](overload.md) and
+  [the first division of the cores](readers-and-the-background.md) largely gave way to the serving
+  path that does not collapse.

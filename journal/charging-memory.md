@@ -10,7 +10,7 @@ and shrank the cache afterwards, and nothing stopped the process from growing me
 
 ## What there is now
 
-[architecture.md](../docs/architecture.md#holding-the-process-to---memory-mb) has the four steps: every allocation is
+[The manual](../docs/resource-control.md#memory) has the steps: every allocation is
 charged, the cache gives way, bulk work pauses until it has, and the other budgets are cut when the cache has little left.
 
 ## What we tried

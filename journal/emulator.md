@@ -30,3 +30,25 @@ fraction of the round as it is of a chunk, which is under 2 ms on a paused clock
 **Not explained.** On a full link, small GETs had a p50 of 22 to 25 ms but a p99 of 49 to 137 ms, where
 20 ms was asked for. The link's schedule does not account for that. The cores were shared with other
 work, and we have not measured on an idle machine.
+
+## Its speed
+
+`cargo run --release -p tidewell-emulator --example load -- /dev/shm` pins the emulator to 4 cores and
+drives it through `object_store`, 4 s a row. These are two runs on a 32-core development VM. Other
+work shared those cores, more so in the second.
+
+| Load (latency is 20 ms, constant, after the first row) | First run | Second run |
+|---|---|---|
+| 8 MiB PUTs beside 8 MiB GETs, no limits | 1,137 + 3,259 MB/s | 1,053 + 2,942 MB/s |
+| one 256 MB GET; one PUT, at 90 MB/s (2.86 s is exact) | 2.87 s; 2.88 s | 2.88 s; 2.91 s |
+| 10 senders of such PUTs beside 64 of GETs, on a 1,250 MB/s link | 704 + 1,233 MB/s, 2.5 cores | 522 + 1,178 MB/s, 2.2 cores |
+| 8 KB GETs beside those: p50, p99 | 22 ms, 49 ms | 25 ms, 137 ms |
+| 8 KB GETs, 500 in flight | 21,200/s, p50 23 ms | 18,200/s, p50 26 ms |
+| 8 KB GETs, 2,000 in flight | 52,000/s | 28,700/s |
+| new 100-byte objects, 2,000 in flight, up to 570,000 held | 28,900 to 41,900/s | 46,200 to 50,300/s |
+| 4 KB PUTs with bodies in the feed, 300 in flight | not run | 13,400/s, reader at most 45 ms behind |
+| the same, 2,000 in flight | not comparable | 25,900/s, reader at most 1 s behind |
+| start with 580,000 to 590,000 objects | 5.1 s | 4.6 s |
+
+Give it cores of its own. Timers add about a millisecond to each delay. The figures are with `mimalloc`,
+which the `tidewell` binary used then; with glibc's allocator small requests reached only 14,000 to 22,000/s.

@@ -289,7 +289,7 @@ the missing layer and the sweep.
 
 The other runs stop their load before they demand recovery, and their disks and links serve any number of requests at
 once. So they could not see [a metastable failure](serving-without-collapse.md). One seed in 200 is now an overload run,
-which [the guide to the tests](../docs/testing.md) describes. The seed's number selects it, so the other seeds draw what
+which [the guide to the tests](../testing/simulation/README.md) describes. The seed's number selects it, so the other seeds draw what
 they drew before. One costs about 1.2 s of a core, which is about three and a half ordinary seeds.
 
 **The disk** serves one queue in order of arrival, and charges for each operation and each byte. The run measures how

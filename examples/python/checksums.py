@@ -1,4 +1,4 @@
-"""The CRCs of frames and of HTTP messages, as "Checksums" in docs/protocol.md gives them.
+"""The CRCs of frames and of HTTP messages, as docs/protocol.md and docs/http-api.md give them.
 
 The standard library lacks CRC-32C. A client that needs speed should use a native one.
 """

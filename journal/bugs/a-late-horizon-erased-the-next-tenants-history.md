@@ -27,7 +27,7 @@ A change of the protocol: a caller that asks the owner directly, and neither nam
 
 ## What remains
 
-A server still takes its other requests without `incarnation` to mean the present tenant, so a direct caller [should add it](../../docs/protocol.md#http).
+A server still takes its other requests without `incarnation` to mean the present tenant, so a direct caller [should add it](../../docs/http-api.md).
 Of those, only [settings without a ticket](late-settings-undid-a-later-retention.md#what-remains) can erase history.
 
 ## The attack on the fix

@@ -7,7 +7,7 @@ Their tests are in `placement::tests` (`controller`), and are expected to fail.
 ## A refused creation stays in force
 
 **How it shows.** A deleted tenant's index is put back over its tombstone, and a creation of that name is refused as `corrupt`, which is final. When the newest tombstone is put back,
-the tenant is created after all, empty and with the settings that were asked for. [The protocol](../../docs/protocol.md#creation-and-deletion) allows that only for a creation that was not answered.
+the tenant is created after all, empty and with the settings that were asked for. [The protocol](../../docs/http-api.md#creation-and-deletion) allows that only for a creation that was not answered.
 
 **The cause.** `Lifecycle::create` returns the damage and leaves the record as `Life::Creating`, so the order is repeated until it works.
 

@@ -1,4 +1,4 @@
-"""Frames, packed pages and HTTP with their CRCs, by docs/protocol.md."""
+"""Frames, packed pages and HTTP with their CRCs, by docs/protocol.md and docs/http-api.md."""
 
 import asyncio
 import concurrent.futures

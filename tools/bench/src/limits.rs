@@ -22,7 +22,7 @@ const WRITE_BYTES: usize = 1 << 20;
 const WRITERS: usize = 4;
 const READERS: usize = 128;
 
-/// What was measured, by key. `docs/workloads.md` says how each figure is taken.
+/// What was measured, by key. `tools/bench/README.md` says how each figure is taken.
 #[derive(Clone, Debug)]
 pub struct Limits(pub BTreeMap<&'static str, f64>);
 

@@ -1,7 +1,7 @@
 //! An S3-compatible object store whose faults can be changed while it runs.
 //!
 //! Servers reach it as they reach S3. Tests and tools steer it through [`Control`].
-//! `docs/emulator.md` says what each fault does.
+//! This crate's `README.md` says what each fault does.
 //!
 //! ```
 //! use tidewell_emulator::{Config, Control, Emulator, Faults};

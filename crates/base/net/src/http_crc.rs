@@ -1,4 +1,4 @@
-//! The checksums of HTTP requests and answers. `docs/protocol.md` specifies them.
+//! The checksums of HTTP requests and answers. `docs/http-api.md` specifies them.
 //!
 //! Like a binary frame, a message has one CRC-32C for its body and one for its head, and the second
 //! covers the first. A server can therefore verify the method and the URL before it routes a request,
@@ -176,7 +176,7 @@ mod tests {
 
     #[test]
     fn the_example_in_the_protocol_document_is_what_is_sent() {
-        let document = include_str!("../../../../docs/protocol.md");
+        let document = include_str!("../../../../docs/http-api.md");
         let request = get("/v1/tenants/shop/pages/9?lsn=20");
         let mut answer = HeaderMap::new();
         request.add_to_answer(StatusCode::OK, &mut answer, Some(&[0; 8192]));

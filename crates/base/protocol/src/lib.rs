@@ -1,4 +1,5 @@
-//! What clients, servers and the controller say to each other. `docs/protocol.md` is the reference.
+//! What clients, servers and the controller say to each other.
+//! `docs/protocol.md` and `docs/http-api.md` are the reference.
 
 mod changed_pages;
 mod compact_lists;

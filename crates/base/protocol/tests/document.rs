@@ -1,4 +1,4 @@
-//! The examples in `docs/protocol.md` are what the code sends and accepts.
+//! The examples in the manual and the test vectors are what the code sends and accepts.
 
 use bytes::{Bytes, BytesMut};
 use serde::de::DeserializeOwned;
@@ -11,7 +11,11 @@ use tidewell_types::{
     PAGE_BYTES, PageNo, Redo, SyntheticRedo, scan_log,
 };
 
-const DOCUMENT: &str = include_str!("../../../../docs/protocol.md");
+const DOCUMENT: &str = concat!(
+    include_str!("../../../../docs/protocol.md"),
+    include_str!("../../../../docs/http-api.md"),
+    include_str!("../../../../examples/frames.md"),
+);
 
 fn block(label: &str) -> &'static str {
     let (_, rest) = DOCUMENT.split_once(&format!("```{label}\n")).expect(label);

@@ -69,7 +69,7 @@ pub(crate) enum TenantState {
     Stopping { incarnation: Incarnation, job: Box<Job> },
     /// The attachment has been ordered to replace `head`. Only a release has no job.
     Committing { change: Change, head: Box<Head>, job: Option<Box<Job>> },
-    /// The attachment that committed its tombstone is sweeping, or resting between sweeps (A9).
+    /// The attachment that committed its tombstone is sweeping, or resting between sweeps (B6).
     Purging { tombstone: Tombstone, sweeps_left: u8, rests_until_unix_ms: Option<u64> },
     /// It had a released tombstone or no index when it was last read.
     Deleted(Tombstone),

@@ -87,7 +87,7 @@ fn verify_head(request: &Request, transport: Transport) -> Result<Option<Request
         return Err(Error::unavailable(format!(
             "from another machine, this request needs TLS or a CRC, and nothing was changed. Use the \
              `tidewell` command or a client library, give the cluster a --tls-cert, or send the \
-             headers {HEAD_CRC} and {BODY_CRC} (see \"Checksums over HTTP\" in docs/protocol.md)"
+             headers {HEAD_CRC} and {BODY_CRC} (see \"Checksums over HTTP\" in docs/http-api.md)"
         )));
     }
     Ok(crcs)

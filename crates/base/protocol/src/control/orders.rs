@@ -219,7 +219,7 @@ pub struct Lend {
     pub child_generation: Generation,
 }
 
-/// Tells the attachment that has committed a tombstone to sweep the name once (A9).
+/// Tells the attachment that has committed a tombstone to sweep the name once (B6).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
     /// The name.

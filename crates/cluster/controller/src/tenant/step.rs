@@ -18,7 +18,7 @@ use crate::config::Timing;
 /// One sweep follows the tombstone. Another, much later, finds the writes that were still under way.
 const SWEEPS: u8 = 2;
 const HOUR_MS: u64 = 3_600_000;
-/// A tombstone that has borrowers is purged this often (A9).
+/// A tombstone that has borrowers is purged this often (B6).
 const BORROWED_PURGE_PERIOD_MS: u64 = 7 * 24 * HOUR_MS;
 
 /// Something that has happened to a name.
@@ -324,7 +324,7 @@ impl Tenant {
                 self.forget_state(interrupted(context.name));
                 self.generation = self.generation.max(head.receipt.generation);
                 if head.is_released && head.incarnation.is_none() {
-                    // Nothing shows that this tombstone has been purged (A9).
+                    // Nothing shows that this tombstone has been purged (B6).
                     let retired = head.retired.clone();
                     self.state = Deleted(Tombstone { retired, next_purge_unix_ms: Some(0) });
                     self.pin = None;

@@ -1,5 +1,5 @@
 //! Tenants on a real disk and a bucket in memory, checked against a plain model.
-//! `docs/testing.md` says which test guards against what.
+//! `testing/traps.md` says which test guards against what.
 
 mod admission;
 mod catching_up;
