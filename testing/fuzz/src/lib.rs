@@ -21,21 +21,13 @@ mod paused;
 mod records;
 mod served;
 mod stored;
+mod target;
 mod token;
 mod upgrade;
 mod wire;
 
 pub use extreme::make_extreme;
-
-/// A way to feed bytes to some decoders.
-pub struct Target {
-    /// Its name on the command line of `scripts/fuzz`.
-    pub name: &'static str,
-    /// Tries one input, and says whether the decoders took it as well formed.
-    pub run: fn(&[u8]) -> bool,
-    /// Makes some inputs that are.
-    pub seeds: fn() -> Vec<Vec<u8>>,
-}
+pub use target::Target;
 
 /// Every target.
 pub const TARGETS: &[Target] = &[

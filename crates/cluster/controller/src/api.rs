@@ -3,13 +3,14 @@
 mod changes;
 mod registrations;
 mod routes;
+mod state;
 mod usage;
 
 use std::sync::Arc;
 
 use axum::body::Body;
+use axum::extract::Path;
 use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
 use axum::http::header::LOCATION;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
@@ -23,12 +24,12 @@ use tidewell_protocol::control::{
 use tidewell_protocol::http::{ClusterInfo, Leader, Removed, ServerInfo, TenantState};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, ServerId};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub(crate) use self::registrations::Registrations;
+pub(crate) use self::state::Api;
+use self::state::{Answer, Shared};
 use crate::console;
-use crate::lifecycle::Lifecycle;
 use crate::redirect::locate;
 
 /// Enough to ask for the routes of 100,000 tenants with the longest names.
@@ -36,18 +37,7 @@ const MOST_BODY_BYTES: usize = 8 << 20;
 /// Enough for a registration with the receipts of 300,000 names.
 const MOST_REGISTRATION_BYTES: usize = 64 << 20;
 
-pub(crate) struct Api {
-    /// The base URL of this controller.
-    pub(crate) url: String,
-    pub(crate) lifecycle: Arc<Lifecycle>,
-    /// Bounds the lookups that wait for a new route, since each takes a connection.
-    pub(crate) held_lookups: Semaphore,
-    pub(crate) registrations: Registrations,
-}
-
-type Shared = State<Arc<Api>>;
 type Numbered = Result<Path<ServerId>, PathRejection>;
-type Answer<T> = Result<Json<T>, Refusal>;
 
 pub(crate) fn router(api: Api) -> Router {
     Router::new()

@@ -8,17 +8,20 @@ mod balance;
 mod duty;
 mod failover;
 mod leases;
+mod placed;
 mod requests;
 mod revocations;
 mod room;
 mod routes;
 mod saving;
 mod sessions;
+mod standby_table;
 mod standbys;
 mod survey;
 mod weighing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tidewell_protocol::control::{Load, Obstacle, Outcome};
@@ -27,12 +30,12 @@ use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
 use self::leases::LeaseLists;
+use self::placed::Placed;
 pub(crate) use self::revocations::RELIANCE;
 use self::revocations::Revocations;
 use self::room::Room;
 use self::saving::Unsaved;
-use self::standbys::Standbys;
-use self::weighing::Placed;
+use self::standby_table::Standbys;
 use crate::config::Policy;
 use crate::records::{Life, Records};
 use crate::roster::Roster;
@@ -293,6 +296,26 @@ impl Placement {
         let names = Vec::from_iter(next.take(NAMES_AT_ONCE).cloned());
         self.reviewed = names.get(NAMES_AT_ONCE - 1).cloned();
         names
+    }
+
+    /// The records that changed since the last call.
+    pub(crate) fn take_changed(&mut self) -> Records {
+        let names = mem::take(&mut self.unsaved.tenants);
+        let with_record = |name| {
+            let record = self.tenants[&name].record(self.policy.cluster_id);
+            (name, record)
+        };
+        Records {
+            tenants: names.into_iter().map(with_record).collect(),
+            servers: self.roster.take_changed(),
+            revocations: mem::take(&mut self.unsaved.revocations),
+            removed_revocations: mem::take(&mut self.unsaved.removed_revocations),
+        }
+    }
+
+    /// The names whose state may have changed since the last call.
+    pub(crate) fn take_touched(&mut self) -> BTreeSet<TenantName> {
+        mem::take(&mut self.unsaved.touched)
     }
 }
 

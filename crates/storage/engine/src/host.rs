@@ -3,7 +3,7 @@
 //! | Module | Its job |
 //! |---|---|
 //! | [`registry`] | Maps names to slots, and finds the tenant for a request. |
-//! | [`orders`] | Carries out the leader's calls. |
+//! | [`orders`], [`outcome`] | Carry out the leader's calls, and word the answers. |
 //! | [`slot`] | Takes one attachment from its attach to its end. |
 //! | [`attach`], [`change`] | Write the attach index, and the commit that creates or deletes a tenant. |
 //! | [`leases`] | Renews and checks the leases of all attachments. |
@@ -18,6 +18,7 @@ mod leases;
 mod leftovers;
 mod memory;
 mod orders;
+mod outcome;
 mod registry;
 mod slot;
 mod standby;
@@ -25,7 +26,7 @@ mod usage;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossbeam_utils::sync::ShardedLock;
@@ -36,12 +37,11 @@ use tidewell_store::Store;
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
-use tokio_util::sync::CancellationToken;
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::alone::AttachFailure;
-use self::attach::Setback;
 use self::registry::Slots;
-use self::standby::Standbys;
 pub use self::usage::Usage;
 use crate::heat;
 use crate::shared::config::Config;
@@ -71,6 +71,29 @@ pub struct Host {
     memory_split: Mutex<MemorySplit>,
     standbys: Mutex<Standbys>,
     stopped: CancellationToken,
+}
+
+/// Why the last attach of a name failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Setback {
+    /// Its index did not fit. The leader has found no better place, so the next may take more room.
+    NoRoom,
+    /// It found a chunk damaged, after it had written its attach index. Those are never deleted, so
+    /// the next attach looks for the damage first.
+    LateDamage,
+}
+
+#[derive(Default)]
+struct Standbys {
+    /// The leader's list.
+    listed: BTreeMap<(TenantName, Incarnation), Listed>,
+    /// When the first list arrived, or the first after an outage of the store.
+    listed_since: Option<Instant>,
+}
+
+struct Listed {
+    place: Arc<AtomicUsize>,
+    _unlisted: DropGuard,
 }
 
 impl Host {

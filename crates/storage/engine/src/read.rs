@@ -34,8 +34,8 @@ use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
 
 pub use self::cached::{peek_cached, read_cached};
 use self::candidate::Candidate;
+pub use self::deep::Depth;
 use self::deep::SHALLOW_STEPS;
-pub use self::deep::{Depth, deltas_below};
 use self::file_step::{FileStep, first_blocks};
 pub use self::trace::{Contribution, Trace, trace_page};
 use crate::memtable::{LongChain, Memtable, MemtableChain};
@@ -43,6 +43,7 @@ use crate::shared::context::Context;
 use crate::shared::load_memory::Loan;
 use crate::shared::read_metrics::ReadStats;
 use crate::shared::time_slice::TimeSlice;
+use crate::state::depth_limits::MAX_CHAIN;
 use crate::state::view::{Source, View};
 use crate::tails::Tail;
 
@@ -53,9 +54,6 @@ const CONCURRENT_TABLES: usize = 64;
 const WINDOW_BLOCKS: usize = 128;
 /// So a chain of this many records in one file has been left uncut.
 const UNCUT_RECORDS: u32 = 240;
-
-/// No chain that has been cut in time is longer than this, with its base.
-const MAX_CHAIN: usize = 128;
 
 const CHECKED: &str = "ingest checked these records";
 

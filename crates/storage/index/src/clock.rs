@@ -10,7 +10,7 @@ use tidewell_store::Store;
 use tidewell_types::Lsn;
 use tokio::time::Instant;
 
-use crate::index::{Index, Timeline};
+use crate::index::{Index, Moment, Timeline};
 
 /// An idle owner saves its measured time within this, and then whenever it has held the tenant twice
 /// as long, but at least daily. That is 14 requests a second for 4,000 tenants that attach together.
@@ -18,19 +18,6 @@ const FIRST_SAVE: Duration = Duration::from_mins(10);
 /// Each attachment in a row that has saved nothing halves that, down to a few seconds.
 const MOST_HALVINGS: usize = 7;
 const LONGEST_UNSAVED: Duration = Duration::from_hours(24);
-
-/// When something happens to a tenant, by every clock.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Moment {
-    /// How long the tenant's owners have measured since its creation.
-    pub(crate) measured_ms: u64,
-    /// The local wall clock, in Unix milliseconds.
-    pub(crate) local_ms: u64,
-    /// The earlier of the two wall clocks, in Unix seconds.
-    pub(crate) earliest_seconds: u64,
-    /// The later one.
-    pub(crate) latest_seconds: u64,
-}
 
 /// An attachment's count of measured time, which continues the count in the root that it took over.
 #[derive(Clone, Copy, Debug)]

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::bucket::{Bucket, Failure};
 use crate::hedge::Hedging;
-use crate::link::{Lane, Link, Slot};
+use crate::link::{Link, Request, Slot, Tries};
 use crate::metrics::{Metrics, Operation};
 use crate::options::StoreOptions;
 use crate::outage::{FAILURES_IN_A_DOUBT, Outage};
@@ -58,36 +58,6 @@ pub(crate) struct Shared {
     /// One permit for each byte of [`StoreOptions::copy_memory_bytes`].
     copy_memory: Semaphore,
     random: Mutex<fastrand::Rng>,
-}
-
-/// What the scheduler needs to know about a request.
-#[derive(Clone, Copy)]
-pub struct Request<'a> {
-    /// Its kind, as S3 bills it.
-    pub operation: Operation,
-    /// The limit that it counts against.
-    pub lane: Lane,
-    /// The tenant whose share it uses, if any.
-    pub tenant: Option<&'a TenantName>,
-    /// Its key, or the prefix of a listing.
-    pub key: &'a str,
-    /// The size of the transfer, as far as it is known.
-    pub bytes: u64,
-    /// When to give up.
-    pub tries: Tries,
-}
-
-/// When to give up on a request that gets no answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Tries {
-    /// After [`StoreOptions::read_attempts`], or soon during an outage: somebody is waiting.
-    Few,
-    /// After a dozen attempts, or after a few if the store denies it.
-    Many,
-    /// Only if the store denies it.
-    UntilDenied,
-    /// Never.
-    ForEver,
 }
 
 /// How a request has fared so far.

@@ -12,8 +12,8 @@ use tidewell_layer::{Layer, checksum};
 use tidewell_types::Malformed;
 
 use crate::bucket::{Condition, Failure, ObjectInfo, Version};
-use crate::client::{Request, Store, Tries};
-use crate::link::Lane;
+use crate::client::Store;
+use crate::link::{Lane, Request, Tries};
 use crate::metrics::Operation;
 use crate::read::{Priority, ReadError};
 

@@ -3,7 +3,8 @@
 use tidewell_types::TenantName;
 
 use crate::bucket::Failure;
-use crate::client::{Request, Store, Tries};
+use crate::client::Store;
+use crate::link::{Request, Tries};
 use crate::metrics::Operation;
 
 /// The most keys that one request may delete.

@@ -18,8 +18,8 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::Failure;
-use crate::client::{Request, Setbacks, Store, Tries};
-use crate::link::{Lane, Slot};
+use crate::client::{Setbacks, Store};
+use crate::link::{Lane, Request, Slot, Tries};
 use crate::metrics::Operation;
 use crate::read::{Priority, ReadError};
 

@@ -34,11 +34,11 @@ mod variables;
 pub use bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
-pub use client::{Request, Store, Tries};
+pub use client::Store;
 pub use damage::{Found, MOST_INDEX_BYTES};
 pub use deletion::DELETE_BATCH_KEYS;
 pub use download::Download;
-pub use link::Lane;
+pub use link::{Lane, Request, Tries};
 pub use metrics::Operation;
 pub use options::{StoreOptions, WallClock};
 pub use payload::Payload;

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tidewell_types::TenantName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::client::Request;
+use crate::metrics::Operation;
 use crate::options::StoreOptions;
 use crate::upload_queue::{Ticket, UploadQueue};
 
@@ -38,6 +38,36 @@ pub enum Lane {
     Download,
     /// Warming, compaction's reads, deletion and sweeps.
     Background,
+}
+
+/// What the scheduler needs to know about a request.
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    /// Its kind, as S3 bills it.
+    pub operation: Operation,
+    /// The limit that it counts against.
+    pub lane: Lane,
+    /// The tenant whose share it uses, if any.
+    pub tenant: Option<&'a TenantName>,
+    /// Its key, or the prefix of a listing.
+    pub key: &'a str,
+    /// The size of the transfer, as far as it is known.
+    pub bytes: u64,
+    /// When to give up.
+    pub tries: Tries,
+}
+
+/// When to give up on a request that gets no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tries {
+    /// After [`StoreOptions::read_attempts`](crate::StoreOptions::read_attempts), or soon during an outage: somebody is waiting.
+    Few,
+    /// After a dozen attempts, or after a few if the store denies it.
+    Many,
+    /// Only if the store denies it.
+    UntilDenied,
+    /// Never.
+    ForEver,
 }
 
 struct LaneQueues {

@@ -7,8 +7,8 @@
 use futures::future::{OptionFuture, join_all};
 
 use crate::bucket::{Condition, Failure};
-use crate::client::{Request, Store, Tries};
-use crate::link::Lane;
+use crate::client::Store;
+use crate::link::{Lane, Request, Tries};
 use crate::metrics::Operation;
 use crate::probe::{ProbeError, wrong_payload};
 

@@ -26,8 +26,8 @@ use futures::future::try_join_all;
 use tidewell_types::ServerId;
 
 use crate::bucket::{Condition, Failure, Listed, UnfinishedUpload, Version};
-use crate::client::{Request, Store, Tries};
-use crate::link::Lane;
+use crate::client::Store;
+use crate::link::{Lane, Request, Tries};
 use crate::metrics::Operation;
 use crate::payload::Payload;
 

@@ -9,8 +9,8 @@ use tidewell_layer::Layer;
 use tidewell_resources::PROCESS_MEMORY;
 
 use crate::bucket::{Body, Failure};
-use crate::client::{Request, Setbacks, Store, Tries};
-use crate::link::Lane;
+use crate::client::{Setbacks, Store};
+use crate::link::{Lane, Request, Tries};
 use crate::metrics::Operation;
 
 /// A larger read is given this much longer for each byte before it counts as slow: 50 MB/s.

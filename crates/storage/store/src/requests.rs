@@ -8,8 +8,8 @@ use futures::{Stream, TryStreamExt};
 use tidewell_types::TenantName;
 
 use crate::bucket::{Body, Condition, Failure, Listed, UnfinishedUpload, Version};
-use crate::client::{Request, Store, Tries};
-use crate::link::Lane;
+use crate::client::Store;
+use crate::link::{Lane, Request, Tries};
 use crate::metrics::Operation;
 use crate::payload::Payload;
 use crate::read::ReadError;

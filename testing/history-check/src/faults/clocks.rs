@@ -9,8 +9,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use tidewell_local::Node;
 
-use super::LONGEST_FAULT_MS;
 use super::deck::{Deck, End};
+use super::timing::LONGEST_FAULT_MS;
 use crate::site::{Site, skew_file};
 use crate::stage::{Stage, dawdle};
 

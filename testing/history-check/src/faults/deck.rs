@@ -9,7 +9,7 @@ use fastrand::Rng;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::REST_MS;
+use super::timing::REST_MS;
 use crate::stage::dawdle;
 
 /// Faults begin for this long, and then none does for a lull, so that load peaks and caches fill.

@@ -8,7 +8,8 @@ use tokio::time::timeout;
 
 use super::backups::{Backups, path_of};
 use super::deck::{Deck, End};
-use super::{LONG_REST_MS, NEGLECT, disk};
+use super::disk;
+use super::timing::{LONG_REST_MS, NEGLECT};
 use crate::site::ETCD_MEMBERS;
 use crate::stage::{PATIENCE, Stage, dawdle};
 

@@ -9,8 +9,7 @@ mod deck;
 mod disk;
 mod etcd;
 mod process;
-
-use std::time::Duration;
+mod timing;
 
 use fastrand::Rng;
 use futures::future::join_all;
@@ -22,15 +21,7 @@ use backups::Backups;
 use deck::Deck;
 pub(crate) use deck::{End, with_lulls};
 use process::{Lane, OF_A_LONE_CONTROLLER, OF_SERVERS, OF_SEVERAL_CONTROLLERS, OF_THE_STORE};
-
-const LONGEST_FAULT_MS: u64 = 3000;
-/// Long enough for a server to be failed over, or a leader replaced, with no operator.
-const NEGLECT: Duration = Duration::from_secs(8);
-const REST_MS: u64 = 6000;
-/// Shorter, so that the controllers' long faults cost none of their number.
-const CONTROLLER_REST_MS: u64 = 3600;
-/// For the faults that stop everyone, which in a long run are the rarest.
-const LONG_REST_MS: u64 = 20_000;
+use timing::{CONTROLLER_REST_MS, LONG_REST_MS};
 
 /// Does faults until `end`, and returns once each is undone and every process runs.
 pub(crate) async fn inject(

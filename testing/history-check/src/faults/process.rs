@@ -12,7 +12,8 @@ use tokio::time::sleep;
 
 use super::backups::{Backups, path_of};
 use super::deck::{Deck, End};
-use super::{LONGEST_FAULT_MS, NEGLECT, disk};
+use super::disk;
+use super::timing::{LONGEST_FAULT_MS, NEGLECT};
 use crate::api::Api;
 use crate::network::{Cut, Party};
 use crate::site::{Site, insist};

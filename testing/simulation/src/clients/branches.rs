@@ -4,7 +4,7 @@ use tidewell_client::Client;
 use tidewell_protocol::http::Point;
 use tidewell_types::{Error, ErrorCode, Lsn, TenantName};
 
-use super::rest;
+use super::user::rest;
 use crate::dice::{chance, number, one_of, scale};
 use crate::model::{self, Id};
 use crate::tally::{count, demand, trace};

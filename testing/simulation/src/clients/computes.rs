@@ -10,8 +10,8 @@ use tokio::time::timeout;
 
 use super::author::compose;
 use super::readers::{any_pages, any_position, read};
+use super::user::{Job, rest};
 use super::writers::open_writer;
-use super::{Job, rest};
 use crate::dice::{chance, number, scale};
 use crate::model::{self, Id, Question};
 use crate::tally::count;

@@ -8,7 +8,8 @@ use tidewell_client::Client;
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::{ErrorCode, TenantName, TenantSettings};
 
-use super::{User, branches, rest};
+use super::branches;
+use super::user::{User, rest};
 use crate::dice::{chance, number, scale};
 use crate::model;
 use crate::plan::{TenantPlan, draw_retention};

@@ -8,6 +8,7 @@ mod observer;
 mod operator;
 mod readers;
 mod routes;
+mod user;
 mod writers;
 
 use std::cell::Cell;
@@ -15,45 +16,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tidewell_client::{Client, ClientOptions, Tenant};
-use tidewell_net::Network;
-use tidewell_types::{ErrorCode, TenantName};
-use tokio::time::sleep;
 
 pub use self::author::noise;
 pub use self::lifecycle::{Deletion, create_tenant, delete_tenant};
 pub use self::observer::{fetch_metrics, observe};
 pub use self::operator::{judge_state, move_tenant};
-use crate::cluster::{Cluster, controller_urls};
+pub use self::user::User;
+use self::user::{IS_ENDING, Job, rest};
+use crate::cluster::Cluster;
 use crate::dice;
-use crate::model::{self, Id};
-use crate::network::network_of;
-use crate::plan::{Build, Plan, TenantPlan};
-use crate::tally::demand;
-use crate::world::{Host, Life};
+use crate::plan::{Build, TenantPlan};
+use crate::world::Host;
 
 thread_local! {
-    static IS_ENDING: Cell<bool> = const { Cell::new(false) };
     static AT_WORK: Cell<usize> = const { Cell::new(0) };
-}
-
-/// One user's way to the cluster. Users share no routes, even on one machine.
-#[derive(Clone)]
-pub struct User {
-    pub client: Client,
-    pub network: Network,
-    controllers: Vec<String>,
-    /// Whether it asks for packed pages, as half of all users do.
-    packed_pages: bool,
-}
-
-/// A user who has found one incarnation of a tenant.
-#[derive(Clone)]
-struct Job {
-    user: User,
-    plan: Arc<TenantPlan>,
-    tenant: Tenant,
-    id: Id,
 }
 
 /// Goes on until the load ends, or the tenant is gone.
@@ -113,53 +89,10 @@ pub fn have_ended() -> bool {
     AT_WORK.get() == 0
 }
 
-/// Pauses, and says whether the load goes on.
-async fn rest(longest: u64) -> bool {
-    sleep(Duration::from_millis(dice::scale(longest))).await;
-    !IS_ENDING.get()
-}
-
 async fn keep_working(user: User, plan: Arc<TenantPlan>, work: Work) {
     while rest(1000).await {
         if let Some((tenant, id)) = user.find(&plan.name).await {
             work(Job { user: user.clone(), plan: plan.clone(), tenant, id }).await;
-        }
-    }
-}
-
-impl User {
-    pub fn new(life: &Life, plan: &Plan, deadline: Duration) -> User {
-        let (network, mut controllers) = (network_of(life), controller_urls(plan));
-        controllers.rotate_left(dice::index(0..plan.controllers.into()));
-        let seed = dice::number(..);
-        let packed_pages = seed % 2 == 1;
-        let options =
-            ClientOptions { seed, packed_pages, network: network.clone(), ..Default::default() };
-        let client = Client::new(&controllers.join(","), options).expect("the URLs are valid");
-        User { client: client.with_deadline(deadline), network, controllers, packed_pages }
-    }
-
-    pub async fn find(&self, name: &TenantName) -> Option<(Tenant, Id)> {
-        let (tenant, confirmed) =
-            (self.client.tenant(name), || model::name(name, |it| it.confirmed()));
-        let before = confirmed();
-        match tenant.route().await {
-            Ok(route) if model::name(name, |name| name.has_had(route.incarnation)) => {
-                let id = Id(name.clone(), route.incarnation);
-                model::tenant(&id, |tenant| tenant.routes.push(route));
-                Some((tenant, id))
-            }
-            Ok(_) => None,
-            Err(error) => {
-                let may_be_absent = before.is_none() || before != confirmed();
-                let is_absent = error.code == ErrorCode::NoSuchTenant && may_be_absent;
-                demand!(
-                    is_absent || error.code.is_retryable(),
-                    "RetryableRefusals",
-                    "{name}: {error}"
-                );
-                None
-            }
         }
     }
 }

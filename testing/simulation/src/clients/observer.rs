@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewell_net::{Http, HttpOptions};
 use tokio::time::sleep;
 
-use super::{User, rest};
+use super::user::{User, rest};
 use crate::tally::add;
 
 const COUNTERS: [(&str, &str); 20] = [

@@ -5,7 +5,7 @@ use tidewell_protocol::http::{Duty, Migrate, ServerInfo, TenantState};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn, Mark, ServerId, TenantName, TenantSettings};
 
-use super::{Job, User, rest};
+use super::user::{Job, User, rest};
 use crate::dice::{chance, number, one_of, scale};
 use crate::model::{self, Id, clocks};
 use crate::plan::{Build, Dating, Plan};

@@ -9,8 +9,8 @@ use tidewell_protocol::http::ErrorBody;
 use tidewell_protocol::wire::{Operation, Response};
 use tidewell_types::{Generation, Lsn, PageNo};
 
+use super::user::{Job, rest};
 use super::writers::Line;
-use super::{Job, rest};
 use crate::dice::{self, chance, number, one_of, scale};
 use crate::model::{self, Question};
 use crate::plan::Build;

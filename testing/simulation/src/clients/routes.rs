@@ -13,7 +13,7 @@ use tidewell_protocol::wire::{Operation, Request, Response, Target};
 use tidewell_types::Lsn;
 use tokio::time::Instant;
 
-use super::{User, rest};
+use super::user::{User, rest};
 use crate::dice::one_of;
 use crate::model::{self, Id};
 use crate::plan::TenantPlan;

@@ -10,7 +10,8 @@ use tidewell_types::{Error, ErrorCode, Generation, LogEntry, Lsn, Mark};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::author::{compose, compose_in_parts};
-use super::{Job, computes, rest};
+use super::computes;
+use super::user::{Job, rest};
 use crate::dice::{chance, one_of, scale};
 use crate::model;
 use crate::tally::{count, demand};

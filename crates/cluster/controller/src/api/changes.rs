@@ -18,7 +18,8 @@ use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
 use tokio::time::Instant;
 
-use super::{Answer, Api, Shared, moved_to};
+use super::moved_to;
+use super::state::{Answer, Api, Shared};
 use crate::changes::Changed;
 use crate::tenant::{Expected, Request};
 

@@ -17,7 +17,8 @@ use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
 use tokio::time::{Instant, sleep_until};
 
-use super::{Answer, MOST_BODY_BYTES, Shared};
+use super::MOST_BODY_BYTES;
+use super::state::{Answer, Shared};
 use crate::lifecycle::Lifecycle;
 use crate::placement::Placement;
 

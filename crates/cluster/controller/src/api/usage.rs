@@ -10,7 +10,7 @@ use tidewell_protocol::http::{UsageList, UsageQuery};
 use tidewell_types::Error;
 use tokio::time::timeout;
 
-use super::{Answer, Shared};
+use super::state::{Answer, Shared};
 
 /// The owners of one answer's tenants are all asked at once.
 const TENANTS_PER_ANSWER: usize = 64;

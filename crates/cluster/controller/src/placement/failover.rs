@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::weighing::Placed;
+use super::placed::Placed;
 use super::{NAMES_AT_ONCE, Placement};
 use crate::scheduler::Scheduler;
 use crate::tenant::Event;

@@ -1,14 +1,10 @@
 //! What has changed since the ledger last looked.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
-use std::mem;
 use std::time::Duration;
 
 use tidewell_types::{Revocation, RevocationId, TenantName};
 use tokio::time::Instant;
-
-use super::Placement;
-use crate::records::Records;
 
 /// Every commit in the cluster brings a receipt, so those are saved at 50 a second on average.
 const RECEIPT_SAVE_COST: Duration = Duration::from_millis(20);
@@ -46,27 +42,5 @@ impl Unsaved {
             self.tenants.insert(name);
         }
         self.paid_until = Some(paid_until);
-    }
-}
-
-impl Placement {
-    /// The records that changed since the last call.
-    pub(crate) fn take_changed(&mut self) -> Records {
-        let names = mem::take(&mut self.unsaved.tenants);
-        let with_record = |name| {
-            let record = self.tenants[&name].record(self.policy.cluster_id);
-            (name, record)
-        };
-        Records {
-            tenants: names.into_iter().map(with_record).collect(),
-            servers: self.roster.take_changed(),
-            revocations: mem::take(&mut self.unsaved.revocations),
-            removed_revocations: mem::take(&mut self.unsaved.removed_revocations),
-        }
-    }
-
-    /// The names whose state may have changed since the last call.
-    pub(crate) fn take_touched(&mut self) -> BTreeSet<TenantName> {
-        mem::take(&mut self.unsaved.touched)
     }
 }

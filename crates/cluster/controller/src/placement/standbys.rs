@@ -8,7 +8,7 @@
 //! No answer depends on a standby, so none is saved. A new leader adopts those that servers report.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_protocol::control::Standby;
 use tidewell_protocol::http::ServerInfo;
@@ -17,46 +17,12 @@ use tokio::time::Instant;
 
 use super::Placement;
 use crate::scheduler::{Gap, Scheduler};
-use crate::weight::{Resource, Weight};
+use crate::weight::Resource;
 
 /// A tenant gets a standby at the cost of about 200 reads a second, and loses it at half of that.
 const WORTH_A_STANDBY_CPU_US: u64 = 5400;
 /// A server is told of only this many, which bounds the answer to a heartbeat.
 const MOST_STANDBYS: usize = 1000;
-
-#[derive(Default)]
-pub(super) struct Standbys {
-    of_tenant: HashMap<TenantName, ServerId>,
-    on_server: HashMap<ServerId, BTreeSet<TenantName>>,
-    /// For each owner, the weight that its loss would bring to each standby.
-    pledged: HashMap<ServerId, BTreeMap<ServerId, Weight>>,
-}
-
-impl Standbys {
-    pub(super) fn of(&self, name: &TenantName) -> Option<ServerId> {
-        self.of_tenant.get(name).copied()
-    }
-
-    fn set(&mut self, name: &TenantName, standby: Option<ServerId>) {
-        if self.of(name) == standby {
-            return;
-        }
-        if let Some(old) = self.of_tenant.remove(name) {
-            self.on_server.entry(old).or_default().remove(name);
-        }
-        if let Some(new) = standby {
-            self.of_tenant.insert(name.clone(), new);
-            self.on_server.entry(new).or_default().insert(name.clone());
-        }
-    }
-
-    /// Notes that a tenant has a new owner, or none.
-    pub(super) fn note_move(&mut self, name: &TenantName, owner: Option<ServerId>) {
-        if owner.is_none() || owner == self.of(name) {
-            self.set(name, None);
-        }
-    }
-}
 
 impl Placement {
     pub(super) fn adopt_standbys(&mut self, server: ServerId, names: &[TenantName]) {

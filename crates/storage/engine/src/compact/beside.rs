@@ -19,7 +19,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::job::{self, FirstTurn, is_under_an_image};
 use super::plan::{Plan, are_images_due, is_garbage, plan_above};
-use super::{REVIEW_PERIOD, Requester, pause_after, plan_for_horizon};
+use super::requester::Requester;
+use super::turn::REVIEW_PERIOD;
+use super::{pause_after, plan_for_horizon};
 use crate::state::attachment::Attachment;
 
 /// About how fast a job reads its inputs.

@@ -10,13 +10,10 @@ use tidewell_layer::StratumKind;
 
 use super::plan::{Strata, above_damage};
 use crate::state::attachment::Attachment;
+use crate::state::depth_limits::{SLOWING_DEPTH, STOPPING_DEPTH};
 
 /// No job goes further ahead in the queue than that of a tenant this deep.
 const URGENT_DEPTH: usize = 24;
-/// From this depth on, a tenant's appends are delayed.
-pub const SLOWING_DEPTH: usize = 144;
-/// At this depth they are held.
-pub const STOPPING_DEPTH: usize = 240;
 /// Each delta of a tenant counts as much as having waited this long. So the job that would unblock a
 /// writer runs first, and no job waits for ever.
 const HEAD_START_PER_DELTA: Duration = Duration::from_secs(20);

@@ -19,9 +19,10 @@ use tidewell_types::{Error, Lsn, PageNo};
 use tokio::time::timeout;
 
 use super::depth::JobProgress;
+use super::merge;
 use super::plan::LEAST_INPUTS;
+use super::requester::Requester;
 use super::turn::Turn;
-use super::{Requester, merge};
 use crate::state::attachment::Attachment;
 use crate::state::view::{View, is_inline};
 use crate::write::run_writer::{Destination, RunWriter, Written};

@@ -16,8 +16,8 @@ use tidewell_layer::Layer;
 use tidewell_types::{Error, Lsn, PageNo};
 use tokio::time::sleep;
 
-use super::Requester;
 use super::depth::JobProgress;
+use super::requester::Requester;
 use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Turn, Unreadable};
 use crate::shared::context::{CONCURRENT_TAIL_LOADS, Context};

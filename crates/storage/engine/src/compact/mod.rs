@@ -20,6 +20,7 @@ mod merge;
 mod plan;
 mod readahead;
 mod refusal;
+mod requester;
 mod scan;
 pub mod scheduler;
 mod turn;
@@ -38,33 +39,11 @@ use self::beside::Beside;
 use self::job::FirstTurn;
 pub use self::plan::{Demand, TopSizes};
 use self::plan::{Plan, plan_around, plan_thorough};
+use self::requester::Requester;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// A job that waits for its turn looks at its tenant again this often.
-const REVIEW_PERIOD: Duration = Duration::from_millis(500);
-
-/// Who wants a job done.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Requester {
-    Server,
-    /// Somebody is waiting for the answer.
-    Operator,
-    /// The merge of an inline run, which does not queue.
-    InlineRun,
-    /// A load of tails. It does not queue either, and reads with the priority of the readers that it relieves.
-    Readers,
-}
-
-impl Requester {
-    fn handicap(self, attachment: &Attachment) -> Duration {
-        match self {
-            Requester::Server => depth::handicap(attachment),
-            Requester::Operator | Requester::InlineRun | Requester::Readers => Duration::ZERO,
-        }
-    }
-}
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {

@@ -18,10 +18,13 @@ use tokio::time::{Instant, sleep};
 
 use super::buffers::Buffers;
 use super::depth::{JobProgress, is_urgent};
+use super::requester::Requester;
 use super::scheduler::JobPermit;
-use super::{REVIEW_PERIOD, Requester};
 use crate::state::attachment::Attachment;
 use crate::write::run_writer::RunWriter;
+
+/// A job that waits for its turn looks at its tenant again this often.
+pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
 /// The end of a turn wastes what had been read ahead, so a turn works for at least this long.
 const SHORTEST_TURN: Duration = Duration::from_secs(2);

@@ -1,27 +1,18 @@
 //! Writes a slot's attach index (rule 5), and reads heads for the leader.
 
 use tidewell_index::{
-    AttachError, AttachOptions, Attached, Committer, Corruption, Force, Header, IndexBudget,
-    IndexError, attach, lookup, read_index,
+    AttachError, AttachOptions, Attached, Committer, Corruption, Force, IndexBudget, IndexError,
+    attach, lookup, read_index,
 };
-use tidewell_protocol::control::{Head, Inspect, Obstacle, Outcome, Purpose, RetiredIndex};
+use tidewell_protocol::control::{Inspect, Obstacle, Outcome, Purpose};
 use tidewell_types::{Error, IndexState, TenantName};
 
-use super::Host;
+use super::outcome::{head_of, refused};
 use super::slot::{Confirmed, Slot};
+use super::{Host, Setback};
 
 /// After this many, the leader is asked to revoke the owner that keeps committing.
 const MOST_LOST_RACES: u32 = 3;
-
-/// Why the last attach of a name failed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Setback {
-    /// Its index did not fit. The leader has found no better place, so the next may take more room.
-    NoRoom,
-    /// It found a chunk damaged, after it had written its attach index. Those are never deleted, so
-    /// the next attach looks for the damage first.
-    LateDamage,
-}
 
 impl Host {
     /// Gives the answer to the leader's order in either case.
@@ -135,26 +126,4 @@ fn blocked_by(corruption: Corruption, etag: Option<String>) -> Outcome {
         true => Obstacle::Corrupt { why, etag: etag.unwrap_or_default() },
         false => Obstacle::Format { why },
     })
-}
-
-pub(super) fn refused(error: Error) -> Outcome {
-    Outcome::Refused { code: error.code, message: error.message }
-}
-
-pub(super) fn head_of(header: &Header) -> Head {
-    let is_live = header.state == IndexState::Live;
-    let retired = header.retired.iter().map(|retired| RetiredIndex {
-        index: retired.number,
-        incarnation: retired.incarnation,
-        expires_unix_ms: retired.expires_seconds.saturating_mul(1000),
-    });
-    Head {
-        receipt: header.receipt(),
-        incarnation: is_live.then_some(header.incarnation),
-        version: header.version,
-        is_released: header.is_released,
-        durable_lsn: if is_live { header.durable().lsn } else { Default::default() },
-        retired: retired.collect(),
-        has_borrowers: header.may_have_borrowers(),
-    }
 }

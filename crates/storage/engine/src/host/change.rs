@@ -12,7 +12,7 @@ use tidewell_store::Store;
 use tidewell_types::{Error, TenantName};
 
 use super::Host;
-use super::attach::refused;
+use super::outcome::refused;
 use super::slot::Slot;
 
 impl Host {

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
-use super::attach::{head_of, refused};
+use super::outcome::{head_of, refused};
 use super::slot::Slot;
 use crate::shared::check_window::Urgency;
 

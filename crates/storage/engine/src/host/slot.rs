@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Host;
-use super::attach::head_of;
+use super::outcome::head_of;
 use crate::state::attachment::Attachment;
 use crate::state::lease::Lease;
 use crate::tenant::Tenant;

@@ -16,12 +16,12 @@ use tidewell_cache::PrefetchFor;
 use tidewell_index::{read_heat, read_index_at, reserve_for_index};
 use tidewell_layer::{Layer, LayerId};
 use tidewell_protocol::control::Standby;
-use tidewell_types::{Incarnation, TenantName};
+use tidewell_types::TenantName;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 
-use super::Host;
+use super::{Host, Listed};
 use crate::heat::{fetch_zones, layers_of};
 use crate::state::heat_tally::still_hot;
 use crate::tenant::Tenant;
@@ -38,19 +38,6 @@ const PASS_LIMIT: Duration = Duration::from_secs(10);
 const ATTACH_WAIT: Duration = Duration::from_secs(3);
 /// A leader has attached all of a server's tenants in far less time, unless the store is down.
 const UNCLAIMED_FILE_LIFE: Duration = Duration::from_secs(10 * 60);
-
-#[derive(Default)]
-pub(super) struct Standbys {
-    /// The leader's list.
-    listed: BTreeMap<(TenantName, Incarnation), Listed>,
-    /// When the first list arrived, or the first after an outage of the store.
-    listed_since: Option<Instant>,
-}
-
-struct Listed {
-    place: Arc<AtomicUsize>,
-    _unlisted: DropGuard,
-}
 
 /// The task that stands by for one tenant.
 struct Follower {

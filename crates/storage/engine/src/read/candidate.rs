@@ -7,7 +7,7 @@ use tidewell_cache::{CachedBase, PageCache};
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record, Redo, pack};
 
-use super::MAX_CHAIN;
+use crate::state::depth_limits::MAX_CHAIN;
 use crate::state::view::View;
 
 /// Watches the versions that a read applies.

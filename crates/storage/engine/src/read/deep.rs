@@ -4,20 +4,17 @@
 //! reservation covers a few steps. A request whose position is deeper reserves for the rest, and has
 //! only a few such pages under way at once, so that this never comes to much.
 
-use tidewell_index::Index;
-use tidewell_layer::StratumKind;
 use tidewell_types::{Lsn, PageNo};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Step;
+use crate::state::depth_limits::deltas_below;
 use crate::state::view::View;
 
 /// A page with more steps than this is *deep*.
 pub const SHALLOW_STEPS: usize = 16;
 /// Those have more layers between them than one request may load from at once.
 const DEEP_PAGES_AT_ONCE: usize = 16;
-/// Back-pressure keeps a tenant far shallower, unless its compaction cannot run.
-const MOST_COUNTED_STEPS: usize = 512;
 /// The list grows by doubling.
 const STEP_BYTES: usize = 2 * size_of::<Step>();
 
@@ -44,12 +41,6 @@ impl Depth {
         let is_needed = self.0 > 0 && pages > DEEP_PAGES_AT_ONCE;
         is_needed.then(|| Box::new(Semaphore::new(DEEP_PAGES_AT_ONCE)))
     }
-}
-
-/// How many saved deltas a read at `lsn` may need, counted up to a limit.
-pub fn deltas_below(index: &Index, lsn: Lsn) -> usize {
-    let saved = index.map().downward_from(lsn).take(MOST_COUNTED_STEPS);
-    saved.take_while(|stratum| stratum.kind() == StratumKind::Delta).count()
 }
 
 /// Waits for one of `turns`, unless the page cannot be deep. A page takes its turn before anything

@@ -12,9 +12,8 @@ use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_types::{Lsn, PageNo, TenantLimits};
 
 use crate::compact::TopSizes;
-use crate::compact::depth::SLOWING_DEPTH;
 use crate::memtable::Memtable;
-use crate::read::deltas_below;
+use crate::state::depth_limits::{SLOWING_DEPTH, deltas_below};
 use crate::tails::Tails;
 
 /// Each may be a whole copy, and in an outage of the store no commit would free them.

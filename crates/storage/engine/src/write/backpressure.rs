@@ -15,8 +15,9 @@ use std::time::Duration;
 
 use tidewell_types::ThrottleCause;
 
-use crate::compact::depth::{SLOWING_DEPTH, STOPPING_DEPTH, depth_against_ingest};
+use crate::compact::depth::depth_against_ingest;
 use crate::state::attachment::Attachment;
+use crate::state::depth_limits::{SLOWING_DEPTH, STOPPING_DEPTH};
 
 /// No append is delayed for longer than this. Past half of its allowance, a tenant is also paced so
 /// that it would take this long to use up the rest.

@@ -15,8 +15,8 @@ use super::format::{decode_chunk, encode_chunk};
 use super::header::{Borrower, Header, MOST_BORROWERS, RECENT_MARKS, RetiredFor, TooManyRetired};
 use super::layout::{Run, arrange};
 use super::map::{Chunk, ChunkRef, LayerMap, check_run, place};
+use super::moment::Moment;
 use super::snapshot::Index;
-use crate::clock::Moment;
 
 /// The rule that an edit breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,8 +12,8 @@ use tidewell_types::{
     UsageCounts,
 };
 
+use super::moment::Moment;
 use super::timeline::Timeline;
-use crate::clock::Moment;
 
 /// How many ends of appends an index remembers.
 pub(crate) const RECENT_MARKS: usize = 32;

@@ -7,6 +7,7 @@ mod format;
 mod header;
 mod layout;
 mod map;
+mod moment;
 mod snapshot;
 mod strata_format;
 mod summary;
@@ -23,6 +24,7 @@ pub use header::{
 };
 pub use map::LayerMap;
 pub(crate) use map::{Chunk, ChunkRef};
+pub(crate) use moment::Moment;
 pub use snapshot::Index;
 pub(crate) use strata_format::{StrataLayout, strata};
 pub use summary::{NamedObject, RootSummary, TopDeltas, summarize_chunk, summarize_root};

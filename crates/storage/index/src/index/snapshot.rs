@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use tidewell_layer::Namespace;
-use tidewell_types::{Generation, Incarnation, Lsn, Malformed, Mark, Retention, TenantSettings};
+use tidewell_types::{
+    Generation, Incarnation, Lsn, Malformed, Mark, Retention, TenantSettings, TimeRun,
+};
 
 use super::footprint;
 use super::header::Header;
 use super::map::LayerMap;
-use crate::clock::{Moment, Tenure};
+use super::moment::Moment;
+use crate::clock::Tenure;
 
 /// What a tenant consists of. Its strata cover every page from its horizon to its durable position.
 ///
@@ -113,5 +116,16 @@ impl Index {
             _ => now.and_then(|now| self.header.timeline.older_than(retention.min_seconds(), now)),
         };
         by_time.unwrap_or_default().min(retention.highest_horizon(durable)).max(self.horizon())
+    }
+
+    /// The times of the positions below all that its layers list. Those below the horizon are left out.
+    pub fn early_times(&self) -> &[TimeRun] {
+        self.header().timeline.early_times()
+    }
+
+    /// Whether the early times are stamps from before entries had times. Such stamps date only some
+    /// commits, so a position that is found by them may be too old.
+    pub fn has_old_stamps(&self) -> bool {
+        self.header().timeline.has_old_stamps()
     }
 }

@@ -11,7 +11,7 @@
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_types::{Cursor, Lsn, Malformed, TimeRun, put_varint};
 
-use crate::clock::Moment;
+use super::moment::Moment;
 
 /// With this many, stamps of a month of commits lie a few percent of their age apart.
 const MOST_STAMPS: usize = 256;
@@ -233,19 +233,6 @@ fn rows<const N: usize, T>(
         Ok(item(row))
     };
     (0..count).map(next_row).collect()
-}
-
-impl super::Index {
-    /// The times of the positions below all that its layers list. Those below the horizon are left out.
-    pub fn early_times(&self) -> &[TimeRun] {
-        self.header().timeline.early_times()
-    }
-
-    /// Whether the early times are stamps from before entries had times. Such stamps date only some
-    /// commits, so a position that is found by them may be too old.
-    pub fn has_old_stamps(&self) -> bool {
-        self.header().timeline.has_old_stamps()
-    }
 }
 
 #[cfg(test)]

@@ -75,7 +75,7 @@ pub fn offer(
         let held = match part.part.number {
             0 if appending.is_err() => Some(ThrottleCause::UndurableLog),
             0 => make_way(attachment, log, decision),
-            _ => parts::check_next(log, &part).map(|()| None)?,
+            _ => check_next(log, &part).map(|()| None)?,
         };
         if let Some(cause) = held.or_else(|| take(attachment, log, part, entries).err()) {
             return Ok(Offer::Held(cause));
@@ -187,4 +187,30 @@ impl Waiter {
         }
         Ok(Progress { ingested: reached, durable: reached, horizon: horizon.min(reached.lsn) })
     }
+}
+
+/// Fails unless `next`, which has not been taken, continues the pending append of `log`.
+fn check_next(log: &mut Log, next: &CheckedPart) -> Result<(), Error> {
+    let number = next.part.number;
+    // Its writer will start again, and must not find the first parts taken as copies once more.
+    log.written_through.take_if(|pending| pending.is_revised_by(next.part));
+    let pending = log.written_through.as_mut();
+    let Some((before, pending)) = pending.and_then(|it| Some((*it.part_before(next.part)?, it)))
+    else {
+        return Err(Error::conflict(format!(
+            "this server does not have the parts before part {number}; send the entry again from part 0"
+        )));
+    };
+    if (next.end.lsn, next.unix_ms) != (before.end.lsn, before.unix_ms) {
+        return Err(Error::invalid("all parts of an entry must have the same position and time"));
+    }
+    let (lowest, highest_before) = (next.pages[0], before.pages[1]);
+    if lowest <= highest_before {
+        return Err(Error::invalid(format!(
+            "parts must ascend by page, but part {number} changes page {lowest} \
+             and the one before it page {highest_before}"
+        )));
+    }
+    pending.heard_at = Instant::now();
+    Ok(())
 }

@@ -1,0 +1,23 @@
+//! What every handler is given, and what it returns.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use tidewell_protocol::serving::Refusal;
+use tokio::sync::Semaphore;
+
+use super::registrations::Registrations;
+use crate::lifecycle::Lifecycle;
+
+pub(crate) struct Api {
+    /// The base URL of this controller.
+    pub(crate) url: String,
+    pub(crate) lifecycle: Arc<Lifecycle>,
+    /// Bounds the lookups that wait for a new route, since each takes a connection.
+    pub(crate) held_lookups: Semaphore,
+    pub(crate) registrations: Registrations,
+}
+
+pub(super) type Shared = State<Arc<Api>>;
+pub(super) type Answer<T> = Result<Json<T>, Refusal>;
