@@ -74,11 +74,6 @@ impl<'a> Record<'a> {
     }
 }
 
-/// Whether making `packed` took LZ4, which costs several times as much as leaving out zeros.
-pub fn was_slow_to_pack(packed: &[u8]) -> bool {
-    packed.last() == Some(&LZ4)
-}
-
 /// Shows `look` the bytes that were packed. It must not unpack anything itself.
 pub fn with_unpacked<T>(packed: &[u8], look: impl FnOnce(&[u8]) -> T) -> Result<T, Malformed> {
     thread_local!(static UNPACKED: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]));
