@@ -445,6 +445,7 @@ impl LayerCache {
         let is_behind = self.stage.slow.bytes() > 0;
         let most_bytes = if is_behind { self.stage.buffer_bytes } else { u64::MAX };
         self.stage.write_behind.set_room(unused_bytes, most_bytes);
+        self.disk_cache.queue.are_writes_late.store(self.stage.write_behind.is_late(), Relaxed);
     }
 
     /// The part of [`LayerCache::staged_bytes`] which waits to be written to the disk.
@@ -610,6 +611,9 @@ impl LayerCache {
             if let Some(value) = near {
                 return Ok(Sourced { value, waited_on_store });
             }
+            // The store's lane for background work is for bulk, and gives only 2,000 small reads a second.
+            let is_urgent = range.end - range.start <= ONE_READ_BYTES && self.is_compaction_late();
+            let priority = if is_urgent { Priority::Reader } else { priority };
             let value = Box::pin(self.fetcher.fetch_range(layer, range, priority)).await?;
             return Ok(Sourced { value, waited_on_store: true });
         }

@@ -235,7 +235,7 @@ impl Tenant {
         self.check_readable(&view, lsn)?;
         self.check_read_rate(&view, pages.len())?;
         attachment.reader.traffic.record_reads(pages.len());
-        attachment.reader.watermark.record_read(lsn);
+        attachment.reader.watermark.record_read(lsn, pages.len());
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let (slice, mut missing) = (TimeSlice::default(), SmallVec::new());
         let tried = self.read_cached_pages(&view, lsn, (pages, is_packed), 0, &mut missing, &slice);

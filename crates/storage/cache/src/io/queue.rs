@@ -127,6 +127,7 @@ pub struct DiskQueue {
     reads: Meter,
     pieces_since_a_read: AtomicU32,
     pub is_compaction_late: AtomicBool,
+    pub are_writes_late: AtomicBool,
     watchdog: Arc<Watchdog>,
     background: Handle,
 }
@@ -158,6 +159,7 @@ impl DiskQueue {
             reads,
             pieces_since_a_read,
             is_compaction_late,
+            are_writes_late: false.into(),
             watchdog,
             background,
         })
@@ -165,6 +167,11 @@ impl DiskQueue {
 
     pub fn watchdog(&self) -> &Arc<Watchdog> {
         &self.watchdog
+    }
+
+    /// Whether compaction or the writes of flushes are late. Either would soon send readers to the store.
+    pub fn is_upkeep_late(&self) -> bool {
+        self.is_compaction_late.load(Relaxed) || self.are_writes_late.load(Relaxed)
     }
 
     /// Counts a reader's small read, which does not wait here, for as long as the result lives.
@@ -225,7 +232,11 @@ impl DiskQueue {
     /// At most two large jobs of a class run at once. Beyond that, their pieces grow.
     fn take_next(&self, class: Class) -> Option<Job> {
         let Share { waiting, running_bytes } = &mut *self.shares[class as usize].lock();
-        let pieces = if matches!(class, Class::Lookup) { 3 } else { 2 };
+        let pieces = match class {
+            Class::Lookup if self.is_compaction_late.load(Relaxed) => 5,
+            Class::Lookup => 3,
+            _ => 2,
+        };
         let room_bytes =
             |job: &Job| self.allowance_bytes(class, job.since).min(pieces * PIECE_BYTES);
         let job = waiting.pop_if(|job| *running_bytes + job.weight_bytes <= room_bytes(job))?;

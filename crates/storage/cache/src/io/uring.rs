@@ -38,6 +38,8 @@ use crate::io::submitter::{DiskSubmitters, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
+/// While [upkeep is late](DiskQueue::is_upkeep_late), readers leave it most of the device.
+const LATE_DEPTH: usize = 6;
 const MAX_QUEUED: usize = 16_384;
 /// A read is slow if it is in flight at two looks that are this far apart.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
@@ -85,6 +87,8 @@ struct Ring {
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
     in_flight: Slab<InFlight>,
+    /// How many reads may be in flight.
+    depth: usize,
 }
 
 struct InFlight {
@@ -136,6 +140,7 @@ pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
         queue: FairQueue::default(),
         queued: queued.clone(),
         in_flight: Slab::new(),
+        depth: DEPTH,
     }));
     let _served = Served;
     let (mut look, mut is_looking) = (pin!(sleep(LOOK_PERIOD)), false);
@@ -200,7 +205,7 @@ fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
 
 fn enqueue(tenant: TenantName, queued: Queued) {
     with_ring(|ring| {
-        match ring.queue.len() == 0 && ring.in_flight.len() < DEPTH {
+        match ring.queue.len() == 0 && ring.in_flight.len() < ring.depth {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
@@ -212,7 +217,7 @@ impl Ring {
     /// Submits what is queued and hands out what has completed.
     fn turn(&mut self) {
         self.hand_out_completed();
-        while self.in_flight.len() < DEPTH
+        while self.in_flight.len() < self.depth
             && let Some(queued) = self.queue.pop()
         {
             self.start(queued);
@@ -233,6 +238,7 @@ impl Ring {
         let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
             return drop(reply.send(Outcome::Unopened(transfer.file)));
         };
+        self.depth = if transfer.opener.queue().is_upkeep_late() { LATE_DEPTH } else { DEPTH };
         let descriptor = types::Fd(opened.as_raw_fd());
         let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
         let target = &mut span.buffer[span.target.clone()];

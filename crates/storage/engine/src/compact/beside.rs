@@ -140,6 +140,10 @@ impl Beside<'_> {
             let plan = plan_for_horizon(attachment, &view, Lsn(0))?;
             return (!is_under_an_image(&view, &plan)).then_some(plan);
         };
+        // The next images will cover the merge, and other tenants' images need its turn.
+        if attachment.context.cache.is_compaction_late() && view.index_load.is_shallow {
+            return None;
+        }
         let damaged = attachment.damage.to_avoid().map(|(place, _)| place.end());
         let floor = floor.max(damaged.unwrap_or_default());
         let plan = plan_above(view.compactable(), floor, most_bytes, attachment.demand())?;

@@ -27,11 +27,13 @@ use crate::state::view::View;
 use crate::tails::{Tail, Tails};
 
 /// One read of a block in the store costs as much as scanning this many bytes there.
-const STORE_READ_BYTES: u64 = 256 << 10;
+const STORE_READ_BYTES: u64 = 128 << 10;
 /// How many missing bases are read at once.
-pub const CONCURRENT_READS: usize = 64;
+pub const CONCURRENT_READS: usize = 256;
 /// How far ahead of their use bases are taken.
 const MOST_PAGES_AHEAD: usize = 512;
+/// The same while compaction is late, when some of them come from the store.
+const MOST_LATE_PAGES_AHEAD: usize = 1536;
 /// Of many pages, one in this many is looked at for an estimate. A prime seldom falls in step with a tenant's writes.
 const SAMPLE_STRIDE: usize = 13;
 /// How many blocks of one page's chain are loaded at once.
@@ -137,8 +139,9 @@ impl FromTails<'_> {
             let is_scanned = is_scanning && anchor == self.start();
             (anchor, tail, if is_scanned { None } else { Some(self.base_of(page, anchor).await) })
         };
-        let ahead =
-            (turn.buffers.windows_bytes as usize / PAGE_BYTES / 2).clamp(1, MOST_PAGES_AHEAD);
+        let is_late = turn.attachment.context.cache.is_compaction_late();
+        let most_ahead = if is_late { MOST_LATE_PAGES_AHEAD } else { MOST_PAGES_AHEAD };
+        let ahead = (turn.buffers.windows_bytes as usize / PAGE_BYTES / 2).clamp(1, most_ahead);
         let mut bases = stream::iter(pages.clone()).map(take_base).buffered(ahead).boxed();
         let share_bytes = turn.input_bytes() / self.old.map_or(1, |it| it.tiles().len()) as u64;
         let bytes_per_page = share_bytes as usize / pages.len().max(1);

@@ -24,6 +24,7 @@ use super::requester::Requester;
 use super::scheduler::JobPermit;
 use super::turn::{REVIEW_PERIOD, Turn, Unreadable};
 use super::{RETRY_AFTER, image, merge, refusal};
+use crate::shared::context::LATE_WEIGHT;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
 use crate::tails::Tails;
@@ -35,6 +36,8 @@ const STALL: Duration = Duration::from_secs(12);
 const MOST_DOUBLINGS: u32 = 6;
 /// A layer that has ended this many turns, while the store gave the index, [may be damaged](refusal).
 const MOST_REFUSALS: usize = 3;
+/// Only images end a backlog, so they have this [`LATE_WEIGHT`].
+const IMAGE_WEIGHT: u64 = 8;
 
 struct Job<'a> {
     attachment: &'a Attachment,
@@ -236,7 +239,9 @@ impl<'a> Job<'a> {
         let work = Box::pin(async {
             let next = match self.plan {
                 Plan::Image { base, deltas } => {
-                    image::write_images(turn, output, base.as_ref(), deltas, tails, from).await?
+                    let images =
+                        image::write_images(turn, output, base.as_ref(), deltas, tails, from);
+                    LATE_WEIGHT.scope(IMAGE_WEIGHT, images).await?
                 }
                 plan => {
                     let deltas = Vec::from_iter(plan.inputs());

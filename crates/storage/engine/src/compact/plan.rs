@@ -119,8 +119,8 @@ pub struct Demand {
     pub wants_images: bool,
     /// The reads of files that a job would have spared. A tenant without tails gets them back by these.
     pub excess_reads: u64,
-    /// Whether its tails reach down to its newest images, so that new ones need no scan of the deltas.
-    pub has_tails: bool,
+    /// Where its tails begin. Images need no scan of the deltas above that position.
+    pub tails_start: Option<Lsn>,
 }
 
 impl Demand {
@@ -132,9 +132,8 @@ impl Demand {
         demanded(&top, self)?;
         let spared_bytes = self.excess_reads.saturating_mul(BYTES_PER_READ);
         let gain_bytes = bytes(&top.deltas).max(spared_bytes);
-        let sizes = top.sizes();
-        let scanned_bytes = if self.has_tails { 0 } else { sizes.delta_bytes };
-        Some(gain_bytes as f64 / (sizes.image_cost_bytes() + scanned_bytes) as f64)
+        let scanned_bytes = bytes(top.without_tails(self));
+        Some(gain_bytes as f64 / (top.sizes().image_cost_bytes() + scanned_bytes) as f64)
     }
 
     fn has_paid_for(self, cost_bytes: u64) -> bool {
@@ -290,10 +289,24 @@ impl<'a> Interval<'a> {
         self.image_of(MAX_INPUTS)
     }
 
+    /// The oldest deltas, which the tails do not cover.
+    fn without_tails(&self, demand: Demand) -> &[&'a Stratum] {
+        let lacks_them = |it: &&Stratum| demand.tails_start.is_none_or(|start| it.start() < start);
+        &self.deltas[..self.deltas.partition_point(lacks_them)]
+    }
+
     /// Tails give images only at the tip. If they fail, the job scans with smaller windows.
+    ///
+    /// If the tails lack the oldest deltas and cover many more, a first job ends where the tails begin. So
+    /// what has to be scanned does not grow with the backlog.
     fn image_for(&self, demand: Demand) -> Option<Plan> {
-        let reaches_the_tip = demand.has_tails && self.deltas.len() <= 4 * MAX_INPUTS;
-        self.image_of(if reaches_the_tip { usize::MAX } else { MAX_INPUTS })
+        let scanned = self.without_tails(demand).len();
+        let spared_bytes = bytes(&self.deltas[scanned..]);
+        self.image_of(match scanned {
+            0 if self.deltas.len() <= 4 * MAX_INPUTS => usize::MAX,
+            1.. if spared_bytes >= 2 * self.sizes().image_cost_bytes() => scanned.min(MAX_INPUTS),
+            _ => MAX_INPUTS,
+        })
     }
 
     fn image_of(&self, most_deltas: usize) -> Option<Plan> {

@@ -32,6 +32,9 @@ const SHORTEST_TURN: Duration = Duration::from_secs(2);
 const LONGEST_TURN: Duration = Duration::from_secs(8);
 /// A job that will be done within this time does not give way.
 const FINISHING_TURN: Duration = Duration::from_secs(20);
+/// The same while compaction is late. All jobs are slow then, and each that has begun keeps a copy of its
+/// tails and takes room on the disk.
+const LATE_FINISHING_TURN: Duration = Duration::from_secs(60);
 /// The next inline run may be due in a second, so its merge spends at most this long on loads for cuts.
 const INLINE_RUN_CUT_TIME: Duration = Duration::from_millis(500);
 /// A turn ends when one load has failed this often.
@@ -120,7 +123,9 @@ impl<'a> Turn<'a> {
     /// Whether it reads fast enough to get through all of the job's inputs in [`FINISHING_TURN`].
     fn is_finishing(&self) -> bool {
         let done = self.read_bytes.load(Relaxed) as f64 / self.job.input_bytes.max(1) as f64;
-        self.elapsed() < FINISHING_TURN.mul_f64(done.min(1.0))
+        let is_late = self.attachment.context.cache.is_compaction_late();
+        let limit = if is_late { LATE_FINISHING_TURN } else { FINISHING_TURN };
+        self.elapsed() < limit.mul_f64(done.min(1.0))
     }
 
     pub fn note_read(&self, bytes: usize) {

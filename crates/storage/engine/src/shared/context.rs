@@ -19,7 +19,7 @@ use crate::shared::config::Config;
 use crate::shared::core_yield::yield_core;
 use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
-use crate::shared::memory_split::TAIL_SHARE;
+use crate::shared::memory_split::TAIL_QUARTERS;
 use crate::shared::metrics::Metrics;
 use crate::shared::receipts::Receipts;
 use crate::shared::revocations::RevocationCache;
@@ -32,6 +32,12 @@ const CONCURRENT_COLD_CUTS: usize = 256;
 pub const CONCURRENT_TAIL_LOADS: usize = 8;
 /// So many steps of background work take about two milliseconds.
 const LATE_STEPS_PER_YIELD: u64 = 8;
+
+tokio::task_local! {
+    /// How many times longer than others a task keeps its thread while compaction is late. The runtime
+    /// gives each task one turn, so a few jobs would otherwise get next to no time among hundreds of tasks.
+    pub static LATE_WEIGHT: u64;
+}
 
 pub struct Context {
     pub config: Config,
@@ -123,7 +129,7 @@ impl Context {
             bookkeeping: Meter::default(),
             carry_over_memory: Meter::default(),
             tail_memory: Meter::default(),
-            tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
+            tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / 4 * TAIL_QUARTERS),
             late_steps: AtomicU64::new(0),
             memory_was_divided: Notify::new(),
             undurable: Meter::default(),
@@ -202,8 +208,9 @@ impl Context {
     /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
         // While cores are short, each yield lasts for milliseconds, and compaction would get next to no time.
+        let steps = || LATE_STEPS_PER_YIELD * LATE_WEIGHT.try_get().unwrap_or(1);
         if !self.cache.is_compaction_late()
-            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(LATE_STEPS_PER_YIELD)
+            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(steps())
         {
             // Yielding the core costs the background some of its share, which flushes may need.
             if !self.flushes_are_behind() {

@@ -18,8 +18,9 @@ const READY_SHARE: u64 = 128;
 /// The cache keeps this share of the memory whatever else is needed. With less, block indexes no
 /// longer fit, every read loads its own, and that takes more memory than it saved.
 const FLOOR_SHARE: u64 = 32;
-/// Tails may take this share of what the log and the rest of the process leave.
-pub const TAIL_SHARE: u64 = 2;
+/// Tails may take this many quarters of what the log and the rest of the process leave. A byte of them
+/// spares far more reads of files than a byte of the cache does.
+pub const TAIL_QUARTERS: u64 = 3;
 /// The cache shrinks by at most this much before memory goes back to the system. That takes about 3 ms.
 const LARGEST_STEP_BYTES: u64 = 4 << 20;
 
@@ -124,7 +125,8 @@ impl MemorySplit {
         let for_cache =
             aim.saturating_sub(aim / READY_SHARE + self.need.including(needed + tails, now));
         let least = for_tables.min(aim.saturating_sub(needed + tails)).max(aim / FLOOR_SHARE);
-        [for_cache.max(least), (for_both / TAIL_SHARE).min(for_both.saturating_sub(for_tables))]
+        let for_tails = (for_both / 4 * TAIL_QUARTERS).min(for_both.saturating_sub(for_tables));
+        [for_cache.max(least), for_tails]
     }
 }
 

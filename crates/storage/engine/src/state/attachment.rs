@@ -204,7 +204,7 @@ impl Attachment {
     pub fn demand(&self) -> Demand {
         let view = self.reader.view.load();
         Demand {
-            has_tails: view.tails.as_ref().is_some_and(|it| it.start() <= view.newest_image),
+            tails_start: view.tails.as_ref().map(|tails| tails.start()),
             depth: self.compaction_depth,
             wants_images: self.wants_images.load(Relaxed),
             excess_reads: self.reader.traffic.excess_reads(),

@@ -42,6 +42,8 @@ use crate::tails::{DamagedTail, Extended, Tails};
 
 /// Every read looks in each recent memtable, so a tenant that flushes without pause keeps few.
 const MAX_RECENT: usize = 16;
+/// Stragglers may keep about this share of the memory for late reads.
+const STRAGGLER_SHARE: u64 = 8;
 /// Most reads that hold a view are over by then.
 const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
@@ -79,12 +81,15 @@ pub async fn retire_when_woken(attachment: Arc<Attachment>) -> Result<(), Error>
 /// Whether reads have passed the oldest recent memtable, which ends at `end`, or else the tenant
 /// cannot afford to wait for them. It may keep as much of the memory for late reads as is still free.
 fn is_due(attachment: &Attachment, end: Lsn) -> bool {
-    let Reader { context, watermark, view, .. } = &attachment.reader;
-    watermark.tick(Instant::now(), attachment.progress().ingested.lsn);
+    let Reader { context, watermark, view, traffic, .. } = &attachment.reader;
+    let (now, tip) = (Instant::now(), attachment.progress().ingested.lsn);
+    watermark.tick(now, tip);
+    let has_only_stragglers = watermark.stragglers_below(now, tip, traffic.reads.get()) >= end;
     let recent = &view.load().recent;
     let frozen = recent.iter().filter(|layer| layer.end().is_some());
     let free_bytes = context.free_retained_bytes();
     watermark.get() >= end
+        || has_only_stragglers && context.retained_memory.bytes() > free_bytes / STRAGGLER_SHARE
         || recent.len() > MAX_RECENT
         || attachment.writer.log.lock().written_through.is_some()
         || frozen.map(|layer| layer.memory_bytes()).sum::<u64>() > free_bytes

@@ -117,7 +117,7 @@ fn check(planner: impl Fn(&Stack) -> Option<Plan>, script: &str) {
 }
 
 const fn at_depth(depth: usize) -> Demand {
-    Demand { depth, wants_images: false, excess_reads: 0, has_tails: false }
+    Demand { depth, wants_images: false, excess_reads: 0, tails_start: None }
 }
 
 const SHALLOW: Demand = at_depth(LEAST_INPUTS);
