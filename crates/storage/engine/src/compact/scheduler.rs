@@ -88,6 +88,11 @@ impl CompactionScheduler {
         self.state.lock().waiting.keys().next().is_some_and(|&(first, _)| first <= place)
     }
 
+    /// Whether any job has a turn.
+    pub fn is_busy(&self) -> bool {
+        self.state.lock().used_bytes > 0
+    }
+
     /// How many jobs are waiting.
     pub fn waiting_jobs(&self) -> usize {
         self.state.lock().waiting.len()

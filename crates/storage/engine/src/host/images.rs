@@ -69,7 +69,9 @@ impl Host {
                 reviewed_bytes = flushed_bytes;
                 is_disk_late = self.ask_for_images(disk_bytes / 4 * 3, disk_of);
             }
-            context.cache.set_compaction_late(is_memory_late || is_disk_late);
+            // Readers give way to late compaction, which is of no use while that cannot work.
+            let can_work = context.compactions.is_busy() && !context.store.seems_down_for_writes();
+            context.cache.set_compaction_late(can_work && (is_memory_late || is_disk_late));
             sleep(REVIEW_PERIOD).await;
             context.memory_was_divided.notified().await;
         }

@@ -204,7 +204,11 @@ impl Attachment {
     pub fn demand(&self) -> Demand {
         let view = self.reader.view.load();
         Demand {
-            tails_start: view.tails.as_ref().map(|tails| tails.start()),
+            tails_start: view
+                .tails
+                .as_ref()
+                .filter(|_| self.reader.is_in_use())
+                .map(|it| it.start()),
             depth: self.compaction_depth,
             wants_images: self.wants_images.load(Relaxed),
             excess_reads: self.reader.traffic.excess_reads(),
