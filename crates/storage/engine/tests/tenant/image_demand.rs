@@ -8,15 +8,15 @@ use crate::compaction::depth;
 use crate::long_jobs::pile_up;
 use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
 
-const PAGES: u64 = 256;
+pub const PAGES: u64 = 256;
 
 /// No depth that these tests reach asks for a job.
-fn deep() -> Setup {
+pub fn deep() -> Setup {
     Setup::roomy().without_inline_layers().with(|config| config.compaction_depth = 100..=100)
 }
 
 /// A tenant that has 2 MB of images, and is being read.
-async fn imaged(server: &Server, name: &str) -> Checked {
+pub async fn imaged(server: &Server, name: &str) -> Checked {
     let mut checked = Checked::create(server, name).await;
     checked.fill(0..PAGES).await;
     checked.compact().await;
@@ -25,7 +25,7 @@ async fn imaged(server: &Server, name: &str) -> Checked {
 }
 
 /// Adds about 50 KB to its tails.
-async fn patch_every_page(checked: &mut Checked) {
+pub async fn patch_every_page(checked: &mut Checked) {
     let patch = |page| (PageNo(page), Change::Patch { offset: 0, data: vec![7; 200] });
     checked.append(vec![(0..PAGES).map(patch).collect()]).await;
     checked.flush().await;

@@ -20,6 +20,7 @@ mod images;
 mod index_memory;
 mod inline_layers;
 mod large_requests;
+mod late_compaction;
 mod leader;
 mod leaks;
 mod leases;
