@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::poll;
-use tidewell_cache::{DiskSubmitters, serve_disk_reads};
+use tidewell_cache::{DiskSubmitters, has_disk_backlog, serve_disk_reads};
 use tidewell_layer::Layer;
 use tokio::runtime::Builder;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
@@ -66,6 +66,25 @@ impl Scene {
 #[test]
 fn reads_on_a_ring_are_exact_and_need_no_thread_of_the_pool() {
     on_a_ring(async |scene| scene.assert_read_from_disk(5 * SMALL).await);
+}
+
+#[test]
+fn readers_take_less_of_the_disk_while_compaction_is_late() {
+    for is_late in [false, true] {
+        on_a_ring(async |scene| {
+            let Scene { rig, layer, ring, .. } = &*scene;
+            rig.cache.set_compaction_late(is_late);
+            let table = rig.cache.table(layer).await.unwrap().value;
+            let block = |number| Box::pin(rig.cache.blocks(layer, &table, number..number + 1));
+            let mut reads = Vec::from_iter((0..40).map(block));
+            for read in reads.iter_mut().filter(|_| !ring.is_finished()) {
+                assert!(poll!(read).is_pending());
+            }
+            let has_backlog = has_disk_backlog(&layer.object.namespace.tenant);
+            assert_eq!(has_backlog, is_late && !ring.is_finished());
+            assert!(join_all(reads).await.iter().all(Result::is_ok));
+        });
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! | Resource | Taken by | Target |
 //! |---|---|---|
-//! | Memory | [Tails](crate::tails) | A sixth of the usual room for caches, and up to a quarter while the cache has no use for the rest |
+//! | Memory | [Tails](crate::tails) | A third of their limit, and up to half while the cache has no use for the rest |
 //! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Three quarters. The rest is for jobs in progress. |
 //!
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
@@ -21,7 +21,7 @@ use tokio::time::sleep;
 
 use super::Host;
 use crate::compact::TopSizes;
-use crate::shared::memory_split::TAIL_QUARTERS;
+use crate::shared::memory_split::TAIL_SHARE;
 use crate::state::attachment::Attachment;
 use crate::tenant::Tenant;
 
@@ -49,8 +49,6 @@ impl Host {
     /// A standing job.
     pub(super) async fn ask_for_images_when_short(self: Arc<Self>) {
         let (context, mut reviewed_bytes) = (&self.context, 0);
-        let usual_room_bytes =
-            context.config.shared_memory_bytes.saturating_sub(context.config.open_memory_target());
         let mut is_disk_late = false;
         loop {
             let limit_bytes = context.tail_target_bytes.load(Relaxed);
@@ -58,8 +56,7 @@ impl Host {
             if tail_bytes > limit_bytes {
                 self.shed_tails(tail_bytes - limit_bytes / 16 * 15);
             }
-            let target_bytes =
-                tail_target_bytes(limit_bytes, usual_room_bytes, context.cache.cache_taken_bytes());
+            let target_bytes = tail_target_bytes(limit_bytes, context.cache.cache_taken_bytes());
             let is_memory_late =
                 tail_bytes > target_bytes && self.ask_for_images(target_bytes, memory_of);
             let disk_bytes = context.cache.disk_limit_bytes();
@@ -130,13 +127,11 @@ impl Host {
     }
 }
 
-/// The cache never quite fills its room, so an eighth of that is not counted as free. An overload takes
-/// some of the room, and is no time for more images, so the target goes by the usual room. Over half of
-/// the limit always stays free, because a retirement may copy all of a tenant's tails.
-fn tail_target_bytes(limit_bytes: u64, usual_room_bytes: u64, cache_bytes: u64) -> u64 {
-    let room_bytes = limit_bytes / TAIL_QUARTERS * 4;
-    let free_bytes = (room_bytes / 8 * 7).saturating_sub(cache_bytes).min(room_bytes / 4);
-    free_bytes.max(room_bytes.max(usual_room_bytes) / 6).min(limit_bytes / 5 * 2)
+/// The cache never quite fills its room, so an eighth of that is not counted as free. Half of the
+/// limit always stays free, because a retirement may copy all of a tenant's tails.
+fn tail_target_bytes(limit_bytes: u64, cache_bytes: u64) -> u64 {
+    let free_bytes = (limit_bytes * TAIL_SHARE / 8 * 7).saturating_sub(cache_bytes);
+    free_bytes.clamp(limit_bytes / 3, limit_bytes / 2)
 }
 
 fn worth(attachment: &Attachment, freed_bytes: u64, cost_bytes: u64) -> Duration {
@@ -169,13 +164,7 @@ mod tests {
 
     #[test]
     fn tails_may_take_more_while_the_cache_leaves_memory_unused() {
-        let targets = [0, 1600, 2400].map(|cache_bytes| tail_target_bytes(1800, 2400, cache_bytes));
+        let targets = [0, 1600, 2400].map(|cache_bytes| tail_target_bytes(1200, cache_bytes));
         assert_eq!(targets, [600, 500, 400]);
-    }
-
-    #[test]
-    fn an_overload_that_takes_memory_asks_for_no_more_images_until_tails_might_be_shed() {
-        let targets = [1800, 1200, 600].map(|limit| tail_target_bytes(limit, 2400, 2400));
-        assert_eq!(targets, [400, 400, 240]);
     }
 }

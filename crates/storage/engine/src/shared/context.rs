@@ -19,7 +19,7 @@ use crate::shared::config::Config;
 use crate::shared::core_yield::yield_core;
 use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
-use crate::shared::memory_split::TAIL_QUARTERS;
+use crate::shared::memory_split::TAIL_SHARE;
 use crate::shared::metrics::Metrics;
 use crate::shared::receipts::Receipts;
 use crate::shared::revocations::RevocationCache;
@@ -129,7 +129,7 @@ impl Context {
             bookkeeping: Meter::default(),
             carry_over_memory: Meter::default(),
             tail_memory: Meter::default(),
-            tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / 4 * TAIL_QUARTERS),
+            tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
             late_steps: AtomicU64::new(0),
             memory_was_divided: Notify::new(),
             undurable: Meter::default(),

@@ -18,9 +18,11 @@ const READY_SHARE: u64 = 128;
 /// The cache keeps this share of the memory whatever else is needed. With less, block indexes no
 /// longer fit, every read loads its own, and that takes more memory than it saved.
 const FLOOR_SHARE: u64 = 32;
-/// Tails may take this many quarters of what the log and the rest of the process leave. A byte of them
-/// spares far more reads of files than a byte of the cache does.
-pub const TAIL_QUARTERS: u64 = 3;
+/// Tails may take this share of what the log and the rest of the process leave.
+pub const TAIL_SHARE: u64 = 2;
+/// An overload takes some of that room, and is the worst time to shed tails, since every miss would then
+/// read many files. So they keep this share of all the memory, within three quarters of the room.
+const KEPT_TAIL_SHARE: u64 = 3;
 /// The cache shrinks by at most this much before memory goes back to the system. That takes about 3 ms.
 const LARGEST_STEP_BYTES: u64 = 4 << 20;
 
@@ -125,8 +127,8 @@ impl MemorySplit {
         let for_cache =
             aim.saturating_sub(aim / READY_SHARE + self.need.including(needed + tails, now));
         let least = for_tables.min(aim.saturating_sub(needed + tails)).max(aim / FLOOR_SHARE);
-        let for_tails = (for_both / 4 * TAIL_QUARTERS).min(for_both.saturating_sub(for_tables));
-        [for_cache.max(least), for_tails]
+        let for_tails = (aim / KEPT_TAIL_SHARE).min(for_both / 4 * 3).max(for_both / TAIL_SHARE);
+        [for_cache.max(least), for_tails.min(for_both.saturating_sub(for_tables))]
     }
 }
 
@@ -147,6 +149,13 @@ mod tests {
             assert_eq!(limit(log), alone - 2_000_000_000);
         }
         assert!((0..2000).map(|_| limit(0)).last() > Some(alone - 1_000_000));
+    }
+
+    #[test]
+    fn an_overload_takes_memory_from_the_cache_before_it_takes_any_from_the_tails() {
+        let config = Config { shared_memory_bytes: 9000, ..Config::for_memory(1 << 30, 2, 1) };
+        let for_tails = |log| MemorySplit::new(&config).limits(log, 0, 0, Instant::now())[1];
+        assert_eq!([0, 3000, 5000, 7000].map(for_tails), [4500, 3000, 3000, 1500]);
     }
 
     #[test]

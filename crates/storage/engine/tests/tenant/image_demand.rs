@@ -11,7 +11,7 @@ use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
 pub const PAGES: u64 = 256;
 
 /// No depth that these tests reach asks for a job.
-pub fn deep() -> Setup {
+fn deep() -> Setup {
     Setup::roomy().without_inline_layers().with(|config| config.compaction_depth = 100..=100)
 }
 
@@ -25,7 +25,7 @@ pub async fn imaged(server: &Server, name: &str) -> Checked {
 }
 
 /// Adds about 50 KB to its tails.
-pub async fn patch_every_page(checked: &mut Checked) {
+async fn patch_every_page(checked: &mut Checked) {
     let patch = |page| (PageNo(page), Change::Patch { offset: 0, data: vec![7; 200] });
     checked.append(vec![(0..PAGES).map(patch).collect()]).await;
     checked.flush().await;

@@ -4,31 +4,9 @@ use tidewell_types::PageNo;
 use tokio::time::sleep;
 
 use crate::compaction::depth;
-use crate::image_demand::{PAGES, deep, imaged, patch_every_page};
+use crate::image_demand::{PAGES, imaged};
 use crate::long_jobs::{keys, pile_up, reads_of};
 use crate::server::{SECOND, Server, Setup, settle, simulate};
-
-#[test]
-fn tails_that_take_most_of_the_room_for_caches_are_not_shed() {
-    simulate(async {
-        let server = Server::new(Setup { compacts: false, ..deep() });
-        let mut tenants = Vec::new();
-        for name in ["a", "b", "c", "d"] {
-            let mut checked = imaged(&server, name).await;
-            for _ in 0..20 {
-                patch_every_page(&mut checked).await;
-                settle().await;
-            }
-            tenants.push(checked);
-        }
-        let tail_bytes = server.host.usage().tail_bytes;
-        for (room_bytes, are_shed) in [(tail_bytes / 5 * 8, false), (tail_bytes, true)] {
-            server.host.fit_process(0, room_bytes);
-            sleep(10 * SECOND).await;
-            assert_eq!(server.metric("shed_tails_total") > 0, are_shed);
-        }
-    });
-}
 
 #[test]
 fn images_scan_only_the_deltas_that_the_tails_lack() {
