@@ -12,6 +12,7 @@
 use crate::{Cursor, Malformed, Page, Record, Redo};
 
 const LENGTH_BYTES: usize = size_of::<u16>();
+const BASE_START: usize = 2 * LENGTH_BYTES;
 
 /// The packed page would be longer than the page itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +32,7 @@ impl<'a> PackedPageWriter<'a> {
 
     /// Writes a packed page that has only a base. If that is too long, `buffer` is left as it was.
     pub fn write_base(packed_base: &[u8], buffer: &'a mut Page) -> Result<(), TooLong> {
-        if 2 * LENGTH_BYTES + packed_base.len() > buffer.len() {
+        if BASE_START + packed_base.len() > buffer.len() {
             return Err(TooLong);
         }
         let mut writer = PackedPageWriter::new(buffer);
@@ -44,17 +45,30 @@ impl<'a> PackedPageWriter<'a> {
         if let Record::PackedBase(_) = record {
             self.end = LENGTH_BYTES;
         }
-        self.extend(&(record.stored().len() as u16).to_le_bytes())?;
-        self.extend(record.stored())
+        let record = record.stored();
+        let room = self.buffer.get_mut(self.end..self.end + LENGTH_BYTES + record.len());
+        let (length, bytes) = room.and_then(<[u8]>::split_first_chunk_mut).ok_or(TooLong)?;
+        *length = (record.len() as u16).to_le_bytes();
+        bytes.copy_from_slice(record);
+        self.end += LENGTH_BYTES + record.len();
+        Ok(())
     }
 
-    /// Adds plain records that each have their length in front already.
-    #[inline]
-    pub fn extend(&mut self, records: &[u8]) -> Result<(), TooLong> {
-        let room = self.buffer.get_mut(self.end..self.end + records.len()).ok_or(TooLong)?;
-        room.copy_from_slice(records);
-        self.end += records.len();
-        Ok(())
+    /// Where the base goes, for a caller that writes it there and then calls [`Self::keep_base`].
+    pub fn room_for_base(&mut self) -> &mut [u8] {
+        &mut self.buffer[BASE_START..]
+    }
+
+    /// Makes the first `bytes` of that room the base, which replaces everything before it.
+    pub fn keep_base(&mut self, bytes: usize) {
+        self.buffer[LENGTH_BYTES..BASE_START].copy_from_slice(&(bytes as u16).to_le_bytes());
+        self.end = BASE_START + bytes;
+    }
+
+    /// The base, which must have been added.
+    pub fn base(&self) -> &[u8] {
+        take_with_length(&mut Cursor::new(&self.buffer[LENGTH_BYTES..self.end]))
+            .expect("it has a base")
     }
 
     /// Writes the packed page's length.

@@ -35,4 +35,5 @@ pub use io::uring::{drive_disk_reads, has_disk_backlog, serve_disk_reads, wait_f
 pub use location::Location;
 pub use memory::cache::CachedIndex;
 pub use memory::page_cache::{CachedBase, PageCache};
+pub use memory::slab::Stamp;
 pub use staging::{Provisional, Staged, Staging};

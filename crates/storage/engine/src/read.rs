@@ -387,7 +387,7 @@ impl<'a> Read<'a> {
         let mut apply = |version: Version| {
             records += 1;
             slice.charge(1);
-            self.to_cache.iter_mut().for_each(|candidate| candidate.note(version));
+            self.to_cache.iter_mut().for_each(|candidate| candidate.note_and_keep(version));
             version.record.apply(&*context.redo, out)
         };
         for step in self.steps.iter_mut().rev() {

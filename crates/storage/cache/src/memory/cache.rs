@@ -10,10 +10,9 @@ use prometheus_client::metrics::counter::Counter;
 use quick_cache::sync::Cache;
 use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 use tidewell_layer::{Block, LayerId, Table};
-use tidewell_types::Lsn;
 
 use crate::memory::eviction::CacheGroup;
-use crate::memory::slab::{ItemPart, Place, SlabCache, with_item_buffer};
+use crate::memory::slab::{ItemPart, Place, SlabCache, Stamp, with_item_buffer};
 use tidewell_resources::{ChunkPool, PrefetchBatch};
 
 /// What the cache and the allocator add to each table.
@@ -156,7 +155,7 @@ impl MemoryCache {
     }
 
     pub fn insert_block(&self, table: &CachedIndex, number: u32, block: &Block) {
-        self.place(&table.owner, number.into()).put(Lsn(0), block.frame());
+        self.place(&table.owner, number.into()).put(Stamp::default(), block.frame());
     }
 
     pub fn remove(&self, layer: LayerId) {

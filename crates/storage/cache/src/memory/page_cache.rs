@@ -1,10 +1,6 @@
 //! The cached bases of one attachment's pages.
 //!
-//! ```text
-//! item = proven_through:u64 packed_base
-//! ```
-//!
-//! An item is a page as of one position, and never a state from the middle of an entry. It is
+//! An item is a packed page as of one position, and never a state from the middle of an entry. It is
 //! immutable: a later base may replace it, but nothing is appended to it. The records above it are
 //! the engine's business.
 
@@ -16,9 +12,7 @@ use tidewell_resources::sync::{AtomicU64, RwLock};
 use tidewell_types::{Lsn, PageNo};
 
 use crate::memory::cache::{MemoryCache, Owner};
-use crate::memory::slab::{ItemPart, Place, with_item_buffer};
-
-const LSN_BYTES: usize = size_of::<Lsn>();
+use crate::memory::slab::{ItemPart, Place, Stamp, with_item_buffer};
 
 /// At most one base for each page of an attachment. Any of them may be forgotten at any time.
 ///
@@ -55,6 +49,13 @@ pub struct CachedBase<'a> {
     /// The page is known to have no further change up to this position. It is 0 if the bytes come
     /// from a reader's redo, and nothing durable may then be made from them.
     pub proven_through: Lsn,
+}
+
+impl CachedBase<'_> {
+    /// Its positions.
+    pub fn stamp(self) -> Stamp {
+        Stamp { changed_at: self.changed_at, proven_through: self.proven_through }
+    }
 }
 
 impl PageCache {
@@ -123,39 +124,46 @@ impl PageCache {
 
     /// Its [`CachedBase::proven_through`]. The checksum is not verified, so this is only a hint.
     pub fn proven_through(&self, page: PageNo) -> Option<Lsn> {
-        let place = self.place(page);
-        place.lsn().map(|_| Lsn(u64::from_le_bytes(std::array::from_fn(|at| place.byte(at)))))
+        self.place(page).stamp().map(|stamp| stamp.proven_through)
     }
 
-    /// Shows `look` a checked copy of a page's base, unless that has changes above `lsn`. `look` must
-    /// not use the cache. Only a call that `is_hit` protects the page from eviction.
+    /// Counts a read of a page at `lsn`, which protects its base from eviction, and returns that
+    /// base's [`CachedBase::changed_at`]. `None` if it has no base, or one with changes above `lsn`.
+    pub fn record_hit(&self, page: PageNo, lsn: Lsn) -> Option<Lsn> {
+        let mut place = self.place(page);
+        place.lsn().filter(|&changed_at| changed_at <= lsn).inspect(|_| place.record_hit())
+    }
+
+    /// Makes a checked copy of a page's base at the start of `out`, unless that base has changes
+    /// above `lsn` or does not fit.
+    pub fn copy_base<'out>(
+        &self,
+        page: PageNo,
+        lsn: Lsn,
+        out: &'out mut [u8],
+    ) -> Option<CachedBase<'out>> {
+        let mut place = self.place(page);
+        let Stamp { changed_at, proven_through } = place.stamp()?;
+        if changed_at > lsn || self.set.epoch.load(Relaxed) > self.epoch {
+            return None;
+        }
+        Some(CachedBase { packed: place.copy_to(out)?, changed_at, proven_through })
+    }
+
+    /// Shows `look` such a copy. `look` must not use the cache.
     pub fn with_base<T>(
         &self,
         page: PageNo,
         lsn: Lsn,
-        is_hit: bool,
         look: impl FnOnce(CachedBase) -> T,
     ) -> Option<T> {
-        let mut place = self.place(page);
-        let changed_at = place.lsn().filter(|&changed_at| changed_at <= lsn)?;
-        if self.set.epoch.load(Relaxed) > self.epoch {
-            return None;
-        }
-        if is_hit {
-            place.record_hit();
-        }
-        with_item_buffer(|buffer| {
-            let (proof, packed) = place.copy_to(buffer)?.split_first_chunk()?;
-            drop(place);
-            let proven_through = Lsn(u64::from_le_bytes(*proof));
-            Some(look(CachedBase { packed, changed_at, proven_through }))
-        })
+        with_item_buffer(|buffer| self.copy_base(page, lsn, buffer).map(look))
     }
 
     /// Whether a missing page of this size is worth [offering](PageCache::offer). If so, this has
     /// made room.
     pub fn admit(&self, page: PageNo, bytes: usize) -> bool {
-        self.place(page).admit(LSN_BYTES + bytes)
+        self.place(page).admit(bytes)
     }
 
     /// Keeps a base that is still the whole page at `current_at`, unless that is below the floor or
@@ -203,15 +211,7 @@ impl PageCache {
 }
 
 fn put_unless_older(place: Place, base: CachedBase) {
-    if place.lsn() > Some(base.changed_at.max(base.proven_through)) {
-        return;
+    if place.lsn() <= Some(base.changed_at.max(base.proven_through)) {
+        place.put(base.stamp(), base.packed);
     }
-    with_item_buffer(|buffer| {
-        let Some(item) = buffer.get_mut(..LSN_BYTES + base.packed.len()) else {
-            return place.remove();
-        };
-        item[..LSN_BYTES].copy_from_slice(&base.proven_through.0.to_le_bytes());
-        item[LSN_BYTES..].copy_from_slice(base.packed);
-        place.put(base.changed_at, item);
-    });
 }

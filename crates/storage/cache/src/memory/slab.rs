@@ -54,6 +54,15 @@ pub fn with_item_buffer<T>(work: impl FnOnce(&mut [u8; MAX_ITEM_BYTES]) -> T) ->
     BUFFER.with(|buffer| work(&mut buffer.borrow_mut()))
 }
 
+/// The positions that are kept with an item. Those of a block are 0.
+#[derive(Clone, Copy, Default)]
+pub struct Stamp {
+    /// See [`CachedBase::changed_at`](crate::CachedBase::changed_at).
+    pub changed_at: Lsn,
+    /// See [`CachedBase::proven_through`](crate::CachedBase::proven_through).
+    pub proven_through: Lsn,
+}
+
 struct Entry {
     group: Arc<CacheGroup>,
     /// Its own number in the group.
@@ -62,7 +71,7 @@ struct Entry {
     hits: Hits,
     /// Of these very bytes. `hits` also counts those of the items that they have replaced.
     reads: u8,
-    lsn: Lsn,
+    stamp: Stamp,
     bytes: u16,
     /// The CRC-32C of its bytes, XORed with [`Entry::salt`].
     checksum: u32,
@@ -84,10 +93,12 @@ impl Entry {
         cells_for(self.bytes.into())
     }
 
-    /// Makes the checksum cover the position and the item's identity too.
+    /// Makes the checksum cover the stamp and the item's identity too.
     fn salt(&self) -> u32 {
-        let Lsn(lsn) = self.lsn;
-        self.hash ^ (lsn >> 32) as u32 ^ lsn as u32
+        let fold = |Lsn(lsn)| (lsn >> 32) as u32 ^ lsn as u32;
+        // The two positions are often equal, and must not cancel out.
+        let proof = fold(self.stamp.proven_through).wrapping_mul(0x9e37_79b1).rotate_left(16);
+        self.hash ^ fold(self.stamp.changed_at) ^ proof
     }
 }
 
@@ -276,27 +287,27 @@ pub struct Place<'a> {
 }
 
 impl Place<'_> {
-    /// The item's position, if it is there.
+    /// The item's stamp, if it is there. Only [`Place::copy_to`] verifies it.
+    pub fn stamp(&self) -> Option<Stamp> {
+        Some(self.shard.entries[self.index?].stamp)
+    }
+
+    /// The position of its last change.
     pub fn lsn(&self) -> Option<Lsn> {
-        Some(self.shard.entries[self.index?].lsn)
+        self.stamp().map(|stamp| stamp.changed_at)
     }
 
-    /// One of the first bytes of the item, which must be there. It is not checked, so it can only be a hint.
-    pub fn byte(&self, at: usize) -> u8 {
+    /// Copies the item, which must be there, to the start of `out`, unless that is too short. If the
+    /// copy fails its checksum, the item is removed and there is none.
+    pub fn copy_to<'out>(&mut self, out: &'out mut [u8]) -> Option<&'out [u8]> {
         let entry = &self.shard.entries[self.index.expect("the item is there")];
-        self.shard.cell(entry.cells[at / CELL_BYTES])[at % CELL_BYTES]
-    }
-
-    /// Copies the item, which must be there, to the start of `out`. If the copy fails its checksum,
-    /// the item is removed and there is none.
-    pub fn copy_to<'out>(&mut self, out: &'out mut [u8; MAX_ITEM_BYTES]) -> Option<&'out [u8]> {
-        let entry = &self.shard.entries[self.index.expect("the item is there")];
-        let cells = entry.cells[..entry.cell_count()].iter().map(|&cell| self.shard.cell(cell));
+        let copy = out.get_mut(..entry.bytes.into())?;
         self.shard.prefetch_cells(entry);
-        out.as_chunks_mut().0.iter_mut().zip(cells).for_each(|(out, cell)| *out = *cell);
-        let copy = &mut out[..entry.bytes.into()];
-        let in_cells = copy.len() - entry.remainder.len();
-        copy[in_cells..].copy_from_slice(&entry.remainder);
+        let (in_cells, remainder) = copy.split_at_mut(copy.len() - entry.remainder.len());
+        for (piece, &cell) in in_cells.chunks_mut(CELL_BYTES).zip(&entry.cells) {
+            piece.copy_from_slice(&self.shard.cell(cell)[..piece.len()]);
+        }
+        remainder.copy_from_slice(&entry.remainder);
         if crc32_iscsi(copy) ^ entry.salt() == entry.checksum {
             return Some(copy);
         }
@@ -321,7 +332,7 @@ impl Place<'_> {
     }
 
     /// Makes the item `bytes`, or leaves none if there is no room. The old one never stays.
-    pub fn put(mut self, lsn: Lsn, bytes: &[u8]) {
+    pub fn put(mut self, stamp: Stamp, bytes: &[u8]) {
         self.tick();
         let hits = self.index.map(|index| self.shard.remove(index)).unwrap_or_default();
         let cell_count = cells_for(bytes.len());
@@ -334,7 +345,7 @@ impl Place<'_> {
                 hash: self.hash,
                 hits,
                 reads: 0,
-                lsn,
+                stamp,
                 bytes: bytes.len() as u16,
                 checksum: crc32_iscsi(bytes),
                 cells: self.shard.fill_cells(in_cells),

@@ -214,7 +214,7 @@ impl FromTails<'_> {
         let copy = |base: CachedBase| {
             (base.proven_through >= anchor.max(Lsn(1))).then(|| PageImage::from(base))
         };
-        match self.bases.with_base(page, self.tails.end(), false, copy).flatten() {
+        match self.bases.with_base(page, self.tails.end(), copy).flatten() {
             Some(image) => Ok(image),
             None => {
                 let _reading = self.reads.acquire().await;

@@ -1,5 +1,7 @@
 //! Finds and shows the versions of a page in a memtable. Nothing here takes a lock.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 use tidewell_layer::Version;
 use tidewell_resources::PrefetchBatch;
@@ -40,8 +42,18 @@ pub struct LongChain<'a> {
 #[derive(Clone, Copy)]
 pub struct Run<'a>(Segment<'a>, Lsn);
 
+/// The runs of one page, newest first.
+pub type Runs<'a> = SmallVec<[Run<'a>; 16]>;
+
 impl<'a> Run<'a> {
-    fn slots(self) -> impl Iterator<Item = Slot<'a>> {
+    /// The start of its memtable.
+    pub fn layer_start(self) -> Lsn {
+        self.0.start
+    }
+
+    /// Its versions, oldest first.
+    #[inline]
+    pub fn slots(self) -> impl Iterator<Item = Slot<'a>> {
         self.0.slots().take_while(move |slot| slot.lsn <= self.1)
     }
 }
@@ -149,6 +161,42 @@ impl Memtable {
         chain
     }
 
+    /// Adds the runs that have versions of `page` in `stretch`, from its last base there on, and tells
+    /// whether there is such a base. The last run may begin before the stretch. No record is parsed.
+    #[inline]
+    pub fn find_runs<'a>(
+        &'a self,
+        page: PageNo,
+        stretch: Range<Lsn>,
+        runs: &mut Runs<'a>,
+    ) -> Result<bool, ChainTooLong> {
+        self.find_runs_in(self.history(page), stretch, MAX_SHORT_CHAIN / 2, runs)
+    }
+
+    fn find_runs_in<'a>(
+        &self,
+        history: VersionList<'a>,
+        Range { start: after, end: lsn }: Range<Lsn>,
+        most_runs: usize,
+        runs: &mut Runs<'a>,
+    ) -> Result<bool, ChainTooLong> {
+        let mut list = history.up_to(self.start, lsn);
+        while let Some(segment) = list.newest(self.start) {
+            runs.push(Run(segment, lsn));
+            if segment.first_lsn() <= after {
+                break;
+            } else if segment.begins_with_base() {
+                list.prefetch_long();
+                return Ok(true);
+            } else if runs.len() > most_runs {
+                return Err(ChainTooLong);
+            }
+            list = list.older();
+            list.prefetch();
+        }
+        Ok(false)
+    }
+
     fn chain_of_at_most<'a>(
         &self,
         most_versions: usize,
@@ -156,25 +204,11 @@ impl Memtable {
         after: Lsn,
         lsn: Lsn,
     ) -> Result<Option<MemtableChain<'a>>, ChainTooLong> {
-        let mut chain = MemtableChain { versions: Versions::new(), has_base: false };
-        let mut segments = SmallVec::<[Segment; 8]>::new();
-        let mut list = history.up_to(self.start, lsn);
-        while let Some(segment) = list.newest(self.start) {
-            segments.push(segment);
-            if segment.first_lsn() <= after {
-                break;
-            } else if segment.begins_with_base() {
-                list.prefetch_long();
-                chain.has_base = true;
-                break;
-            } else if segments.len() > most_versions / 2 {
-                return Err(ChainTooLong);
-            }
-            list = list.older();
-            list.prefetch();
-        }
-        for &segment in segments.iter().rev() {
-            for slot in Run(segment, lsn).slots().filter(|slot| slot.lsn > after) {
+        let mut runs = Runs::new();
+        let has_base = self.find_runs_in(history, after..lsn, most_versions / 2, &mut runs)?;
+        let mut chain = MemtableChain { versions: Versions::new(), has_base };
+        for run in runs.iter().rev() {
+            for slot in run.slots().filter(|slot| slot.lsn > after) {
                 if chain.versions.len() == chain.versions.capacity() {
                     chain.versions.reserve(LONG_CHAIN.into());
                 }

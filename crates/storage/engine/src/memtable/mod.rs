@@ -30,7 +30,7 @@ use tidewell_types::{Lsn, PageNo, pack, pack_quickly};
 use self::arena::Arena;
 pub use self::carry_over::CarryOver;
 use self::carry_over::ChainLengths;
-pub use self::chain::{ChainPrefetch, ChainTooLong, LongChain, MemtableChain};
+pub use self::chain::{ChainPrefetch, ChainTooLong, LongChain, MemtableChain, Runs};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
 pub use self::records::{ParsedBatch, Slot};

@@ -75,7 +75,7 @@ pub struct Segment<'a> {
     items: &'a [u8],
     long: Option<&'a [u8]>,
     /// The start of the memtable.
-    start: Lsn,
+    pub start: Lsn,
 }
 
 impl<'a> VersionList<'a> {

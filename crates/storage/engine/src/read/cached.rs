@@ -4,19 +4,18 @@
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
-use tidewell_cache::CachedBase;
+use tidewell_cache::{CachedBase, PageCache, Stamp};
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, Page, PageNo, Record, Redo};
 
 use super::packed::PackedAnswer;
 use super::{MAX_CHAIN, Read};
-use crate::memtable::{Memtable, MemtableChain};
+use crate::memtable::Runs;
 use crate::shared::read_metrics::ReadStats;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::state::reader::Reader;
 use crate::state::view::View;
-use crate::tails::Tail;
+use crate::tails::{Tail, Tails};
 
 /// One in this many reads of cached pages is counted for the files that it would have needed.
 const HIT_SAMPLE: u64 = 251;
@@ -46,18 +45,12 @@ pub fn read_cached(
     is_packed: Option<&mut bool>,
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
-    let built = with_cached_chain(view, (page, lsn), true, |chain| {
-        if let Some(is_packed) = is_packed {
-            let mut answer = PackedAnswer::new(view, out);
-            if let Some(built) = chain.visit(MAX_CHAIN, slice, |version| answer.push(version)) {
-                answer.finish();
-                *is_packed = true;
-                return Some(built);
-            }
-        }
-        // If the chain is too long, a miss will cache a base that spares later reads.
-        chain.visit(MAX_CHAIN, slice, |it| it.record.apply(&*reader.context.redo, out).ok())
-    })?;
+    let mut recent = Runs::new();
+    let changed_at = view.page_cache.as_ref()?.record_hit(page, lsn)?;
+    let chain = CachedChain::find(view, page, changed_at..lsn, &mut recent)?;
+    let copied = is_packed.and_then(|flag| chain.copy(view, out, slice).inspect(|_| *flag = true));
+    // If the chain is too long, a miss will cache a base that spares later reads.
+    let built = copied.or_else(|| chain.apply(&*reader.context.redo, MAX_CHAIN, out, slice))?;
     Some(count_hit(reader, view, (page, lsn), &built, slice))
 }
 
@@ -70,9 +63,10 @@ pub fn peek_cached(
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<Built> {
-    with_cached_chain(view, (page, lsn), false, |chain| {
-        chain.visit(usize::MAX, slice, |version| version.record.apply(redo, out).ok())
-    })
+    let mut recent = Runs::new();
+    let changed_at = view.page_cache.as_ref()?.changed_at(page).filter(|&at| at <= lsn)?;
+    let chain = CachedChain::find(view, page, changed_at..lsn, &mut recent)?;
+    chain.apply(redo, RECORDS_PER_SLICE, out, slice)
 }
 
 fn count_hit(
@@ -91,45 +85,81 @@ fn count_hit(
 /// All that memory has of a page up to a position.
 struct CachedChain<'a, 'view> {
     page: PageNo,
-    lsn: Lsn,
-    /// The cached base and the tail above it, unless a memtable has a later base.
-    beneath: Option<(CachedBase<'a>, Tail<'a>)>,
-    is_proven: bool,
-    /// Newest first.
-    recent: &'a [(&'view Memtable, MemtableChain<'view>)],
+    /// From the last change of the base that was cached when the chain was found, to that position.
+    stretch: Range<Lsn>,
+    /// Where the base and the tail are, unless a memtable has a later base.
+    beneath: Option<(&'view PageCache, &'view Tails)>,
+    recent: &'a Runs<'view>,
 }
 
-/// Shows `look` the page's chain, unless memory lacks a part of it.
-fn with_cached_chain(
-    view: &View,
-    (page, lsn): (PageNo, Lsn),
-    is_hit: bool,
-    look: impl FnOnce(CachedChain) -> Option<Built>,
-) -> Option<Built> {
-    let tails = view.tails_for(lsn)?;
-    let with_base = |base @ CachedBase { changed_at, proven_through, .. }: CachedBase| {
-        let recent = &recent_chains(view, page, changed_at..lsn)?;
-        if recent.last().is_some_and(|(_, chain)| chain.has_base) {
-            return look(CachedChain { page, lsn, beneath: None, is_proven: true, recent });
+impl<'a, 'view> CachedChain<'a, 'view> {
+    /// The search goes down from the end, so its cost does not grow with the memtables that are kept
+    /// for late reads.
+    fn find(
+        view: &'view View,
+        page: PageNo,
+        stretch: Range<Lsn>,
+        recent: &'a mut Runs<'view>,
+    ) -> Option<Self> {
+        let mut beneath = Some((view.page_cache.as_ref()?, view.tails_for(stretch.end)?));
+        for layer in view.recent_below(stretch.end) {
+            if layer.find_runs(page, stretch.clone(), recent).ok()? {
+                beneath = None;
+                break;
+            }
         }
-        let tail = tails.of(page).ok().filter(|tail| tail.anchor <= changed_at)?;
-        let is_proven = proven_through >= tails.start().max(changed_at).max(Lsn(1));
-        look(CachedChain { page, lsn, beneath: Some((base, tail)), is_proven, recent })
-    };
-    view.page_cache.as_ref()?.with_base(page, lsn, is_hit, with_base)?
-}
+        Some(CachedChain { page, stretch, beneath, recent })
+    }
 
-impl CachedChain<'_, '_> {
-    /// Shows `visit` its versions, base first. `None` if it has too many, or `visit` gives up.
-    fn visit(
+    /// Writes it to `out` as a packed page, if it may be sent as one.
+    fn copy(&self, view: &View, out: &mut Page, slice: &TimeSlice) -> Option<Built> {
+        let mut answer = PackedAnswer::new(view, out);
+        let stamp = match self.beneath {
+            Some((bases, _)) => Some(answer.copy_base(bases, self.page, self.stretch.end)?),
+            None => None,
+        };
+        let built = self.visit_above(stamp, MAX_CHAIN, slice, |version| answer.push(version))?;
+        answer.finish();
+        Some(built)
+    }
+
+    /// Builds the page in `out`.
+    fn apply(
         &self,
+        redo: &dyn Redo,
+        most_records: usize,
+        out: &mut Page,
+        slice: &TimeSlice,
+    ) -> Option<Built> {
+        let unpack = |base: CachedBase| {
+            Record::PackedBase(base.packed).apply(redo, out).ok().map(|()| base.stamp())
+        };
+        let stamp = match self.beneath {
+            Some((bases, _)) => Some(bases.with_base(self.page, self.stretch.end, unpack)??),
+            None => None,
+        };
+        self.visit_above(stamp, most_records, slice, |it| it.record.apply(redo, out).ok())
+    }
+
+    /// Shows `visit` the versions above the cached base that has this `stamp`, or else those from the
+    /// memtable's base on. `None` if memory lacks some, if they are too many, or if `visit` gives up.
+    fn visit_above(
+        &self,
+        stamp: Option<Stamp>,
         most_records: usize,
         slice: &TimeSlice,
         mut visit: impl FnMut(Version) -> Option<()>,
     ) -> Option<Built> {
-        let CachedChain { page, lsn, beneath, is_proven, recent } = *self;
-        let layers = recent.len() + usize::from(beneath.is_some());
-        let mut built = Built { layers, is_proven, ..Built::default() };
+        let (page, Range { start: mut after, end: lsn }) = (self.page, self.stretch.clone());
+        let (mut built, mut tail) =
+            (Built { is_proven: true, ..Built::default() }, Tail::default());
+        if let Some(((_, tails), Stamp { changed_at, proven_through })) = self.beneath.zip(stamp) {
+            // The base may have been replaced since the runs were found. They suffice for a later one.
+            after = Some(changed_at).filter(|&at| at >= after)?;
+            tail = tails.of(page).ok().filter(|tail| tail.anchor <= changed_at)?;
+            let is_proven = proven_through >= tails.start().max(changed_at).max(Lsn(1));
+            built = Built { changed_at, is_proven, layers: 1, records: 1 };
+        }
         let mut visit = |version: Version| {
             built.changed_at = version.lsn;
             built.records += 1;
@@ -138,41 +168,16 @@ impl CachedChain<'_, '_> {
             }
             visit(version).ok_or(())
         };
-        if let Some((CachedBase { packed, changed_at, .. }, tail)) = beneath {
-            visit(Version { page, lsn: changed_at, record: Record::PackedBase(packed) }).ok()?;
-            tail.visit(page, changed_at..lsn, &mut visit).ok()?;
-        }
-        for (layer, chain) in recent.iter().rev() {
-            layer.visit(page, &chain.versions, &mut visit).ok()?;
+        tail.visit(page, after..lsn, &mut visit).ok()?;
+        let mut last_layer = None;
+        for run in self.recent.iter().rev() {
+            for slot in run.slots().filter(|slot| slot.lsn > after) {
+                let start = run.layer_start();
+                built.layers += usize::from(last_layer.replace(start) != Some(start));
+                slot.with(|record| visit(Version { page, lsn: slot.lsn, record })).ok()?;
+            }
         }
         slice.charge(built.records as usize - 1);
         Some(built)
     }
-}
-
-/// What the recent memtables have for `page` in `stretch`, from its last base on and newest first.
-/// `None` if that is too much. The search goes down from the end, so its cost does not grow with the
-/// memtables that are kept for late reads.
-fn recent_chains(
-    view: &View,
-    page: PageNo,
-    stretch: Range<Lsn>,
-) -> Option<SmallVec<[(&Memtable, MemtableChain<'_>); 2]>> {
-    let mut chains = SmallVec::new();
-    let mut records = 0;
-    for layer in view.recent_below(stretch.end) {
-        let Some(chain) = layer.short_chain(page, stretch.start, stretch.end).ok()? else {
-            continue;
-        };
-        if records >= RECORDS_PER_SLICE {
-            return None;
-        }
-        records += chain.versions.len();
-        let has_base = chain.has_base;
-        chains.push((layer, chain));
-        if has_base {
-            break;
-        }
-    }
-    Some(chains)
 }

@@ -15,8 +15,10 @@ use crate::state::view::View;
 pub struct Candidate {
     /// Memory has the page's changes above this position.
     known_above: Lsn,
-    /// The last packed base, with its position.
-    base: Option<(Lsn, Vec<u8>)>,
+    /// The position of the last packed base.
+    base_at: Option<Lsn>,
+    /// That base, if it has been [kept](Candidate::note_and_keep).
+    base: Vec<u8>,
     /// The position of the first record after that base.
     replaced_at: Option<Lsn>,
     records: usize,
@@ -33,8 +35,8 @@ impl Candidate {
 
     pub fn note(&mut self, Version { lsn, record, .. }: Version) {
         self.changed_at = Some(lsn);
-        if let Record::PackedBase(packed) = record {
-            self.base = Some((lsn, packed.to_vec()));
+        if let Record::PackedBase(_) = record {
+            self.base_at = Some(lsn);
             self.replaced_at = None;
             self.records = 0;
         } else {
@@ -43,9 +45,22 @@ impl Candidate {
         }
     }
 
-    /// Offers the base of a page that was read at `lsn`. `None` if only the finished page will do.
-    pub fn offer_base(&self, to: &PageCache, page: PageNo, lsn: Lsn) -> Option<()> {
-        let (changed_at, ref packed) = *self.base.as_ref()?;
+    /// The same, for a read that has no copy of the base when it ends.
+    pub fn note_and_keep(&mut self, version: Version) {
+        self.note(version);
+        if let Record::PackedBase(packed) = version.record {
+            packed.clone_into(&mut self.base);
+        }
+    }
+
+    /// Offers the `packed` base of a page that was read at `lsn`. `None` if only the finished page will do.
+    pub fn offer_base(
+        &self,
+        to: &PageCache,
+        (page, lsn): (PageNo, Lsn),
+        packed: &[u8],
+    ) -> Option<()> {
+        let changed_at = self.base_at?;
         let proven_through = self.replaced_at.map_or(lsn, |next| Lsn(next.0.saturating_sub(1)));
         if proven_through < changed_at.max(self.known_above) || self.records >= MAX_CHAIN {
             return None;
@@ -64,9 +79,8 @@ impl Candidate {
         (page, lsn): (PageNo, Lsn),
         contents: &Page,
     ) {
-        let bytes = self.base.as_ref().map_or(0, |(_, packed)| packed.len());
-        if self.offer_base(to, page, lsn).is_none()
-            && let Some(changed_at) = self.changed_at.filter(|_| to.admit(page, bytes))
+        if self.offer_base(to, (page, lsn), &self.base).is_none()
+            && let Some(changed_at) = self.changed_at.filter(|_| to.admit(page, self.base.len()))
         {
             let mut packed = Vec::with_capacity(PAGE_BYTES);
             pack(&redo.base_of(contents), &mut packed);

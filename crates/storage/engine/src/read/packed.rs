@@ -6,8 +6,9 @@
 //! - The base was replaced at or below the horizon. A client could read that version out of the answer.
 //! - Two records share a position. The answer would show the middle of their entry.
 
+use tidewell_cache::{PageCache, Stamp};
 use tidewell_layer::Version;
-use tidewell_types::{Lsn, Malformed, PackedPageWriter, Page, Record};
+use tidewell_types::{Lsn, Malformed, PackedPageWriter, Page, PageNo, Record};
 
 use super::{MAX_CHAIN, Read, Step};
 use crate::shared::read_metrics::ReadStats;
@@ -27,6 +28,15 @@ pub struct PackedAnswer<'a> {
 impl<'a> PackedAnswer<'a> {
     pub fn new(view: &View, out: &'a mut Page) -> PackedAnswer<'a> {
         PackedAnswer { writer: PackedPageWriter::new(out), horizon: view.horizon, last_lsn: None }
+    }
+
+    /// Begins with the cached base of `page` as of `lsn`, which is copied straight to its place.
+    pub fn copy_base(&mut self, from: &PageCache, page: PageNo, lsn: Lsn) -> Option<Stamp> {
+        let base = from.copy_base(page, lsn, self.writer.room_for_base())?;
+        let (bytes, stamp) = (base.packed.len(), base.stamp());
+        self.writer.keep_base(bytes);
+        self.last_lsn = Some(stamp.changed_at);
+        Some(stamp)
     }
 
     /// Adds the page's next version. `None` if the page must be built instead.
@@ -69,10 +79,11 @@ impl Read<'_> {
         });
         self.slice.charge(records as usize);
         copied.ok()?;
-        answer.finish();
+        answer.last_lsn?;
         if let Some((bases, candidate)) = view.page_cache.as_ref().zip(candidate) {
-            candidate.offer_base(bases, page, lsn)?;
+            candidate.offer_base(bases, (page, lsn), answer.writer.base())?;
         }
+        answer.finish();
         let (layers, waited_on_store) = (self.steps.len(), self.waited_on_store);
         Some(ReadStats { layers, files, records, waited_on_store, uncut_at: None })
     }

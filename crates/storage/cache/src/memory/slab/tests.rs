@@ -13,7 +13,7 @@ fn read(cache: &SlabCache, group: &Arc<CacheGroup>, number: u64) -> bool {
     if is_hit {
         place.record_hit()
     } else {
-        place.put(Lsn(0), &[7; 4000])
+        place.put(Stamp::default(), &[7; 4000])
     }
     is_hit
 }
@@ -39,7 +39,7 @@ fn an_item_is_what_was_last_written_or_missing_while_the_limit_moves() {
         }
         match random.u8(..100) {
             0..95 => {
-                place.put(lsn, &bytes);
+                place.put(Stamp { changed_at: lsn, proven_through: lsn }, &bytes);
                 model.insert(number, (lsn, bytes));
             }
             95..99 => {
@@ -64,8 +64,8 @@ fn an_item_with_any_flipped_bit_is_dropped_and_counted() {
     const BYTES: usize = CELL_BYTES + 100;
     let (cache, group) = (SlabCache::new(ChunkPool::default(), 1 << 20), group(0));
     let mut damaged = 0;
-    for bit in 0..8 * BYTES + 64 {
-        cache.place(&group, 7).put(Lsn(1), &[3; BYTES]);
+    for bit in 0..8 * BYTES + 128 {
+        cache.place(&group, 7).put(Stamp::default(), &[3; BYTES]);
         let mut place = cache.place(&group, 7);
         assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]).is_some());
 
@@ -76,7 +76,8 @@ fn an_item_with_any_flipped_bit_is_dropped_and_counted() {
                 let cell = cell_mut(chunks, entry.cells[bit / 8 / CELL_BYTES]);
                 cell[bit / 8 % CELL_BYTES] ^= 1 << (bit % 8);
             }
-            Some(bit) => entry.lsn.0 ^= 1 << bit,
+            Some(bit @ ..64) => entry.stamp.changed_at.0 ^= 1 << bit,
+            Some(bit) => entry.stamp.proven_through.0 ^= 1 << (bit - 64),
         }
         assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]).is_none(), "bit {bit} went unnoticed");
         drop(place);
@@ -135,7 +136,8 @@ fn shedding_many_chunks_at_once_keeps_the_other_items_intact_and_the_shards_even
     let (cache, group) = (SlabCache::new(ChunkPool::default(), MOST), group(0));
     let contents =
         |number: u64| Vec::from_iter((0..500).flat_map(|at| (number + at).to_le_bytes()));
-    (0..10_000).for_each(|number| cache.place(&group, number).put(Lsn(0), &contents(number)));
+    (0..10_000)
+        .for_each(|number| cache.place(&group, number).put(Stamp::default(), &contents(number)));
     for limit in [MOST / 4 * 3, MOST / 2, MOST / 8] {
         cache.set_limit(limit);
         assert!((limit / 16 * 15..=limit).contains(&cache.taken_bytes()));
