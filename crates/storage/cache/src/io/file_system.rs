@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -22,8 +22,6 @@ use crate::io::mount::Mount;
 /// The files hold every tenant's pages, so only the server's own user may have them.
 const FILE_MODE: u32 = 0o600;
 const DIRECTORY_MODE: u32 = 0o700;
-/// A device may serve no read while it discards blocks. That takes it milliseconds for a whole extent.
-const DISCARD_BYTES: u64 = 512 << 10;
 
 /// A file system.
 pub trait FileSystem: Debug + Send + Sync {
@@ -213,21 +211,9 @@ impl FileSystem for LocalFiles {
 
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.mount.check()?;
-        let flags = OFlags::NONBLOCK | OFlags::NOFOLLOW;
-        let opened = File::options().write(true).custom_flags(flags.bits() as i32).open(path);
         // If the disk has been unmounted just now, the file is not found although it is still there.
-        fs::remove_file(path).or_else(|error| self.mount.check().and(Err(error)))?;
-        // If this fails, closing the file frees the rest.
-        let _ = opened.and_then(free_in_steps);
-        Ok(())
+        fs::remove_file(path).or_else(|error| self.mount.check().and(Err(error)))
     }
-}
-
-/// Shortens a file that has no name left, so that the device serves reads between its discards.
-fn free_in_steps(file: File) -> io::Result<()> {
-    let status = file.metadata()?;
-    let steps = if status.nlink() == 0 { status.len().div_ceil(DISCARD_BYTES) } else { 0 };
-    (1..steps).rev().try_for_each(|step| file.set_len(step * DISCARD_BYTES))
 }
 
 impl OpenFile for File {
@@ -241,26 +227,5 @@ impl OpenFile for File {
 
     fn descriptor(self: Arc<Self>) -> Option<Arc<File>> {
         Some(self)
-    }
-}
-
-#[cfg(all(test, not(feature = "loom")))]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_removal_shortens_a_file_only_once_its_last_name_is_gone() {
-        let directory = tempfile::tempdir().unwrap();
-        let files = LocalFiles::under(directory.path()).unwrap();
-        let [name, hard, soft] = ["name", "hard", "soft"].map(|it| directory.path().join(it));
-        let file = File::create(&name).unwrap();
-        file.set_len(3 * DISCARD_BYTES).unwrap();
-        fs::hard_link(&name, &hard).unwrap();
-        std::os::unix::fs::symlink(&name, &soft).unwrap();
-        for (path, steps_left) in [(soft, 3), (hard, 3), (name, 1)] {
-            files.remove(&path).unwrap();
-            assert!(path.symlink_metadata().is_err());
-            assert_eq!(file.metadata().unwrap().len(), steps_left * DISCARD_BYTES);
-        }
     }
 }
