@@ -35,11 +35,11 @@ impl Arena {
         self.memory_bytes
     }
 
-    /// Hints at what will be allotted next.
-    pub fn prefetch(&self) {
-        self.free
-            .iter()
-            .for_each(|free| prefetch_memory_at(free.start, free.len().min(HINTED_BYTES)));
+    /// Hints at what will be allotted for the next `records`.
+    pub fn prefetch(&self, records: usize) {
+        self.free.iter().for_each(|free| {
+            prefetch_memory_at(free.start, free.len().min(records * HINTED_BYTES))
+        });
     }
 
     /// Addresses with no defined contents that nobody else has: `wanted_bytes` of them, or the end of

@@ -30,6 +30,11 @@ impl ChainLengths {
         group.map_or(0, |group| group[(page.0 % GROUP_PAGES) as usize])
     }
 
+    /// The table gives no addresses to hint at, but lookups in a tight loop overlap.
+    pub fn prefetch(&self, pages: &[PageNo]) {
+        std::hint::black_box(pages.iter().fold(0, |all, &page| all | self.of(page)));
+    }
+
     /// With the lengths of `changed` pages. Those are counted on across new images, because they may
     /// have changed since.
     pub fn updated(mut self, changed: impl Iterator<Item = (PageNo, u8)>, images: Lsn) -> Self {

@@ -33,6 +33,7 @@ use self::carry_over::ChainLengths;
 pub use self::chain::{ChainPrefetch, ChainTooLong, LongChain, MemtableChain};
 pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
+use self::records::Label;
 pub use self::records::{ParsedBatch, Slot};
 use self::segment::Tip;
 pub use self::segment::VersionList;
@@ -48,9 +49,10 @@ const MAX_INHERITED_PAGES: usize = 1 << 18;
 /// Once a page's base has shrunk by less than this share, its further cuts in the same memtable are
 /// not compressed. They are soon replaced, and would each take 20 µs to save a fifth of their bytes.
 const LEAST_SAVED_SHARE: usize = 4;
-/// A record's entry in the directory is asked for this far ahead. Its segment is not, since the
-/// insertion only stores to that, and hints made it slower.
-const RECORDS_AHEAD: usize = 32;
+/// The memory that this many records will need is prefetched together.
+const RECORDS_AT_ONCE: usize = 64;
+/// The processor's store buffer hides the cache misses of fewer records than this.
+const FEW_RECORDS: usize = 6;
 
 // What readers need comes first, in one pair of cache lines.
 #[repr(C, align(128))]
@@ -140,7 +142,7 @@ impl Memtable {
         let directory = self.directory.load();
         if let Some(writer) = self.writer.try_lock() {
             prefetch_memory(&**directory);
-            writer.arena.prefetch();
+            writer.arena.prefetch(1);
             writer.times.prefetch();
         }
     }
@@ -150,9 +152,10 @@ impl Memtable {
         let (writer, mut cuts) = (&mut *self.writer.lock(), Vec::new());
         let (labels, arena_bytes) = (batch.labels(), writer.arena.memory_bytes());
         let mut directory = self.directory.load_full();
-        labels.iter().take(RECORDS_AHEAD).for_each(|label| directory.prefetch(label.page));
         for (at, label) in labels.iter().enumerate() {
-            labels.get(at + RECORDS_AHEAD).inspect(|label| directory.prefetch(label.page));
+            if at % RECORDS_AT_ONCE == 0 {
+                writer.prefetch(&directory, &labels[at..labels.len().min(at + RECORDS_AT_ONCE)]);
+            }
             let slot = batch.slot(label);
             if !writer.due.is_empty() && slot.lsn > writer.due_lsn {
                 self.place_cuts(writer, &directory);
@@ -295,6 +298,27 @@ impl Memtable {
 }
 
 impl Writer {
+    /// Prefetches the directory entries of some records, and then the memory that they will be written
+    /// to. Stores to cold memory wait one after another, but prefetches overlap.
+    fn prefetch(&self, directory: &PageIndex, labels: &[Label]) {
+        labels.iter().for_each(|label| directory.prefetch(label.page));
+        if labels.len() < FEW_RECORDS {
+            return;
+        }
+        let (mut new_pages, mut new_count) = ([PageNo(0); RECORDS_AT_ONCE], 0);
+        for label in labels {
+            match directory.find(label.page).1 {
+                0 => {
+                    new_pages[new_count] = label.page;
+                    new_count += 1;
+                }
+                word => segment::prefetch_room(word),
+            }
+        }
+        self.arena.prefetch(labels.len());
+        self.inherited.prefetch(&new_pages[..new_count]);
+    }
+
     /// Lets `extend` add to a page's versions, and then publishes them. `directory` must be the
     /// memtable's current one.
     #[inline]

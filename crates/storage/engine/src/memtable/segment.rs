@@ -27,7 +27,9 @@ use std::marker::PhantomData;
 use std::ptr::{with_exposed_provenance, with_exposed_provenance_mut};
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use tidewell_resources::{PrefetchBatch, prefetch_memory, prefetch_memory_at};
+use tidewell_resources::{
+    PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at,
+};
 use tidewell_types::{Lsn, PACKABLE_BYTES};
 
 use super::arena::{ADDRESS_BITS, Arena, WORD_BYTES};
@@ -376,6 +378,13 @@ impl Tip {
             model::note_written(self.word);
         }
     }
+}
+
+/// Hints that an item will be added to the segment of `word`.
+#[inline]
+pub fn prefetch_room(word: u64) {
+    let end = address_of(word) + length_of(word);
+    [end, end + 64].into_iter().for_each(prefetch_for_writing);
 }
 
 /// Copies a long record into the arena, and returns its word.
