@@ -106,6 +106,8 @@ fn pack_with<const UNIT_WORDS: usize>(plain: &[u8], out: &mut Vec<u8>, tries_lz4
     let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
     SCRATCH.with_borrow_mut(|(compressed, runs)| {
         find_runs::<UNIT_WORDS>(words, runs);
+        let kept_bytes = |&[_, count]: &[u16; 2]| usize::from(count) * WORD_BYTES + RUN_BYTES;
+        out.reserve(runs.iter().map(kept_bytes).sum::<usize>() + tail.len() + TRAILER_BYTES);
         for &[first, count] in &*runs {
             out.extend_from_slice(words[first.into()..][..count.into()].as_flattened());
         }

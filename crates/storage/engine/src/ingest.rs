@@ -41,6 +41,8 @@ use crate::write::{flush, inline_image};
 const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
 /// A batch also ends with this much log, which takes about half a millisecond to compress.
 const BATCH_BYTES: usize = 256 << 10;
+/// A batch takes the record that fills it, however long that is.
+const MOST_BATCH_BYTES: usize = BATCH_BYTES + u16::MAX as usize;
 /// An append that is held asks again after an eighth of the time that it has waited, within these
 /// bounds. Thousands can be held through an outage.
 const HELD_POLL: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
@@ -125,6 +127,7 @@ pub async fn append(
         }
         let layer = begin_insert(attachment, previous)?;
         let long_chains = layer.insert(&batch);
+        batch.recycle();
         layer.add_times(&times, attachment.context.store.unix_ms());
         drop(memory);
         let overdue = inline_image::cut_within_one_slice(attachment, &layer, long_chains);
@@ -213,8 +216,7 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
     let mut counter = None;
     let mut time_bytes = 0;
     let mut start_counter = || PageCounter::for_log(entries.len(), context.config.seed);
-    // A batch takes the record that fills it, and the longest record is shorter than this.
-    if entries.len() < BATCH_BYTES + usize::from(u16::MAX) {
+    if entries.len() < MOST_BATCH_BYTES {
         let mut batch = ParsedBatch::for_log(entries.len());
         let times = scan_batch(&mut scanner, |it| {
             check(it).map(|()| batch.push(it.page, it.lsn, it.record, redo.is_base(it.record)))
@@ -233,6 +235,7 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
             });
         }
         batch.pages().for_each(|page| counter.get_or_insert_with(&mut start_counter).add(page));
+        batch.recycle();
     }
     let mut counter = counter.unwrap_or_else(start_counter);
     while scanner.bytes_left() > 0 {
@@ -297,12 +300,12 @@ async fn insert_in_slices(
     if pages as u64 > layer.page_count() {
         layer.reserve_pages(pages + BATCH_RECORDS).await;
     }
-    let (mut batch, mut long_chains) = (ParsedBatch::default(), Vec::new());
+    let mut long_chains = Vec::new();
     let now_ms = attachment.context.store.unix_ms();
     while scanner.bytes_left() > 0 {
         PROCESS_MEMORY.wait_for_room().await;
         attachment.check_live()?;
-        batch.clear();
+        let mut batch = ParsedBatch::for_log(scanner.bytes_left().min(MOST_BATCH_BYTES));
         let push = |LogRecord { lsn, page, record }| {
             batch.push(page, lsn, record, redo.is_base(record));
             Ok(())
@@ -310,6 +313,7 @@ async fn insert_in_slices(
         let times = scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
         layer.reserve_pages(batch.len()).await;
         long_chains.extend(layer.insert(&batch));
+        batch.recycle();
         layer.add_times(&times, now_ms);
         let bytes_before = std::mem::replace(&mut layer_bytes, layer.memory_bytes());
         reserved.release(layer_bytes - bytes_before);

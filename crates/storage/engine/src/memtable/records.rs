@@ -3,6 +3,8 @@
 //! Images are a few of a log's records and most of its bytes. Whatever the log does not take, the
 //! cache gets.
 
+use std::cell::Cell;
+
 use tidewell_types::{Lsn, PACKABLE_BYTES, PageNo, Record, pack, pack_quickly, with_unpacked};
 
 /// Whether a record is a base, and whether it is packed.
@@ -66,11 +68,24 @@ pub(super) struct Label {
     kind: Kind,
 }
 
+thread_local! {
+    /// The thread's last batch, emptied. Its memory is still in the processor's cache, and a new buffer
+    /// of its size would take the allocator's global lock.
+    static SPARE: Cell<ParsedBatch> = Cell::default();
+}
+
 impl ParsedBatch {
     /// With room for this much encoded log.
     pub fn for_log(bytes: usize) -> ParsedBatch {
-        let labels = Vec::with_capacity((bytes / 32).min(1024));
-        ParsedBatch { bytes: Vec::with_capacity(bytes), labels }
+        let mut batch = SPARE.take();
+        batch.bytes.reserve_exact(bytes);
+        batch
+    }
+
+    /// Leaves its memory to the thread's next batch.
+    pub fn recycle(mut self) {
+        self.clear();
+        SPARE.set(self);
     }
 
     /// The length of `record` must fit 16 bits, as it does in the log.
