@@ -213,6 +213,12 @@ impl Memtable {
         )
     }
 
+    /// Counts on from so many `records` for a page that it has, in place of a cut that it has asked for
+    /// too early. Only the layer's one writer may call this.
+    pub fn correct_chain(&self, page: PageNo, records: u8) {
+        self.writer.lock().extend(&self.directory.load(), page, |_, tip| tip.chain = records);
+    }
+
     /// Leaves a cut for later.
     pub fn defer_cut(&self, page: PageNo, lsn: Lsn) {
         self.writer.lock().cuts.push_back((page, lsn));

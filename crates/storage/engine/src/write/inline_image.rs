@@ -115,6 +115,9 @@ fn cut_or_defer(
     slice: &TimeSlice,
     overdue: &mut OverdueCuts,
 ) {
+    if let Some(records) = short_chain_above_images(&attachment.reader.view.load(), page) {
+        return layer.correct_chain(page, records);
+    }
     let is_behind = overdue.0.contains_key(&page);
     if !is_behind && !slice.is_spent() && try_cut(attachment, layer, page, lsn, slice) {
         return;
@@ -124,6 +127,22 @@ fn cut_or_defer(
     if is_behind || records_in(layer, page, lsn).is_none_or(|records| records > LONG_CHAIN.into()) {
         overdue.0.entry(page).or_default().push(lsn);
     }
+}
+
+/// The length of the page's chain, if that begins at the newest images and is not long yet. A memtable
+/// counts on across images, so it asks too early for the next cut of most pages.
+fn short_chain_above_images(view: &View, page: PageNo) -> Option<u8> {
+    let (images, end) = (view.newest_image, Lsn(u64::MAX));
+    let tails = view.tails_for(end).filter(|tails| tails.start() <= images)?;
+    if view.recent_below(end).any(|layer| layer.last_base(page, end).is_some()) {
+        return None;
+    }
+    let tail = tails.of(page).ok().filter(|tail| tail.anchor <= images)?;
+    let mut records = tail.records(images, end).count();
+    for layer in view.recent_below(end) {
+        records += layer.short_chain(page, images, end).ok()?.map_or(0, |it| it.versions.len());
+    }
+    u8::try_from(records).ok().filter(|&records| records < LONG_CHAIN)
 }
 
 /// Makes a cut if that needs no waiting.

@@ -100,3 +100,20 @@ fn cuts_that_cannot_be_made_hold_the_log_back_only_briefly() {
         checked.check_at(checked.tip()).await;
     });
 }
+
+#[test]
+fn a_chain_that_images_have_ended_is_cut_only_once_it_is_long_again() {
+    simulate(async {
+        let (server, mut checked) = with_a_saved_base().await;
+        checked.touch([HOT; 100]).await;
+        checked.flush().await;
+        checked.compact().await;
+        for (records, cuts) in [(60, 0), (51, 0), (1, 1), (111, 1), (1, 2)] {
+            checked.touch(vec![HOT; records]).await;
+            sleep(SECOND / 10).await;
+            assert_eq!(server.metric("inline_images_total"), cuts);
+        }
+        assert_short_chains(&server, &checked).await;
+        checked.check_history().await;
+    });
+}
