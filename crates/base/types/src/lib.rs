@@ -27,7 +27,9 @@ pub use ids::{
 };
 pub use index::{IndexState, Receipt, Revocation};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};
-pub use log::{DatedEntry, Entry, EntryHeader, LogEntry, LogRecord, LogScanner, scan_log};
+pub use log::{
+    Bookmark, DatedEntry, Entry, EntryHeader, LogEntry, LogRecord, LogScanner, scan_log,
+};
 pub use packed_page::{PackedPageWriter, TooLong, packed_page_bytes, unpack_page};
 pub use packing::{PACKABLE_BYTES, Record, pack, pack_coarsely, pack_quickly, with_unpacked};
 pub use part::{MAX_PARTS, Part};

@@ -227,6 +227,16 @@ pub struct LogScanner<'a> {
     extends_digest: bool,
 }
 
+/// A place between two records, from which a second pass over the same entries can begin.
+#[derive(Clone, Copy)]
+pub struct Bookmark {
+    bytes_left: usize,
+    mark: Mark,
+    entry_lsn: Lsn,
+    changes_left: u32,
+    unix_ms: Option<u64>,
+}
+
 impl<'a> LogScanner<'a> {
     /// Starts at the first of the `encoded` entries, which follow `previous`.
     pub fn new(previous: Mark, encoded: &'a [u8]) -> Self {
@@ -246,6 +256,20 @@ impl<'a> LogScanner<'a> {
     #[must_use]
     pub fn without_digest(self) -> Self {
         LogScanner { extends_digest: false, ..self }
+    }
+
+    /// The place before its next record.
+    pub fn bookmark(&self) -> Bookmark {
+        let LogScanner { mark, entry: (entry_lsn, _), changes_left, unix_ms, .. } = *self;
+        Bookmark { bytes_left: self.bytes_left(), mark, entry_lsn, changes_left, unix_ms }
+    }
+
+    /// Goes on [without a digest](LogScanner::without_digest) from a bookmark in the same `encoded` entries.
+    pub fn resume(bookmark: Bookmark, encoded: &'a [u8]) -> Self {
+        let Bookmark { bytes_left, mark, entry_lsn, changes_left, unix_ms } = bookmark;
+        let rest = &encoded[encoded.len() - bytes_left..];
+        let scanner = LogScanner::new(mark, rest).without_digest();
+        LogScanner { entry: (entry_lsn, rest), changes_left, unix_ms, ..scanner }
     }
 
     /// The next record, or `None` at the end. Fails if an entry is malformed or its position does

@@ -7,21 +7,27 @@
 //!
 //! A longer append is parsed twice, and only one batch is kept at a time. The first pass checks the
 //! records and works out what they will take, which is [admitted](crate::write::admission) before the
-//! second pass inserts them. An append that no memtable can take, or that has a drop, is
-//! [written through](write_through).
+//! second pass inserts them. A writer has one append in flight, so that pass bounds its tenant's rate,
+//! and it packs the next batches on other threads meanwhile.
+//!
+//! An append that no memtable can take, or that has a drop, is [written through](write_through).
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use parking_lot::MutexGuard;
+use smallvec::SmallVec;
 use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{
-    Change, Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Part, Redo, ThrottleCause,
+    Bookmark, Change, Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Part, Redo,
+    ThrottleCause,
 };
+use tokio::runtime::Handle;
 use tokio::sync::OwnedMutexGuard;
-use tokio::task::yield_now;
+use tokio::task::{JoinError, yield_now};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::memtable::{Memtable, PageCounter, ParsedBatch, WriterTimes, most_bytes_for_record};
@@ -43,6 +49,8 @@ const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
 const BATCH_BYTES: usize = 256 << 10;
 /// A batch takes the record that fills it, however long that is.
 const MOST_BATCH_BYTES: usize = BATCH_BYTES + u16::MAX as usize;
+/// One append is packed on at most this many threads, and on at most two thirds of its runtime's.
+const MOST_PACKING_THREADS: usize = 4;
 /// An append that is held asks again after an eighth of the time that it has waited, within these
 /// bounds. Thousands can be held through an outage.
 const HELD_POLL: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
@@ -74,7 +82,7 @@ pub async fn append(
             wait -= Box::pin(throttle(attachment, decision, log_bytes, wait)).await?.min(wait);
         }
     }
-    let Survey { reached, need, pages, last_dropped, has_only_drops, mut only_batch } =
+    let Survey { reached, need, pages, last_dropped, has_only_drops, mut only_batch, batches } =
         survey(&attachment.context, previous, &entries).await?;
     check_end(reached, end_digest, highest)?;
     check_continues(attachment, previous, ingested)?;
@@ -142,16 +150,20 @@ pub async fn append(
     let attachment = attachment.clone();
     let insertion = tokio::spawn(async move {
         let _turn = turn;
-        let scanner = LogScanner::new(previous, &entries).without_digest();
         let long_chains =
-            insert_in_slices(&attachment, &layer, scanner, pages, &mut memory).await?;
+            insert_in_slices(&attachment, &layer, &entries, batches, pages, &mut memory).await?;
         drop((entries, memory));
         inline_image::cut_in_slices(&attachment, &layer, long_chains).await;
         attachment.check_live()?;
         Ok(finish_insert(&attachment, reached, undurable))
     });
-    match insertion.await {
-        Ok(progress) => progress,
+    joined(insertion.await)?
+}
+
+/// The result of a task. Its panic is passed on.
+fn joined<T>(outcome: Result<T, JoinError>) -> Result<T, Error> {
+    match outcome {
+        Ok(result) => Ok(result),
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         Err(_) => Err(Error::unavailable("the server is stopping")),
     }
@@ -200,7 +212,11 @@ struct Survey {
     has_only_drops: bool,
     /// The records and times of an append that is not large.
     only_batch: Option<(ParsedBatch, WriterTimes)>,
+    /// Where each batch begins, and how much log it has.
+    batches: Batches,
 }
+
+type Batches = SmallVec<[(Bookmark, usize); 1]>;
 
 /// Checks every record.
 async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
@@ -214,14 +230,15 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
     };
     PROCESS_MEMORY.wait_for_room().await;
     let mut counter = None;
-    let mut time_bytes = 0;
+    let (mut time_bytes, mut batches) = (0, Batches::new());
     let mut start_counter = || PageCounter::for_log(entries.len(), context.config.seed);
     if entries.len() < MOST_BATCH_BYTES {
-        let mut batch = ParsedBatch::for_log(entries.len());
+        let (mut batch, start) = (ParsedBatch::for_log(entries.len()), scanner.bookmark());
         let times = scan_batch(&mut scanner, |it| {
             check(it).map(|()| batch.push(it.page, it.lsn, it.record, redo.is_base(it.record)))
         })?;
         time_bytes = times.memtable_bytes();
+        batches.push((start, entries.len() - scanner.bytes_left()));
         if scanner.bytes_left() == 0 {
             let need = Need { log_bytes, memory_bytes: memory_bytes + time_bytes, is_large: false };
             let only_batch = Some((batch, times));
@@ -232,6 +249,7 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
                 last_dropped,
                 has_only_drops,
                 only_batch,
+                batches,
             });
         }
         batch.pages().for_each(|page| counter.get_or_insert_with(&mut start_counter).add(page));
@@ -240,8 +258,10 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
     let mut counter = counter.unwrap_or_else(start_counter);
     while scanner.bytes_left() > 0 {
         yield_now().await;
+        let (start, bytes_before) = (scanner.bookmark(), scanner.bytes_left());
         let times = scan_batch(&mut scanner, |it| check(it).map(|()| counter.add(it.page)))?;
         time_bytes += times.memtable_bytes();
+        batches.push((start, bytes_before - scanner.bytes_left()));
     }
     // The entries are kept until they are inserted, even if their caller has gone.
     let need =
@@ -254,6 +274,7 @@ async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Sur
         last_dropped,
         has_only_drops,
         only_batch: None,
+        batches,
     })
 }
 
@@ -292,25 +313,30 @@ fn begin_insert(attachment: &Arc<Attachment>, previous: Mark) -> Result<Arc<Memt
 async fn insert_in_slices(
     attachment: &Attachment,
     layer: &Memtable,
-    mut scanner: LogScanner<'_>,
+    entries: &Bytes,
+    batches: Batches,
     pages: usize,
     reserved: &mut Charge,
 ) -> Result<Vec<(PageNo, Lsn)>, Error> {
-    let (redo, mut layer_bytes) = (&*attachment.context.redo, layer.memory_bytes());
+    let (redo, mut layer_bytes) = (&attachment.context.redo, layer.memory_bytes());
     if pages as u64 > layer.page_count() {
         layer.reserve_pages(pages + BATCH_RECORDS).await;
     }
     let mut long_chains = Vec::new();
     let now_ms = attachment.context.store.unix_ms();
-    while scanner.bytes_left() > 0 {
+    let threads =
+        (Handle::current().metrics().num_workers() * 2 / 3).clamp(1, MOST_PACKING_THREADS);
+    let parse = |(start, bytes): (Bookmark, usize)| {
+        let (redo, entries) = (redo.clone(), entries.clone());
+        let parse = async move { parse_batch(&*redo, LogScanner::resume(start, &entries), bytes) };
+        // A batch of small records has little to pack, and would cost more to hand over.
+        let is_handed_over = threads > 1 && bytes >= BATCH_BYTES / 2;
+        async move { if is_handed_over { joined(tokio::spawn(parse).await) } else { Ok(parse.await) } }
+    };
+    let mut parsed = stream::iter(batches).map(parse).buffered(threads);
+    while let Some((batch, times)) = parsed.next().await.transpose()? {
         PROCESS_MEMORY.wait_for_room().await;
         attachment.check_live()?;
-        let mut batch = ParsedBatch::for_log(scanner.bytes_left().min(MOST_BATCH_BYTES));
-        let push = |LogRecord { lsn, page, record }| {
-            batch.push(page, lsn, record, redo.is_base(record));
-            Ok(())
-        };
-        let times = scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
         layer.reserve_pages(batch.len()).await;
         long_chains.extend(layer.insert(&batch));
         batch.recycle();
@@ -320,6 +346,21 @@ async fn insert_in_slices(
         yield_now().await;
     }
     Ok(long_chains)
+}
+
+/// Packs the next batch, which has so many `bytes` of log.
+fn parse_batch(
+    redo: &dyn Redo,
+    mut scanner: LogScanner,
+    bytes: usize,
+) -> (ParsedBatch, WriterTimes) {
+    let mut batch = ParsedBatch::for_log(bytes);
+    let push = |LogRecord { lsn, page, record }| {
+        batch.push(page, lsn, record, redo.is_base(record));
+        Ok(())
+    };
+    let times = scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
+    (batch, times)
 }
 
 /// Shows readers the records that have been inserted, whose log is charged as `undurable`.
