@@ -14,6 +14,7 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tidewell_cache::{CachedBase, PageCache, TableExcerpt};
 use tidewell_layer::{Layer, Stratum};
+use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 use tokio::sync::Semaphore;
 
@@ -32,6 +33,8 @@ const STORE_READ_BYTES: u64 = 256 << 10;
 pub const CONCURRENT_READS: usize = 64;
 /// How far ahead of their use bases are taken.
 const MOST_PAGES_AHEAD: usize = 512;
+/// Prefetching a cached base takes a step each for its entry, its addresses and its bytes.
+const BASE_STEPS: usize = 3;
 /// Of many pages, one in this many is looked at for an estimate. A prime seldom falls in step with a tenant's writes.
 const SAMPLE_STRIDE: usize = 13;
 /// How many blocks of one page's chain are loaded at once.
@@ -132,17 +135,21 @@ impl FromTails<'_> {
             Vec::from_iter(old_pages.into_iter().merge(self.tails.changed(span.clone())).dedup());
         // Bases are taken well ahead of their use. The longer a job runs, the more of them newer ones replace
         // in the cache, and reading those one at a time would make it longer still.
-        let take_base = async |page| {
+        let take_base = async |at: usize| {
+            self.prefetch(&pages[at..], BASE_STEPS);
+            let page = pages[at];
             let (anchor, tail) = self.tail_of(page);
             let is_scanned = is_scanning && anchor == self.start();
             (anchor, tail, if is_scanned { None } else { Some(self.base_of(page, anchor).await) })
         };
         let ahead =
             (turn.buffers.windows_bytes as usize / PAGE_BYTES / 2).clamp(1, MOST_PAGES_AHEAD);
-        let mut bases = stream::iter(pages.clone()).map(take_base).buffered(ahead).boxed();
+        let mut bases = stream::iter(0..pages.len()).map(take_base).buffered(ahead).boxed();
         let share_bytes = turn.input_bytes() / self.old.map_or(1, |it| it.tiles().len()) as u64;
         let bytes_per_page = share_bytes as usize / pages.len().max(1);
-        for page in pages {
+        for (at, &page) in pages.iter().enumerate() {
+            // The writer replaces the cached base, whose entry is cold again by now.
+            self.prefetch(&pages[at..], 1);
             if page > *span.start() && turn.ends_before(writer.output, page) {
                 return Ok(Some(page));
             }
@@ -164,6 +171,17 @@ impl FromTails<'_> {
             writer.add(page, image).await;
         }
         Ok(None)
+    }
+
+    /// Brings the tails and the cached bases of the pages after the first one step nearer, of so many `steps`.
+    fn prefetch(&self, pages: &[PageNo], steps: usize) {
+        let batch = &mut PrefetchBatch::default();
+        for step in 0..steps {
+            let Some(&page) = pages.get(steps - step) else { continue };
+            self.bases.prefetch(page, 2 + step, batch);
+            self.tails.prefetch(page, 2 + step, batch);
+        }
+        batch.issue();
     }
 
     /// The pages that an old image layer has in `span`, and a scan of it if too few are cached.
