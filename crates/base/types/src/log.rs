@@ -252,23 +252,18 @@ impl<'a> LogScanner<'a> {
         }
     }
 
-    /// For a second pass over the same entries: it hashes nothing, so its marks keep the first digest.
-    #[must_use]
-    pub fn without_digest(self) -> Self {
-        LogScanner { extends_digest: false, ..self }
-    }
-
     /// The place before its next record.
     pub fn bookmark(&self) -> Bookmark {
         let LogScanner { mark, entry: (entry_lsn, _), changes_left, unix_ms, .. } = *self;
         Bookmark { bytes_left: self.bytes_left(), mark, entry_lsn, changes_left, unix_ms }
     }
 
-    /// Goes on [without a digest](LogScanner::without_digest) from a bookmark in the same `encoded` entries.
+    /// Goes on from a bookmark in the same `encoded` entries. It hashes nothing, so its marks keep the
+    /// bookmark's digest.
     pub fn resume(bookmark: Bookmark, encoded: &'a [u8]) -> Self {
         let Bookmark { bytes_left, mark, entry_lsn, changes_left, unix_ms } = bookmark;
         let rest = &encoded[encoded.len() - bytes_left..];
-        let scanner = LogScanner::new(mark, rest).without_digest();
+        let scanner = LogScanner { extends_digest: false, ..LogScanner::new(mark, rest) };
         LogScanner { entry: (entry_lsn, rest), changes_left, unix_ms, ..scanner }
     }
 

@@ -5,34 +5,30 @@
 //! An append of one batch takes effect in one step. A longer one is inserted by a task of its own,
 //! which finishes even if the caller stops waiting.
 //!
-//! A longer append is parsed twice, and only one batch is kept at a time. The first pass checks the
-//! records and works out what they will take, which is [admitted](crate::write::admission) before the
-//! second pass inserts them. A writer has one append in flight, so that pass bounds its tenant's rate,
-//! and it packs the next batches on other threads meanwhile.
-//!
-//! An append that no memtable can take, or that has a drop, is [written through](write_through).
+//! A longer append is [parsed twice](parse), and only a few batches are kept at a time. The first pass
+//! works out what the records will take, which is [admitted](crate::write::admission) before the second
+//! pass begins. An append that no memtable can take, or that has a drop, is
+//! [written through](write_through).
+
+mod parse;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use parking_lot::MutexGuard;
-use smallvec::SmallVec;
 use tidewell_resources::{Charge, PROCESS_MEMORY};
-use tidewell_types::{
-    Bookmark, Change, Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Part, Redo,
-    ThrottleCause,
-};
-use tokio::runtime::Handle;
+use tidewell_types::{Digest, Error, Lsn, Mark, PageNo, Part, ThrottleCause};
 use tokio::sync::OwnedMutexGuard;
-use tokio::task::{JoinError, yield_now};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::memtable::{Memtable, PageCounter, ParsedBatch, WriterTimes, most_bytes_for_record};
+pub use self::parse::check_record;
+use self::parse::{BATCH_BYTES, BATCH_RECORDS, Batches, Survey, joined, parse_batches, survey};
+use crate::memtable::Memtable;
 use crate::shared::context::Context;
-use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
 use crate::state::log::{ActiveMemtable, Log, MARK_BYTES, MEMTABLE_BYTES};
 use crate::state::pending_append::CheckedPart;
@@ -43,14 +39,6 @@ use crate::write::limits::{charge_log, check_size, limits_of, wait_for_rate};
 use crate::write::write_through::{self, Offer, Waiter};
 use crate::write::{flush, inline_image};
 
-/// A batch ends with this many records, so that the cuts which it causes usually fit a time slice.
-const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
-/// A batch also ends with this much log, which takes about half a millisecond to compress.
-const BATCH_BYTES: usize = 256 << 10;
-/// A batch takes the record that fills it, however long that is.
-const MOST_BATCH_BYTES: usize = BATCH_BYTES + u16::MAX as usize;
-/// One append is packed on at most this many threads, and on at most two thirds of its runtime's.
-const MOST_PACKING_THREADS: usize = 4;
 /// An append that is held asks again after an eighth of the time that it has waited, within these
 /// bounds. Thousands can be held through an outage.
 const HELD_POLL: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
@@ -160,15 +148,6 @@ pub async fn append(
     joined(insertion.await)?
 }
 
-/// The result of a task. Its panic is passed on.
-fn joined<T>(outcome: Result<T, JoinError>) -> Result<T, Error> {
-    match outcome {
-        Ok(result) => Ok(result),
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        Err(_) => Err(Error::unavailable("the server is stopping")),
-    }
-}
-
 /// Waits up to `wait` for the right to extend the log. An owner that is stopping for a deletion or a
 /// restore keeps that right throughout its last flush.
 async fn take_turn(attachment: &Attachment, wait: Duration) -> Result<OwnedMutexGuard<()>, Error> {
@@ -201,105 +180,6 @@ fn lock_for_append(attachment: &Attachment, previous: Mark) -> Result<MutexGuard
     Ok(log)
 }
 
-/// What the first pass over an append finds.
-struct Survey {
-    reached: Mark,
-    need: Need,
-    /// About how many pages a large append changes.
-    pages: usize,
-    /// The highest page that it drops.
-    last_dropped: Option<PageNo>,
-    has_only_drops: bool,
-    /// The records and times of an append that is not large.
-    only_batch: Option<(ParsedBatch, WriterTimes)>,
-    /// Where each batch begins, and how much log it has.
-    batches: Batches,
-}
-
-type Batches = SmallVec<[(Bookmark, usize); 1]>;
-
-/// Checks every record.
-async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
-    let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
-    let (log_bytes, mut records, mut memory_bytes) = (entries.len() as u64, 0, 0);
-    let (mut last_dropped, mut has_only_drops) = (None, true);
-    let mut check = |change: LogRecord| {
-        records += 1;
-        memory_bytes += most_bytes_for_record(change.record.len());
-        check_record(redo, change, &mut last_dropped).map(|is_drop| has_only_drops &= is_drop)
-    };
-    PROCESS_MEMORY.wait_for_room().await;
-    let mut counter = None;
-    let (mut time_bytes, mut batches) = (0, Batches::new());
-    let mut start_counter = || PageCounter::for_log(entries.len(), context.config.seed);
-    if entries.len() < MOST_BATCH_BYTES {
-        let (mut batch, start) = (ParsedBatch::for_log(entries.len()), scanner.bookmark());
-        let times = scan_batch(&mut scanner, |it| {
-            check(it).map(|()| batch.push(it.page, it.lsn, it.record, redo.is_base(it.record)))
-        })?;
-        time_bytes = times.memtable_bytes();
-        batches.push((start, entries.len() - scanner.bytes_left()));
-        if scanner.bytes_left() == 0 {
-            let need = Need { log_bytes, memory_bytes: memory_bytes + time_bytes, is_large: false };
-            let only_batch = Some((batch, times));
-            return Ok(Survey {
-                reached: scanner.mark(),
-                need,
-                pages: 0,
-                last_dropped,
-                has_only_drops,
-                only_batch,
-                batches,
-            });
-        }
-        batch.pages().for_each(|page| counter.get_or_insert_with(&mut start_counter).add(page));
-        batch.recycle();
-    }
-    let mut counter = counter.unwrap_or_else(start_counter);
-    while scanner.bytes_left() > 0 {
-        yield_now().await;
-        let (start, bytes_before) = (scanner.bookmark(), scanner.bytes_left());
-        let times = scan_batch(&mut scanner, |it| check(it).map(|()| counter.add(it.page)))?;
-        time_bytes += times.memtable_bytes();
-        batches.push((start, bytes_before - scanner.bytes_left()));
-    }
-    // The entries are kept until they are inserted, even if their caller has gone.
-    let need =
-        Need { log_bytes, memory_bytes: memory_bytes + time_bytes + log_bytes, is_large: true };
-    let pages = counter.pages().min(records);
-    Ok(Survey {
-        reached: scanner.mark(),
-        need,
-        pages,
-        last_dropped,
-        has_only_drops,
-        only_batch: None,
-        batches,
-    })
-}
-
-/// Shows `visit` the records of the next batch, and returns their times.
-fn scan_batch<'a>(
-    scanner: &mut LogScanner<'a>,
-    mut visit: impl FnMut(LogRecord<'a>) -> Result<(), Error>,
-) -> Result<WriterTimes, Error> {
-    let (bytes_before, mut records) = (scanner.bytes_left(), 0);
-    let mut times = WriterTimes::default();
-    while records < BATCH_RECORDS
-        && bytes_before - scanner.bytes_left() < BATCH_BYTES
-        && let Some(record) = scanner.try_next()?
-    {
-        visit(record)?;
-        times.note(record.lsn, scanner.unix_ms());
-        records += 1;
-    }
-    if scanner.bytes_left() == 0 {
-        // This fails if the last entry has fewer changes than it announced.
-        scanner.try_next()?;
-    }
-    Ok(times)
-}
-
 /// Returns the layer that the records go to, which stays open until [`finish_insert`].
 fn begin_insert(attachment: &Arc<Attachment>, previous: Mark) -> Result<Arc<Memtable>, Error> {
     let mut log = lock_for_append(attachment, previous)?;
@@ -324,16 +204,7 @@ async fn insert_in_slices(
     }
     let mut long_chains = Vec::new();
     let now_ms = attachment.context.store.unix_ms();
-    let threads =
-        (Handle::current().metrics().num_workers() * 2 / 3).clamp(1, MOST_PACKING_THREADS);
-    let parse = |(start, bytes): (Bookmark, usize)| {
-        let (redo, entries) = (redo.clone(), entries.clone());
-        let parse = async move { parse_batch(&*redo, LogScanner::resume(start, &entries), bytes) };
-        // A batch of small records has little to pack, and would cost more to hand over.
-        let is_handed_over = threads > 1 && bytes >= BATCH_BYTES / 2;
-        async move { if is_handed_over { joined(tokio::spawn(parse).await) } else { Ok(parse.await) } }
-    };
-    let mut parsed = stream::iter(batches).map(parse).buffered(threads);
+    let mut parsed = parse_batches(redo, entries, batches);
     while let Some((batch, times)) = parsed.next().await.transpose()? {
         PROCESS_MEMORY.wait_for_room().await;
         attachment.check_live()?;
@@ -346,21 +217,6 @@ async fn insert_in_slices(
         yield_now().await;
     }
     Ok(long_chains)
-}
-
-/// Packs the next batch, which has so many `bytes` of log.
-fn parse_batch(
-    redo: &dyn Redo,
-    mut scanner: LogScanner,
-    bytes: usize,
-) -> (ParsedBatch, WriterTimes) {
-    let mut batch = ParsedBatch::for_log(bytes);
-    let push = |LogRecord { lsn, page, record }| {
-        batch.push(page, lsn, record, redo.is_base(record));
-        Ok(())
-    };
-    let times = scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
-    (batch, times)
 }
 
 /// Shows readers the records that have been inserted, whose log is charged as `undurable`.
@@ -397,25 +253,6 @@ pub fn check_end(reached: Mark, end_digest: Option<Digest>, highest: Lsn) -> Res
         return Err(Error::invalid(message));
     }
     Ok(())
-}
-
-/// Checks a change and tells whether it is a drop, to whose last page it raises `last_dropped`. Only a
-/// record that `redo` refuses can be one, so other log pays nothing for drops.
-#[inline]
-pub fn check_record(
-    redo: &dyn Redo,
-    LogRecord { lsn, page, record }: LogRecord,
-    last_dropped: &mut Option<PageNo>,
-) -> Result<bool, Error> {
-    let check_drop = |why| {
-        let last_page = Change::dropped_through(record).ok_or(why)?;
-        *last_dropped = Some(last_page).max(*last_dropped);
-        Change::<Bytes>::Drop { last_page }.check_at(page).map(|_| true)
-    };
-    redo.check(record)
-        .map(|()| false)
-        .or_else(check_drop)
-        .map_err(|why| Error::invalid(format!("the change to page {page} at {lsn}: {why}")))
 }
 
 pub fn check_continues(
