@@ -1,9 +1,9 @@
 //! The division of the processor: which cores each thread runs on, and with what weight.
 //!
-//! Left to itself, the kernel wakes a read thread on a core that another is using. So each read
-//! thread has a core of its own. The other cores, three in eight, belong to the log: to ingest and
-//! to the background work that flushes and compacts it. However many reads arrive, they cannot take
-//! those cores, so an overload of reads cannot make the log pile up.
+//! Left to itself, the kernel wakes a thread on a core that another is using. So each read thread
+//! has a core of its own. The other cores, three in eight, belong to the log: each has one thread for
+//! ingest, beside the background work that flushes and compacts. However many reads arrive, they
+//! cannot take those cores, so an overload of reads cannot make the log pile up.
 //!
 //! Background work also runs on the read threads' cores, at a lower weight, so the kernel lends it
 //! whatever they leave idle. It has a thread for every core. The more flushes are waiting, the more of
@@ -69,10 +69,11 @@ impl AffinityPlan {
         let for_log = if is_tied { 3 * usable / 8 } else { usable.div_ceil(4) };
         let readers = if is_tied { usable - for_log } else { (3 * usable).div_ceil(4) };
         let (own, rest) = cores.split_at(readers.min(cores.len()));
+        let log_cores = cores.rchunks(1).take(for_log);
         AffinityPlan {
             readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
             http: vec![affinity(own, READER_NICENESS, SHORT_TURN); usable.div_ceil(4)],
-            ingest: vec![affinity(rest, 0, INGEST_TURN); for_log],
+            ingest: log_cores.map(|own| affinity(own, 0, INGEST_TURN)).collect(),
             background: vec![affinity(cores, BACKGROUND_NICENESS, Duration::ZERO); usable.max(2)],
             memory: affinity(rest, 0, Duration::ZERO),
             disk: affinity(cores, READER_NICENESS, SHORT_TURN),
@@ -118,6 +119,8 @@ mod tests {
             (of(&tied.readers), of(&tied.ingest)),
             (vec![vec![2], vec![3], vec![6]], vec![vec![7]])
         );
+        let large = AffinityPlan::on(&Vec::from_iter(0..8), 8, true, 0);
+        assert_eq!(of(&large.ingest), [[7], [6], [5]]);
         for (cores, owns_them) in [(&[2, 3, 6, 7][..], false), (&[2, 3], true), (&[2], true)] {
             let AffinityPlan { readers, ingest, .. } =
                 AffinityPlan::on(cores, cores.len(), owns_them, 0);
