@@ -14,6 +14,7 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tidewell_cache::{CachedBase, PageCache, TableExcerpt};
 use tidewell_layer::{Layer, Stratum};
+use tidewell_resources::PrefetchBatch;
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 use tokio::sync::Semaphore;
 
@@ -34,6 +35,8 @@ pub const CONCURRENT_READS: usize = 256;
 const MOST_PAGES_AHEAD: usize = 512;
 /// The same while compaction is late, when some of them come from the store.
 const MOST_LATE_PAGES_AHEAD: usize = 1536;
+/// Prefetching a cached base takes a step each for its entry, its addresses and its bytes.
+const BASE_STEPS: usize = 3;
 /// Of many pages, one in this many is looked at for an estimate. A prime seldom falls in step with a tenant's writes.
 const SAMPLE_STRIDE: usize = 13;
 /// How many blocks of one page's chain are loaded at once.
@@ -134,7 +137,9 @@ impl FromTails<'_> {
             Vec::from_iter(old_pages.into_iter().merge(self.tails.changed(span.clone())).dedup());
         // Bases are taken well ahead of their use. The longer a job runs, the more of them newer ones replace
         // in the cache, and reading those one at a time would make it longer still.
-        let take_base = async |page| {
+        let take_base = async |at: usize| {
+            self.prefetch(&pages[at..], BASE_STEPS);
+            let page = pages[at];
             let (anchor, tail) = self.tail_of(page);
             let is_scanned = is_scanning && anchor == self.start();
             (anchor, tail, if is_scanned { None } else { Some(self.base_of(page, anchor).await) })
@@ -142,10 +147,12 @@ impl FromTails<'_> {
         let is_late = turn.attachment.context.cache.is_compaction_late();
         let most_ahead = if is_late { MOST_LATE_PAGES_AHEAD } else { MOST_PAGES_AHEAD };
         let ahead = (turn.buffers.windows_bytes as usize / PAGE_BYTES / 2).clamp(1, most_ahead);
-        let mut bases = stream::iter(pages.clone()).map(take_base).buffered(ahead).boxed();
+        let mut bases = stream::iter(0..pages.len()).map(take_base).buffered(ahead).boxed();
         let share_bytes = turn.input_bytes() / self.old.map_or(1, |it| it.tiles().len()) as u64;
         let bytes_per_page = share_bytes as usize / pages.len().max(1);
-        for page in pages {
+        for (at, &page) in pages.iter().enumerate() {
+            // The writer replaces the cached base, whose entry is cold again by now.
+            self.prefetch(&pages[at..], 1);
             if page > *span.start() && turn.ends_before(writer.output, page) {
                 return Ok(Some(page));
             }
@@ -167,6 +174,17 @@ impl FromTails<'_> {
             writer.add(page, image).await;
         }
         Ok(None)
+    }
+
+    /// Brings the tails and the cached bases of the pages after the first one step nearer, of so many `steps`.
+    fn prefetch(&self, pages: &[PageNo], steps: usize) {
+        let batch = &mut PrefetchBatch::default();
+        for step in 0..steps {
+            let Some(&page) = pages.get(steps - step) else { continue };
+            self.bases.prefetch(page, 2 + step, batch);
+            self.tails.prefetch(page, 2 + step, batch);
+        }
+        batch.issue();
     }
 
     /// The pages that an old image layer has in `span`, and a scan of it if too few are cached.
