@@ -29,6 +29,8 @@ const DEEPEST_CUT_PERCENT: f64 = 75.0;
 const LIFTED_PERCENT_PER_SECOND: f64 = 10.0;
 /// The process is measured at least this often.
 const QUIET_POLL: Duration = Duration::from_millis(500);
+/// A restarted server's backlog of log and reads has filled memory at up to 1.6 GB a second.
+const FASTEST_GROWTH_BYTES_PER_MS: u64 = 2_000_000;
 /// The heap is trimmed when this share of the budget has lain free in it for [`UNUSED_TIME`].
 const UNUSED_SHARE: u64 = 24;
 const UNUSED_TIME: Duration = Duration::from_secs(4);
@@ -115,7 +117,11 @@ impl Reclaimer {
             }
             if !fit.is_shrinking && (is_exhausted || !is_short) {
                 let must_poll = is_short || cut_percent > 0.0;
-                thread::park_timeout(if must_poll { SHORTAGE_POLL } else { QUIET_POLL });
+                thread::park_timeout(if must_poll {
+                    SHORTAGE_POLL
+                } else {
+                    quiet_time(fit.slack_bytes)
+                });
             }
         }
     }
@@ -125,6 +131,13 @@ impl Reclaimer {
         let aim_bytes = limit_bytes(self.budget_bytes) - margin_bytes(self.budget_bytes);
         self.host.fit_process(used_bytes, aim_bytes)
     }
+}
+
+/// For how long no shortage can begin. Beside an empty cache, a shortage is complete by the time that
+/// the margin is reached, so waiting to be woken would skip the gradual cut.
+fn quiet_time(slack_bytes: u64) -> Duration {
+    Duration::from_millis(slack_bytes / FASTEST_GROWTH_BYTES_PER_MS)
+        .clamp(SHORTAGE_POLL, QUIET_POLL)
 }
 
 /// By how much the other budgets are cut. A cut takes effect at once, and is lifted gradually.
@@ -146,6 +159,18 @@ pub fn resident_bytes() -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_process_that_grows_fast_is_measured_soon_after_its_shortage_begins() {
+        for bytes_per_ms in [100_000, 500_000, 1_600_000] {
+            let mut slack_bytes = 790_000_000_i64;
+            while slack_bytes > 0 {
+                slack_bytes -= quiet_time(slack_bytes as u64).as_millis() as i64 * bytes_per_ms;
+            }
+            assert!(slack_bytes >= -10 * bytes_per_ms, "{slack_bytes}");
+        }
+        assert_eq!(quiet_time(1_000_000_000), QUIET_POLL);
+    }
 
     #[test]
     fn budgets_are_cut_at_once_and_restored_gradually() {

@@ -76,6 +76,9 @@ pub struct Context {
     /// Tells the host that the log has grown, or that the cache has to shrink.
     pub memory_wanted: Notify,
 
+    /// Held by the one large flush that may take the log past its limit. It is taken after a flush's turn.
+    pub flush_over_limit: Arc<tokio::sync::Mutex<()>>,
+
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
     /// For counting the pages of a tenant, which loads its tables.
@@ -132,6 +135,7 @@ impl Context {
             residents: Residents::default(),
             memory_wanted: Notify::new(),
             page_count_turns: Semaphore::new(4),
+            flush_over_limit: Arc::default(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),

@@ -31,6 +31,8 @@ pub struct Fit {
     /// Rises from 0 to 1 as the room for the cache falls from three times its floor to the floor.
     /// Work that has been admitted goes on growing, so admission must tighten while some is left.
     pub shortage: f64,
+    /// How much more the log and the rest of the process can take before a shortage begins.
+    pub slack_bytes: u64,
 }
 
 pub struct MemorySplit {
@@ -110,6 +112,7 @@ impl MemorySplit {
         Fit {
             is_shrinking: has_more || cache.chunks().spare_bytes() > most_spare,
             shortage: ((3.0 - floors) / 2.0).clamp(0.0, 1.0),
+            slack_bytes: left.saturating_sub(3 * (self.aim_bytes / FLOOR_SHARE)),
         }
     }
 

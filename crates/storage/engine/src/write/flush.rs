@@ -25,6 +25,7 @@ use crate::state::attachment::Attachment;
 use crate::state::log::{
     ActiveMemtable, FLUSH_BYTES, INLINE_COMMIT_BYTES, LAYER_BYTES, Log, Ready,
 };
+use crate::write::flush_memory::FlushMemory;
 use crate::write::inline_image::write_deferred_images;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
@@ -243,8 +244,9 @@ async fn queue_for_commit(
     Ok(())
 }
 
-async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
+async fn write(attachment: &Attachment, layer: &Arc<Memtable>, end: Lsn) -> Written {
     PROCESS_MEMORY.wait_for_room().await;
+    let mut memory = FlushMemory::new(&attachment.context, layer);
     let mut sorted = layer.pages().await;
     let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
     attachment.reader.traffic.forget_file_reads();
@@ -266,7 +268,10 @@ async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
                     next.prefetch_long();
                 }
                 output.add_from(layer, page, segment);
-                output.drain().await;
+                if output.is_turn_over() {
+                    memory.wait_for_room().await;
+                    output.drain().await;
+                }
             }
         }
     }

@@ -4,6 +4,7 @@ pub mod admission;
 pub mod backpressure;
 pub mod commit;
 pub mod flush;
+mod flush_memory;
 pub mod inline_image;
 pub mod limits;
 pub mod prefetch;

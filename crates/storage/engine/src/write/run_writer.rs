@@ -175,9 +175,14 @@ impl<'a> RunWriter<'a> {
         });
     }
 
+    /// Whether [`RunWriter::drain`] has anything to do.
+    pub fn is_turn_over(&self) -> bool {
+        self.bytes_this_turn >= BYTES_PER_TURN
+    }
+
     /// Passes on whole extents, and lets other tasks run now and then.
     pub async fn drain(&mut self) {
-        if self.bytes_this_turn < BYTES_PER_TURN {
+        if !self.is_turn_over() {
             return;
         }
         PROCESS_MEMORY.charge(std::mem::take(&mut self.bytes_this_turn));

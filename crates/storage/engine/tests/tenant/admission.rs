@@ -87,6 +87,35 @@ fn large_appends_that_arrive_together_pass_the_memory_for_log_only_one_at_a_time
 }
 
 #[test]
+fn large_flushes_that_begin_together_pass_the_memory_for_log_by_only_one_copy() {
+    const LIMIT: u64 = 320 * MB;
+    simulate(async {
+        let server = Server::new(patient().with(|config| {
+            (config.log_memory_bytes, config.concurrent_flushes) = (LIMIT, 8);
+        }));
+        let mut tenants = create_many(&server, 8).await;
+        let outage = server.bucket.hold(is_layer_write);
+        // The pages do not compress. The second round's copies take 17 MB each, and only three fit.
+        for pages in [1800, 2100] {
+            for checked in &mut tenants {
+                for first in (0..pages).step_by(100) {
+                    checked.fill(first..first + 100).await;
+                }
+            }
+            let flushes = join_all(tenants.iter().map(|it| it.tenant.flush(None, 10 * SECOND)));
+            let peak = peak_log_memory(&server, flushes).await;
+            assert!(peak <= LIMIT + 32 * MB, "{} MB", peak / MB);
+        }
+        assert_eq!(server.metric("flushes_total"), 16);
+        outage.release();
+        for checked in &tenants {
+            checked.flush().await;
+            checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn small_appends_go_on_beside_one_that_does_not_fit_in_the_memory_for_log() {
     simulate(async {
         let server = server_with_log_memory(MB / 2);
