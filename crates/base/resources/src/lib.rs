@@ -6,6 +6,7 @@
 
 mod account;
 mod chunk_pool;
+mod core_yield;
 mod cpu_prefetch;
 mod meter;
 mod pool;
@@ -14,6 +15,7 @@ mod token_bucket;
 
 pub use account::{MemoryAccount, PROCESS_MEMORY};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool};
+pub use core_yield::{set_background_behind, yield_core, yield_core_unless_behind};
 pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};
 pub use pool::{Holder, Pool, Reservation};

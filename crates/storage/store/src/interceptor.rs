@@ -16,9 +16,10 @@ use tokio::time::Instant;
 use crate::answer::ExpectedHeader;
 use crate::bucket::Failure;
 use crate::date::StoreClock;
-use crate::http_client;
+use crate::payload::SLICE_BYTES;
 use crate::secrets::Secrets;
 use crate::signing::{Amendment, ReportedChecksum, invalid, is_for_s3};
+use crate::{http_client, large_body};
 
 /// On a request, asks that the body of a successful reply be kept from the library's decoder. On the
 /// reply, holds that body.
@@ -59,7 +60,7 @@ impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let unusable = |source| object_store::Error::Generic { store: "HTTP client", source };
         let inner = http_client::build(options, self.is_local, &self.authorities);
-        let inner = HttpClient::new(inner.map_err(unusable)?);
+        let inner = inner.map_err(unusable)?;
         let date = Arc::<StoreClock>::default();
         *self.date.lock() = date.clone();
         let client =
@@ -73,7 +74,7 @@ impl HttpConnector for Connector {
 /// `object_store` does not pass on.
 #[derive(Debug)]
 struct Interceptor {
-    inner: HttpClient,
+    inner: reqwest::Client,
     date: Arc<StoreClock>,
     request_id: Arc<ExpectedHeader>,
 }
@@ -83,7 +84,12 @@ impl Interceptor {
         let is_listing = request.extensions().get::<Listing>().is_some();
         let is_for_store = is_listing || is_for_s3(&request);
         let secrets = Secrets::of(&request);
-        let reply = self.inner.execute(request).await?;
+        let reply = match request.body().content_length() > SLICE_BYTES
+            && request.headers().contains_key(http::header::CONTENT_LENGTH)
+        {
+            true => large_body::send(&self.inner, request).await?,
+            false => HttpService::call(&self.inner, request).await?,
+        };
         if !reply.status().is_success() && reply.status() != http::StatusCode::NOT_MODIFIED {
             return redact(reply, &secrets).await;
         }

@@ -11,6 +11,7 @@ mod download;
 mod hedge;
 mod http_client;
 mod interceptor;
+mod large_body;
 mod link;
 mod listing;
 mod metrics;

@@ -3,7 +3,6 @@
 pub mod check_window;
 pub mod config;
 pub mod context;
-mod core_yield;
 pub mod index_memory;
 pub mod load_memory;
 pub mod memory_split;

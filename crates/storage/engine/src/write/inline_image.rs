@@ -247,7 +247,12 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
 ///
 /// Without tails, a cut reads every delta. A tenant whose pages all come due together would then spend
 /// the disk and the cores on a few of its cuts, while the images that end all its chains wait.
-fn is_left_to_compaction(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn) -> bool {
+fn is_left_to_compaction(
+    attachment: &Attachment,
+    layer: &Memtable,
+    page: PageNo,
+    lsn: Lsn,
+) -> bool {
     let (view, records) = (attachment.reader.view.load(), records_in(layer, page, lsn));
     let trickles_through = |layers| records.is_some_and(|it| it * layers < LONG_CHAIN.into());
     let below_tails = view.tails.as_ref().map(|it| it.start()).filter(|&at| at > view.newest_image);

@@ -5,6 +5,7 @@
 //! in its queue waits too, among them other tenants' reads of the store, which need several turns.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -15,6 +16,20 @@ const LONG_YIELD: Duration = Duration::from_millis(5);
 const PAUSE: Duration = Duration::from_millis(100);
 /// Each yield gives up the rest of a turn, so work in short steps would otherwise get next to no time.
 const SHORTEST_RUN: Duration = Duration::from_micros(200);
+
+static IS_BEHIND: AtomicBool = AtomicBool::new(false);
+
+/// Says whether the process's background work is behind, and so needs its whole share of the cores.
+pub fn set_background_behind(is_behind: bool) {
+    IS_BEHIND.store(is_behind, Relaxed);
+}
+
+/// [`yield_core`] for work that cannot tell by itself whether it is urgent, such as an upload.
+pub fn yield_core_unless_behind() {
+    if !IS_BEHIND.load(Relaxed) {
+        yield_core();
+    }
+}
 
 /// Yields the calling thread's core, unless it has only just done so, or a recent yield has lasted long.
 pub fn yield_core() {

@@ -1,0 +1,29 @@
+//! Sends a large request's body in slices, and offers the core to other threads between them.
+//!
+//! `object_store` gives each part to the socket whole. The kernel then copies up to 4 MB in one call,
+//! which keeps a read thread off that core for over a millisecond.
+
+use std::convert::Infallible;
+
+use futures::{StreamExt, stream};
+use http_body_util::BodyExt;
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody};
+use reqwest::{Body, Client};
+
+use crate::payload::yielding_slices;
+
+/// Sends `request`, whose headers must state its length.
+pub(crate) async fn send(client: &Client, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    let (head, body) = request.into_parts();
+    let pieces = body.into_data_stream().collect::<Vec<_>>().await;
+    let slices = yielding_slices(pieces.into_iter().collect::<Result<_, _>>()?);
+    let body = Body::wrap_stream(stream::iter(slices).map(Ok::<_, Infallible>));
+    let request = client.request(head.method, head.uri.to_string()).headers(head.headers);
+    let reply = http::Response::from(request.body(body).send().await.map_err(failed)?);
+    Ok(reply.map(|body| HttpResponseBody::new(body.map_err(failed))))
+}
+
+/// The kind matters only to the library's own retries, which are off.
+fn failed(error: reqwest::Error) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, error.without_url())
+}
