@@ -22,6 +22,7 @@ mod keys;
 mod options;
 mod port;
 mod process;
+mod small_pages;
 
 pub use child::{NEEDS_UPGRADE_STATUS, prepare_process};
 pub use cluster::Cluster;
@@ -30,3 +31,4 @@ pub use etcd::Etcd;
 pub use keys::Keys;
 pub use options::{Detour, Launch, Logs, Node, Options, Store};
 pub use port::Port;
+pub use small_pages::SmallPages;

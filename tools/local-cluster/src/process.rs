@@ -15,6 +15,8 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tokio::sync::watch;
 
+use crate::small_pages::with_usual_pages;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Stage {
     Starting,
@@ -36,7 +38,7 @@ impl Process {
         let (report_stage, stage) = watch::channel(Stage::Starting);
         let (report_child, child) = mpsc::sync_channel(1);
         let keeper = thread::Builder::new().name("keeper".into()).spawn(move || {
-            match confine_thread(&cpus).and_then(|()| command.spawn()) {
+            match confine_thread(&cpus).and_then(|()| with_usual_pages(|| command.spawn())) {
                 Ok(mut child) => {
                     let (pid, output) = (Pid::from_child(&child), child.stdout.take());
                     _ = report_child.send(Ok(child));

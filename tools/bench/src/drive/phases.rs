@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::future::OptionFuture;
+use tidewell_local::SmallPages;
 use tokio::task::JoinSet;
 use tokio::time::timeout_at;
 use tokio_util::task::AbortOnDropHandle;
@@ -57,6 +58,8 @@ pub async fn run_phases(
         let resumed = timeout_at(instant_of(origin + plan.end_s()), hold_compaction(stage, false));
         resumed.await.unwrap_or(Ok(()))
     };
+    // The heap grows whenever reads pile up, and that must not make other reads late.
+    let _small_pages = SmallPages::begin();
     let ((sheets, connections), writers, events, samples, ()) = tokio::try_join!(
         readers.read(),
         run_all(usize::MAX, writers),
