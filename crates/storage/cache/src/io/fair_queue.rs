@@ -23,6 +23,11 @@ impl<T> FairQueue<T> {
         self.length
     }
 
+    /// How many tenants have items.
+    pub fn tenants(&self) -> usize {
+        self.order.len()
+    }
+
     pub fn has(&self, tenant: &TenantName) -> bool {
         self.queues.contains_key(tenant)
     }

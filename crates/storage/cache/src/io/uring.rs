@@ -38,6 +38,8 @@ use crate::io::submitter::{DiskSubmitters, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
+/// Beside a flood, so many more places are for tenants that have nothing queued.
+const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;
 /// A read is slow if it is in flight at two looks that are this far apart.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
@@ -113,7 +115,7 @@ impl Drop for Served {
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
 pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
     // The kernel frees the entries of a submission only at its end, when some may have completed.
-    let entries = 2 * DEPTH as u32;
+    let entries = 2 * (DEPTH + RESERVE) as u32;
     // Since Linux 5.19 a completion need not interrupt a submitter that is busy.
     let polite = IoUring::builder().setup_coop_taskrun().build(entries);
     let uring = polite.or_else(|_| IoUring::new(entries))?;
@@ -200,7 +202,7 @@ fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
 
 fn enqueue(tenant: TenantName, queued: Queued) {
     with_ring(|ring| {
-        match ring.queue.len() == 0 && ring.in_flight.len() < DEPTH {
+        match ring.may_skip_queue(&tenant) {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
@@ -209,6 +211,16 @@ fn enqueue(tenant: TenantName, queued: Queued) {
 }
 
 impl Ring {
+    /// A read that queued behind a flood would wait for the device twice: for a place, and then in it.
+    fn may_skip_queue(&self, tenant: &TenantName) -> bool {
+        let Ring { queue, in_flight, .. } = self;
+        if queue.len() == 0 {
+            return in_flight.len() < DEPTH;
+        }
+        let is_flooded = queue.len() >= RESERVE * queue.tenants();
+        is_flooded && in_flight.len() < DEPTH + RESERVE && !queue.has(tenant)
+    }
+
     /// Submits what is queued and hands out what has completed.
     fn turn(&mut self) {
         self.hand_out_completed();

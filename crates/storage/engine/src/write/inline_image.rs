@@ -28,11 +28,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::compact::are_images_coming;
 use crate::memtable::{LONG_CHAIN, Memtable};
-use crate::read::{deltas_below, peek_cached, read_from_layers, stale_view};
+use crate::read::{peek_cached, read_from_layers, stale_view};
 use crate::shared::config::Config;
 use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
+use crate::state::depth_limits::deltas_below;
 use crate::state::view::View;
 use crate::write::verify::check_cached_page;
 
