@@ -202,7 +202,7 @@ fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
 
 fn enqueue(tenant: TenantName, queued: Queued) {
     with_ring(|ring| {
-        match ring.may_skip_queue(&tenant) {
+        match may_skip(&ring.queue, ring.in_flight.len(), &tenant) {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
@@ -210,17 +210,16 @@ fn enqueue(tenant: TenantName, queued: Queued) {
     });
 }
 
-impl Ring {
-    /// A read that queued behind a flood would wait for the device twice: for a place, and then in it.
-    fn may_skip_queue(&self, tenant: &TenantName) -> bool {
-        let Ring { queue, in_flight, .. } = self;
-        if queue.len() == 0 {
-            return in_flight.len() < DEPTH;
-        }
-        let is_flooded = queue.len() >= RESERVE * queue.tenants();
-        is_flooded && in_flight.len() < DEPTH + RESERVE && !queue.has(tenant)
+/// A read that queued behind a flood would wait for the device twice: for a place, and then in it.
+fn may_skip<T>(queue: &FairQueue<T>, in_flight: usize, tenant: &TenantName) -> bool {
+    if queue.len() == 0 {
+        return in_flight < DEPTH;
     }
+    let is_flooded = queue.len() >= RESERVE * queue.tenants();
+    is_flooded && in_flight < DEPTH + RESERVE && !queue.has(tenant)
+}
 
+impl Ring {
     /// Submits what is queued and hands out what has completed.
     fn turn(&mut self) {
         self.hand_out_completed();
@@ -298,5 +297,22 @@ impl Ring {
 impl Drop for Ring {
     fn drop(&mut self) {
         self.in_flight.drain().for_each(|it| std::mem::forget((it.span.buffer, it.opened)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserve_is_for_a_floods_neighbours_and_not_for_a_general_overload() {
+        let name = |number: usize| format!("t{number}").parse::<TenantName>().unwrap();
+        let (mut queue, flood, calm) = (FairQueue::default(), name(0), name(1));
+        assert!(may_skip(&queue, DEPTH - 1, &flood) && !may_skip(&queue, DEPTH, &flood));
+        (0..DEPTH).for_each(|_| queue.push(flood.clone(), ()));
+        assert!(may_skip(&queue, DEPTH, &calm) && !may_skip(&queue, DEPTH, &flood));
+        assert!(!may_skip(&queue, DEPTH + RESERVE, &calm));
+        (2..10).for_each(|other| queue.push(name(other), ()));
+        assert!(!may_skip(&queue, DEPTH, &calm));
     }
 }
