@@ -156,7 +156,7 @@ async fn wait_until(condition: impl Fn() -> bool) {
     }
 }
 
-pub fn would_be_covered(attachment: &Attachment, end: Lsn) -> bool {
+fn would_be_covered(attachment: &Attachment, end: Lsn) -> bool {
     attachment.damage.to_avoid().is_none()
         && are_images_due(attachment.reader.view.load().compactable(), end, attachment.demand())
 }

@@ -103,14 +103,6 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
     Ok(())
 }
 
-/// Whether new images of the tenant are being made, or wait only for their turn.
-pub fn are_images_coming(attachment: &Attachment) -> bool {
-    let context = &attachment.context;
-    context.started.elapsed() >= context.config.compaction_delay
-        && !*context.compaction_paused.borrow()
-        && beside::would_be_covered(attachment, Lsn(0))
-}
-
 fn next_plan(attachment: &Attachment) -> Option<Plan> {
     let view = attachment.reader.view.load();
     plan_for_horizon(attachment, &view, view.horizon)

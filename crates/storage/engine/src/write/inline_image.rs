@@ -26,14 +26,12 @@ use itertools::Itertools;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::compact::are_images_coming;
 use crate::memtable::{LONG_CHAIN, Memtable};
 use crate::read::{peek_cached, read_from_layers, stale_view};
 use crate::shared::config::Config;
 use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
-use crate::state::depth_limits::deltas_below;
 use crate::state::view::View;
 use crate::write::verify::check_cached_page;
 
@@ -42,8 +40,6 @@ const CONCURRENT_CUTS: usize = 16;
 const CONCURRENT_OVERDUE_CUTS: usize = 64;
 /// A tenant that keeps up has fewer layers than this above its images.
 const MOST_LAYERS: usize = 32;
-/// A cut that would read this many deltas is left to images that are due.
-const DEEP_CUT_LAYERS: usize = 6;
 /// How often cuts that are waiting look whether their memtable has been flushed without them, or their
 /// view is in the way.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -219,7 +215,7 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
-    if is_cold && is_left_to_compaction(attachment, layer, page, lsn) {
+    if is_cold && is_left_to_a_merge(attachment, layer, page, lsn) {
         return;
     }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
@@ -244,23 +240,10 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
     }
 }
 
-/// Whether the page trickles through so many layers that the job which is due will cut it for far less.
-///
-/// Without tails, a cut reads every delta. A tenant whose pages all come due together would then spend
-/// the disk and the cores on a few of its cuts, while the images that end all its chains wait.
-fn is_left_to_compaction(
-    attachment: &Attachment,
-    layer: &Memtable,
-    page: PageNo,
-    lsn: Lsn,
-) -> bool {
-    let (view, records) = (attachment.reader.view.load(), records_in(layer, page, lsn));
-    let trickles_through = |layers| records.is_some_and(|it| it * layers < LONG_CHAIN.into());
-    let below_tails = view.tails.as_ref().map(|it| it.start()).filter(|&at| at > view.newest_image);
-    trickles_through(MOST_LAYERS) && view.sources(page, lsn).nth(MOST_LAYERS).is_some()
-        || trickles_through(DEEP_CUT_LAYERS)
-            && below_tails.is_some_and(|lsn| deltas_below(&view.index, lsn) >= DEEP_CUT_LAYERS)
-            && are_images_coming(attachment)
+/// Whether the page trickles through so many layers that the merge which is due will cut it for far less.
+fn is_left_to_a_merge(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn) -> bool {
+    records_in(layer, page, lsn).is_some_and(|records| records * MOST_LAYERS < LONG_CHAIN.into())
+        && attachment.reader.view.load().sources(page, lsn).nth(MOST_LAYERS).is_some()
 }
 
 /// Returns once `view` keeps a retired memtable whose memory [others need](stale_view).

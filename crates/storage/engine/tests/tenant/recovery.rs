@@ -50,32 +50,6 @@ fn slow_tenants_do_not_keep_the_memory_for_log_while_a_fast_one_is_flushed_ever_
 }
 
 #[test]
-fn cuts_that_would_read_many_deltas_are_left_to_images_only_if_those_are_coming() {
-    for (is_paused, cold_cuts) in [(false, 0), (true, 20)] {
-        simulate(async {
-            let server = Server::new(Setup::manual().without_inline_layers());
-            let mut checked = Checked::create(&server, "a").await;
-            let records = || (0..20).flat_map(|page| [page; 15]);
-            for _ in 0..7 {
-                checked.touch(records()).await;
-                checked.flush().await;
-            }
-            settle().await;
-            checked.tenant.evict().await;
-            delay_requests(&server, 50);
-            server.host.pause_compaction(is_paused);
-            checked.touch(records()).await;
-            settle().await;
-            assert_eq!(server.metric("cold_cuts_total"), cold_cuts);
-            let calls = server.redo.calls();
-            checked.try_check(PageNo(7), checked.tip()).await.unwrap();
-            assert!(server.redo.calls() - calls <= 40, "the chain is still long");
-            checked.check_history().await;
-        });
-    }
-}
-
-#[test]
 fn compaction_does_not_wait_for_a_disk_that_is_busy_with_the_reads_of_its_own_deltas() {
     simulate(async {
         let setup = Setup::manual().without_cache();
