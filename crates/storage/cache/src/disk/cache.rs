@@ -39,6 +39,8 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
 /// A spare goes after one to two of these, since it may hold pages of a tenant that has been deleted.
 const SPARE_LIFE: Duration = Duration::from_secs(25);
+/// While upkeep is late, a write evicts up to this many smaller files at once.
+const LATE_EVICTIONS: usize = 32;
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -192,8 +194,12 @@ impl DiskCache {
     ) -> io::Result<Bytes> {
         let (tenant, bytes) = (file.tenant.clone(), range.end - range.start);
         let (disk, (reply, read)) = (self.disk.clone(), oneshot::channel());
+        let queued = Arc::downgrade(&file);
+        let held = Some(file).filter(|_| class.is_none());
         let work = move |turn: &mut Turn| {
-            if !reply.is_canceled() {
+            if !reply.is_canceled()
+                && let Some(file) = held.or_else(|| queued.upgrade())
+            {
                 let _ = reply.send(disk.read(&file, range, turn));
             }
         };
@@ -291,6 +297,7 @@ impl DiskCache {
         key: ExtentKey,
         bytes: u64,
     ) -> Option<Site> {
+        let (mut disposals, mut freed_bytes) = (Vec::new(), 0);
         loop {
             let room = self.extent_table().reserve(tenant, key);
             match room {
@@ -302,9 +309,19 @@ impl DiskCache {
                     }
                     let suits = size_class(file.bytes) == size_class(bytes);
                     let disposal = if suits { Disposal::Recycle } else { Disposal::Remove };
-                    let disposed = self.clone().dispose_for_room(removal, disposal);
+                    freed_bytes += file.bytes;
+                    disposals.push(
+                        self.background.spawn(self.clone().dispose_for_room(removal, disposal)),
+                    );
+                    let needs_more =
+                        !suits && freed_bytes < bytes && disposals.len() < LATE_EVICTIONS;
+                    if needs_more && self.queue.is_upkeep_late() {
+                        continue;
+                    }
+                    freed_bytes = 0;
+                    let disposed = futures::future::join_all(disposals.drain(..)).await;
                     // Going on would condemn every file of a disk that refuses all changes.
-                    if !self.background.spawn(disposed).await.unwrap_or(false) {
+                    if !disposed.into_iter().all(|it| it.unwrap_or(false)) {
                         *self.failed_at.lock() = Some(Instant::now());
                         return None;
                     }
@@ -442,13 +459,17 @@ impl DiskCache {
     /// Carries out a removal once the file is unread, or hands it back if the disk refuses.
     async fn dispose(
         self: &Arc<Self>,
-        removal: Removal,
+        mut removal: Removal,
         disposal: Disposal,
     ) -> Option<(Removal, io::Error)> {
-        while removal.unread().is_none() {
+        let removal = loop {
+            removal = match removal.seal() {
+                Ok(sealed) => break sealed,
+                Err(in_use) => in_use,
+            };
             // A read that has stalled holds its file for as long as the disk hangs.
             sleep(if self.is_stalled() { TICK } else { MOMENT }).await;
-        }
+        };
         let file = removal.file().clone();
         let is_kept = disposal == Disposal::Recycle && file.is_reusable();
         let spare = is_kept.then(|| self.extent_table().name_spare(&removal));

@@ -13,7 +13,8 @@
 //! - Space is counted from `reserve` until `removed`, so the files never pass the budget.
 //! - An eviction that a read-only disk refuses is taken back: `reinstate` leads from Leaving to OnDisk.
 //! - A write that is given up is *abandoned*: it keeps its space and its name, but not its bytes, until it ends.
-//! - A reader of a file holds its `Arc<ExtentFile>`, and a [`Removal`] waits for it to let go.
+//! - A reader of a file holds its `Arc<ExtentFile>`, and a [`Removal`] waits for it to let go. A read
+//!   that is still queued holds only a `Weak`, or every write that needs room would wait for the readers' queue.
 //! - An extent that is leaving cannot be fetched, so a late unlink never hits a newer file.
 //! - A *spare* is a file that holds nothing any more. It is an entry like any other, worth nothing, whose
 //!   room passes to the extent that is written over it. So a busy cache neither allocates nor discards blocks.
@@ -105,6 +106,11 @@ pub struct Removal(Arc<ExtentFile>);
 impl Removal {
     pub fn file(&self) -> &ExtentFile {
         &self.0
+    }
+
+    /// Succeeds once its last reader has let go. Reads that are still queued then no longer find the file.
+    pub fn seal(self) -> Result<Removal, Removal> {
+        Arc::try_unwrap(self.0).map(|file| Removal(Arc::new(file))).map_err(Removal)
     }
 
     /// The file, once its last reader has let go. No new reader can find it.

@@ -15,12 +15,13 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use io_uring::{IoUring, Probe, opcode, types};
+use rustix::io::Errno;
 use slab::Slab;
 use tidewell_resources::Charge;
 use tidewell_types::TenantName;
@@ -38,8 +39,8 @@ use crate::io::submitter::{DiskSubmitters, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
-/// While [upkeep is late](DiskQueue::is_upkeep_late), readers leave it most of the device.
-const LATE_DEPTH: usize = 6;
+/// While [upkeep is late](DiskQueue::is_upkeep_late), readers leave it more of the device.
+const LATE_DEPTH: usize = 12;
 /// Beside a flood, so many more places are for tenants that have nothing queued.
 const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;
@@ -57,12 +58,18 @@ pub trait Opener {
 }
 
 /// A read of part of a file. The ring owns it until it completes.
-pub struct Transfer {
+pub struct Transfer<Held = Arc<ExtentFile>> {
     pub opener: Arc<dyn Opener>,
-    /// Keeps the file from being removed.
-    pub file: Arc<ExtentFile>,
+    /// Keeps the file from being removed, except while the read is queued.
+    pub file: Held,
     pub range: Range<u64>,
     pub sector_bytes: usize,
+}
+
+impl<Held> Transfer<Held> {
+    fn holding<Other>(self, file: Other) -> Transfer<Other> {
+        Transfer { opener: self.opener, file, range: self.range, sector_bytes: self.sector_bytes }
+    }
 }
 
 /// What became of a transfer.
@@ -75,7 +82,7 @@ pub enum Outcome {
 type Reply = oneshot::Sender<Outcome>;
 
 enum Queued {
-    Read(Transfer, Reply),
+    Read(Transfer<Weak<ExtentFile>>, Reply),
     /// Is told when the tenant's earlier reads have been given to the kernel.
     Marker(oneshot::Sender<()>),
 }
@@ -197,7 +204,8 @@ pub fn has_room() -> bool {
 /// Queues a read, straight after [`has_room`]. Dropping the receiver is safe.
 pub fn read(transfer: Transfer) -> oneshot::Receiver<Outcome> {
     let (reply, filled) = oneshot::channel();
-    enqueue(transfer.file.tenant.clone(), Queued::Read(transfer, reply));
+    let (tenant, file) = (transfer.file.tenant.clone(), Arc::downgrade(&transfer.file));
+    enqueue(tenant, Queued::Read(transfer.holding(file), reply));
     filled
 }
 
@@ -227,10 +235,14 @@ fn may_skip<T>(queue: &FairQueue<T>, in_flight: usize, tenant: &TenantName) -> b
 
 impl Ring {
     /// Submits what is queued and hands out what has completed.
+    ///
+    /// Among hundreds of tenants, each takes several reads in its turn. A request that needs many files
+    /// would otherwise wait for as many rounds, and keep its snapshot's memory for seconds.
     fn turn(&mut self) {
         self.hand_out_completed();
+        let reads_per_turn = (self.queue.tenants() / DEPTH).clamp(1, DEPTH);
         while self.in_flight.len() < self.depth
-            && let Some(queued) = self.queue.pop()
+            && let Some(queued) = self.queue.pop_in_turns_of(reads_per_turn)
         {
             self.start(queued);
         }
@@ -247,6 +259,10 @@ impl Ring {
             Queued::Read(..) => return,
             Queued::Marker(marker) => return marker.send(()).unwrap_or(()),
         };
+        let Some(file) = transfer.file.upgrade() else {
+            return drop(reply.send(Outcome::Read(Err(Errno::CANCELED.into()))));
+        };
+        let transfer = transfer.holding(file);
         let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
             return drop(reply.send(Outcome::Unopened(transfer.file)));
         };

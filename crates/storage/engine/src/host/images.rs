@@ -54,7 +54,7 @@ impl Host {
             let limit_bytes = context.tail_target_bytes.load(Relaxed);
             let tail_bytes = context.tail_memory.bytes();
             if tail_bytes > limit_bytes {
-                self.shed_tails(tail_bytes - limit_bytes / 16 * 15);
+                self.shed_tails(tail_bytes - limit_bytes / 16 * 15, limit_bytes / 8 * 5);
             }
             let target_bytes = tail_target_bytes(limit_bytes, context.cache.cache_taken_bytes());
             let is_memory_late =
@@ -107,12 +107,17 @@ impl Host {
 
     /// Those that nobody reads go first, and then those that take the least reading to get back, for
     /// their size. The busiest tenants are dear, since most of their deltas is history.
-    fn shed_tails(&self, mut excess_bytes: u64) {
+    ///
+    /// Slow reads and jobs keep old versions, so what is shed may not come free for seconds. Each review
+    /// would shed more meanwhile, until no tenant had any, so shedding stops at `kept_bytes`.
+    fn shed_tails(&self, excess_bytes: u64, kept_bytes: u64) {
         let weigh = |Tenant(attachment): Tenant| {
             let bytes = attachment.reader.view.load().tails.as_ref()?.bytes();
             (bytes > 0).then_some((bytes, attachment))
         };
         let mut holders: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
+        let current_bytes: u64 = holders.iter().map(|(bytes, _)| bytes).sum();
+        let mut excess_bytes = excess_bytes.min(current_bytes.saturating_sub(kept_bytes));
         holders.sort_by_cached_key(|(bytes, attachment)| {
             let scan_bytes = attachment.reader.view.load().index_load.top.scan_cost_bytes();
             (Reverse((attachment.reader.is_in_use(), scan_bytes / bytes)), *bytes)
