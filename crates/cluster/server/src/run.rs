@@ -322,6 +322,9 @@ pub(crate) fn assemble(
         let host = host.clone();
         threads.memory.spawn(reservations.maintain(move || host.flushes_are_behind()));
     }
+    if let Some(cores) = threads.submitter_cores.clone() {
+        threads.memory.spawn(cores.maintain(threads.ingest.clone()));
+    }
     host.register_metrics(&mut metrics);
     let keys = environment.keys.clone();
     let admission = Admission::new(keys, config.arriving_bytes(), environment.waiting_bytes);

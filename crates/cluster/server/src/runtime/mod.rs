@@ -5,4 +5,5 @@ pub mod balancer;
 pub mod memory_limit;
 pub mod reclaimer;
 pub mod reservation;
+pub mod submitter_cores;
 pub mod threads;

@@ -167,7 +167,7 @@ impl Reserved {
     }
 }
 
-fn set_of<'a>(cores: impl IntoIterator<Item = &'a usize>) -> CpuSet {
+pub fn set_of<'a>(cores: impl IntoIterator<Item = &'a usize>) -> CpuSet {
     let mut set = CpuSet::new();
     cores.into_iter().for_each(|&core| set.set(core));
     set

@@ -17,6 +17,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
 use crate::runtime::balancer::{BusyShare, ThreadLoad};
 use crate::runtime::reservation::CoreReservations;
+use crate::runtime::submitter_cores::SubmitterCores;
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
@@ -41,6 +42,8 @@ pub struct Threads {
     pub disk: Handle,
     /// Unless the threads may all run anywhere.
     pub(crate) reservations: Option<CoreReservations>,
+    /// Takes the place of those on a small server.
+    pub(crate) submitter_cores: Option<SubmitterCores>,
 }
 
 /// A thread that answers reads.
@@ -97,6 +100,11 @@ impl Threads {
         });
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
+        let submitter_cores = (is_tied && spares == 0).then(|| SubmitterCores {
+            readers: cores.iter().copied().zip(loads.clone()).collect(),
+            submitters: submitters.threads().collect(),
+            all: disk.cores.clone(),
+        });
         // On a smaller server, reservations crowd the log and the other read threads onto too few cores.
         let reservations = (is_tied && spares > 0).then(|| CoreReservations {
             readers: cores.iter().copied().zip(loads).collect(),
@@ -106,6 +114,7 @@ impl Threads {
         let threads = Threads {
             readers,
             reservations,
+            submitter_cores,
             memory: running.memory.handle().clone(),
             disk: running.disk.handle().clone(),
             http: running.http.handle().clone(),
@@ -121,6 +130,7 @@ impl Threads {
         Threads {
             readers,
             reservations: None,
+            submitter_cores: None,
             disk: runtime.clone(),
             http: runtime.clone(),
             memory: runtime.clone(),
