@@ -57,6 +57,7 @@ and a *kept page* is a cached one.
 - [Reads run in rounds, on cores of their own](reads-in-rounds.md)
 - [The tail latency of reads](tail-of-reads.md)
 - [What the soak's slowest reads wait for](what-the-soak-waits-for.md)
+- [What a flood's neighbours wait for](calm-neighbours.md)
 - [Tails are loaded after an attach](loading-tails.md)
 
 ## Memory and the disk

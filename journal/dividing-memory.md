@@ -56,10 +56,11 @@ log nor cache, of which waiting requests count for 80 to 130.
 
 The last rise comes when the budgets are already cut by 70%, and appends are held. In the worst trace the log grew from 399 to 491 MB in 150 ms, and
 waiting requests by 2 MB, so their reserve is not the cause. We infer that flushes were copying large memtables of pages that do not compress.
-Nothing reserves those copies, and work does not wait for an exhausted reclaimer. The next thing to try is one flush at a time while memory is short.
+Nothing reserved those copies, and work does not wait for an exhausted reclaimer.
 
 The cut also began late, at up to 74%, since the reclaimer sleeps for 0.5 s unless the margin is reached. Measuring sooner (`a9a86fe8`)
-began it at 1 to 17%. But one of ten restarts then reached 971 MB, which is the trace above, so it was not kept.
+began it at 1 to 17%. But one of ten restarts then reached 971 MB, which is the trace above, so that was not enough by itself.
+It is now combined with [a bound on the copies](bugs/flushes-passed-the-memory-budget.md).
 
 ## A small server after a burst
 
@@ -82,4 +83,17 @@ chains grow, so it was not kept.
 
 What remains is the processor. Without tails, a read of a large tenant and each of 400 cuts a second walk through 20 to 30 deltas.
 That is 55,000 reads of the disk a second, all four cores are busy, and the images that would end it share 0.9 cores with
-the cuts and the flushes. The next thing to try is to make no deep cuts for a tenant whose images are due.
+the cuts and the flushes.
+
+We then made no cuts through six or more deltas for a tenant whose images were due (`48f049ad`). These two runs were on Zen 5, and the
+host withheld up to 0.4 cores from the second. The first three columns are for the 10 to 20 s after the burst.
+
+| Deep cuts | Reads of the disk a second | The disk threads' cores | Ingest, MB/s | Reads failed in the last phase |
+|---|--:|--:|--:|--:|
+| Made | 41,000 to 45,000 | 0.8 | 23 to 26 | 5,248 |
+| Left to the images | 24,000 to 29,000 | 0.2 to 0.4 | 28 to 36 | 10,771 |
+
+**That saved work but no reads, and it leaves the chains of past positions long, so it was not kept.** My guess that flushes were held up by
+their cuts was wrong. The large tenants' log stayed 18 to 20 s late either way, because they are held for memory: the log may have 90 MB, of which the small
+tenants keep about 35. Compaction also made little progress, with 0.06 cores for images in the first run, and the background threads waited for a core
+three times as long as they ran. Passing seems to need both the burst and the images to go about three times as fast.

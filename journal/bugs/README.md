@@ -256,6 +256,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A wrong page in the cache became a durable image](a-wrong-cached-page-became-durable.md)
 - [A packed page showed a state from the middle of an entry](packed-page-showed-the-middle-of-an-entry.md)
 - [Cold reads of long chains took a server past its memory budget](cold-reads-passed-the-memory-budget.md)
+- [Flushes took a server past its memory budget](flushes-passed-the-memory-budget.md)
 - [A read that computed for long was refused because "storage did not answer"](computing-was-blamed-on-storage.md)
 - [After a burst of log, a small server stayed collapsed](a-small-server-stayed-collapsed.md) (partly open)
 - [The indexes of attached tenants were in no budget](indexes-were-in-no-budget.md)

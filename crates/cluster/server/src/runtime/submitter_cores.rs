@@ -19,7 +19,7 @@ use crate::runtime::reservation::set_of;
 const PERIOD: Duration = Duration::from_millis(50);
 /// A read thread whose turns take this share of its time hardly ever sleeps.
 const FLOODED: f32 = 0.6;
-/// The submitter takes up to 0.4 cores, which an ingest thread that is less busy than this can spare.
+/// The submitter takes up to half a core, which an ingest thread that is less busy than this can spare.
 const INGEST_BUSY: f32 = 0.5;
 
 /// The threads of a server that is too small for reservations.
