@@ -32,6 +32,12 @@ pub const CONCURRENT_TAIL_LOADS: usize = 8;
 /// So many steps of background work take about two milliseconds.
 const LATE_STEPS_PER_YIELD: u64 = 8;
 
+tokio::task_local! {
+    /// How many times longer than others a task keeps its thread while compaction is late. The runtime
+    /// gives each task one turn, so a few jobs would otherwise get next to no time among hundreds of tasks.
+    pub static LATE_WEIGHT: u64;
+}
+
 pub struct Context {
     pub config: Config,
     pub store: Store,
@@ -205,8 +211,9 @@ impl Context {
     /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
         // While cores are short, each yield lasts for milliseconds, and compaction would get next to no time.
+        let steps = || LATE_STEPS_PER_YIELD * LATE_WEIGHT.try_get().unwrap_or(1);
         if !self.cache.is_compaction_late()
-            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(LATE_STEPS_PER_YIELD)
+            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(steps())
         {
             // Yielding the core costs the background some of its share, which flushes may need.
             if !self.flushes_are_behind() {
