@@ -5,10 +5,11 @@
 
 use std::fs::File;
 use std::io;
+use std::iter::repeat_n;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, maybe_done};
 use futures::poll;
 use tidewell_cache::{DiskSubmitters, has_disk_backlog, serve_disk_reads};
 use tidewell_layer::Layer;
@@ -85,6 +86,30 @@ fn readers_take_less_of_the_disk_while_compaction_is_late() {
             assert!(join_all(reads).await.iter().all(Result::is_ok));
         });
     }
+}
+
+#[test]
+fn an_eviction_does_not_wait_for_reads_that_are_only_queued() {
+    on_a_ring(async |scene| {
+        let has_ring = scene.busy_pool.take().is_some();
+        let Scene { rig, layer, .. } = &*scene;
+        let leaving = rig.local(2, SMALL).await;
+        rig.cache.finish_writes().await;
+        rig.read(&leaving, 0).await.unwrap();
+        let table = rig.cache.table(layer).await.unwrap().value;
+        let leaving_table = rig.cache.table(&leaving).await.unwrap().value;
+        let mut reads = Vec::new();
+        for (layer, table) in repeat_n((layer, &table), 2000).chain([(&leaving, &leaving_table)]) {
+            let mut read = Box::pin(maybe_done(rig.cache.blocks(layer, table, 1..2)));
+            let _ = poll!(&mut read);
+            reads.push(read);
+        }
+        rig.cache.evict(&leaving).await;
+        join_all(&mut reads).await;
+        let last = reads[2000].as_mut().take_output().unwrap().unwrap();
+        assert_eq!(last.waited_on_store, has_ring);
+        assert_eq!(rig.counter("damaged_files"), 0);
+    });
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub async fn imaged(server: &Server, name: &str) -> Checked {
 }
 
 /// Adds about 50 KB to its tails.
-async fn patch_every_page(checked: &mut Checked) {
+pub async fn patch_every_page(checked: &mut Checked) {
     let patch = |page| (PageNo(page), Change::Patch { offset: 0, data: vec![7; 200] });
     checked.append(vec![(0..PAGES).map(patch).collect()]).await;
     checked.flush().await;

@@ -4,9 +4,31 @@ use tidewell_types::PageNo;
 use tokio::time::sleep;
 
 use crate::compaction::depth;
-use crate::image_demand::{PAGES, imaged};
+use crate::image_demand::{PAGES, imaged, patch_every_page};
 use crate::long_jobs::{keys, pile_up, reads_of};
 use crate::server::{SECOND, Server, Setup, settle, simulate};
+
+#[test]
+fn shedding_does_not_spread_to_every_tenant_while_slow_reads_keep_what_was_shed() {
+    simulate(async {
+        let server = Server::new(Setup::manual().without_inline_layers());
+        let mut slow_reads = Vec::new();
+        for name in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+            let mut checked = imaged(&server, name).await;
+            for _ in 0..10 {
+                patch_every_page(&mut checked).await;
+            }
+            settle().await;
+            let missing = &mut [(PageNo(PAGES), &mut [0; _], false)];
+            let read = checked.tenant.begin_read(checked.tip(), missing, &mut []);
+            slow_reads.push(read.unwrap().expect("it is a miss"));
+        }
+        server.host.fit_process(0, server.host.usage().tail_bytes / 10 * 18);
+        sleep(60 * SECOND).await;
+        let shed = server.metric("shed_tails_total");
+        assert!((1..=4).contains(&shed), "{shed}");
+    });
+}
 
 #[test]
 fn images_scan_only_the_deltas_that_the_tails_lack() {
