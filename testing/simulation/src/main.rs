@@ -84,6 +84,9 @@ enum Command {
         /// Runs only those of the seeds in which whole zones fail
         #[arg(long)]
         zoned: bool,
+        /// Runs only those of the seeds in which replaced owners go on serving some clients
+        #[arg(long)]
+        stranding: bool,
     },
 }
 
@@ -106,6 +109,7 @@ fn main() -> anyhow::Result<ExitCode> {
             branching,
             dropping,
             zoned,
+            stranding,
         } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
             let seeds = seeds.filter(|&seed| !overload || overload::is_overload_seed(seed));
@@ -114,6 +118,7 @@ fn main() -> anyhow::Result<ExitCode> {
             let seeds = seeds.filter(|&seed| !branching || plan::is_branching_seed(seed));
             let seeds = seeds.filter(|&seed| !dropping || plan::is_dropping_seed(seed));
             let seeds = seeds.filter(|&seed| !zoned || plan::is_zoned_seed(seed));
+            let seeds = seeds.filter(|&seed| !stranding || plan::is_stranding_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }
     }

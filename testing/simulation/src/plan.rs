@@ -35,6 +35,11 @@ pub fn is_zoned_seed(seed: u64) -> bool {
     (166..176).contains(&(seed % 200))
 }
 
+/// Whether its owners are often [stranded](Plan::strands_owners).
+pub fn is_stranding_seed(seed: u64) -> bool {
+    (162..166).contains(&(seed % 200))
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub servers: u8,
@@ -51,6 +56,8 @@ pub struct Plan {
     pub climate: Weather,
     /// Whether servers answer without a lease, so that fencing and the clients' rules are put to work.
     pub ignores_leases: bool,
+    /// Whether most faults leave an owner alone with some of its clients until it has been replaced.
+    pub strands_owners: bool,
     /// How long a superseded index is kept. It is mostly so short that indexes are deleted during
     /// the faults.
     pub index_deletion_delay: u64,
@@ -160,6 +167,7 @@ impl Plan {
                 is_full: false,
             },
             ignores_leases: chance(0.3),
+            strands_owners: false,
             index_deletion_delay: match chance(0.03) {
                 true => DEFAULT_INDEX_DELETION_DELAY,
                 false => one_of(&[4000, 4000, 8000]),
@@ -176,6 +184,24 @@ impl Plan {
 
     pub fn draw_zoned() -> Plan {
         Plan { servers: number(3..7) as u8, zones: 3, controllers: 3, ..Plan::draw() }
+    }
+
+    /// Replaced owners go on answering from logs that have forked, so only the client's own checks
+    /// keep it from wrong bytes.
+    pub fn draw_stranding() -> Plan {
+        let forking = |number| TenantPlan {
+            has_rivals: true,
+            is_mortal: false,
+            pace: one_of(&[300, 1000]),
+            ..TenantPlan::draw(number, Build::Small)
+        };
+        Plan {
+            servers: number(2..4) as u8,
+            tenants: (0..number(2..5)).map(forking).collect(),
+            ignores_leases: true,
+            strands_owners: true,
+            ..Plan::draw()
+        }
     }
 
     pub fn draw_cramped() -> Plan {

@@ -5,7 +5,8 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use crate::cluster::Cluster;
 use crate::faults::Nemesis;
 use crate::plan::{
-    Plan, is_branching_seed, is_churning_seed, is_cramped_seed, is_dropping_seed, is_zoned_seed,
+    Plan, is_branching_seed, is_churning_seed, is_cramped_seed, is_dropping_seed,
+    is_stranding_seed, is_zoned_seed,
 };
 use crate::tally::{self, fail, trace};
 use crate::{clients, dice, logs, overload, recovery, world};
@@ -36,6 +37,8 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
             Plan::draw_branching()
         } else if is_zoned_seed(seed) {
             Plan::draw_zoned()
+        } else if is_stranding_seed(seed) {
+            Plan::draw_stranding()
         } else if is_churning_seed(seed) {
             Plan::draw_churning()
         } else {

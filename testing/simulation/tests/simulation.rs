@@ -114,6 +114,15 @@ fn the_promises_hold_while_whole_zones_fail() {
     }
 }
 
+/// These are 20 seeds.
+#[test]
+fn the_promises_hold_while_replaced_owners_keep_some_clients() {
+    let counts = simulate("seeds 0..1000 --stranding");
+    for rare in ["until it is replaced", "a replaced owner answered a read"] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+}
+
 /// These are 40 seeds.
 #[test]
 fn the_promises_hold_while_pages_are_dropped_and_listed_as_changed() {

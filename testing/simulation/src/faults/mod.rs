@@ -182,6 +182,9 @@ const REUSE_CUT_SHORT: (&str, Fault) = ("disk: set to die as it reuses a file", 
 
 const NO_ROOM: (&str, Fault) = ("server: restarted with no room for indexes", Nemesis::cramp);
 
+const OWNER_STRANDED: (&str, Fault) =
+    ("network: an owner left with one client until it is replaced", Nemesis::strand_an_owner);
+
 const DELETION_RECALLED: (&str, Fault) =
     ("etcd: set back and then forward around a deletion", Nemesis::forget_and_recall_a_deletion);
 
@@ -240,6 +243,9 @@ impl Nemesis {
         }
         if cluster.plan.tenants[0].is_deleted_by_force {
             kinds.extend(vec![NO_ROOM; kinds.len() / 2]);
+        }
+        if cluster.plan.strands_owners {
+            kinds.extend(vec![OWNER_STRANDED; 2 * kinds.len()]);
         }
         if cluster.plan.zones > 0 {
             kinds.extend(ZONE_FAULTS.repeat(kinds.len() / 2));

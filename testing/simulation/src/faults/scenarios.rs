@@ -54,6 +54,18 @@ impl Nemesis {
         self.part_for(apart, &[replaced], &[Host::Store], true);
     }
 
+    /// Both sides take appends, and the new owner has time to save its own.
+    pub(super) fn strand_an_owner(&mut self, cluster: &mut Cluster) {
+        let tenant = one_of(&cluster.plan.tenants).name;
+        let Some(owner) = model::name(&tenant, |name| name.announced_server()) else { return };
+        let island = [Host::Server(owner.0 as u8), cluster.plan.any_client()];
+        let mut rest = everyone(cluster);
+        rest.retain(|host| !island.contains(host));
+        let isolation = REVOCATION_LIMIT + number(2000..10_000);
+        self.part_for(isolation, &island, &rest, true);
+        self.run_for(cluster, isolation + 2000);
+    }
+
     /// Returns whether a revocation has just been written to the bucket.
     fn run_until_revocation(&mut self, cluster: &mut Cluster) -> bool {
         let written = || store::with(|store| store.contents.revocations_written);

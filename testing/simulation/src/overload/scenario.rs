@@ -152,6 +152,7 @@ impl Scenario {
             network: Quality { longest_delay: 1, loss: 0.0, window_bytes: 1 << 20 },
             climate: Weather { longest_delay: 10, ..Weather::default() },
             ignores_leases: false,
+            strands_owners: false,
             index_deletion_delay: DEFAULT_INDEX_DELETION_DELAY,
             grace_seconds: 0,
             limits: Some(self.limits),
