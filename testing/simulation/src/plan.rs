@@ -79,6 +79,9 @@ pub struct TenantPlan {
     pub has_rivals: bool,
     /// Whether its log has drops, and a replica asks which pages have changed.
     pub has_drops: bool,
+    /// Whether its compute continues a log without saving it first, and so can write to an owner that
+    /// has lost the store.
+    pub continues_unsaved_log: bool,
     /// Whether it is deleted and created again and again.
     pub is_mortal: bool,
     pub is_deleted_by_force: bool,
@@ -190,7 +193,9 @@ impl Plan {
     /// keep it from wrong bytes.
     pub fn draw_stranding() -> Plan {
         let forking = |number| TenantPlan {
+            settings: TenantSettings::default(),
             has_rivals: true,
+            continues_unsaved_log: true,
             is_mortal: false,
             pace: one_of(&[300, 1000]),
             ..TenantPlan::draw(number, Build::Small)
@@ -304,6 +309,7 @@ impl TenantPlan {
                 Dating::ErraticWriter,
             ]),
             has_rivals: chance(0.5),
+            continues_unsaved_log: false,
             is_mortal: build == Build::Small && chance(0.2),
             is_deleted_by_force: false,
             has_drops: false,

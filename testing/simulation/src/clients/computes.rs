@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::author::compose;
 use super::readers::{any_pages, any_position, read};
 use super::user::{Job, rest};
-use super::writers::open_writer;
+use super::writers::{judged_options, open_writer};
 use crate::dice::{chance, number, scale};
 use crate::model::{self, Id, Question};
 use crate::tally::count;
@@ -49,8 +49,11 @@ pub async fn write_then_read(job: Job) {
 }
 
 /// Returns where the log then ends.
-async fn write(job @ Job { plan, id, .. }: &Job) -> Result<Lsn, Error> {
-    let writer = open_writer(job).await?;
+async fn write(job @ Job { plan, tenant, id, .. }: &Job) -> Result<Lsn, Error> {
+    let writer = match plan.continues_unsaved_log {
+        true => tenant.open_writer_at(tenant.marks().await?, judged_options(id)),
+        false => open_writer(job).await?,
+    };
     let mut end = writer.progress().appended;
     for _ in 0..scale(8) {
         let entries = compose(plan, end.lsn);

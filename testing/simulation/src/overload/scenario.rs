@@ -131,6 +131,7 @@ impl Scenario {
             build,
             dating: Dating::Server,
             has_rivals: false,
+            continues_unsaved_log: false,
             is_mortal: false,
             is_deleted_by_force: false,
             has_drops: false,
