@@ -154,3 +154,13 @@ If the name key is removed too, no key of such a tenant is left, and only a rece
 
 [ported-bug-scripts.patch](ported-bug-scripts.patch) has the changes to the scripts and their rigs.
 `patch -p1` applies it to a copy of the original scripts.
+The rigs need its `lib/` on `PYTHONPATH`, with `entry.c` built as `libentry.so`.
+
+The remaining scripts were ported later. Four needed more than new frames, keys and setup:
+
+| Script | Change |
+|---|---|
+| `false_not_found.py` | A server now keeps valid credentials, so the role's credentials expire and the store refuses them. |
+| `exclusive_stuck.py` | A commit of 70 MB now succeeds, so a limit on the tenant's size makes it fail. |
+| `log_budget_shut_out.py` | One bulk append now waits for its upload, which is not counted as a hold. It also runs with two, and then demands a hold. |
+| `deleted_tenant_stays…` | It compacts first, since a small layer is inline, and deletes without a grace period. |

@@ -77,8 +77,11 @@ reported, and will change with the code.
 The last was missed in 493 seeds, until a fault set the records back to before a failover. The first
 patch for the expiry did nothing, because the engine also looks at the leader's clock.
 
-**`trust-own-appends` was missed in 821 seeds.** It once failed 9 of 1,839. We did not find out
-whether it has become rarer or cannot be reached any more.
+**`trust-own-appends` was missed in 821 seeds.** It once failed 9 of 1,839. Since the leases, it needs a
+seed whose servers ignore them, and a client that is cut off together with the old owner. Four seeds
+in 200 now strand owners in that way (`--stranding`). That alone was not enough, and 28 such seeds
+missed the bug: opening a writer saves the log first, which a stranded owner cannot do. Their computes
+now continue the unsaved log. Two of the first six seeds then failed, and 40 passed without the bug.
 
 ## An undelete brought back an earlier tenant
 
