@@ -32,6 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::memtable::{Memtable, VersionList};
 use crate::read::peek_cached;
+use crate::shared::context::LATE_WEIGHT;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::state::attachment::Attachment;
 use crate::state::read_watermark::WINDOW;
@@ -42,6 +43,8 @@ use crate::tails::{DamagedTail, Extended, Tails};
 
 /// Every read looks in each recent memtable, so a tenant that flushes without pause keeps few.
 const MAX_RECENT: usize = 16;
+/// Memtables that wait to be retired take the cache's memory, so a retirement has this [`LATE_WEIGHT`].
+const RETIRE_WEIGHT: u64 = 8;
 /// Stragglers may keep about this share of the memory for late reads.
 const STRAGGLER_SHARE: u64 = 8;
 /// Most reads that hold a view are over by then.
@@ -69,7 +72,9 @@ pub async fn retire_when_woken(attachment: Arc<Attachment>) -> Result<(), Error>
             attachment.reader.view.load().recent.first().and_then(|oldest| oldest.end());
         match oldest_end {
             None => woken.await,
-            Some(end) if is_due(&attachment, end) => Box::pin(retire(&attachment)).await,
+            Some(end) if is_due(&attachment, end) => {
+                Box::pin(LATE_WEIGHT.scope(RETIRE_WEIGHT, retire(&attachment))).await
+            }
             Some(_) => {
                 tracing::trace!(target: "overload", "keeping a memtable for late reads");
                 drop(Box::pin(timeout(WINDOW / 2, woken)).await);
