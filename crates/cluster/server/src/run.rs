@@ -318,8 +318,6 @@ pub(crate) fn assemble(
         &threads.memory,
     );
     host.keep_publishing_heat();
-    let compacting = host.clone();
-    threads.throttle_reads_while(move || compacting.is_compaction_overdue());
     if let Some(reservations) = threads.reservations.clone() {
         let host = host.clone();
         threads.memory.spawn(reservations.maintain(move || host.flushes_are_behind()));

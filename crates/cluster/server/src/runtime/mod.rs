@@ -3,7 +3,6 @@
 pub mod affinity;
 pub mod balancer;
 pub mod memory_limit;
-mod read_throttle;
 pub mod reclaimer;
 pub mod reservation;
 pub mod submitter_cores;

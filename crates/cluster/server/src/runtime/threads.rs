@@ -16,7 +16,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
 use crate::runtime::balancer::{BusyShare, ThreadLoad};
-use crate::runtime::read_throttle::throttle_when_needed;
 use crate::runtime::reservation::CoreReservations;
 use crate::runtime::submitter_cores::SubmitterCores;
 
@@ -137,14 +136,6 @@ impl Threads {
             memory: runtime.clone(),
             ingest: runtime.clone(),
             background: runtime,
-        }
-    }
-
-    /// Lets compaction have the read threads' cores while it `is_overdue`, if they have cores of their own.
-    pub(crate) fn throttle_reads_while(&self, is_overdue: impl Fn() -> bool + Send + 'static) {
-        if self.reservations.is_some() {
-            let readers = self.readers.iter().map(|thread| thread.runtime.clone()).collect();
-            self.memory.spawn(throttle_when_needed(readers, self.background.clone(), is_overdue));
         }
     }
 

@@ -33,11 +33,6 @@ const LEAST_WORTH: Duration = Duration::from_secs(4);
 const REVIEW_PERIOD: Duration = Duration::from_millis(200);
 /// The disk is reviewed whenever this share of it has been flushed.
 const DISK_REVIEW_SHARE: u64 = 128;
-/// Compaction is late above this [backlog](Host::ask_for_images).
-const LATE: f64 = 1.5;
-/// It is overdue from this backlog on the disk, which then overflows, until it has [`CAUGHT_UP`].
-const OVERDUE: f64 = 2.0;
-const CAUGHT_UP: f64 = 1.25;
 
 /// What one tenant has of a resource.
 #[derive(Default)]
@@ -51,15 +46,10 @@ struct Holding {
 }
 
 impl Host {
-    /// Whether the deltas have outgrown the disk, and images have yet to bring them back near their target.
-    pub fn is_compaction_overdue(&self) -> bool {
-        self.context.is_compaction_overdue.load(Relaxed)
-    }
-
     /// A standing job.
     pub(super) async fn ask_for_images_when_short(self: Arc<Self>) {
         let (context, mut reviewed_bytes) = (&self.context, 0);
-        let (mut is_disk_late, mut is_overdue) = (false, false);
+        let mut is_disk_late = false;
         loop {
             let limit_bytes = context.tail_target_bytes.load(Relaxed);
             let tail_bytes = context.tail_memory.bytes();
@@ -68,20 +58,17 @@ impl Host {
             }
             let target_bytes = tail_target_bytes(limit_bytes, context.cache.cache_taken_bytes());
             let is_memory_late =
-                tail_bytes > target_bytes && self.ask_for_images(target_bytes, memory_of) > LATE;
+                tail_bytes > target_bytes && self.ask_for_images(target_bytes, memory_of);
             let disk_bytes = context.cache.disk_limit_bytes();
             let flushed_bytes = context.metrics.flushed_bytes.get();
             let has_news = flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE;
             if disk_bytes > 0 && (has_news || is_disk_late) {
                 reviewed_bytes = flushed_bytes;
-                let backlog = self.ask_for_images(disk_bytes / 4 * 3, disk_of);
-                is_overdue = backlog > if is_overdue { CAUGHT_UP } else { OVERDUE };
-                is_disk_late = backlog > LATE || is_overdue;
+                is_disk_late = self.ask_for_images(disk_bytes / 4 * 3, disk_of);
             }
             // Readers give way to late compaction, which is of no use while that cannot work.
             let can_work = context.compactions.is_busy() && !context.store.seems_down_for_writes();
             context.cache.set_compaction_late(can_work && (is_memory_late || is_disk_late));
-            context.is_compaction_overdue.store(can_work && is_overdue, Relaxed);
             sleep(REVIEW_PERIOD).await;
             context.memory_was_divided.notified().await;
         }
@@ -91,8 +78,8 @@ impl Host {
     /// tenant's period then goes with one over the square root of its rate of log, which writes the
     /// fewest bytes for a given target.
     ///
-    /// Returns the *backlog*: what images could free, as a multiple of what may stay.
-    fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) -> f64 {
+    /// Returns whether images are late, which is when some are wanted and the room is overdrawn by half.
+    fn ask_for_images(&self, target_bytes: u64, holding_of: fn(&Attachment) -> Holding) -> bool {
         let (mut all_fixed_bytes, mut all_freed_bytes, mut staying_bytes) = (0, 0, 0);
         let mut candidates = Vec::new();
         for Tenant(attachment) in self.tenants() {
@@ -115,7 +102,7 @@ impl Host {
             attachment.wake.compactor.notify_one();
             staying_bytes -= bytes;
         }
-        all_freed_bytes as f64 / staying_bytes.max(room_bytes).max(1) as f64
+        all_freed_bytes > staying_bytes.max(room_bytes) / 2 * 3
     }
 
     /// Those that nobody reads go first, and then those that take the least reading to get back, for

@@ -92,8 +92,6 @@ pub struct Context {
     /// One permit for each byte.
     inline_merge_memory: Semaphore,
     pub compaction_paused: watch::Sender<bool>,
-    /// See [`Host::is_compaction_overdue`](crate::Host::is_compaction_overdue).
-    pub is_compaction_overdue: AtomicBool,
     pub heat_read_turns: Semaphore,
     pub cold_cut_turns: Semaphore,
     pub tail_load_turns: Semaphore,
@@ -147,7 +145,6 @@ impl Context {
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),
             compaction_paused: watch::Sender::new(false),
-            is_compaction_overdue: AtomicBool::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
             cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
             tail_load_turns: Semaphore::new(CONCURRENT_TAIL_LOADS),

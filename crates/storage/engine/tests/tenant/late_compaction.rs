@@ -71,13 +71,12 @@ fn no_merge_begins_beside_images_that_are_late() {
         let compactions = server.metric("compactions_total");
         pile_up(&mut checked, 30, 8).await;
         sleep(3 * SECOND).await;
-        assert!(server.cache.is_compaction_late() && server.host.is_compaction_overdue());
+        assert!(server.cache.is_compaction_late());
         assert_eq!(server.metric("compactions_total"), compactions);
 
         drop(images);
         sleep(60 * SECOND).await;
         assert!(depth(&checked) < 6 && !server.cache.is_compaction_late());
-        assert!(!server.host.is_compaction_overdue());
         checked.check_at(checked.tip()).await;
     });
 }
@@ -89,7 +88,7 @@ fn readers_do_not_give_way_to_compaction_that_cannot_work() {
         let mut checked = imaged(&server, "a").await;
         pile_up(&mut checked, 8, PAGES).await;
         sleep(3 * SECOND).await;
-        assert!(!server.cache.is_compaction_late() && !server.host.is_compaction_overdue());
+        assert!(!server.cache.is_compaction_late());
     });
 }
 
