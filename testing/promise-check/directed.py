@@ -14,7 +14,7 @@ import traceback
 
 from directed_rig import CHECKS, cluster, promise
 
-for group in "disk", "bucket", "cluster", "requests", "lineage", "replicas", "limits":
+for group in "disk bucket cluster requests lineage replicas limits engine failover backup".split():
     importlib.import_module(f"directed_{group}")  # which enters its checks in CHECKS
 
 

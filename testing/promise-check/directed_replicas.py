@@ -9,7 +9,9 @@ from basics import now
 from directed_lineage import branch, reopened
 from directed_rig import Tenant, check, cluster, content, http, promise, until, wipe_and_restart
 from log_entries import DROP, ZEROS, encode
-from wire import APPEND, CHANGED_PAGES, LAST, LOCK, READ, decode_page_list
+from nodes import shell
+from rig import BIN
+from wire import APPEND, CHANGED_PAGES, LAST, LOCK, READ, decode_page_list, marks_of
 
 
 def drop(tenant, first, last):
@@ -108,6 +110,55 @@ def write_lock():
         first.call(*lock_request(102, 1000))
         code, took = first.call(*lock_request(103, 1000, 5000))[0], now() - began
         promise(code == "ok" and took >= 1, f"a hold of 1 s ran out after {took:.2f} s")
+
+
+@check
+def write_lock_over_http():
+    """P128, P114, P90: HTTP and the wire protocol share one lock, which needs a token to write."""
+    with cluster("--secure") as run:
+        tenant = Tenant(run, "t")
+        tenant.write([1])
+        lock = lambda writer, hold_ms, **more: tenant.post(
+            "lock", {"writer": writer, "hold_ms": hold_ms, **more}
+        )
+        code, state = lock(LAST, 60_000)
+        promise(
+            code == "ok" and tuple(marks_of(state)[1:3]) == tenant.mark,
+            "a grant has the marks of its moment",
+        )
+        lock(2, 0)
+        codes = [lock(2, 1000)[0], tenant.call(*lock_request(2, 1000))[0], lock(LAST, 60_000)[0]]
+        promise(
+            codes == ["conflict", "conflict", "ok"],
+            f"after a rival's release, that rival by HTTP and by wire, and the holder, get {codes}",
+        )
+        tenant.call(*lock_request(LAST, 0))
+        codes = [lock(-1, 1)[0], lock(3, 1, wait=1)[0], tenant.post("lock", {"writer": 3})[0]]
+        promise(set(codes) == {"invalid"}, f"malformed requests get {codes}")
+        admin = run.cluster.token
+        for scope, name in ("read", "t"), ("write", "other"), ("write", "t"):
+            issued = shell(BIN, "token", "issue", scope, name, "--dir", f"{run.dir}/keys")
+            run.cluster.token = issued.stdout.strip()
+            code, run.cluster.token = lock(4, 60_000)[0], admin
+            wanted = "ok" if (scope, name) == ("write", "t") else "unauthorized"
+            promise(code == wanted, f"a token to {scope} {name} gets {code}")
+        lock(4, 0)
+        turns = []
+
+        def take_turns(writer):
+            link = Tenant(run, "t", create=False)
+            by_wire = lambda hold_ms: link.call(*lock_request(writer, hold_ms, 30_000))
+            ask = by_wire if writer % 2 else lambda ms: lock(writer, ms, patience_ms=30_000)
+            for _ in range(25):
+                assert until(60, lambda: ask(60_000)[0] == "ok")
+                turns.append(writer), time.sleep(0.005), turns.append(writer)
+                assert until(60, lambda: ask(0)[0] == "ok")
+
+        [thread.join() for thread in [run.thread(take_turns, writer) for writer in range(10, 16)]]
+        promise(
+            len(turns) == 300 and turns[::2] == turns[1::2],
+            f"six writers, half of them by HTTP, took {len(turns) // 2} turns, one at a time",
+        )
 
 
 @check

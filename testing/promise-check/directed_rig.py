@@ -94,14 +94,14 @@ class Tenant:
             self.socket.sendall(frame(TOKEN, self.token.encode())), self.take()
         return self
 
-    def frame(self, kind, body, number=1, wait_ms=5000):
+    def frame(self, kind, body, number=1, wait_ms=5000, flags=0):
         body = (
             bytes([len(self.name)])
             + self.name.encode()
             + struct.pack("<QQI", self.route["incarnation"], self.route["generation"], wait_ms)
             + body
         )
-        return frame(kind, body, number)
+        return frame(kind, body, number, flags)
 
     def take(self):
         length, kind, self.number, crc = parse_header(self.file.read(HEADER_BYTES))

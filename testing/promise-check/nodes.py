@@ -144,6 +144,7 @@ class Node:
         raise OSError(f"{self.dir} is busy")
 
     def ioctl(self, request, flag=0):
+        assert os.path.ismount(self.dir), "this would strike the machine's own file system"
         descriptor = os.open(self.dir, os.O_RDONLY)
         try:
             fcntl.ioctl(descriptor, request, struct.pack("I", flag))
