@@ -38,6 +38,10 @@ use crate::io::submitter::{DiskSubmitters, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
+/// While [upkeep is late](DiskQueue::is_upkeep_late), readers leave it most of the device.
+const LATE_DEPTH: usize = 6;
+/// Beside a flood, so many more places are for tenants that have nothing queued.
+const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;
 /// A read is slow if it is in flight at two looks that are this far apart.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
@@ -85,6 +89,8 @@ struct Ring {
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
     in_flight: Slab<InFlight>,
+    /// How many reads may be in flight.
+    depth: usize,
 }
 
 struct InFlight {
@@ -113,7 +119,7 @@ impl Drop for Served {
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
 pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
     // The kernel frees the entries of a submission only at its end, when some may have completed.
-    let entries = 2 * DEPTH as u32;
+    let entries = 2 * (DEPTH + RESERVE) as u32;
     // Since Linux 5.19 a completion need not interrupt a submitter that is busy.
     let polite = IoUring::builder().setup_coop_taskrun().build(entries);
     let uring = polite.or_else(|_| IoUring::new(entries))?;
@@ -136,6 +142,7 @@ pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
         queue: FairQueue::default(),
         queued: queued.clone(),
         in_flight: Slab::new(),
+        depth: DEPTH,
     }));
     let _served = Served;
     let (mut look, mut is_looking) = (pin!(sleep(LOOK_PERIOD)), false);
@@ -200,7 +207,8 @@ fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
 
 fn enqueue(tenant: TenantName, queued: Queued) {
     with_ring(|ring| {
-        match ring.queue.len() == 0 && ring.in_flight.len() < DEPTH {
+        let closed_places = DEPTH - ring.depth;
+        match may_skip(&ring.queue, ring.in_flight.len() + closed_places, &tenant) {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
@@ -208,11 +216,20 @@ fn enqueue(tenant: TenantName, queued: Queued) {
     });
 }
 
+/// A read that queued behind a flood would wait for the device twice: for a place, and then in it.
+fn may_skip<T>(queue: &FairQueue<T>, in_flight: usize, tenant: &TenantName) -> bool {
+    if queue.len() == 0 {
+        return in_flight < DEPTH;
+    }
+    let is_flooded = queue.len() >= RESERVE * queue.tenants();
+    is_flooded && in_flight < DEPTH + RESERVE && !queue.has(tenant)
+}
+
 impl Ring {
     /// Submits what is queued and hands out what has completed.
     fn turn(&mut self) {
         self.hand_out_completed();
-        while self.in_flight.len() < DEPTH
+        while self.in_flight.len() < self.depth
             && let Some(queued) = self.queue.pop()
         {
             self.start(queued);
@@ -233,6 +250,7 @@ impl Ring {
         let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
             return drop(reply.send(Outcome::Unopened(transfer.file)));
         };
+        self.depth = if transfer.opener.queue().is_upkeep_late() { LATE_DEPTH } else { DEPTH };
         let descriptor = types::Fd(opened.as_raw_fd());
         let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
         let target = &mut span.buffer[span.target.clone()];
@@ -286,5 +304,22 @@ impl Ring {
 impl Drop for Ring {
     fn drop(&mut self) {
         self.in_flight.drain().for_each(|it| std::mem::forget((it.span.buffer, it.opened)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserve_is_for_a_floods_neighbours_and_not_for_a_general_overload() {
+        let name = |number: usize| format!("t{number}").parse::<TenantName>().unwrap();
+        let (mut queue, flood, calm) = (FairQueue::default(), name(0), name(1));
+        assert!(may_skip(&queue, DEPTH - 1, &flood) && !may_skip(&queue, DEPTH, &flood));
+        (0..DEPTH).for_each(|_| queue.push(flood.clone(), ()));
+        assert!(may_skip(&queue, DEPTH, &calm) && !may_skip(&queue, DEPTH, &flood));
+        assert!(!may_skip(&queue, DEPTH + RESERVE, &calm));
+        (2..10).for_each(|other| queue.push(name(other), ()));
+        assert!(!may_skip(&queue, DEPTH, &calm));
     }
 }
