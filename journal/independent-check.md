@@ -37,8 +37,7 @@ where the rule allows 30 s.
 
 **What random faults do not reach.** Few attachments last the two minutes of rule 9 in a storm, so two
 parts shorten that to 20 s. Even then, no server's write was delayed until its number had been freed.
-`late_writes` arranges that for a commit and for an attach. Backups, restores from them and the
-upgrade are not checked.
+`late_writes` arranges that for a commit and for an attach. The upgrade is not checked.
 
 ## Drops, changed pages, the write lock and standbys
 
@@ -60,6 +59,32 @@ Three failures were the check's own:
 **A starved machine voids the bounds on time.** With seed 91580269, `etcd` had no leading controller for 60 s after
 its records were wiped. Some 240 runnable threads shared 8 cores, etcd twice lost its own leader, and the controllers'
 requests to it timed out. A controller led within 8 s of the return of all 32 cores. No answer was wrong.
+
+## Load, failovers and backups
+
+After the manual was rewritten, its promises were listed again without looking at `promises.md`. The
+comparison added P119 to P130, and ten of those got directed checks. The random runs cannot be
+relied on to put an image between two cuts, or a read at a new owner before it opens, and they never
+took a backup. The new checks hold each page to a model of all its versions. They found three
+planted lies: two batches of an append swapped, a stale page at a new owner, and a late answer from
+the old one.
+
+A purge of every tenant must now leave no layer, where only borrowed ones were checked. That rule
+first failed by its own mistake: it asked a tenant to sweep 26 ms after purging it, and took the true
+`no_such_tenant` for a breach. It now reads the bucket's changes first.
+
+**One whole run, with seed 990936784, found no wrong byte, loss or untrue answer, but did not pass.**
+For about half of it, 180 to 340 runnable threads shared 8 cores of an AMD EPYC (Zen 5), and three
+parts missed bounds on time.
+
+| Part | What was seen |
+|---|---|
+| `lone`, `many-tenants` | Reads were refused for want of a lease. `many-tenants` held when the same seed was repeated under less load, and `lone` was not repeated. |
+| `etcd` | With one member killed, the other two elected no leader for 33 s, so no controller led. Six tenants that had not opened waited until one did. It was not repeated. |
+
+Beside a flood on a server of 500 MB, `overload` gets two thirds of its reads refused. It cannot tell
+from outside whether compaction was late meanwhile, and says nothing about recovery under a load
+that continues. Nor can `reads_through_a_failover` tell how many of its waiting reads were preloaded.
 
 ## What the first runs found
 
