@@ -10,8 +10,8 @@ use tokio::time::Instant;
 
 use crate::admission::budget::Reservation;
 use crate::server::{Server, ServerRef};
+use crate::wire::before_opening::{preload_before_opening, take_before_opening};
 use crate::wire::buffer::{Answer, Buffer, pack_slot};
-use crate::wire::early_log::take_before_opening;
 
 /// A request for pages that has not begun.
 pub struct Read {
@@ -50,9 +50,14 @@ impl Read {
     pub async fn wait_until_ready(self, server: ServerRef) -> Result<Read, Error> {
         let Target { tenant, incarnation, generation } = &self.target;
         let left = || self.wait_until.saturating_duration_since(Instant::now());
-        let tenant = server
-            .find(tenant, Some(*incarnation), Some(*generation), self.arrived, left())
-            .await?;
+        let (incarnation, generation) = (Some(*incarnation), Some(*generation));
+        let tenant = match server.find_attached(tenant, incarnation, generation, self.arrived)? {
+            Some(tenant) => tenant,
+            None => {
+                Box::pin(preload_before_opening(&server, &self)).await;
+                server.find(tenant, incarnation, generation, self.arrived, left()).await?
+            }
+        };
         tenant.wait_for_log(self.lsn, left()).await?;
         Ok(self)
     }

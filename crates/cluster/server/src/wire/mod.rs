@@ -1,8 +1,8 @@
 //! The binary protocol: connections, their buffers, and the handling of one request.
 
+mod before_opening;
 pub mod buffer;
 pub mod connection;
-mod early_log;
 pub mod handler;
 pub mod inbox;
 pub mod outbox;

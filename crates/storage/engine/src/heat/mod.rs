@@ -6,6 +6,7 @@
 //! - An eviction that was asked for stops the prefetch and empties the map, so no owner undoes it.
 
 mod prefetch;
+mod preload;
 mod publish;
 
 use std::cell::Cell;

@@ -4,10 +4,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tidewell_index::{HeatVersion, Index};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::state::heat_tally::Tally;
+
+/// Fewer pages than make a stampede, so that no preload waits for the download of a whole layer.
+const CONCURRENT_PRELOADS: usize = 24;
 
 pub struct Heat {
     pub tally: Mutex<Tally>,
@@ -19,6 +23,7 @@ pub struct Heat {
     pub prefetch_began: AtomicBool,
     pub prefetch_called_off: CancellationToken,
     pub prefetching: TaskTracker,
+    pub preload_turns: Semaphore,
 }
 
 impl Heat {
@@ -35,6 +40,7 @@ impl Heat {
             prefetch_began: AtomicBool::new(false),
             prefetch_called_off: ended.child_token(),
             prefetching,
+            preload_turns: Semaphore::new(CONCURRENT_PRELOADS),
         }
     }
 

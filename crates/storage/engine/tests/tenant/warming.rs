@@ -67,6 +67,23 @@ fn is_heat(request: &Logged) -> bool {
 }
 
 #[test]
+fn pages_are_preloaded_only_until_the_next_owner_opens_and_count_as_no_reads() {
+    simulate(async {
+        let server = Server::new(setup());
+        let mut subject = spread_out(&server, "a").await;
+        let (next, tip) = (server.neighbour(), subject.tip());
+        subject.tenant = next.take_over("a", 2).await;
+        let ahead_of_the_log = Lsn(tip.0 + 100);
+        subject.tenant.preload_until_opened(ahead_of_the_log, &[PageNo(PLACES[1])]).await;
+        assert!(!subject.tenant.may_answer(Instant::now()).unwrap());
+        next.list("a", Some(2));
+        subject.tenant.preload_until_opened(tip, &[PageNo(PLACES[2])]).await;
+        assert_eq!(subject.tenant.take_traffic().reads, 0);
+        assert_eq!(warm_places(&next, &subject, tip).await, [PLACES[1]]);
+    });
+}
+
+#[test]
 fn the_next_owner_fetches_what_was_hot_and_nothing_else() {
     simulate(async {
         let first = Server::new(setup());

@@ -1,16 +1,19 @@
-//! Takes a writer's log while an attachment waits for its former owner's lease to run out.
+//! Uses the time in which an attachment waits for its former owner's lease to run out.
 //!
 //! Such an attachment may answer nothing (S1) and commit nothing (rule 6), and neither happens here.
-//! It only holds the log in memory, so that reads at the tip can be answered as soon as it opens.
-//! Every reply is a retryable refusal without marks, which promises nothing.
+//! It only holds a writer's log in memory, and caches the pages that reads are waiting for, so that
+//! those can be answered as soon as it opens. Every reply to a writer is a retryable refusal without
+//! marks, which promises nothing.
 
 use std::time::Duration;
 
 use tidewell_engine::Tenant;
 use tidewell_protocol::wire::{Operation, Target};
 use tidewell_types::{Error, Lsn};
+use tokio::time::{Instant, timeout_at};
 
 use crate::server::Server;
+use crate::wire::handler::Read;
 
 /// A request that may not wait still waits this long for an attach, so that writers need not poll.
 const ATTACH_WAIT: Duration = Duration::from_millis(500);
@@ -46,4 +49,13 @@ pub async fn take_before_opening(
         // Only an attachment that has opened may refuse anything for good.
         Err(_) => Error::unavailable(waiting),
     })
+}
+
+/// Caches a read's pages, if its tenant is still being attached or has not opened.
+pub async fn preload_before_opening(server: &Server, read: &Read) -> Option<()> {
+    let left = || read.wait_until.saturating_duration_since(Instant::now());
+    server.wait_until_registered(left()).await.ok()?;
+    let found = server.host.find(&read.target.tenant, None, None, left()).await.ok();
+    let tenant = found.filter(|tenant| tenant.incarnation() == read.target.incarnation)?;
+    timeout_at(read.wait_until, tenant.preload_until_opened(read.lsn, &read.pages)).await.ok()
 }

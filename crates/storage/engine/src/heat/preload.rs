@@ -1,0 +1,49 @@
+//! Loads the pages of reads that wait for a new attachment to open.
+//!
+//! Such an attachment may answer nothing (S1), and nothing is answered here: a page is only brought
+//! into the caches, where its read finds it afterwards. No usage or rate limit is charged.
+
+use std::pin::pin;
+
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
+
+use crate::read::read_or_copy_from_layers;
+use crate::shared::time_slice::TimeSlice;
+use crate::tenant::Tenant;
+
+impl Tenant {
+    /// Caches as many of `pages` as it can begin to load before the attachment opens or ends.
+    pub async fn preload_until_opened(&self, lsn: Lsn, pages: &[PageNo]) {
+        let attachment = &self.0;
+        let mut opened =
+            pin!(attachment.ended.run_until_cancelled(attachment.writer.lease.opened()));
+        for &page in pages {
+            // A tenant's own turns come first, so that no backlog fills the queue for the server's.
+            let turns = async {
+                let own = attachment.heat.preload_turns.acquire().await;
+                (own, attachment.context.preload_turns.acquire().await)
+            };
+            let _turns =
+                tokio::select! { biased; _ = &mut opened => return, turns = turns => turns };
+            attachment.ended.run_until_cancelled(Box::pin(self.preload(lsn, page))).await;
+        }
+    }
+
+    /// Log that has yet to be sent again will be in memory, so it is not waited for. A failure is
+    /// left for the read to find.
+    async fn preload(&self, lsn: Lsn, page: PageNo) {
+        let lsn = lsn.min(self.progress().ingested.lsn);
+        // As for any read, the view must be loaded after the position was seen to be ingested.
+        let is_wanted = self.has_ingested(lsn) && !self.has_cached(lsn, &[page]);
+        let view = self.0.reader.view.load_full();
+        if !is_wanted || lsn < view.horizon {
+            return;
+        }
+        let _counted = self.0.reader.storage_reads.token();
+        let (context, slice) = (&self.0.context, TimeSlice::of_request());
+        let (mut out, mut is_packed) = ([0; PAGE_BYTES], false);
+        let is_packed = Some(&mut is_packed);
+        _ = read_or_copy_from_layers(context, &view, (page, lsn), &mut out, is_packed, &slice)
+            .await;
+    }
+}
