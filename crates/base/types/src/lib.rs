@@ -16,6 +16,7 @@ mod settings;
 mod throttle;
 mod time;
 mod usage;
+mod write_progress;
 
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use changed_pages::{ChangedPages, LogStretch, MAX_CHANGED_PAGES, Unlisted};
@@ -38,6 +39,7 @@ pub use settings::{Retention, TenantLimits, TenantSettings};
 pub use throttle::ThrottleCause;
 pub use time::{LATEST_UNIX_MS, TimeRun, end_of_second_ms, last_unix_ms, unix_ms};
 pub use usage::UsageCounts;
+pub use write_progress::{StalledWrite, WriteClass, WriteProgress};
 
 /// The size of every page, in bytes.
 pub const PAGE_BYTES: usize = 8192;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::api::{Api, Registrations, router};
@@ -20,7 +21,7 @@ use crate::lifecycle::Lifecycle;
 use crate::lookup::Lookups;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
-use crate::probe::keep_probing;
+use crate::probe::{keep_probing, keep_watching_own_lag};
 use crate::reconciler::Reconciler;
 use crate::revoker::Revoker;
 use crate::servers::Servers;
@@ -129,6 +130,7 @@ impl Candidate {
             revoker: revoker.clone(),
             metrics: self.metrics.clone(),
         };
+        let _watching = AbortOnDropHandle::new(tokio::spawn(keep_watching_own_lag(ledger.clone())));
         let working = closed.run_until_cancelled(async {
             let _close = closed.drop_guard_ref();
             tokio::try_join!(

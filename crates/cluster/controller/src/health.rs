@@ -17,14 +17,16 @@
 //!
 //! A plain crash or freeze is judged sooner, by the [`symptoms`].
 
+mod stall;
 mod symptoms;
 
 use std::time::Duration;
 
-use tidewell_protocol::control::{HEARTBEAT_PERIOD, StoreReach};
+use tidewell_protocol::control::{HEARTBEAT_PERIOD, HealthReport, StoreReach};
 use tidewell_protocol::http::{Health, ServerStatus};
 use tokio::time::Instant;
 
+use self::stall::Stall;
 use self::symptoms::Absence;
 pub(crate) use self::symptoms::{Suspicion, Symptom};
 use crate::config::Timing;
@@ -80,6 +82,7 @@ pub(crate) struct Signs {
     store: StoreReach,
     /// Since when heartbeats have said `store`.
     store_since: Instant,
+    pub(crate) write_stall: Stall,
     is_disk_stalled: bool,
     /// Since when heartbeats have said that.
     disk_since: Instant,
@@ -113,6 +116,7 @@ impl Signs {
             wrong_address_since: None,
             store: StoreReach::Untested,
             store_since: now,
+            write_stall: Stall::default(),
             is_disk_stalled: false,
             disk_since: now,
             have_disk_reads_stalled: false,
@@ -152,6 +156,16 @@ impl Signs {
         self.heard = now;
     }
 
+    pub(crate) fn note_report(&mut self, report: &HealthReport, has_tenants: bool, now: Instant) {
+        self.write_stall.note_report(report.writes.stalled, has_tenants, now);
+        let is_stalled = self.write_stall.is_own_fault();
+        self.note_store(if is_stalled { StoreReach::Lost } else { report.store }, now);
+        self.note_disk(&report.status, now);
+        if report.has_clients {
+            self.note_visit(now);
+        }
+    }
+
     pub(crate) fn note_store(&mut self, store: StoreReach, now: Instant) {
         if store != self.store {
             self.store = store;
@@ -159,7 +173,7 @@ impl Signs {
         }
     }
 
-    pub(crate) fn note_disk(&mut self, status: &ServerStatus, now: Instant) {
+    fn note_disk(&mut self, status: &ServerStatus, now: Instant) {
         self.have_disk_reads_stalled = status.disk_reads_stalled;
         if status.disk_stalled != self.is_disk_stalled {
             (self.is_disk_stalled, self.disk_since) = (status.disk_stalled, now);
@@ -191,7 +205,7 @@ impl Signs {
     }
 
     /// Some client has reached it, so whoever cannot is the one that is cut off.
-    pub(crate) fn note_visit(&mut self, now: Instant) {
+    fn note_visit(&mut self, now: Instant) {
         self.note_any_gap(now);
         (self.visited, self.missed) = (Some(now), None);
     }
@@ -245,9 +259,10 @@ impl Signs {
         self.is_missed(now) && self.missed_since(now).is_some_and(|at| now - at >= self.failover)
     }
 
-    pub(crate) fn forget_misses(&mut self, now: Instant) {
+    /// Takes an operator's word that the faults are mended which only tenants would show.
+    pub(crate) fn forgive(&mut self, now: Instant) {
         self.note_any_gap(now);
-        self.missed = None;
+        (self.missed, self.write_stall) = Default::default();
     }
 
     /// When clients began to miss it, if they still do.

@@ -8,8 +8,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_protocol::control::HEARTBEAT_PERIOD;
 use tidewell_types::{Error, ServerId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::Ledger;
@@ -18,6 +19,24 @@ use crate::servers::Servers;
 const PERIOD: Duration = Duration::from_secs(1);
 /// How often the leader looks for late heartbeats, and judges their servers.
 pub(crate) const WATCH_PERIOD: Duration = Duration::from_millis(25);
+/// A leader that keeps heartbeats waiting for this long makes gaps in them.
+const LAG: Duration = Duration::from_millis(400);
+
+/// Waits as a heartbeat does, for a thread and then for the ledger, and notes when that takes long.
+pub(crate) async fn keep_watching_own_lag(ledger: Arc<Ledger>) -> Result<(), Error> {
+    let mut due = Instant::now();
+    loop {
+        sleep_until(due).await;
+        ledger.without_waiting(|placement| {
+            let now = Instant::now();
+            if now - due >= LAG {
+                tracing::warn!(lag = ?(now - due), "the leader is behind, and takes no silence for a failure");
+                placement.roster_mut().note_own_lag(now);
+            }
+            due = now + HEARTBEAT_PERIOD;
+        })?;
+    }
+}
 
 /// Runs until the ledger is closed. Each server has one question open, for at most `patience`.
 pub(crate) async fn keep_probing(

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::batches::{FirstAttempt, batch};
+use self::batches::{BatchedAttach, batch};
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
@@ -130,10 +130,11 @@ impl Reconciler {
                     let call = call.as_ref()?;
                     Some((call.run.clone(), placement.attach_order(name, call)?))
                 });
-                let first_attempts = batch(&self.servers, orders);
-                (revocations, calls, first_attempts, placement.roster().size())
+                let orders = Vec::from_iter(orders);
+                (revocations, calls, orders, placement.roster().size())
             });
-            let (revocations, calls, mut first_attempts, servers) = plan.await?;
+            let (revocations, calls, orders, servers) = plan.await?;
+            let mut first_attempts = batch(&self.servers, orders);
             for revocation in revocations {
                 revoking.spawn(self.revoker.clone().carry_out(revocation));
             }
@@ -162,11 +163,13 @@ impl Reconciler {
         self,
         name: TenantName,
         call: Call,
-        first: Option<FirstAttempt>,
+        first: Option<BatchedAttach>,
         lanes: Lanes,
         servers: usize,
     ) -> Result<(), Error> {
-        if let Some((receipts, outcome)) = OptionFuture::from(first).await.flatten() {
+        if let Some((receipts, outcome)) =
+            OptionFuture::from(first.map(BatchedAttach::answer)).await.flatten()
+        {
             self.metrics.calls.inc();
             self.ledger.without_waiting(|placement| {
                 placement.answered(&name, &call, &receipts, &outcome, Instant::now());
@@ -174,6 +177,17 @@ impl Reconciler {
             // The loop may have another server try it meanwhile.
             sleep(FIRST_RETRY).await;
         }
+        // Most names of a restart never get here, and their tasks should be small.
+        Box::pin(self.repeat_alone(name, call, lanes, servers)).await
+    }
+
+    async fn repeat_alone(
+        self,
+        name: TenantName,
+        call: Call,
+        lanes: Lanes,
+        servers: usize,
+    ) -> Result<(), Error> {
         let mut pause = FIRST_RETRY;
         let mut has_warned = false;
         let mut slow_calls = 0;

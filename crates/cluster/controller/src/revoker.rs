@@ -55,7 +55,8 @@ impl Revoker {
         };
         if found.known.contains(&id) {
             self.ledger.with(|placement| placement.make_effective(id, Instant::now())).await?;
-            while self.ledger.with(|placement| placement.needs_revocation(revocation)).await? {
+            let remaining = &mut revocation.clone();
+            while self.ledger.with(|placement| placement.needs_revocation(remaining)).await? {
                 sleep(POLL).await;
             }
         }

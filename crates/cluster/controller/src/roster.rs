@@ -5,6 +5,7 @@
 //! when all fall silent or lose the store together, the fault is not theirs.
 
 mod burdens;
+mod overload;
 mod suspects;
 mod zones;
 
@@ -31,6 +32,7 @@ pub(crate) struct Roster {
     unsaved: BTreeSet<ServerId>,
     burdens: BTreeMap<ServerId, Burden>,
     allowance: Allowance,
+    lagged_at: Option<Instant>,
 }
 
 struct Server {
@@ -57,8 +59,8 @@ pub(crate) struct Run {
 
 impl Roster {
     pub(crate) fn new(saved: Vec<(ServerId, ServerRecord)>, timing: Timing, now: Instant) -> Self {
-        let (servers, unsaved, burdens, allowance) = Default::default();
-        let mut roster = Roster { timing, servers, unsaved, burdens, allowance };
+        let (servers, unsaved, burdens, allowance, lagged_at) = Default::default();
+        let mut roster = Roster { timing, servers, unsaved, burdens, allowance, lagged_at };
         for (id, record) in saved {
             roster.enter(id, record, None, Signs::new(&timing, now));
         }
@@ -143,17 +145,18 @@ impl Roster {
     /// Notes a heartbeat if it is of its server's present session, and says whether it is.
     pub(crate) fn hear(&mut self, heartbeat: &Heartbeat, now: Instant) -> bool {
         let is_current = self.session(heartbeat.server) == Some(heartbeat.session);
+        let has_tenants = self.burden(heartbeat.server).tenants > 0;
         let Some(server) = self.servers.get_mut(&heartbeat.server).filter(|_| is_current) else {
             return false;
         };
         server.signs.hear(now);
-        if let Some(health) = &heartbeat.health {
-            server.signs.note_store(health.store, now);
-            server.signs.note_disk(&health.status, now);
-            if health.has_clients {
-                server.signs.note_visit(now);
+        let Some(health) = &heartbeat.health else { return true };
+        server.signs.note_report(health, has_tenants, now);
+        server.status = health.status.clone();
+        for (id, other) in self.servers.iter_mut().filter(|(id, _)| **id != heartbeat.server) {
+            if other.signs.write_stall.note_successes_elsewhere(&health.writes.succeeded, now) {
+                tracing::warn!(server = %id, "its writes to the store keep failing while others' succeed");
             }
-            server.status = health.status.clone();
         }
         true
     }
@@ -232,8 +235,8 @@ impl Roster {
         self.servers.entry(id).and_modify(|server| server.signs.note_miss(now));
     }
 
-    pub(crate) fn forget_misses(&mut self, id: ServerId, now: Instant) {
-        self.servers.entry(id).and_modify(|server| server.signs.forget_misses(now));
+    pub(crate) fn forgive(&mut self, id: ServerId, now: Instant) {
+        self.servers.entry(id).and_modify(|server| server.signs.forgive(now));
     }
 
     pub(crate) fn run(&self, server: ServerId) -> Option<Run> {
@@ -375,7 +378,7 @@ impl Roster {
             if signs.suspicion() == Some(Suspicion::Condemned) {
                 return Some((id, Health::Silent));
             }
-            let failure = signs.failure(now)?;
+            let failure = signs.failure(now).filter(|&it| !self.may_be_overload(signs, it, now))?;
             let (lack, needed) =
                 if is_proven(signs) { (Health::Well, 1) } else { (failure, doubtful) };
             let in_sight = votes.count(|id| signs_of(id).is_in_sight_as_witness_to(lack, now));

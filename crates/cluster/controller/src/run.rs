@@ -152,7 +152,9 @@ pub async fn serve(
         arriving: Budget::new(ARRIVING_BYTES),
         keeps_large_bodies_of_tenants: false,
     };
+    // It has a task of its own, so that the leader's work keeps no heartbeat from being accepted.
     let http = middleware.serve_apart(clients, listener, stopped.clone());
+    let http = AbortOnDropHandle::new(tokio::spawn(http));
     let answering = async {
         tokio::select! {
             _ = http => {}

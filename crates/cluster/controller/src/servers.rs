@@ -101,7 +101,7 @@ impl Servers {
     pub(crate) async fn attach_batch(
         &self,
         run: &Run,
-        orders: &[Attach],
+        orders: &[&Attach],
     ) -> Result<Vec<Option<Outcome>>, Error> {
         let request = self.post_to(run, ATTACH_BATCH_PATH).json(orders);
         self.send(run.server, request.timeout(4 * BATCH_LIMIT)).await

@@ -222,7 +222,7 @@ pub async fn serve(
     };
     let run = Starting { cluster: config.cluster_id, server: config.id, boot: environment.boot };
     let announcer = controllers.clone();
-    let _announcing =
+    let announcing =
         AbortOnDropHandle::new(tokio::spawn(async move { announcer.announce(run).await }));
     // The store is tried out while the directory is listed.
     let proof = background.spawn(check_store(store.clone(), config.clone()));
@@ -265,7 +265,12 @@ pub async fn serve(
         let permitted = async {
             Ok::<_, StartError>(permissions.await.map_err(|why| StartError::Threads(why.into()))??)
         };
-        tokio::try_join!(biased; permitted, async { Ok(link.run().await?) }).map(drop)
+        let announced = async {
+            server.registered.wait().await;
+            announcing.abort();
+            Ok(())
+        };
+        tokio::try_join!(biased; permitted, announced, async { Ok(link.run().await?) }).map(drop)
     };
     // The last flushes need their leases, so the heartbeats go on meanwhile.
     let stopping = async {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tidewell_types::TenantName;
+use tidewell_types::{TenantName, WriteProgress};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,6 +24,7 @@ use crate::request_count::{RequestCount, RequestCounts};
 use crate::s3::S3Bucket;
 use crate::turns::Turns;
 use crate::variables::OpenError;
+use crate::write_watch::WriteWatch;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     read_outage: Outage,
     write_outage: Outage,
     has_struggled: AtomicBool,
+    write_watch: WriteWatch,
     last_warning: Mutex<Option<Instant>>,
     pub(crate) hedging: Mutex<Hedging>,
     pub(crate) metrics: Metrics,
@@ -132,6 +134,7 @@ impl Store {
             read_outage: Outage::default(),
             write_outage: Outage::default(),
             has_struggled: AtomicBool::new(false),
+            write_watch: WriteWatch::default(),
             last_warning: Mutex::new(None),
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
@@ -171,6 +174,11 @@ impl Store {
     /// Whether some request has failed again and again since the last call, whatever became of the others.
     pub fn take_struggle(&self) -> bool {
         self.0.has_struggled.swap(false, Ordering::Relaxed)
+    }
+
+    /// How the writes of indexes and layers have fared since the last call.
+    pub fn take_write_progress(&self) -> WriteProgress {
+        self.0.write_watch.take_report()
     }
 
     /// The limits that it was given.
@@ -220,9 +228,13 @@ impl Store {
         F: Future<Output = Result<T, Failure>>,
     {
         let mut setbacks = Setbacks::default();
+        let watched = self.0.write_watch.begin(request);
         loop {
             let slot = self.admit(request, setbacks).await?;
-            match self.attempt(request, setbacks, send()).await {
+            let began = Instant::now();
+            let outcome = self.attempt(request, setbacks, send()).await;
+            watched.iter().for_each(|write| write.note_attempt(began, outcome.as_ref().err()));
+            match outcome {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => {
                     drop(slot);

@@ -30,6 +30,7 @@ mod signing;
 mod turns;
 mod upload_queue;
 mod variables;
+mod write_watch;
 
 pub use bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,

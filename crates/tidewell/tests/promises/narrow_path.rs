@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::http::Migrate;
+use tidewell_protocol::http::{Located, Migrate};
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, ServerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -38,8 +38,26 @@ async fn relay(
     }
 }
 
+/// Has a tenant of the first server commit half a megabyte twice a second.
+async fn keep_a_neighbour_writing(rig: &Rig) -> ! {
+    let tenant = rig.create("neighbour", 0).await.tenant;
+    let writer = tenant.open_writer(Default::default()).await.unwrap();
+    let (mut random, mut lsn) = (fastrand::Rng::with_seed(2), Lsn(0));
+    loop {
+        lsn.0 += 1;
+        let mut image = || Vec::from_iter((0..PAGE_BYTES).map(|_| random.u8(..)));
+        let changes = (0..60).map(|page| (PageNo(page), Change::Image { data: image() }));
+        writer.append(&Entry { lsn, changes: changes.collect() }).await.unwrap();
+        writer.flush().await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
 async fn assert_failed_over(limit: (bool, usize), patience: Duration) {
-    let rig = Rig::start(1).await;
+    assert_failed_over_in(&Rig::start(1).await, limit, patience).await;
+}
+
+async fn assert_failed_over_in(rig: &Rig, limit: (bool, usize), patience: Duration) {
     let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", door.local_addr().unwrap());
     let store = rig.cluster.url_of(Node::Emulator).replace("http://", "");
@@ -49,7 +67,7 @@ async fn assert_failed_over(limit: (bool, usize), patience: Duration) {
         }
     });
     rig.cluster.add_endpoint(&endpoint).await.unwrap();
-    let _narrow = rig.add_server_at(1, &rig, &endpoint, &[]).await;
+    let _narrow = rig.add_server_at(1, rig, &endpoint, &[]).await;
     let tenant = rig.create("shop", 1).await.tenant;
 
     let mut random = fastrand::Rng::with_seed(1);
@@ -71,8 +89,8 @@ async fn assert_failed_over(limit: (bool, usize), patience: Duration) {
         }
     };
     let has_moved = async || {
-        let servers = rig.client.servers().await.unwrap();
-        servers.iter().any(|it| it.server == ServerId(0) && it.tenants == 1)
+        let located = rig.client.locate(&[tenant.name()]).await.unwrap();
+        matches!(&located[..], [Located::At(it)] if it.route.server == ServerId(0))
     };
     tokio::select! {
         () = work => {}
@@ -94,7 +112,30 @@ async fn a_server_that_can_download_nothing_large_is_failed_over() {
     assert_failed_over((false, 16_000), PATIENCE).await;
 }
 
-/// Still open: the trial of the store is smaller than this limit, and the layer is larger.
+#[tokio::test]
+async fn a_server_that_passes_its_trial_is_failed_over_if_only_others_can_upload_more() {
+    let rig = Rig::start(1).await;
+    tokio::select! {
+        never = keep_a_neighbour_writing(&rig) => never,
+        () = assert_failed_over_in(&rig, (true, 100_000), PATIENCE) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_server_on_which_only_the_writes_of_indexes_hang_is_failed_over() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 1).await;
+    rig.store().hold(Hold::before(Method::Put, "index/").sent_by("server-1")).await.unwrap();
+    let writer = shop.tenant.open_writer(Default::default()).await.unwrap();
+    writer.append_all(&shop.compose(1)).await.unwrap();
+    tokio::select! {
+        never = keep_a_neighbour_writing(&rig) => never,
+        saved = timeout(PATIENCE, writer.flush()) => _ = saved.expect("it kept its tenant").unwrap(),
+    }
+    assert_eq!(shop.tenant.state().await.unwrap().server, ServerId(0));
+}
+
+/// Still open: the trial of the store is smaller than this limit, and no other server writes anything.
 #[tokio::test]
 #[should_panic(expected = "it kept its tenant")]
 async fn a_server_that_can_upload_only_a_little_more_than_its_trial_is_failed_over() {

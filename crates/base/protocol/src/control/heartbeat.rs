@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewell_types::{ClusterId, Generation, Incarnation, Receipt, ServerId, TenantName};
+use tidewell_types::{
+    ClusterId, Generation, Incarnation, Receipt, ServerId, TenantName, WriteProgress,
+};
 
 use super::Attach;
 use crate::http::{ServerProfile, ServerStatus};
@@ -157,6 +159,9 @@ pub struct HealthReport {
     pub status: ServerStatus,
     /// What it knows of its way to the store.
     pub store: StoreReach,
+    /// How its writes of indexes and layers have fared since the report before.
+    #[serde(default)]
+    pub writes: WriteProgress,
     /// Whether any client has asked it about a tenant since the report before.
     pub has_clients: bool,
     /// Once in each [`LOAD_PERIOD`], the load of each of its tenants that has any.

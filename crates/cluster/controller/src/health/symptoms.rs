@@ -78,6 +78,15 @@ impl Signs {
         self.absence.has_successor = true;
     }
 
+    /// When this run was last heard, if another has said since then that it is starting.
+    pub(crate) fn restarting_since(&self) -> Option<Instant> {
+        self.absence.has_successor.then_some(self.heard)
+    }
+
+    pub(crate) fn has_started_after(&self, time: Instant) -> bool {
+        self.started > time
+    }
+
     pub(crate) fn suspicion(&self) -> Option<Suspicion> {
         self.absence.suspicion
     }

@@ -72,7 +72,7 @@ impl Placement {
             self.roster.check_registered(id)?;
         }
         self.roster.set_duty(id, Duty::Filling);
-        self.roster.forget_misses(id, now);
+        self.roster.forgive(id, now);
         Ok(())
     }
 

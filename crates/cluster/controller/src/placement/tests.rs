@@ -11,6 +11,7 @@ mod rebuild;
 mod receipts;
 mod room;
 mod sessions;
+mod stalls;
 mod survey;
 mod suspicion;
 mod transitions;

@@ -1,15 +1,17 @@
 //! Sends the attaches of a failover or a restart together.
 //!
-//! A batch is only the first attempt of each of its calls. Whatever it leaves unsettled is repeated
-//! name by name, and joins the work that the batch has begun.
+//! A batch is sent again for as long as many of its attaches are still running, so a restart of
+//! 400,000 tenants never becomes as many calls. Whatever else it leaves unsettled is repeated name
+//! by name, and joins the work that the batch has begun.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use tidewell_protocol::control::{Attach, Outcome};
+use tidewell_protocol::control::{Attach, BATCH_LIMIT, Outcome};
 use tidewell_types::{Receipt, ServerId, TenantName};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::roster::Run;
 use crate::servers::Servers;
@@ -20,13 +22,26 @@ const FEWEST_ORDERS: usize = 16;
 const MOST_ORDERS: usize = 128;
 
 /// One order's outcome, with the receipts that it carried.
-pub(super) type FirstAttempt = BoxFuture<'static, Option<(Vec<Receipt>, Outcome)>>;
+type Answer = (Vec<Receipt>, Outcome);
 
-/// Each request is sent when the first of its attempts is awaited, and dropped with the last.
+/// One order of a batch, which ends when the last of its orders is dropped.
+pub(super) struct BatchedAttach {
+    answer: oneshot::Receiver<Answer>,
+    _sending: Arc<AbortOnDropHandle<()>>,
+}
+
+impl BatchedAttach {
+    /// `None` if the batch has left the order unsettled.
+    pub(super) async fn answer(self) -> Option<Answer> {
+        self.answer.await.ok()
+    }
+}
+
+/// Begins to send the orders, whose generations must have been saved.
 pub(super) fn batch(
     servers: &Servers,
-    orders: impl Iterator<Item = (Run, Attach)>,
-) -> HashMap<TenantName, FirstAttempt> {
+    orders: Vec<(Run, Attach)>,
+) -> HashMap<TenantName, BatchedAttach> {
     let mut by_server: BTreeMap<ServerId, (Run, Vec<Attach>)> = BTreeMap::new();
     for (run, order) in orders {
         by_server.entry(run.server).or_insert((run, Vec::new())).1.push(order);
@@ -34,16 +49,37 @@ pub(super) fn batch(
     let mut attempts = HashMap::new();
     for (run, orders) in by_server.values().filter(|(_, orders)| orders.len() >= FEWEST_ORDERS) {
         for orders in orders.chunks(MOST_ORDERS) {
-            let (servers, run, sent) = (servers.clone(), run.clone(), orders.to_vec());
-            let request = async move { servers.attach_batch(&run, &sent).await.map(Arc::new) };
-            let request = request.boxed().shared();
-            for (at, Attach { tenant, receipts, .. }) in orders.iter().cloned().enumerate() {
-                let outcome = move |all: Result<Arc<Vec<Option<Outcome>>>, _>| {
-                    Some((receipts, all.ok()?.get(at)?.clone()?))
-                };
-                attempts.insert(tenant, request.clone().map(outcome).boxed());
+            let (senders, answers): (Vec<_>, Vec<_>) =
+                orders.iter().map(|_| oneshot::channel()).unzip();
+            let unsettled = orders.iter().cloned().zip(senders).collect();
+            let sending = tokio::spawn(send(servers.clone(), run.clone(), unsettled));
+            let sending = Arc::new(AbortOnDropHandle::new(sending));
+            for (order, answer) in orders.iter().zip(answers) {
+                attempts.insert(
+                    order.tenant.clone(),
+                    BatchedAttach { answer, _sending: sending.clone() },
+                );
             }
         }
     }
     attempts
+}
+
+async fn send(servers: Servers, run: Run, mut unsettled: Vec<(Attach, oneshot::Sender<Answer>)>) {
+    loop {
+        let began = Instant::now();
+        let orders = Vec::from_iter(unsettled.iter().map(|(order, _)| order));
+        let Ok(outcomes) = servers.attach_batch(&run, &orders).await else { return };
+        for ((order, answer), outcome) in std::mem::take(&mut unsettled).into_iter().zip(outcomes) {
+            match outcome {
+                Some(outcome) => _ = answer.send((order.receipts, outcome)),
+                None if answer.is_closed() => {}
+                None => unsettled.push((order, answer)),
+            }
+        }
+        // A server that answers early has no attach running, so the rest have failed.
+        if unsettled.len() < FEWEST_ORDERS || began.elapsed() < BATCH_LIMIT / 2 {
+            return;
+        }
+    }
 }

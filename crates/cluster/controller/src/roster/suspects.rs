@@ -143,6 +143,7 @@ impl Roster {
             return self.errand_runs(now).iter().any(|run| run.server != id);
         }
         self.timing.failover.is_none()
+            && !(symptom == Symptom::Silence && self.has_lagged_lately(now))
             && self.rationed(id, symptom, now).is_none_or(|it| self.allowance.allows_verdict(&it))
             && self.has_steady_witnesses(id, now)
     }

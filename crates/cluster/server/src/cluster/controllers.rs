@@ -9,7 +9,7 @@ use tidewell_auth::Credentials;
 use tidewell_net::{Http, HttpError};
 use tidewell_protocol::control::{STARTING_PATH, Starting};
 use tidewell_protocol::peers::Peers;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::hedge::hedged;
 
@@ -47,12 +47,19 @@ impl Controllers {
         hedged(&self.peers, HEDGE_DELAY, send).await
     }
 
-    /// Tells the leader that this run is starting. It is only a hint, so few attempts are made.
+    /// Tells the leader that this run is starting. The controllers may be starting too, so it keeps trying.
     pub async fn announce(&self, run: Starting) {
-        for _ in self.peers.urls() {
-            if self.ask_leader_hedged::<()>(STARTING_PATH, &run, ANNOUNCEMENT_LIMIT).await.is_ok() {
-                return;
+        loop {
+            for _ in self.peers.urls() {
+                if self
+                    .ask_leader_hedged::<()>(STARTING_PATH, &run, ANNOUNCEMENT_LIMIT)
+                    .await
+                    .is_ok()
+                {
+                    return;
+                }
             }
+            sleep(ANNOUNCEMENT_LIMIT).await;
         }
     }
 

@@ -50,6 +50,7 @@ async fn keep_reporting(server: Arc<Server>, reports: watch::Sender<HealthReport
         reports.send_replace(HealthReport {
             status: server.status(),
             store: server.store_watch.reach(),
+            writes: server.store.take_write_progress(),
             has_clients: server.visits.take(),
             loads: meter.report(&server.host),
         });

@@ -24,6 +24,8 @@ use crate::server::Server;
 /// When a heartbeat has had no answer for this long, the next is sent beside it. So one lost packet
 /// lets no lease lapse.
 const OVERLAP_AFTER: Duration = Duration::from_millis(250);
+/// A leader that is slow to answer gets fewer eager heartbeats. A hundred servers could send it 20,000 a second.
+const ROUND_TRIPS_PER_EAGER_PERIOD: u32 = 4;
 const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
 const LAST_HEARTBEAT_LIMIT: Duration = Duration::from_millis(500);
 /// The most elements in each list of a heartbeat.
@@ -91,7 +93,8 @@ impl<'a> Heartbeats<'a> {
                     Ok(HeartbeatReply::Unregistered) => return,
                     Ok(HeartbeatReply::Renewed(renewal)) => {
                         self.apply(sent, &heartbeat, &renewal);
-                        EAGER_HEARTBEAT_PERIOD
+                        (sent.elapsed() * ROUND_TRIPS_PER_EAGER_PERIOD)
+                            .clamp(EAGER_HEARTBEAT_PERIOD, HEARTBEAT_PERIOD)
                     }
                     Err(error) => {
                         link.note_failure(&error);

@@ -51,7 +51,7 @@ fn a_successor_opens_only_once_its_revocation_is_effective() {
     assert_eq!(world.placement.take_changed().revocations, std::slice::from_ref(&revocation));
     world.placement.make_effective(revocation.id, world.now);
     assert_eq!(world.lease(), Some((1, 2)));
-    assert!(!world.placement.needs_revocation(&revocation));
+    assert!(!world.placement.needs_revocation(&mut revocation.clone()));
 }
 
 #[test]

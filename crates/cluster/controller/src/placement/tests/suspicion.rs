@@ -232,6 +232,37 @@ fn a_run_that_says_that_it_is_starting_keeps_its_tenants_and_has_its_wait_begun(
 }
 
 #[test]
+fn a_leader_that_lags_takes_no_silence_for_a_failure_until_it_has_caught_up() {
+    for (fault, kept) in [(Frozen, 2), (Crashed, 0)] {
+        let mut it = Watched::new(3);
+        for _ in 0..20 {
+            it.world.placement.roster.note_own_lag(it.world.now);
+            it.pass(1000, &[fault, Up, Up]);
+        }
+        assert_eq!(it.tenants_of_first(), kept);
+        it.pass(3500, &[fault, Up, Up]);
+        assert_eq!(it.tenants_of_first(), 0);
+    }
+}
+
+#[test]
+fn a_server_that_is_slow_to_start_gets_more_time_only_if_the_others_have_restarted_too() {
+    for (restarted, kept) in [(1..3, 2), (1..1, 0)] {
+        let mut it = Watched::new(3);
+        it.pass(200, &[Crashed; 3]);
+        let cluster = it.world.placement.policy.cluster_id;
+        it.world.placement.note_starting(&Starting { cluster, server: ServerId(0), boot: 7 });
+        restarted.for_each(|server| _ = it.world.register(server, 7).unwrap());
+        let roster = &mut it.world.placement.roster;
+        roster.probed(&roster.run(ServerId(0)).unwrap(), Probed::Unanswered, it.world.now);
+        it.pass(20_000, &[Frozen, Up, Up]);
+        assert_eq!(it.tenants_of_first(), kept);
+        it.pass(10_000, &[Frozen, Up, Up]);
+        assert_eq!(it.tenants_of_first(), 0);
+    }
+}
+
+#[test]
 fn a_server_that_died_with_the_last_leader_is_failed_over_as_soon_as_any_other() {
     for (fault, moved_ms) in [(Crashed, 450), (Frozen, 1250)] {
         let mut it = Watched::new(3);

@@ -1,0 +1,59 @@
+//! Tells a server whose own path to the store stalls its writes from one that shares a fault of the store.
+//!
+//! The path is to blame once an attempt has failed that lay between two successes of such writes on
+//! other servers. So the uneven end of an outage blames nobody.
+
+use std::time::Duration;
+
+use tidewell_types::{StalledWrite, WriteClass};
+use tokio::time::Instant;
+
+/// A server without tenants writes nothing, so nothing shows that it is mended. It gets none for this long.
+const REST: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+pub(crate) struct Stall {
+    write: Option<Write>,
+    blamed_at: Option<Instant>,
+}
+
+struct Write {
+    class: WriteClass,
+    last_attempt: Instant,
+    first_success_elsewhere: Option<Instant>,
+}
+
+impl Stall {
+    pub(crate) fn note_report(
+        &mut self,
+        stalled: Option<StalledWrite>,
+        has_tenants: bool,
+        now: Instant,
+    ) {
+        let earlier = self.write.take();
+        self.write = stalled.map(|StalledWrite { class, attempted_ms_ago }| Write {
+            class,
+            last_attempt: now.checked_sub(Duration::from_millis(attempted_ms_ago)).unwrap_or(now),
+            first_success_elsewhere: (earlier.filter(|it| it.class.vouches_for(class)))
+                .and_then(|it| it.first_success_elsewhere),
+        });
+        self.blamed_at.take_if(|&mut at| stalled.is_none() && (has_tenants || now - at >= REST));
+    }
+
+    /// Says whether these successes of another server have newly put the blame on this one.
+    pub(crate) fn note_successes_elsewhere(
+        &mut self,
+        succeeded: &[WriteClass],
+        now: Instant,
+    ) -> bool {
+        let is_vouched_for =
+            |write: &&mut Write| succeeded.iter().any(|it| it.vouches_for(write.class));
+        let Some(write) = self.write.as_mut().filter(is_vouched_for) else { return false };
+        *write.first_success_elsewhere.get_or_insert(now) < write.last_attempt
+            && self.blamed_at.replace(now).is_none()
+    }
+
+    pub(crate) fn is_own_fault(&self) -> bool {
+        self.blamed_at.is_some()
+    }
+}

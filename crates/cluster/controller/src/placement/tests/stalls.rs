@@ -1,0 +1,57 @@
+//! Servers whose writes to the store stall, although they pass their trials.
+
+use tidewell_protocol::control::StoreReach;
+use tidewell_types::{StalledWrite, WriteClass, WriteProgress};
+
+use super::*;
+
+const LAYER: WriteClass = WriteClass { is_index: false, most_bytes: 1 << 20 };
+
+impl World {
+    /// The first of two servers has a layer whose last attempt began at `attempted`, or a moment
+    /// ago if that is later. The other's writes succeed.
+    fn pass_writing(&mut self, seconds: u32, attempted: Option<Instant>, succeeded: &[WriteClass]) {
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            let ago = attempted.map(|at| self.now.saturating_duration_since(at).as_millis() as u64);
+            let stalled =
+                ago.map(|attempted_ms_ago| StalledWrite { class: LAYER, attempted_ms_ago });
+            for (server, stalled, succeeded) in [(0, stalled, &[][..]), (1, None, succeeded)] {
+                let writes = WriteProgress { stalled, succeeded: succeeded.to_vec() };
+                self.report(
+                    server,
+                    HealthReport { store: StoreReach::Proved, writes, ..HealthReport::default() },
+                );
+            }
+            self.placement.fail_over(self.now);
+        }
+    }
+}
+
+#[test]
+fn a_server_is_failed_over_if_others_finish_the_writes_that_it_cannot_and_then_rests() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    world.pass_writing(10, Some(world.now + HOUR), &[LAYER]);
+    assert_eq!(world.counts(), [0, 4]);
+    world.pass_writing(290, None, &[LAYER]);
+    assert!(!world.placement.roster.is_well(ServerId(0), world.now));
+    world.pass_writing(10, None, &[LAYER]);
+    assert!(world.placement.roster.is_well(ServerId(0), world.now));
+}
+
+#[test]
+fn smaller_writes_and_those_of_another_kind_blame_nobody() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    let others =
+        [WriteClass { is_index: true, ..LAYER }, WriteClass { most_bytes: 1 << 19, ..LAYER }];
+    world.pass_writing(60, Some(world.now + HOUR), &others);
+    assert_eq!(world.counts(), [2, 2]);
+}
+
+#[test]
+fn a_write_that_has_not_been_tried_since_an_outage_ended_blames_nobody() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    world.pass_writing(60, Some(world.now + HOUR), &[]);
+    world.pass_writing(60, Some(world.now), &[LAYER]);
+    assert_eq!(world.counts(), [2, 2]);
+}
