@@ -130,7 +130,9 @@ async fn a_server_on_which_only_the_writes_of_indexes_hang_is_failed_over() {
     writer.append_all(&shop.compose(1)).await.unwrap();
     tokio::select! {
         never = keep_a_neighbour_writing(&rig) => never,
-        saved = timeout(PATIENCE, writer.flush()) => _ = saved.expect("it kept its tenant").unwrap(),
+        saved = timeout(PATIENCE, writer.flush()) => {
+            saved.expect("it kept its tenant").unwrap();
+        }
     }
     assert_eq!(shop.tenant.state().await.unwrap().server, ServerId(0));
 }
