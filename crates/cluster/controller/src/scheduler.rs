@@ -12,6 +12,9 @@ use tidewell_types::ServerId;
 use crate::roster::Roster;
 use crate::weight::{RESOURCES, Resource, Weight};
 
+/// So many more take a server no longer, since their requests to the store overlap.
+const COLD_TENANTS_OVER_SHARE: usize = 32;
+
 /// Some candidates, with the loads that they will have once the moves chosen so far are made.
 pub(crate) struct Scheduler {
     candidates: BTreeMap<ServerId, Candidate>,
@@ -23,6 +26,8 @@ struct Candidate {
     capacity: Weight,
     /// The sum of the ranks of the tenants that it has been given.
     intake: u64,
+    /// How many tenants it has been given of which it has nothing cached.
+    cold_intake: usize,
 }
 
 impl Scheduler {
@@ -31,6 +36,7 @@ impl Scheduler {
             load: roster.burden(id).weight,
             capacity: roster.capacity(id),
             intake: 0,
+            cold_intake: 0,
         };
         let candidates = BTreeMap::from_iter(servers.map(|id| (id, candidate(id))));
         Scheduler { capacity: candidates.values().map(|it| it.capacity).sum(), candidates }
@@ -53,10 +59,31 @@ impl Scheduler {
     /// twice its share of those, however light it is. Taking over costs far more than serving, so
     /// an empty server that got them all would be the slowest way to end the wait.
     pub(crate) fn pick_within_share(&self, weight: Weight, batch: Weight) -> Option<ServerId> {
-        let twice = 2.0 * batch.rank() as f64;
-        let limit = |it: &Candidate| twice * it.capacity.share_of(self.capacity, Resource::Cpu);
-        self.cheapest(weight, |_, it| it.intake as f64 + 0.5 < limit(it))
+        self.cheapest(weight, |_, it| self.is_within_share(it, batch))
             .or_else(|| self.pick(weight, |_| true))
+    }
+
+    /// The same for one of the `cold` tenants of that batch, which have no standby. However light one
+    /// is, its new owner must attach it and download it, so their number is shared out evenly too.
+    pub(crate) fn assign_cold(
+        &mut self,
+        weight: Weight,
+        batch: Weight,
+        cold: usize,
+    ) -> Option<ServerId> {
+        let has_few = |it: &Candidate| {
+            let share = cold as f64 * it.capacity.share_of(self.capacity, Resource::Cpu);
+            it.cold_intake < share as usize + COLD_TENANTS_OVER_SHARE
+        };
+        let id = (self.cheapest(weight, |_, it| has_few(it) && self.is_within_share(it, batch)))
+            .or_else(|| self.cheapest(weight, |_, it| has_few(it)))?;
+        self.candidates.entry(id).and_modify(|it| it.cold_intake += 1);
+        Some(id)
+    }
+
+    fn is_within_share(&self, candidate: &Candidate, batch: Weight) -> bool {
+        let share = candidate.capacity.share_of(self.capacity, Resource::Cpu);
+        candidate.intake as f64 + 0.5 < 2.0 * batch.rank() as f64 * share
     }
 
     fn cheapest(

@@ -26,6 +26,7 @@ mod usage;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub struct Host {
     /// Every request reads this, and with one lock the cores would queue for its cache line.
     slots: ShardedLock<Slots>,
     attach_turns: Semaphore,
+    /// How many of those one attach takes, which narrows them in a large cluster.
+    turns_per_attach: AtomicU32,
     /// For attaches that a request waits for. If all of those began at once, each one's write would
     /// queue behind every read, and none would be done until nearly all were.
     hurried_turns: Semaphore,
@@ -110,6 +113,7 @@ impl Host {
         let host = Arc::new(Host {
             memory_split: Mutex::new(MemorySplit::new(&config)),
             attach_turns: Semaphore::new(config.concurrent_attaches),
+            turns_per_attach: AtomicU32::new(1),
             hurried_turns: Semaphore::new(config.concurrent_attaches),
             context: Arc::new(Context::new(config, store, cache, redo, background.clone())),
             slots: ShardedLock::default(),

@@ -8,8 +8,7 @@ use tidewell_types::{StalledWrite, WriteClass, WriteProgress};
 use tokio::time::Instant;
 
 use crate::bucket::Failure;
-use crate::client::{Request, Tries};
-use crate::link::Lane;
+use crate::link::{Lane, Request, Tries};
 use crate::metrics::Operation;
 
 /// By then a write has had about nine attempts that failed at once, or one that timed out.

@@ -104,6 +104,9 @@ pub enum Admission {
         /// The tenants that the server is to attach, the busiest first. It begins all of them at
         /// once, and the leader repeats each as a call to learn the outcome.
         attach: Vec<Attach>,
+        /// How many servers the cluster has. They share one store, so each paces its attaches by that.
+        #[serde(default)]
+        servers: usize,
     },
     /// The server belongs to another cluster. A server that has never been admitted exits.
     Refused {

@@ -29,7 +29,7 @@ impl Registrations {
     pub(super) async fn answer(&self, ledger: &Ledger, run: &Register) -> Result<Admission, Error> {
         let mut answers = self.0.lock().await;
         let (admission, batch) = ledger.apply(|it| it.register(run, Instant::now()));
-        let Ok(Admission::Admitted { session, mut attach }) = admission else {
+        let Ok(Admission::Admitted { session, mut attach, servers }) = admission else {
             return ledger.without_waiting(|_| admission)?;
         };
         let generation = |order: &Attach| (order.tenant.clone(), order.generation);
@@ -42,6 +42,6 @@ impl Registrations {
         attach.retain(|order| first.generations.contains(&generation(order)));
         let saved = ledger.wait_until_saved(first.batch);
         drop(answers);
-        saved.await.map(|()| Admission::Admitted { session, attach })
+        saved.await.map(|()| Admission::Admitted { session, attach, servers })
     }
 }

@@ -1,7 +1,7 @@
 //! Gives the tenants of failed servers, and of those whose disks have stalled, to the others.
 //!
 //! A tenant that has a standby goes there. The others follow, the busiest first, each to the survivor
-//! on which it then costs least.
+//! on which it then costs least, among those that have not had their share.
 //!
 //! A tenant may be what crashes its server. One that has left two crash loops lately stays in the
 //! third, or it would go round the cluster for ever and take each server down in turn.
@@ -54,9 +54,10 @@ impl Placement {
         let batch = Vec::from_iter(batch);
 
         let total: Weight = batch.iter().map(|&(_, weight, _)| weight).sum();
+        let cold = batch.iter().filter(|(.., standby)| standby.is_none()).count();
         let mut moved = 0;
         for (name, weight, standby) in batch {
-            let survivor = standby.or_else(|| scheduler.pick_within_share(weight, total));
+            let survivor = standby.or_else(|| scheduler.assign_cold(weight, total, cold));
             // If every server that is well is drained, the tenants wait for a fill.
             let Some(survivor) = survivor else { break };
             let from = self.tenants[&name].server();

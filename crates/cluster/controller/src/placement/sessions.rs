@@ -32,7 +32,8 @@ impl Placement {
             run.receipts.iter().for_each(|(name, it)| _ = self.take_receipt(name, *it, now));
             self.adopt_standbys(run.server, &run.standing_by);
         }
-        Ok(Admission::Admitted { session, attach: self.pending_attaches(run.server, now) })
+        let attach = self.pending_attaches(run.server, now);
+        Ok(Admission::Admitted { session, attach, servers: self.roster.size() })
     }
 
     fn objection_to(&self, Register { cluster, store, .. }: &Register) -> Option<String> {

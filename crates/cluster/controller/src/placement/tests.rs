@@ -116,7 +116,7 @@ impl World {
 
     fn admit(&mut self, run: &Register) -> Result<Vec<Attach>, Error> {
         match self.placement.register(run, self.now)? {
-            Admission::Admitted { session, attach } => {
+            Admission::Admitted { session, attach, .. } => {
                 self.sessions.insert(run.server.0, (session, 0));
                 Ok(attach)
             }

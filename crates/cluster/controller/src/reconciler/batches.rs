@@ -69,7 +69,8 @@ async fn send(servers: Servers, run: Run, mut unsettled: Vec<(Attach, oneshot::S
     loop {
         let began = Instant::now();
         let orders = Vec::from_iter(unsettled.iter().map(|(order, _)| order));
-        let Ok(outcomes) = servers.attach_batch(&run, &orders).await else { return };
+        let answer = servers.attach_batch(&run, &orders).await;
+        let outcomes = answer.unwrap_or_else(|_| vec![None; orders.len()]);
         for ((order, answer), outcome) in std::mem::take(&mut unsettled).into_iter().zip(outcomes) {
             match outcome {
                 Some(outcome) => _ = answer.send((order.receipts, outcome)),
@@ -77,7 +78,7 @@ async fn send(servers: Servers, run: Run, mut unsettled: Vec<(Attach, oneshot::S
                 None => unsettled.push((order, answer)),
             }
         }
-        // A server that answers early has no attach running, so the rest have failed.
+        // A late answer, or none, may be overload. After an early one the rest have failed.
         if unsettled.len() < FEWEST_ORDERS || began.elapsed() < BATCH_LIMIT / 2 {
             return;
         }

@@ -78,7 +78,8 @@ impl ClusterLink {
             // After each failure the next controller is asked.
             let all_refuse = refusals_in_a_row >= self.controllers.peers.urls().len();
             match answer {
-                Ok(Admission::Admitted { session, attach }) => {
+                Ok(Admission::Admitted { session, attach, servers }) => {
+                    self.server.host.pace_attaches_among(servers);
                     let heartbeats = Heartbeats::begin(self, session, health.reports());
                     self.enter(session, attach);
                     heartbeats.run().await;

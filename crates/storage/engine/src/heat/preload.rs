@@ -2,8 +2,12 @@
 //!
 //! Such an attachment may answer nothing (S1), and nothing is answered here: a page is only brought
 //! into the caches, where its read finds it afterwards. No usage or rate limit is charged.
+//!
+//! A tenant's first page brings the block indexes and the small layers that its other pages need too.
+//! So it is loaded alone, and does not queue behind other tenants' further pages.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 
@@ -11,21 +15,28 @@ use crate::read::read_or_copy_from_layers;
 use crate::shared::time_slice::TimeSlice;
 use crate::tenant::Tenant;
 
+/// Fewer than make a stampede, so that no preload waits for the download of a whole layer.
+const PAGES_AT_ONCE: usize = 24;
+
 impl Tenant {
     /// Caches as many of `pages` as it can begin to load before the attachment opens or ends.
     pub async fn preload_until_opened(&self, lsn: Lsn, pages: &[PageNo]) {
-        let attachment = &self.0;
+        let (attachment, heat) = (&self.0, &self.0.heat);
         let mut opened =
             pin!(attachment.ended.run_until_cancelled(attachment.writer.lease.opened()));
         for &page in pages {
             // A tenant's own turns come first, so that no backlog fills the queue for the server's.
             let turns = async {
-                let own = attachment.heat.preload_turns.acquire().await;
-                (own, attachment.context.preload_turns.acquire().await)
+                let own = heat.preload_turns.acquire().await;
+                let queue = usize::from(heat.has_preloaded.load(Relaxed));
+                (own, attachment.context.preload_turns[queue].acquire().await)
             };
             let _turns =
                 tokio::select! { biased; _ = &mut opened => return, turns = turns => turns };
             attachment.ended.run_until_cancelled(Box::pin(self.preload(lsn, page))).await;
+            if !heat.has_preloaded.swap(true, Relaxed) {
+                heat.preload_turns.add_permits(PAGES_AT_ONCE - 1);
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 //! Writes a slot's attach index (rule 5), and reads heads for the leader.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tidewell_index::{
     AttachError, AttachOptions, Attached, Committer, Corruption, Force, IndexBudget, IndexError,
     attach, lookup, read_index,
@@ -13,8 +15,18 @@ use super::{Host, Setback};
 
 /// After this many, the leader is asked to revoke the owner that keeps committing.
 const MOST_LOST_RACES: u32 = 3;
+/// A larger cluster has no more attaches in flight than one of this size.
+const SERVERS_AT_FULL_PACE: usize = 4;
 
 impl Host {
+    /// Paces the attaches that no request waits for, so that the restart of a whole cluster leaves the
+    /// store and the leader free for the others.
+    pub fn pace_attaches_among(&self, servers: usize) {
+        let most = self.context.config.concurrent_attaches;
+        let turns = servers.div_ceil(SERVERS_AT_FULL_PACE).clamp(1, most);
+        self.turns_per_attach.store(turns as u32, Relaxed);
+    }
+
     /// Gives the answer to the leader's order in either case.
     pub(super) async fn attach_in_turn(
         &self,
@@ -26,7 +38,7 @@ impl Host {
         };
         let _turn = tokio::select! {
             biased;
-            turn = self.attach_turns.acquire() => turn,
+            turn = self.attach_turns.acquire_many(self.turns_per_attach.load(Relaxed)) => turn,
             turn = hurried => turn,
         };
         match self.try_to_attach(slot).await {

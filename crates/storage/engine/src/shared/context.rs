@@ -26,8 +26,9 @@ use crate::shared::revocations::RevocationCache;
 
 /// A failover asks for thousands of heat maps at once, and readers need the connections more.
 const CONCURRENT_HEAT_READS: usize = 16;
-/// Pages that are loaded for reads whose tenants have yet to open. Each takes about 12 KB.
-const CONCURRENT_PRELOADS: usize = 512;
+/// Pages that are loaded for reads whose tenants have yet to open: the first of each tenant, and
+/// the others. Each takes about 12 KB.
+const CONCURRENT_PRELOADS: [usize; 2] = [512, 192];
 /// Cuts that wait for the disk or the store. Each holds a page, and the blocks that it has read.
 const CONCURRENT_COLD_CUTS: usize = 256;
 /// More would only share the same disk and cores, and all finish later.
@@ -87,7 +88,7 @@ pub struct Context {
     inline_merge_memory: Semaphore,
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
-    pub preload_turns: Semaphore,
+    pub preload_turns: [Semaphore; 2],
     pub cold_cut_turns: Semaphore,
     pub tail_load_turns: Semaphore,
     /// Whether the tenants' tallies of heat take all the memory that they may.
@@ -139,7 +140,7 @@ impl Context {
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),
             compaction_paused: watch::Sender::new(false),
-            preload_turns: Semaphore::new(CONCURRENT_PRELOADS),
+            preload_turns: CONCURRENT_PRELOADS.map(Semaphore::new),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
             cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
             tail_load_turns: Semaphore::new(CONCURRENT_TAIL_LOADS),

@@ -10,9 +10,6 @@ use tokio_util::task::TaskTracker;
 
 use crate::state::heat_tally::Tally;
 
-/// Fewer pages than make a stampede, so that no preload waits for the download of a whole layer.
-const CONCURRENT_PRELOADS: usize = 24;
-
 pub struct Heat {
     pub tally: Mutex<Tally>,
     /// The stored map that the tally includes, if that is known. Held while the map is replaced.
@@ -23,7 +20,9 @@ pub struct Heat {
     pub prefetch_began: AtomicBool,
     pub prefetch_called_off: CancellationToken,
     pub prefetching: TaskTracker,
+    /// It has one permit until the first page has been preloaded.
     pub preload_turns: Semaphore,
+    pub has_preloaded: AtomicBool,
 }
 
 impl Heat {
@@ -40,7 +39,8 @@ impl Heat {
             prefetch_began: AtomicBool::new(false),
             prefetch_called_off: ended.child_token(),
             prefetching,
-            preload_turns: Semaphore::new(CONCURRENT_PRELOADS),
+            preload_turns: Semaphore::new(1),
+            has_preloaded: AtomicBool::new(false),
         }
     }
 
