@@ -22,10 +22,25 @@ A trial writes 64 KiB and reads all of it. A request that has failed three times
 Two more keys in the bucket [for each server](trials-shared-one-key.md). While a server is in doubt it moves up to 128 KiB a second each way, and so do the others while one is `storeless`.
 At first the larger trial also made sound servers `storeless`, [on a busy link](a-busy-link-failed-its-trial.md) and [in a nearly full bucket](a-full-bucket-failed-every-trial.md).
 
+## Judging real writes
+
+A path whose limit is above 64 KiB passed the trial, and so did a server on which only the writes of indexes hung.
+
+| Option | Verdict |
+|---|---|
+| A trial of every kind and size | Not built. One as large as a layer would fill the link twice a second, and there is always one more kind. |
+| Fail a server over when its durable position stops | Not built. That also happens in overload, and when the store refuses one tenant. |
+| Compare real writes between servers | Chosen. It sends no request of its own. |
+
+Each server reports the classes of write that have succeeded: index or layer, by powers of two. It also reports the smallest write that has
+failed for 4 s, with no success of its class or a larger one. Refusals, throttling and a full bucket do not count. The leader blames the
+server once a whole attempt has failed between two successes of such writes elsewhere. One success would not do: after an outage, a write
+can stay in an attempt from before the end for 32 s.
+
+The server is then `storeless`, and stays so for five minutes, since it writes nothing that could show a repair.
+`narrow_path.rs` has a test for each of the two faults, and the controller's `stalls.rs` has the cases that must blame nobody.
+
 ## What remains
 
-A path whose limit is above 64 KiB passes the trial (`a_server_that_can_upload_only_a_little_more…`, which is expected to fail). A trial as large as a layer would fill the link twice a second, and the
-largest request is not known to be the one that fails. A server whose trial takes over 2 s also stays `well` if small requests succeed, since a link that is only busy looks the same.
-
-The trial also lists nothing, so a server whose listings alone hang is given tenants and never attaches them (`a_server_whose_listings_hang…`). A listing in every trial would leave no server
-able to prove its way to a store that lists slowly for all, and so would stop the failovers that work today.
+If no other server writes anything as large, nothing shows whose fault it is (`a_server_that_can_upload_only_a_little_more…`, which is expected to fail).
+Downloads are not compared: a read gives up after four attempts, so it leaves no request to watch. Nor are deletions, since no read or append waits for them.

@@ -68,7 +68,7 @@ impl Keyring {
         let key = KeyPair::from_pkcs8_der_and_sign_algo(&der.as_ref().into(), &PKCS_ED25519)?;
         create_secret(&self.signing_key(), &key.serialize_pem())?;
         create_public(&self.public_key(), &key.public_key_pem())?;
-        let key = KeyPair::generate()?;
+        let key = certificate_key()?;
         create_secret(&self.certificate_key("ca"), &key.serialize_pem())?;
         create_public(&self.authority(), &authority().self_signed(&key)?.pem())
     }
@@ -86,7 +86,7 @@ impl Keyring {
         let mut params = described(CertificateParams::new(hosts)?, name, lifetime);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = certificate_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(authority(), authority_key))?;
         create_secret(&self.certificate_key(name), &key.serialize_pem())?;
         create_public(&self.certificate(name), &certificate.pem())
@@ -117,4 +117,10 @@ fn described(mut params: CertificateParams, name: &str, lifetime: Duration) -> C
     params.not_before = (now - CLOCK_SKEW).into();
     params.not_after = (now + lifetime.min(AUTHORITY_LIFETIME)).into();
     params
+}
+
+/// The library's default is P-384, whose signatures take several times as long to verify.
+/// Thousands of clients shake hands at once after a failover.
+fn certificate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -128,6 +128,7 @@ impl Candidate {
             ledger: ledger.clone(),
             servers: servers.clone(),
             revoker: revoker.clone(),
+            lanes: Default::default(),
             metrics: self.metrics.clone(),
         };
         let _watching = AbortOnDropHandle::new(tokio::spawn(keep_watching_own_lag(ledger.clone())));

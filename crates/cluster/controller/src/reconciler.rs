@@ -11,16 +11,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidewell_protocol::control::Outcome;
 use tidewell_types::{Error, ServerId, TenantName};
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
-use self::batches::{BatchedAttach, batch};
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
@@ -31,6 +29,9 @@ use crate::tenant::{Action, Call, Event, obstacle_error};
 
 /// How often to look for servers that have fallen silent or come back.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader that is short of cores reviews more rarely, so that heartbeats get the ledger in between.
+const REST_PER_REVIEW_TIME: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const SLOWEST_RETRY: Duration = Duration::from_secs(2);
 /// How long the first read of a head may take. Each slow read doubles this for the next.
@@ -73,7 +74,7 @@ impl Lane {
 }
 
 #[derive(Clone, Default)]
-struct Lanes(Arc<Mutex<Queues>>);
+pub(crate) struct Lanes(Arc<Mutex<Queues>>);
 
 type Queues = HashMap<(ServerId, Lane, usize), Arc<Semaphore>>;
 
@@ -91,13 +92,23 @@ pub(crate) struct Reconciler {
     pub(crate) servers: Servers,
     pub(crate) revoker: Arc<Revoker>,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) lanes: Lanes,
+}
+
+/// A name's call, from when the loop asks for it until it has ended.
+struct PendingCall {
+    name: TenantName,
+    call: Call,
+    /// The size of the cluster at that time.
+    servers: usize,
+    /// Nothing is sent on this. The loop drops its end to call the call off, and sees when this end is dropped.
+    wanted: oneshot::Sender<()>,
 }
 
 impl Reconciler {
     /// Runs until the ledger is closed. Dropping it ends every call.
     pub(crate) async fn run(&self) -> Result<(), Error> {
-        let mut under_way: HashMap<TenantName, (Call, AbortOnDropHandle<_>)> = HashMap::new();
-        let lanes = Lanes::default();
+        let mut under_way: HashMap<TenantName, (Call, oneshot::Receiver<()>)> = HashMap::new();
         let mut revoking = JoinSet::new();
         let mut review = interval(REVIEW_INTERVAL);
         review.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -108,13 +119,14 @@ impl Reconciler {
                 biased;
                 _ = review.tick() => {
                     // A state may ask again for the very call whose task has just ended.
-                    under_way.retain(|_, (_, task)| !task.is_finished());
+                    under_way.retain(|_, (_, end)| end.try_recv() == Err(TryRecvError::Empty));
                     while revoking.try_join_next().is_some() {}
                     None
                 }
                 _ = watch.tick() => Some(Vec::new()),
                 names = self.ledger.touched() => Some(Vec::from_iter(names)),
             };
+            let is_review = touched.is_none();
             let plan = self.ledger.with(|placement| {
                 let now = Instant::now();
                 let mut revocations = placement.revoke_suspects(now);
@@ -126,28 +138,29 @@ impl Reconciler {
                 let with_call = |name| (placement.next_call(&name, now), name);
                 let mut calls = Vec::from_iter(names.into_iter().map(with_call));
                 calls.retain(|(call, name)| call.as_ref() != under_way.get(name).map(|it| &it.0));
-                let orders = calls.iter().filter_map(|(call, name)| {
-                    let call = call.as_ref()?;
-                    Some((call.run.clone(), placement.attach_order(name, call)?))
-                });
-                let orders = Vec::from_iter(orders);
-                (revocations, calls, orders, placement.roster().size())
+                let with_order = |(call, name): (Option<Call>, _)| {
+                    (call.as_ref().and_then(|it| placement.attach_order(&name, it)), call, name)
+                };
+                let calls = Vec::from_iter(calls.into_iter().map(with_order));
+                (revocations, calls, placement.roster().size(), now.elapsed())
             });
-            let (revocations, calls, orders, servers) = plan.await?;
-            let mut first_attempts = batch(&self.servers, orders);
+            let (revocations, calls, servers, planning_time) = plan.await?;
+            let rest = LONGEST_REST.min(planning_time * REST_PER_REVIEW_TIME);
+            if is_review && rest > REVIEW_INTERVAL {
+                review.reset_after(rest);
+            }
             for revocation in revocations {
                 revoking.spawn(self.revoker.clone().carry_out(revocation));
             }
-            for (call, name) in calls {
-                let Some(call) = call else {
-                    under_way.remove(&name);
-                    continue;
-                };
-                let first = first_attempts.remove(&name);
-                let calls =
-                    self.clone().repeat(name.clone(), call.clone(), first, lanes.clone(), servers);
-                under_way.insert(name, (call, AbortOnDropHandle::new(tokio::spawn(calls))));
+            let mut new_calls = Vec::new();
+            for (order, call, name) in calls {
+                under_way.remove(&name);
+                let Some(call) = call else { continue };
+                let (wanted, end) = oneshot::channel();
+                under_way.insert(name.clone(), (call.clone(), end));
+                new_calls.push((PendingCall { name, call, servers, wanted }, order));
             }
+            self.begin_all(new_calls);
         }
     }
 
@@ -158,42 +171,31 @@ impl Reconciler {
         placement.next_to_review()
     }
 
-    /// Makes a call again and again, until the name no longer asks for it.
-    async fn repeat(
-        self,
-        name: TenantName,
-        call: Call,
-        first: Option<BatchedAttach>,
-        lanes: Lanes,
-        servers: usize,
-    ) -> Result<(), Error> {
-        if let Some((receipts, outcome)) =
-            OptionFuture::from(first.map(BatchedAttach::answer)).await.flatten()
-        {
-            self.metrics.calls.inc();
-            self.ledger.without_waiting(|placement| {
-                placement.answered(&name, &call, &receipts, &outcome, Instant::now());
-            })?;
-            // The loop may have another server try it meanwhile.
-            sleep(FIRST_RETRY).await;
-        }
-        // Most names of a restart never get here, and their tasks should be small.
-        Box::pin(self.repeat_alone(name, call, lanes, servers)).await
+    fn begin_alone(
+        &self,
+        PendingCall { name, call, servers, mut wanted }: PendingCall,
+        delay: Duration,
+    ) {
+        let reconciler = self.clone();
+        let repeating = async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            reconciler.repeat(name, call, servers).await
+        };
+        tokio::spawn(async move {
+            tokio::select! { biased; () = wanted.closed() => {}, _ = Box::pin(repeating) => {} }
+        });
     }
 
-    async fn repeat_alone(
-        self,
-        name: TenantName,
-        call: Call,
-        lanes: Lanes,
-        servers: usize,
-    ) -> Result<(), Error> {
+    /// Makes a call again and again, until the name no longer asks for it.
+    async fn repeat(self, name: TenantName, call: Call, servers: usize) -> Result<(), Error> {
         let mut pause = FIRST_RETRY;
         let mut has_warned = false;
         let mut slow_calls = 0;
         loop {
             let queue =
-                lanes.queue(call.run.server, Lane::of(&call.action, slow_calls > 0), servers);
+                self.lanes.queue(call.run.server, Lane::of(&call.action, slow_calls > 0), servers);
             let permit = queue.acquire().await;
             // This also checks that the controller still leads, as a change demands (rule 11).
             let details = self.ledger.without_waiting(|placement| {

@@ -48,7 +48,9 @@ impl Revoker {
         sleep(SERVING_LEASE_WAIT).await;
         // Records that were restored meanwhile would have let the followers extend the leases.
         let found = loop {
-            match self.records.read(&[id]).await {
+            // The contents of those that are named are not read.
+            let known = self.ledger.without_waiting(|placement| placement.revocation_ids())?;
+            match self.records.read(&known).await {
                 Ok(found) => break found,
                 Err(_) => sleep(POLL).await,
             }

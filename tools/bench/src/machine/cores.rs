@@ -9,6 +9,8 @@ use crate::workload::Workload;
 /// What a query and each of its reads cost a reading thread, roughly, in seconds.
 const QUERY_COST_S: f64 = 10e-6;
 const READ_COST_S: f64 = 4e-6;
+/// What a TLS client of its own costs that thread when its tenant fails over.
+const RECONNECTION_COST_S: f64 = 1e-3;
 /// A thread that is busier than this adds its own queue to the waits that it measures.
 const READER_LOAD: f64 = 0.3;
 const MOST_WRITERS: usize = 8;
@@ -93,7 +95,11 @@ fn readers_wanted(workload: &Workload) -> usize {
     // A burst costs as much as it would if it were spread over a tenth of a second.
     let bursts = workload.events.iter().filter(|event| !event.group.is_empty());
     let bursts = bursts.map(|event| event.count as f64 * 10.0 * (READ_COST_S + QUERY_COST_S));
-    ((busy_cores.fold(0.0, f64::max) + bursts.fold(0.0, f64::max)) / READER_LOAD).ceil() as usize
+    // Such clients stand for as many machines, so all must be able to reconnect within a second.
+    let clients = workload.groups.iter().filter(|_| workload.cluster.tls_clients);
+    let reconnections: f64 = clients.map(|group| group.tenants as f64 * RECONNECTION_COST_S).sum();
+    let steady = busy_cores.fold(0.0, f64::max) + bursts.fold(0.0, f64::max);
+    (steady / READER_LOAD + reconnections).ceil() as usize
 }
 
 /// Confines the calling thread to `cpus`, unless that is empty.

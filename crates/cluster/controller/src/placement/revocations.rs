@@ -212,6 +212,10 @@ impl Placement {
         self.unsaved.removed_revocations.push(id);
     }
 
+    pub(crate) fn revocation_ids(&self) -> Vec<RevocationId> {
+        self.revocations.ids(|_| true)
+    }
+
     pub(crate) fn has_revocation(&self, id: RevocationId) -> bool {
         self.revocations.by_id.contains_key(&id)
     }

@@ -25,7 +25,7 @@ use crate::server::Server;
 /// lets no lease lapse.
 const OVERLAP_AFTER: Duration = Duration::from_millis(250);
 /// A leader that is slow to answer gets fewer eager heartbeats. A hundred servers could send it 20,000 a second.
-const ROUND_TRIPS_PER_EAGER_PERIOD: u32 = 4;
+const ROUND_TRIPS_PER_EAGER_PERIOD: u32 = 2;
 const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
 const LAST_HEARTBEAT_LIMIT: Duration = Duration::from_millis(500);
 /// The most elements in each list of a heartbeat.
