@@ -38,6 +38,8 @@ use crate::io::submitter::{DiskSubmitters, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
+/// Beside a flood, so many more places are for tenants that have nothing queued.
+const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;
 /// A read is slow if it is in flight at two looks that are this far apart.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
@@ -113,7 +115,7 @@ impl Drop for Served {
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
 pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
     // The kernel frees the entries of a submission only at its end, when some may have completed.
-    let entries = 2 * DEPTH as u32;
+    let entries = 2 * (DEPTH + RESERVE) as u32;
     // Since Linux 5.19 a completion need not interrupt a submitter that is busy.
     let polite = IoUring::builder().setup_coop_taskrun().build(entries);
     let uring = polite.or_else(|_| IoUring::new(entries))?;
@@ -200,12 +202,21 @@ fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
 
 fn enqueue(tenant: TenantName, queued: Queued) {
     with_ring(|ring| {
-        match ring.queue.len() == 0 && ring.in_flight.len() < DEPTH {
+        match may_skip(&ring.queue, ring.in_flight.len(), &tenant) {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
         ring.queued.notify_one();
     });
+}
+
+/// A read that queued behind a flood would wait for the device twice: for a place, and then in it.
+fn may_skip<T>(queue: &FairQueue<T>, in_flight: usize, tenant: &TenantName) -> bool {
+    if queue.len() == 0 {
+        return in_flight < DEPTH;
+    }
+    let is_flooded = queue.len() >= RESERVE * queue.tenants();
+    is_flooded && in_flight < DEPTH + RESERVE && !queue.has(tenant)
 }
 
 impl Ring {
@@ -286,5 +297,22 @@ impl Ring {
 impl Drop for Ring {
     fn drop(&mut self) {
         self.in_flight.drain().for_each(|it| std::mem::forget((it.span.buffer, it.opened)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserve_is_for_a_floods_neighbours_and_not_for_a_general_overload() {
+        let name = |number: usize| format!("t{number}").parse::<TenantName>().unwrap();
+        let (mut queue, flood, calm) = (FairQueue::default(), name(0), name(1));
+        assert!(may_skip(&queue, DEPTH - 1, &flood) && !may_skip(&queue, DEPTH, &flood));
+        (0..DEPTH).for_each(|_| queue.push(flood.clone(), ()));
+        assert!(may_skip(&queue, DEPTH, &calm) && !may_skip(&queue, DEPTH, &flood));
+        assert!(!may_skip(&queue, DEPTH + RESERVE, &calm));
+        (2..10).for_each(|other| queue.push(name(other), ()));
+        assert!(!may_skip(&queue, DEPTH, &calm));
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
 use tidewell_index::Deleter;
-use tidewell_resources::{Meter, PROCESS_MEMORY, Pool};
+use tidewell_resources::{Meter, PROCESS_MEMORY, Pool, yield_core};
 use tidewell_store::Store;
 use tidewell_types::{Redo, TenantName};
 use tokio::runtime::Handle;
@@ -16,7 +16,6 @@ use tokio::time::Instant;
 use crate::compact::scheduler::CompactionScheduler;
 use crate::shared::check_window::CheckWindow;
 use crate::shared::config::Config;
-use crate::shared::core_yield::yield_core;
 use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
 use crate::shared::memory_split::TAIL_SHARE;
@@ -79,6 +78,9 @@ pub struct Context {
     /// Tells the host that the log has grown, or that the cache has to shrink.
     pub memory_wanted: Notify,
 
+    /// Held by the one large flush that may take the log past its limit. It is taken after a flush's turn.
+    pub flush_over_limit: Arc<tokio::sync::Mutex<()>>,
+
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
     /// For counting the pages of a tenant, which loads its tables.
@@ -136,6 +138,7 @@ impl Context {
             residents: Residents::default(),
             memory_wanted: Notify::new(),
             page_count_turns: Semaphore::new(4),
+            flush_over_limit: Arc::default(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),
