@@ -39,6 +39,7 @@ can stay in an attempt from before the end for 32 s.
 
 The server is then `storeless`, and stays so for five minutes, since it writes nothing that could show a repair.
 `narrow_path.rs` has a test for each of the two faults, and the controller's `stalls.rs` has the cases that must blame nobody.
+The test of the known issue had shown nothing: its layers were smaller than its limit, so the path was sound.
 
 ## What remains
 

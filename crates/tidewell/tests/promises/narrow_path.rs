@@ -6,10 +6,11 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::future::join_all;
+use tidewell_client::Tenant;
 use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::http::{Located, Migrate};
-use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, ServerId};
+use tidewell_protocol::http::{CreateTenant, Located, Migrate};
+use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, ServerId, TenantSettings};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -38,9 +39,15 @@ async fn relay(
     }
 }
 
+async fn create(rig: &Rig, name: &str, server: u32, layer_bytes: usize) -> Tenant {
+    let settings = TenantSettings { layer_bytes: Some(layer_bytes as u64), ..Default::default() };
+    let create = CreateTenant { server: Some(ServerId(server)), settings };
+    rig.client.create_tenant(&name.parse().unwrap(), &create).await.unwrap()
+}
+
 /// Has a tenant of the first server commit half a megabyte twice a second.
 async fn keep_a_neighbour_writing(rig: &Rig) -> ! {
-    let tenant = rig.create("neighbour", 0).await.tenant;
+    let tenant = create(rig, "neighbour", 0, 400_000).await;
     let writer = tenant.open_writer(Default::default()).await.unwrap();
     let (mut random, mut lsn) = (fastrand::Rng::with_seed(2), Lsn(0));
     loop {
@@ -68,7 +75,7 @@ async fn assert_failed_over_in(rig: &Rig, limit: (bool, usize), patience: Durati
     });
     rig.cluster.add_endpoint(&endpoint).await.unwrap();
     let _narrow = rig.add_server_at(1, rig, &endpoint, &[]).await;
-    let tenant = rig.create("shop", 1).await.tenant;
+    let tenant = create(rig, "shop", 1, (4 * limit.1).max(64 << 10)).await;
 
     let mut random = fastrand::Rng::with_seed(1);
     let image = Vec::from_iter((0..PAGE_BYTES).map(|_| random.u8(..)));
