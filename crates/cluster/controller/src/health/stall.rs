@@ -46,8 +46,11 @@ impl Stall {
         succeeded: &[WriteClass],
         now: Instant,
     ) -> bool {
-        let is_vouched_for =
-            |write: &&mut Write| succeeded.iter().any(|it| it.vouches_for(write.class));
+        // One write may vouch for the kind and another for the size, since a small flush goes inside its index.
+        let is_vouched_for = |write: &&mut Write| {
+            succeeded.iter().any(|it| it.is_index == write.class.is_index)
+                && succeeded.iter().any(|it| it.most_bytes >= write.class.most_bytes)
+        };
         let Some(write) = self.write.as_mut().filter(is_vouched_for) else { return false };
         *write.first_success_elsewhere.get_or_insert(now) < write.last_attempt
             && self.blamed_at.replace(now).is_none()

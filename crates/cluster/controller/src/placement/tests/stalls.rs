@@ -40,11 +40,11 @@ fn a_server_is_failed_over_if_others_finish_the_writes_that_it_cannot_and_then_r
 }
 
 #[test]
-fn smaller_writes_and_those_of_another_kind_blame_nobody() {
+fn neither_smaller_writes_nor_those_of_another_kind_blame_anybody() {
     let mut world = World::with_tenants(&[2, 2], false);
     let others =
         [WriteClass { is_index: true, ..LAYER }, WriteClass { most_bytes: 1 << 19, ..LAYER }];
-    world.pass_writing(60, Some(world.now + HOUR), &others);
+    others.into_iter().for_each(|other| world.pass_writing(60, Some(world.now + HOUR), &[other]));
     assert_eq!(world.counts(), [2, 2]);
 }
 
