@@ -38,6 +38,8 @@ use crate::io::submitter::{DiskSubmitters, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
+/// While [upkeep is late](DiskQueue::is_upkeep_late), readers leave it most of the device.
+const LATE_DEPTH: usize = 6;
 /// Beside a flood, so many more places are for tenants that have nothing queued.
 const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;
@@ -87,6 +89,8 @@ struct Ring {
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
     in_flight: Slab<InFlight>,
+    /// How many reads may be in flight.
+    depth: usize,
 }
 
 struct InFlight {
@@ -138,6 +142,7 @@ pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
         queue: FairQueue::default(),
         queued: queued.clone(),
         in_flight: Slab::new(),
+        depth: DEPTH,
     }));
     let _served = Served;
     let (mut look, mut is_looking) = (pin!(sleep(LOOK_PERIOD)), false);
@@ -202,7 +207,8 @@ fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
 
 fn enqueue(tenant: TenantName, queued: Queued) {
     with_ring(|ring| {
-        match may_skip(&ring.queue, ring.in_flight.len(), &tenant) {
+        let closed_places = DEPTH - ring.depth;
+        match may_skip(&ring.queue, ring.in_flight.len() + closed_places, &tenant) {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
@@ -223,7 +229,7 @@ impl Ring {
     /// Submits what is queued and hands out what has completed.
     fn turn(&mut self) {
         self.hand_out_completed();
-        while self.in_flight.len() < DEPTH
+        while self.in_flight.len() < self.depth
             && let Some(queued) = self.queue.pop()
         {
             self.start(queued);
@@ -244,6 +250,7 @@ impl Ring {
         let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
             return drop(reply.send(Outcome::Unopened(transfer.file)));
         };
+        self.depth = if transfer.opener.queue().is_upkeep_late() { LATE_DEPTH } else { DEPTH };
         let descriptor = types::Fd(opened.as_raw_fd());
         let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
         let target = &mut span.buffer[span.target.clone()];
