@@ -37,6 +37,10 @@ failed for 4 s, with no success of its class or a larger one. Refusals, throttli
 server once a whole attempt has failed between two successes of such writes elsewhere. One success would not do: after an outage, a write
 can stay in an attempt from before the end for 32 s.
 
+The first version had two faults. On a machine with 25 runnable threads a core, it blamed sound servers 40 times, so a server with gaps in its
+heartbeats is now exempt. And a review found that a store which hangs one tenant's writes would take out each of its owners in turn. Now only
+one server is blamed at a time, so such a tenant causes at most one needless failover in five minutes.
+
 The server is then `storeless`, and stays so for five minutes, since it writes nothing that could show a repair.
 `narrow_path.rs` has a test for each of the two faults, and the controller's `stalls.rs` has the cases that must blame nobody.
 The test of the known issue had shown nothing: its layers were smaller than its limit, so the path was sound.

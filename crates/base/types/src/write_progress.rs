@@ -18,7 +18,7 @@ impl WriteClass {
     }
 }
 
-/// A write that keeps failing, while no write that vouches for it succeeds on the same server.
+/// A write that keeps failing, while its server finishes none of its kind, or none of its size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StalledWrite {
     /// Its class.

@@ -157,7 +157,10 @@ impl Signs {
     }
 
     pub(crate) fn note_report(&mut self, report: &HealthReport, has_tenants: bool, now: Instant) {
-        self.write_stall.note_report(report.writes.stalled, has_tenants, now);
+        // Gaps in its heartbeats and late answers are signs of overload, which makes writes time out too.
+        let is_calm = self.steady_from <= now && !self.is_crowded(now);
+        let stalled = report.writes.stalled.filter(|_| is_calm);
+        self.write_stall.note_report(stalled, has_tenants, now);
         let is_stalled = self.write_stall.is_own_fault();
         self.note_store(if is_stalled { StoreReach::Lost } else { report.store }, now);
         self.note_disk(&report.status, now);

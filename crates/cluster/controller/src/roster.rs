@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidewell_protocol::control::{Heartbeat, Register, Session, StoreReach};
 use tidewell_protocol::http::{Duty, Health, ServerStatus};
-use tidewell_types::{Error, ServerId};
+use tidewell_types::{Error, ServerId, WriteClass};
 use tokio::time::Instant;
 
 use self::burdens::Burden;
@@ -153,12 +153,25 @@ impl Roster {
         let Some(health) = &heartbeat.health else { return true };
         server.signs.note_report(health, has_tenants, now);
         server.status = health.status.clone();
-        for (id, other) in self.servers.iter_mut().filter(|(id, _)| **id != heartbeat.server) {
-            if other.signs.write_stall.note_successes_elsewhere(&health.writes.succeeded, now) {
+        self.compare_writes(heartbeat.server, &health.writes.succeeded, now);
+        true
+    }
+
+    /// One server at a time is blamed for its writes. The fault may be in the store's part for one tenant,
+    /// which would otherwise go round the cluster and leave every server resting.
+    fn compare_writes(&mut self, witness: ServerId, succeeded: &[WriteClass], now: Instant) {
+        if self
+            .members()
+            .any(|(_, it)| it.signs.write_stall.is_own_fault() && it.signs.is_heard(now))
+        {
+            return;
+        }
+        for (id, other) in self.servers.iter_mut().filter(|(id, _)| **id != witness) {
+            if other.signs.write_stall.note_successes_elsewhere(succeeded, now) {
                 tracing::warn!(server = %id, "its writes to the store keep failing while others' succeed");
+                break;
             }
         }
-        true
     }
 
     pub(crate) fn probed(&mut self, run: &Run, probed: Probed, now: Instant) {

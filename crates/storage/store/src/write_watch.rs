@@ -59,8 +59,12 @@ impl WriteWatch {
     pub(crate) fn take_report(&self) -> WriteProgress {
         let state = &mut *self.0.lock();
         let stalled = state.failing.values().filter(|write| {
-            let alike = state.last_success.iter().filter(|(it, _)| it.vouches_for(write.class));
-            alike.fold(write.first_attempt, |since, (_, &at)| since.max(at)).elapsed() >= STALL_TIME
+            let last = |is_alike: &dyn Fn(WriteClass) -> bool| {
+                let alike = state.last_success.iter().filter(|&(&it, _)| is_alike(it));
+                alike.fold(write.first_attempt, |since, (_, &at)| since.max(at))
+            };
+            let of_kind = last(&|it| it.is_index == write.class.is_index);
+            of_kind.min(last(&|it| it.most_bytes >= write.class.most_bytes)).elapsed() >= STALL_TIME
         });
         let stalled = stalled.map(|&Failing { class, last_attempt, .. }| StalledWrite {
             class,
@@ -116,9 +120,8 @@ mod tests {
         assert!(!is_stalled());
         tokio::time::sleep(STALL_TIME).await;
         write(Lane::Upload, 1 << 20).note_attempt(Instant::now(), None);
-        write(Lane::Index, 2 << 20).note_attempt(Instant::now(), None);
         assert!(is_stalled());
-        write(Lane::Upload, 4 << 20).note_attempt(Instant::now(), None);
+        write(Lane::Index, 2 << 20).note_attempt(Instant::now(), None);
         assert!(!is_stalled());
         tokio::time::sleep(STALL_TIME).await;
         assert!(is_stalled());

@@ -11,8 +11,8 @@ impl World {
     /// The first of two servers has a layer whose last attempt began at `attempted`, or a moment
     /// ago if that is later. The other's writes succeed.
     fn pass_writing(&mut self, seconds: u32, attempted: Option<Instant>, succeeded: &[WriteClass]) {
-        for _ in 0..seconds {
-            self.now += Duration::from_secs(1);
+        for _ in 0..2 * seconds {
+            self.now += Duration::from_millis(500);
             let ago = attempted.map(|at| self.now.saturating_duration_since(at).as_millis() as u64);
             let stalled =
                 ago.map(|attempted_ms_ago| StalledWrite { class: LAYER, attempted_ms_ago });
@@ -54,4 +54,35 @@ fn a_write_that_has_not_been_tried_since_an_outage_ended_blames_nobody() {
     world.pass_writing(60, Some(world.now + HOUR), &[]);
     world.pass_writing(60, Some(world.now), &[LAYER]);
     assert_eq!(world.counts(), [2, 2]);
+}
+
+#[test]
+fn a_server_with_gaps_in_its_heartbeats_is_taken_to_be_overloaded() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    for _ in 0..20 {
+        world.now += Duration::from_secs(1);
+        world.pass_writing(3, Some(world.now + HOUR), &[LAYER]);
+    }
+    assert_eq!(world.counts(), [2, 2]);
+}
+
+#[test]
+fn a_write_that_stalls_on_every_owner_of_its_tenant_takes_only_one_server_out() {
+    let mut world = World::with_tenants(&[2; 4], false);
+    for _ in 0..200 {
+        world.now += Duration::from_millis(500);
+        for server in 0..4 {
+            let stalled = StalledWrite { class: LAYER, attempted_ms_ago: 0 };
+            let writes = match world.placement.tenants[&name("0-0")].server() == ServerId(server) {
+                true => WriteProgress { stalled: Some(stalled), succeeded: Vec::new() },
+                false => WriteProgress { stalled: None, succeeded: vec![LAYER] },
+            };
+            world.report(
+                server,
+                HealthReport { store: StoreReach::Proved, writes, ..HealthReport::default() },
+            );
+        }
+        world.placement.fail_over(world.now);
+    }
+    assert_eq!(world.placement.roster.takers(world.now).count(), 3);
 }
