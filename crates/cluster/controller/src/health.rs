@@ -156,11 +156,11 @@ impl Signs {
         self.heard = now;
     }
 
-    pub(crate) fn note_report(&mut self, report: &HealthReport, has_tenants: bool, now: Instant) {
+    pub(crate) fn note_report(&mut self, report: &HealthReport, tenants: u64, now: Instant) {
         // Gaps in its heartbeats and late answers are signs of overload, which makes writes time out too.
         let is_calm = self.steady_from <= now && !self.is_crowded(now);
         let stalled = report.writes.stalled.filter(|_| is_calm);
-        self.write_stall.note_report(stalled, has_tenants, now);
+        self.write_stall.note_report(stalled, tenants, now);
         let is_stalled = self.write_stall.is_own_fault();
         self.note_store(if is_stalled { StoreReach::Lost } else { report.store }, now);
         self.note_disk(&report.status, now);

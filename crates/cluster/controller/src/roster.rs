@@ -145,13 +145,13 @@ impl Roster {
     /// Notes a heartbeat if it is of its server's present session, and says whether it is.
     pub(crate) fn hear(&mut self, heartbeat: &Heartbeat, now: Instant) -> bool {
         let is_current = self.session(heartbeat.server) == Some(heartbeat.session);
-        let has_tenants = self.burden(heartbeat.server).tenants > 0;
+        let tenants = self.burden(heartbeat.server).tenants;
         let Some(server) = self.servers.get_mut(&heartbeat.server).filter(|_| is_current) else {
             return false;
         };
         server.signs.hear(now);
         let Some(health) = &heartbeat.health else { return true };
-        server.signs.note_report(health, has_tenants, now);
+        server.signs.note_report(health, tenants, now);
         server.status = health.status.clone();
         self.compare_writes(heartbeat.server, &health.writes.succeeded, now);
         true

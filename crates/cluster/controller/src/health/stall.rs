@@ -15,6 +15,8 @@ const REST: Duration = Duration::from_secs(300);
 pub(crate) struct Stall {
     write: Option<Write>,
     blamed_at: Option<Instant>,
+    /// How many tenants the server had at its last report without blame.
+    tenants_before: u64,
 }
 
 struct Write {
@@ -27,7 +29,7 @@ impl Stall {
     pub(crate) fn note_report(
         &mut self,
         stalled: Option<StalledWrite>,
-        has_tenants: bool,
+        tenants: u64,
         now: Instant,
     ) {
         let earlier = self.write.take();
@@ -37,7 +39,12 @@ impl Stall {
             first_success_elsewhere: (earlier.filter(|it| it.class.vouches_for(class)))
                 .and_then(|it| it.first_success_elsewhere),
         });
-        self.blamed_at.take_if(|&mut at| stalled.is_none() && (has_tenants || now - at >= REST));
+        // The tenants that write leave first, so the end of a stall proves nothing once any have left.
+        let has_all = tenants >= self.tenants_before.max(1);
+        self.blamed_at.take_if(|&mut at| stalled.is_none() && (has_all || now - at >= REST));
+        if self.blamed_at.is_none() {
+            self.tenants_before = tenants;
+        }
     }
 
     /// Says whether these successes of another server have newly put the blame on this one.

@@ -86,3 +86,16 @@ fn a_write_that_stalls_on_every_owner_of_its_tenant_takes_only_one_server_out() 
     }
     assert_eq!(world.placement.roster.takers(world.now).count(), 3);
 }
+
+#[test]
+fn a_server_rests_although_its_stall_ends_before_its_idle_tenants_have_left() {
+    let mut world = World::with_tenants(&[2000, 2], false);
+    world.report(0, HealthReport { loads: Some(Vec::new()), ..HealthReport::default() });
+    while world.counts()[0] == 2000 {
+        world.pass_writing(1, Some(world.now + HOUR), &[LAYER]);
+    }
+    assert!(world.counts()[0] > 0, "all of its tenants have left at once");
+    world.pass_writing(60, None, &[LAYER]);
+    assert!(!world.placement.roster.is_well(ServerId(0), world.now));
+    assert_eq!(world.counts(), [0, 2002]);
+}
