@@ -81,6 +81,9 @@ enum Command {
         /// Runs only those of the seeds in which pages are dropped, which begin at 100,000
         #[arg(long)]
         dropping: bool,
+        /// Runs only those of the seeds in which writers queue for the lock, which begin at 10^10
+        #[arg(long)]
+        locking: bool,
         /// Runs only those of the seeds in which whole zones fail
         #[arg(long)]
         zoned: bool,
@@ -105,6 +108,7 @@ fn main() -> anyhow::Result<ExitCode> {
             churning,
             branching,
             dropping,
+            locking,
             zoned,
         } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
@@ -113,6 +117,7 @@ fn main() -> anyhow::Result<ExitCode> {
             let seeds = seeds.filter(|&seed| !churning || plan::is_churning_seed(seed));
             let seeds = seeds.filter(|&seed| !branching || plan::is_branching_seed(seed));
             let seeds = seeds.filter(|&seed| !dropping || plan::is_dropping_seed(seed));
+            let seeds = seeds.filter(|&seed| !locking || plan::is_locking_seed(seed));
             let seeds = seeds.filter(|&seed| !zoned || plan::is_zoned_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }

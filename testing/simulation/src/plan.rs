@@ -70,6 +70,8 @@ pub struct TenantPlan {
     pub dating: Dating,
     /// Two writers that never resend, in place of the library's. Their log forks.
     pub has_rivals: bool,
+    /// Whether its rivals are five writers that take turns by the write lock.
+    pub has_write_lock: bool,
     /// Whether its log has drops, and a replica asks which pages have changed.
     pub has_drops: bool,
     /// Whether it is deleted and created again and again.
@@ -109,6 +111,11 @@ pub enum Build {
 /// Lower seeds have no drops, so that those which tests name keep their workloads.
 pub fn is_dropping_seed(seed: u64) -> bool {
     seed >= 100_000 && seed.is_multiple_of(3)
+}
+
+/// Lower seeds keep their workloads likewise.
+pub fn is_locking_seed(seed: u64) -> bool {
+    seed >= 10_000_000_000 && seed.is_multiple_of(7)
 }
 
 impl Plan {
@@ -280,6 +287,7 @@ impl TenantPlan {
             has_rivals: chance(0.5),
             is_mortal: build == Build::Small && chance(0.2),
             is_deleted_by_force: false,
+            has_write_lock: false,
             has_drops: false,
             relatives: Vec::new(),
             pace: match build {

@@ -5,7 +5,8 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use crate::cluster::Cluster;
 use crate::faults::Nemesis;
 use crate::plan::{
-    Plan, is_branching_seed, is_churning_seed, is_cramped_seed, is_dropping_seed, is_zoned_seed,
+    Plan, is_branching_seed, is_churning_seed, is_cramped_seed, is_dropping_seed, is_locking_seed,
+    is_zoned_seed,
 };
 use crate::tally::{self, fail, trace};
 use crate::{clients, dice, logs, overload, recovery, world};
@@ -41,7 +42,10 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
         } else {
             Plan::draw()
         };
-        plan.tenants.iter_mut().for_each(|tenant| tenant.has_drops = is_dropping_seed(seed));
+        for tenant in &mut plan.tenants {
+            tenant.has_drops = is_dropping_seed(seed);
+            tenant.has_write_lock = is_locking_seed(seed);
+        }
         let mut cluster = Cluster::new(plan);
         trace!("{:?}", cluster.plan);
         clients::start(&mut cluster);

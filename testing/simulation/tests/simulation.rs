@@ -123,6 +123,15 @@ fn the_promises_hold_while_pages_are_dropped_and_listed_as_changed() {
     }
 }
 
+/// These are 40 seeds.
+#[test]
+fn the_promises_hold_while_writers_take_turns_and_share_flushes() {
+    let counts = simulate("seeds 10000000000..10000000280 --locking");
+    for rare in ["unsaved log was saved", "unsaved log was lost"] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+}
+
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.
 #[test]
 fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {

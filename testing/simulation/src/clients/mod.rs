@@ -3,6 +3,7 @@
 mod author;
 mod branches;
 mod computes;
+mod group_commit;
 mod lifecycle;
 mod observer;
 mod operator;
@@ -54,7 +55,9 @@ pub fn start(cluster: &mut Cluster) {
         });
         employ(&|user| Box::pin(routes::ask(user, tenant.clone())));
         employ(&|user| Box::pin(routes::knock(user, tenant.clone())));
+        let queued: Work = |job| Box::pin(group_commit::take_turns(job));
         let writers: &[Work] = match tenant.has_rivals {
+            true if tenant.has_write_lock => &[queued; 5],
             true => &[
                 |job| Box::pin(writers::rival(job, false)),
                 |job| Box::pin(writers::rival(job, true)),

@@ -13,7 +13,7 @@ use super::author::{compose, compose_in_parts};
 use super::computes;
 use super::user::{Job, rest};
 use crate::dice::{chance, one_of, scale};
-use crate::model;
+use crate::model::{self, Id};
 use crate::tally::{count, demand};
 
 /// Writes one history, and reads with the same handle meanwhile.
@@ -30,12 +30,14 @@ pub async fn library(job: Job) {
 
 /// Opens the library's writer, and has the model judge all its progress.
 pub async fn open_writer(Job { tenant, id, .. }: &Job) -> Result<LogWriter, Error> {
+    tenant.open_writer(judged_options(id)).await
+}
+
+pub fn judged_options(id: &Id) -> WriterOptions {
     let judged = id.clone();
     let judge = move |now: Progress| judged.acknowledged(now.generation, now.ingested, now.durable);
     let capacity_bytes = one_of(&[30_000, 1 << 20, 256 << 20]);
-    let options =
-        WriterOptions { capacity_bytes, on_progress: Some(Arc::new(judge)), ..Default::default() };
-    tenant.open_writer(options).await
+    WriterOptions { capacity_bytes, on_progress: Some(Arc::new(judge)), ..Default::default() }
 }
 
 async fn write_and_save(job @ Job { plan, id, .. }: &Job) -> Result<(), Error> {

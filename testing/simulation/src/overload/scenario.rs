@@ -133,6 +133,7 @@ impl Scenario {
             has_rivals: false,
             is_mortal: false,
             is_deleted_by_force: false,
+            has_write_lock: false,
             has_drops: false,
             relatives: Vec::new(),
             pace: 50,
