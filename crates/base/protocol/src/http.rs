@@ -282,6 +282,18 @@ pub struct Flush {
     pub digest: Option<Digest>,
 }
 
+/// The body of `POST /v1/tenants/T/lock`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Lock {
+    /// A number that differs from every other writer's.
+    pub writer: u64,
+    /// How long the lock lasts unless it is renewed, up to 60,000. With 0 it is released.
+    pub hold_ms: u32,
+    /// The request is a conflict once one other writer has held the lock for this long.
+    pub patience_ms: Option<u32>,
+}
+
 /// The body of `POST /v1/tenants/T/horizon`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::http::{
     AppendLog, Branch, BranchInfo, ClusterInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant,
     DeleteQuery, Deleted, DeletedTenant, ErrorBody, Explanation, Flush, JsonChangedPages,
-    LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
+    LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
     Migrate, NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon, Removed, Restore,
     Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete,
     UsageList, UsageQuery, VersionQuery,
@@ -102,6 +102,8 @@ fn history(api: &mut Api) {
         .query::<PageQuery>().answers::<Explanation>();
     api.add(Post, "/v1/tenants/{tenant}/flush", "flush", "Answers once the log is durable")
         .may_take::<Flush>().answers::<TenantState>();
+    api.add(Post, "/v1/tenants/{tenant}/lock", "lock", "Takes, renews or releases the write lock")
+        .takes::<Lock>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/horizon", "raiseHorizon", "Gives up old history, for good")
         .takes::<RaiseHorizon>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}/lsn-at", "lsnAt", "The last entry at or before a time")

@@ -32,7 +32,8 @@ const FOR_READERS: &[&str] = &[
     "GET /v1/tenants/shop/changed-pages",
     "GET /v1/tenants/shop/mark-before",
 ];
-const FOR_WRITERS: &[&str] = &["POST /v1/tenants/shop/log", "POST /v1/tenants/shop/flush"];
+const FOR_WRITERS: &[&str] =
+    &["POST /v1/tenants/shop/log", "POST /v1/tenants/shop/flush", "POST /v1/tenants/shop/lock"];
 const METHODS: [&str; 7] = ["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS"];
 
 /// Every source file under `path` that has a router or a constant for one.

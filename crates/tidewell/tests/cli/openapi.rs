@@ -15,11 +15,16 @@ const LOG: &str = r#"{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [
     {"page": 8, "kind": "add", "offset": 0, "value": 1}]}]}"#;
 
 /// Every operation, in an order in which each has the status shown.
-const TOUR: [(&str, &str, u16); 57] = [
+const TOUR: [(&str, &str, u16); 62] = [
     ("put /v1/tenants/{tenant}", r#"{"server": 0}"#, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 409),
     ("post /v1/tenants/{tenant}/flush", "", 200),
+    ("post /v1/tenants/{tenant}/lock", r#"{"writer": 1, "hold_ms": 60000}"#, 200),
+    ("post /v1/tenants/{tenant}/lock", r#"{"writer": 2, "hold_ms": 9, "patience_ms": 9}"#, 409),
+    ("post /v1/tenants/{tenant}/lock", r#"{"writer": 1, "hold_ms": 60001}"#, 400),
+    ("post /v1/tenants/{tenant}/lock", r#"{"writer": 1, "hold_ms": 0}"#, 200),
+    ("post /v1/tenants/{tenant}/lock", r#"{"writer": 2, "hold_ms": 9}"#, 200),
     ("post /v1/tenants/{tenant}/compact", "", 200),
     ("post /v1/tenants/{tenant}/evict", "", 200),
     ("post /v1/tenants/{tenant}/sweep", "", 200),

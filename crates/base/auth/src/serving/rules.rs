@@ -37,7 +37,7 @@ pub(crate) fn need(method: &Method, path: &str) -> Need {
                 | ["pages", _]
                 | ["pages", _, "explain"],
             ) => Scope::Read(tenant),
-            ("POST", Ok(tenant), ["log" | "flush"]) => Scope::Write(tenant),
+            ("POST", Ok(tenant), ["log" | "flush" | "lock"]) => Scope::Write(tenant),
             _ => Scope::Admin,
         },
         _ => Scope::Admin,

@@ -53,6 +53,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/v1/tenants/{tenant}/mark-before", get(tenants::mark_before))
         .route("/v1/tenants/{tenant}/log", post(tenants::append))
         .route("/v1/tenants/{tenant}/flush", post(tenants::flush))
+        .route("/v1/tenants/{tenant}/lock", post(tenants::lock))
         .route("/v1/tenants/{tenant}/compact", post(tenants::compact))
         .route("/v1/tenants/{tenant}/evict", post(tenants::evict))
         .route("/v1/tenants/{tenant}/horizon", post(tenants::raise_horizon))

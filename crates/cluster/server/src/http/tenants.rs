@@ -16,9 +16,9 @@ use serde::de::DeserializeOwned;
 use tidewell_auth::{Scope, highest_lsn_for_writer};
 use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
-    DEFAULT_WAIT_MS, Flush, JsonChangedPages, JsonPart, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES,
-    MarkBefore, MarkBeforeQuery, PageQuery, PinnedIndex, RaiseHorizon, TargetQuery, TenantState,
-    TenantUsage, VersionQuery,
+    DEFAULT_WAIT_MS, Flush, JsonChangedPages, JsonPart, Lock, LsnAt, LsnAtQuery,
+    MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery, PageQuery, PinnedIndex, RaiseHorizon,
+    TargetQuery, TenantState, TenantUsage, VersionQuery,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -217,6 +217,13 @@ pub async fn flush(asked: Asked, body: Body) -> Answer {
         _ => return Err(Error::invalid("a flush names both lsn and digest, or neither").into()),
     };
     asked.run(async |tenant, wait| tenant.flush(through, wait).await.map(Some)).await
+}
+
+pub async fn lock(asked: Asked, body: Body) -> Answer {
+    let Lock { writer, hold_ms, patience_ms } = parse_body(body, SMALL_BODY_BYTES).await?;
+    let [hold, patience] =
+        [hold_ms, patience_ms.unwrap_or(0)].map(|ms| Duration::from_millis(ms.into()));
+    asked.run(async |tenant, wait| tenant.lock(writer, hold, patience, wait).await.map(Some)).await
 }
 
 pub async fn compact(asked: Asked) -> Answer {
