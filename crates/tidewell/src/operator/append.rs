@@ -11,8 +11,9 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, anyhow, bail};
 use clap::ArgGroup;
 use serde_json::json;
-use tidewell_client::{Tenant, WriterOptions};
+use tidewell_client::{LargeEntry, LogWriter, Tenant, WriterOptions};
 use tidewell_protocol::http::JsonEntry;
+use tidewell_protocol::wire::MAX_APPEND_BYTES;
 use tidewell_types::{
     Change, DatedEntry, Entry, Error, ErrorCode, LogEntry, Lsn, Mark, PageNo, TenantName, unix_ms,
 };
@@ -105,6 +106,13 @@ async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
         };
         entries.drain(..=last_taken);
     }
+    match &entries[..] {
+        [only] if is_large(only) => return append_in_parts(&writer, only).await,
+        all if all.iter().any(is_large) => {
+            bail!("an entry of over 64 MiB must be alone in its file")
+        }
+        _ => {}
+    }
     // The writer is empty, so this does not wait.
     writer.append_all(&entries).await?;
     let saving = doing("appending", writer.flush());
@@ -133,6 +141,21 @@ async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
         Err(error) => return Err(error.into()),
     }
     Ok(end)
+}
+
+fn is_large(entry: &DatedEntry) -> bool {
+    entry.encoded_bytes() > MAX_APPEND_BYTES
+}
+
+async fn append_in_parts(writer: &LogWriter, dated: &DatedEntry) -> Result<Mark> {
+    let entry = LargeEntry { unix_ms: dated.unix_ms, ..LargeEntry::new(dated.lsn()) };
+    let changes = || dated.entry.changes.iter().cloned().map(Ok);
+    match doing("appending", writer.append_in_parts(entry, changes)).await {
+        Ok(_) => Ok(writer.progress().appended),
+        Err(error) if error.code == ErrorCode::Invalid => Err(error.into()),
+        Err(error) if error.code == ErrorCode::Full && writer.withdraw() => Err(error.into()),
+        Err(error) => Err(in_doubt(error)),
+    }
 }
 
 /// The mark that each entry has in the log, if another command has appended equal ones.

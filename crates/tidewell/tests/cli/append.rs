@@ -375,3 +375,25 @@ async fn a_tenant_is_not_taken_for_deleted_because_its_name_was_garbled_in_looku
     tokio::select! { route = tenant.route() => drop(route.unwrap()), () = relaying => {} }
     assert!(garbled.load(SeqCst) > 3);
 }
+
+#[tokio::test]
+async fn an_entry_of_over_64_mib_is_sent_in_parts_if_it_is_alone_and_ascends_by_page() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create large").await;
+    let (file, sevens) = (tempfile::NamedTempFile::new().unwrap(), "BwcH".repeat(2700));
+    let patch = |page| format!(r#"{{"page":{page},"kind":"patch","offset":0,"data":"{sevens}"}}"#);
+    let patches = Vec::from_iter((1..9000).map(patch)).join(",");
+    let append = |last_page, rest: &str| {
+        let last = patch(last_page);
+        std::fs::write(&file, format!(r#"{{"lsn":5,"changes":[{patches},{last}]}}{rest}"#))
+            .unwrap();
+        format!("append large --file {}", file.path().display())
+    };
+    shell.fails(&append(0, ""), "must ascend by page").await;
+    let second = format!(r#"{{"lsn":6,"changes":[{}]}}"#, patch(1));
+    shell.fails(&append(9000, &second), "must be alone").await;
+    assert_eq!(shell.json(&append(9000, "")).await["durable_lsn"], 5);
+    for (page, first_byte) in [(0, 0), (1, 7), (9000, 7)] {
+        assert_eq!(shell.bytes(&format!("get large {page}")).await[0], first_byte);
+    }
+}
