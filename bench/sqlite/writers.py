@@ -67,6 +67,7 @@ def run(cluster, uri):
         everyones = [each for own in times for each in own]
         yield f"{title}: commits a second", len(everyones) / SECONDS
         yield f"{title}: p99, ms", statistics.quantiles(everyones, n=100)[-1]
+        yield f"{title}: slowest, ms", max(everyones)
         yield f"{title}: fewest commits, as % of the most", 100 * min(map(len, times)) / max(map(len, times))
 
     for title, steps in [("alone", [query]), ("beside a `FULL` writer", [query, commit])]:

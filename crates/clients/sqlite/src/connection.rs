@@ -84,6 +84,8 @@ pub struct Connection {
     stage: Stage,
     /// The open write transaction has made an entry, which proves that its snapshot was the newest.
     has_entry: bool,
+    /// SQLite has announced that the open transaction overwrites the whole file, as a `VACUUM` does.
+    pub overwrites_file: bool,
     pub confirm: Confirm,
 }
 
@@ -104,6 +106,7 @@ impl Connection {
             is_doomed: false,
             stage: Stage::Open,
             has_entry: false,
+            overwrites_file: false,
             confirm: Confirm::Durable,
         })
     }
@@ -223,6 +226,15 @@ impl Connection {
         is_due
     }
 
+    pub fn has_spilled(&self) -> bool {
+        self.draft.spill().is_some()
+    }
+
+    /// For a transaction that overwrites the file, once its journal has been discarded.
+    pub fn hide_old_pages(&mut self) {
+        self.draft.hide_old_pages();
+    }
+
     pub fn truncate(&mut self, file_bytes: u64) -> Result<(), Failure> {
         self.check().map(|()| self.draft.truncate(file_bytes))
     }
@@ -303,6 +315,7 @@ impl Connection {
         self.written_bytes = 0;
         self.stage = Stage::Open;
         self.has_entry = false;
+        self.overwrites_file = false;
     }
 
     /// Runs a step that may fetch pages, and once more if the position that it read has expired.

@@ -32,6 +32,10 @@ pub struct Draft {
     file_bytes: Option<u64>,
     /// The first page of the tail that its commit drops.
     pub dropped_from: Option<PageNo>,
+    /// The snapshot's pages that are not in memory count as zeros, and are not fetched. This is for a
+    /// transaction that overwrites them all, and has no journal from which SQLite could write them back.
+    /// The spill then keeps even unchanged pages, which would turn to zeros once they left the cache.
+    hides_old_pages: bool,
 }
 
 struct Edited {
@@ -64,6 +68,7 @@ impl Draft {
             let page = match self.pages.get(&number) {
                 Some(edited) => edited.new.clone(),
                 None if let Some(page) = self.read_spilled(number)? => page,
+                None if self.is_hidden(snapshot, number) => Arc::new([0; PAGE_BYTES]),
                 None => snapshot.page(number).await?,
             };
             buffer[done..][..count].copy_from_slice(&page[start..][..count]);
@@ -80,6 +85,13 @@ impl Draft {
     ) -> Result<(), Failure> {
         let bytes_before = self.file_bytes(snapshot).await?;
         self.file_bytes = Some(bytes_before.max(offset + data.len() as u64));
+        if let (Some(spill), (number, 0), Ok(new)) =
+            (&mut self.spill, locate(offset), data.try_into())
+        {
+            let old = snapshot.at_hand(number).filter(|_| !self.hides_old_pages);
+            spill.write(number, old.map(|old| &**old), new)?;
+            return check_size(spill);
+        }
         while !data.is_empty() {
             let (number, start) = locate(offset);
             let count = data.len().min(PAGE_BYTES - start);
@@ -91,7 +103,9 @@ impl Draft {
                     Edited { old: None, new }
                 }
                 None => {
-                    let is_partly_kept = count < PAGE_BYTES && number <= last_page(bytes_before);
+                    let is_partly_kept = count < PAGE_BYTES
+                        && number <= last_page(bytes_before)
+                        && !self.is_hidden(snapshot, number);
                     Edited::begin(snapshot, number, is_partly_kept).await?
                 }
             };
@@ -102,6 +116,16 @@ impl Draft {
         Ok(())
     }
 
+    /// Does nothing once there is a spill, which may have left unchanged pages to the snapshot.
+    pub fn hide_old_pages(&mut self) {
+        self.hides_old_pages |= self.spill.is_none();
+    }
+
+    /// SQLite's first page, of up to 64 KiB, is never hidden.
+    fn is_hidden(&self, snapshot: &Snapshot, number: PageNo) -> bool {
+        self.hides_old_pages && number > last_page(64 << 10) && snapshot.at_hand(number).is_none()
+    }
+
     fn insert(&mut self, number: PageNo, edited: Edited) -> Result<(), Failure> {
         self.pages.insert(number, edited);
         let spill = match &mut self.spill {
@@ -110,9 +134,9 @@ impl Draft {
             Some(spill) => spill,
         };
         while let Some((number, Edited { old, new })) = self.pages.pop_first() {
-            spill.write(number, old.as_deref(), &new)?;
+            spill.write(number, old.as_deref().filter(|_| !self.hides_old_pages), &new)?;
         }
-        if spill.page_count() > MOST_PAGES { Err(Failure::TooLarge(MOST_PAGES)) } else { Ok(()) }
+        check_size(spill)
     }
 
     fn read_spilled(&self, number: PageNo) -> Result<Option<Arc<Page>>, Failure> {
@@ -153,6 +177,7 @@ impl Draft {
             spill: self.spill.take(),
             file_bytes: self.file_bytes,
             dropped_from: self.dropped_from.take(),
+            hides_old_pages: mem::take(&mut self.hides_old_pages),
         }
     }
 
@@ -186,6 +211,10 @@ impl Draft {
     pub fn into_pages(self) -> impl Iterator<Item = (PageNo, Arc<Page>)> {
         self.pages.into_iter().map(|(number, edited)| (number, edited.new))
     }
+}
+
+fn check_size(spill: &Spill) -> Result<(), Failure> {
+    if spill.page_count() > MOST_PAGES { Err(Failure::TooLarge(MOST_PAGES)) } else { Ok(()) }
 }
 
 impl Edited {

@@ -55,7 +55,7 @@ impl IndexPrefetch {
             let mut tree = Tree { snapshot, page_bytes: page.0.len() };
             if let Some(rowids) = self.next_rowids(&tree, page) {
                 let root = self.root_above(&tree, number);
-                tree.fetch_rows(root, rowids).await;
+                Box::pin(tree.fetch_rows(root, rowids)).await;
             }
         }
     }

@@ -31,4 +31,5 @@ mod runtime;
 mod scan_pipeline;
 mod snapshot;
 mod spill;
+mod temp_file;
 mod tokens;

@@ -12,8 +12,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::layout::STAMP_PAGE;
 
 /// For one scan, and for all of a connection's.
-const MAX_DEPTH: u64 = 6;
-const MAX_BATCHES: usize = 12;
+const MAX_DEPTH: u64 = 20;
+const MAX_BATCHES: usize = 24;
 
 pub struct ScanPipeline {
     batch_pages: u64,

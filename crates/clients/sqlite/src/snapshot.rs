@@ -187,6 +187,11 @@ impl Snapshot {
         if let Some(page) = self.at_hand(number) {
             return Ok(page.clone());
         }
+        // Unboxed, this large future would be copied several times for every page that is at hand.
+        Box::pin(self.missing_page(number)).await
+    }
+
+    async fn missing_page(&mut self, number: PageNo) -> Result<Arc<Page>, Failure> {
         if let Some(page) = self.take_from_pipeline(number).await {
             return Ok(page);
         }

@@ -3,15 +3,15 @@
 //! Each page lies at its own offset, so the file is sparse and can be read in the order of pages.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use tidewell_types::{PAGE_BYTES, Page, PageNo};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use crate::temp_file::TempFile;
+
 pub struct Spill {
-    file: File,
+    file: TempFile,
     /// The pages that are not known to be the snapshot's.
     changed: BTreeSet<PageNo>,
     /// The hashes of the snapshot's pages, of those that were at hand. SQLite rolls back by writing
@@ -25,7 +25,7 @@ impl Spill {
     pub fn create() -> io::Result<Spill> {
         let seed = getrandom::u64().map_err(|why| io::Error::other(why.to_string()))?;
         let (changed, old) = Default::default();
-        Ok(Spill { file: tempfile::tempfile()?, changed, old, seed })
+        Ok(Spill { file: TempFile::create()?, changed, old, seed })
     }
 
     pub fn page_count(&self) -> usize {
@@ -38,12 +38,13 @@ impl Spill {
         if let Some(old) = old {
             self.old.entry(number).or_insert_with(|| hash(old));
         }
-        if self.old.get(&number).is_some_and(|old| *old == hash(new)) {
+        let has_old_hash = || self.old.get(&number).is_some_and(|old| *old == hash(new));
+        if old.map_or_else(has_old_hash, |old| old == new) {
             self.changed.remove(&number);
             return Ok(());
         }
         self.changed.insert(number);
-        self.file.write_all_at(new, offset(number))
+        self.file.write_at(new, offset(number))
     }
 
     /// `None` if the snapshot has the page.
@@ -64,7 +65,7 @@ impl Spill {
     }
 
     fn read_into<P: AsMut<[u8]>>(&self, mut page: P, number: PageNo) -> io::Result<P> {
-        self.file.read_exact_at(page.as_mut(), offset(number)).map(|()| page)
+        self.file.read_at(page.as_mut(), offset(number)).map(|()| page)
     }
 }
 

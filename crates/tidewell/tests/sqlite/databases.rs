@@ -23,6 +23,7 @@ impl Rig {
         let rig = Rig::start_with(servers, |options| {
             (options.memory_mb, options.disk_mb) = (Some(1024), Some(512));
             options.secure = secure;
+            options.controller.args.push("--second-purge-ms=1000".into());
             for server in &mut options.servers {
                 server.args.push("--max-undurable-seconds=1000000".into());
             }

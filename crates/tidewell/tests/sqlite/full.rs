@@ -7,9 +7,9 @@ use tidewell_types::{TenantLimits, TenantSettings};
 
 use crate::rig::Rig;
 
-const FULL: &str = "database or disk is full";
+pub const FULL: &str = "database or disk is full";
 
-async fn limit(rig: &Rig, name: &str, bytes: u64) {
+pub async fn limit(rig: &Rig, name: &str, bytes: u64) {
     let limits = TenantLimits { stored_bytes: NonZeroU64::new(bytes), ..Default::default() };
     let tenant = rig.client.tenant(&name.parse().unwrap());
     tenant.set_settings(TenantSettings { limits, ..Default::default() }).await.unwrap();

@@ -2,8 +2,10 @@
 
 use tidewell_local::Node;
 
+use crate::full::{FULL, limit};
 use crate::rig::{Rig, eventually, outage};
 use crate::shell::Shell;
+use crate::statements::fetched;
 
 /// About 100 MB of rows.
 const IMPORT: &str = "CREATE TABLE t(k INTEGER PRIMARY KEY, v); \
@@ -105,4 +107,40 @@ async fn a_savepoint_over_more_than_the_client_may_hold_is_rolled_back_within_30
     assert!(peak_mb(&shell) <= 300, "{} MB", peak_mb(&shell));
     let unchanged = "SELECT count(*) FROM t WHERE v GLOB '*x';";
     assert_eq!(rig.open("shop").await.number(unchanged).await, 320_000);
+}
+
+#[tokio::test]
+async fn a_large_vacuum_does_not_fetch_the_database_twice_with_pages_of_any_size() {
+    let rig = Rig::for_sqlite(1).await;
+    for (name, page_bytes) in [("usual", 8192), ("small", 2048), ("large", 65_536)] {
+        let mut fresh = rig.open(name).await;
+        fresh
+            .ok(&format!("PRAGMA page_size={page_bytes}; {IMPORT} DELETE FROM t WHERE k % 9 = 0;"))
+            .await;
+        let pages = fresh.number("PRAGMA page_count;").await * page_bytes / 8192;
+        let (expected, mut shell) = (fresh.checked_contents().await, rig.open(name).await);
+        shell.ok("VACUUM;").await;
+        let (fetched, _) = fetched(&mut shell).await;
+        assert!(fetched < pages * 8 / 5, "{fetched} pages of {pages}");
+        let (own, others) = tokio::join!(shell.checked_contents(), fresh.checked_contents());
+        assert_eq!([&own, &others], [&expected; 2], "with pages of {page_bytes}");
+    }
+}
+
+#[tokio::test]
+async fn a_large_vacuum_that_fails_without_its_journal_changes_nothing() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok(&format!("{IMPORT} DELETE FROM t WHERE k % 9 = 0; PRAGMA temp_store=MEMORY;")).await;
+    let (lsn, expected) = (shell.number(LSN).await, shell.checked_contents().await);
+    // The first fails at its commit, which spans two databases, and the second amid its writes.
+    limit(&rig, "shop", 1000).await;
+    shell.fails("VACUUM;", "disk I/O error").await;
+    assert_eq!(shell.checked_contents().await, expected);
+    limit(&rig, "shop", 0).await;
+    shell.process().limit_files(75_000_000);
+    shell.fails("VACUUM;", FULL).await;
+    assert_eq!((shell.number(LSN).await, &shell.checked_contents().await), (lsn, &expected));
+    shell.ok("UPDATE t SET k = -k WHERE k > 99000; UPDATE t SET k = -k WHERE k < 0;").await;
+    assert_eq!(rig.open("shop").await.checked_contents().await, expected);
 }

@@ -10,7 +10,7 @@ use tidewell_types::{Lsn, TenantName};
 use tokio::time::{Instant, sleep};
 
 use crate::bank::setting;
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 use crate::shell::Shell;
 
 #[derive(Clone, Copy, Debug)]
@@ -102,4 +102,8 @@ async fn a_database_equals_a_plain_one_through_branches_restores_and_drops_under
         );
         assert_eq!([&own, &others], [&expected; 2], "seed {seed}, step {number}: {step:?}");
     }
+
+    rig.client.purge_tenant(&name).await.unwrap();
+    let has_no_layer = async || rig.store().list("objects/").await.unwrap().is_empty();
+    eventually("no layer is left", has_no_layer).await;
 }

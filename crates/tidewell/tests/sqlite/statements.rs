@@ -153,7 +153,7 @@ async fn a_tenant_can_be_attached_to_a_plain_file_whose_journal_mode_it_then_sha
 }
 
 /// How many pages the connection has fetched, and in how many requests.
-async fn fetched(shell: &mut Shell) -> (u64, u64) {
+pub async fn fetched(shell: &mut Shell) -> (u64, u64) {
     let fetched = shell.ok("PRAGMA tidewell_fetched;").await;
     let mut counts = fetched.split(' ').filter_map(|word| word.parse().ok());
     (counts.next().unwrap(), counts.next().unwrap())

@@ -67,7 +67,8 @@ impl LogWriter {
         let previous = self.state.start_of_parts(entry.lsn)?;
         for _ in 0..MOST_ATTEMPTS {
             let changes = changes().into_iter().peekable();
-            let mut parts = Parts { entry, changes, previous, count: 0, end: previous };
+            let mut parts =
+                Parts { entry, changes, previous, count: 0, end: previous, spare: Vec::new() };
             let marks = match self.send_parts(&mut parts).await {
                 Err(error) if error.code == ErrorCode::Conflict => self.tenant.marks().await?,
                 marks => marks?,
@@ -110,8 +111,11 @@ impl LogWriter {
                 return self.send_part(append).await;
             }
             let (sent, built) =
-                tokio::join!(biased; self.send_part(append), async { parts.next_append() });
+                tokio::join!(biased; self.send_part(append.clone()), async { parts.next_append() });
             next = sent.and(built)?;
+            if let Operation::Append { entries, .. } = append {
+                parts.spare = entries.try_into_mut().unwrap_or_default().into();
+            }
         }
     }
 
@@ -148,6 +152,8 @@ struct Parts<Changes: Iterator> {
     /// How many parts it has made, and the mark that they lead to.
     count: u16,
     end: Mark,
+    /// The buffer of a part that has been sent. A new one would take a page fault for every 4 KiB.
+    spare: Vec<u8>,
 }
 
 impl<D: AsRef<[u8]>, Changes: Iterator<Item = Result<(PageNo, Change<D>), Error>>> Parts<Changes> {
@@ -161,7 +167,9 @@ impl<D: AsRef<[u8]>, Changes: Iterator<Item = Result<(PageNo, Change<D>), Error>
         }
         let LargeEntry { lsn, unix_ms, part_bytes } = self.entry;
         let invalid = |why: &str| Error::invalid(format!("entry {lsn} {why}"));
-        let mut encoded = Vec::with_capacity(part_bytes.min(MAX_APPEND_BYTES) + SPARE_BYTES);
+        let mut encoded = std::mem::take(&mut self.spare);
+        encoded.clear();
+        encoded.reserve_exact(part_bytes.min(MAX_APPEND_BYTES) + SPARE_BYTES);
         EntryHeader { lsn, changes: 1, unix_ms }.encode(&mut encoded)?;
         let (mut changes, mut last_page) = (0, PageNo(0));
         while let Some(next) = self.changes.next() {

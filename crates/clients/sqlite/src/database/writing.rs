@@ -6,7 +6,8 @@
 //!   cannot be shown to be saved, the snapshot is of a history that never was, and all use ends.
 //! - A commit is reported as busy only if it can never become part of the log.
 //! - The write lock is passed on once a commit is ingested, so that the next writers' commits share
-//!   its flush. `journal/sqlite-group-commit.md` says why that is safe.
+//!   its flush. `journal/sqlite-group-commit.md` says why that is safe. The exception is a
+//!   [time slice](super::time_slice).
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::time_slice::MAX_PAUSE;
 use super::{Database, durable};
 use crate::draft::Draft;
 use crate::failure::Failure;
@@ -158,9 +160,11 @@ impl Database {
         if !draft.has_changes() {
             return Ok(false);
         }
+        let keeps_lock = confirm == Confirm::Ingested
+            && self.time_slices.keeps_lock(Instant::now(), self.is_contended);
         // Under contention, the next writer would have to save an early confirmation while all others wait.
         if self.is_tentative
-            || self.is_contended
+            || self.is_contended && !keeps_lock
             || draft.dropped_from.is_some()
             || self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES
         {
@@ -175,7 +179,9 @@ impl Database {
             let lsn = pen.commit(draft.changes(), confirm).await?;
             let ingested = async {
                 pen.ingested(lsn).await?;
-                lock.release().await;
+                if !keeps_lock {
+                    lock.release().await;
+                }
                 Ok(())
             };
             match confirm {
@@ -189,7 +195,8 @@ impl Database {
             && self.confirmed <= Some(pen.durable().lsn)
             && pen.withdraw()
             && pen.durable().lsn < *lsn);
-        lock.release().await;
+        let goes_on = keeps_lock && matches!(sent, Ok((_, Ok(()))));
+        lock.release_after(if goes_on { MAX_PAUSE } else { Duration::ZERO }).await;
         let mut saved = pen.durable();
         let (lsn, outcome) = match sent {
             Ok(sent) => sent,
@@ -222,6 +229,7 @@ impl Database {
         self.snapshot.apply(lsn, draft.into_pages());
         self.snapshot.note_saved(saved);
         self.note_saved_by_pen();
+        self.time_slices.on_committed(Instant::now());
         Ok(true)
     }
 

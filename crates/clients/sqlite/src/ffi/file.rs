@@ -179,8 +179,12 @@ unsafe extern "C" fn write(
             connection.write(offset as u64, bytes).map_err(|it| explain(schema.as_ref(), it))?;
             if let Some(schema) = schema.as_ref().filter(|_| connection.take_due_move_of_journals())
             {
-                // Without a temporary file, the journal only takes more memory.
-                _ = schema.move_journals_to_files();
+                if connection.overwrites_file && schema.discard_journal() {
+                    connection.hide_old_pages();
+                } else {
+                    // Without a temporary file, the journal only takes more memory.
+                    _ = schema.move_journals_to_files();
+                }
             }
             Ok(SQLITE_OK)
         })
@@ -261,6 +265,10 @@ unsafe extern "C" fn file_control(
                 code
             }
             SQLITE_FCNTL_PRAGMA => on_pragma(file, &mut *argument.cast()),
+            SQLITE_FCNTL_OVERWRITE => with(file, SQLITE_IOERR, |connection| {
+                connection.overwrites_file = true;
+                Ok(SQLITE_OK)
+            }),
             SQLITE_FCNTL_PDB => {
                 (*file.cast::<File>()).handle = argument.cast();
                 SQLITE_OK
@@ -285,6 +293,9 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
         let turn = if super_journal.is_null() { schema.turn() } else { Turn::UnderSuperJournal };
         let (has_journal, is_late) = (schema.has_journal(), schema.follows_another());
         with(file, SQLITE_IOERR_FSYNC, |connection| {
+            if connection.has_spilled() {
+                release_free_memory();
+            }
             connection.sync(turn, has_journal).map_err(|failure| match failure {
                 // After "busy" SQLite would leave the transaction open, although a database that it
                 // has synced can no longer undo a further change. And if that is a kind of "busy" at
@@ -297,6 +308,15 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
             }
             Ok(SQLITE_OK)
         })
+    }
+}
+
+/// glibc keeps the 130 MB that a draft took before it spilled, in pieces too small for its commit's buffers.
+fn release_free_memory() {
+    // SAFETY: the call has no preconditions.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 

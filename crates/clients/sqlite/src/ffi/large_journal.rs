@@ -7,8 +7,6 @@
 //! buffers of the lengths that it states. Every `unsafe` in them rests on that.
 
 use std::ffi::{c_int, c_void};
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, slice};
 
@@ -16,13 +14,14 @@ use libsqlite3_sys::*;
 
 use super::methods::{method_table, sync, zeroed};
 use crate::failure::is_full;
+use crate::temp_file::TempFile;
 
 const COPIED_AT_ONCE_BYTES: usize = 1 << 20;
 
 #[repr(C)]
 struct Journal {
     base: sqlite3_file,
-    file: File,
+    file: Box<TempFile>,
 }
 
 /// The methods that a journal in memory has.
@@ -80,13 +79,13 @@ unsafe fn move_to_file(journal: *mut sqlite3_file) -> io::Result<()> {
             SQLITE_OK => Ok(()),
             _ => Err(io::Error::other(format!("SQLite's journal gave the code {code}"))),
         };
-        let (file, mut bytes) = (tempfile::tempfile()?, 0);
+        let (mut file, mut bytes) = (Box::new(TempFile::create()?), 0);
         check(file_size(journal, &mut bytes))?;
         let mut buffer = vec![0; COPIED_AT_ONCE_BYTES];
         for offset in (0..bytes).step_by(COPIED_AT_ONCE_BYTES) {
             let piece = &mut buffer[..COPIED_AT_ONCE_BYTES.min((bytes - offset) as usize)];
             check(read(journal, piece.as_mut_ptr().cast(), piece.len() as c_int, offset))?;
-            file.write_all_at(piece, offset as u64)?;
+            file.write_at(piece, offset as u64)?;
         }
         close(journal);
         journal
@@ -96,9 +95,9 @@ unsafe fn move_to_file(journal: *mut sqlite3_file) -> io::Result<()> {
     }
 }
 
-unsafe fn file<'a>(journal: *mut sqlite3_file) -> &'a File {
+unsafe fn file<'a>(journal: *mut sqlite3_file) -> &'a mut TempFile {
     // SAFETY: see the top.
-    unsafe { &(*journal.cast::<Journal>()).file }
+    unsafe { &mut (*journal.cast::<Journal>()).file }
 }
 
 unsafe extern "C" fn close(journal: *mut sqlite3_file) -> c_int {
@@ -116,7 +115,7 @@ unsafe extern "C" fn read(
     // SAFETY: see the top.
     let read = unsafe {
         let buffer = zeroed(buffer, length);
-        file(journal).read_exact_at(buffer, offset as u64)
+        file(journal).read_at(buffer, offset as u64)
     };
     match read {
         Ok(()) => SQLITE_OK,
@@ -134,7 +133,7 @@ unsafe extern "C" fn write(
     // SAFETY: see the top.
     let (file, data) =
         unsafe { (file(journal), slice::from_raw_parts(data.cast(), length as usize)) };
-    match file.write_all_at(data, offset as u64) {
+    match file.write_at(data, offset as u64) {
         Ok(()) => SQLITE_OK,
         Err(error) if is_full(error.kind()) => SQLITE_FULL,
         Err(_) => SQLITE_IOERR_WRITE,
@@ -143,14 +142,14 @@ unsafe extern "C" fn write(
 
 unsafe extern "C" fn truncate(journal: *mut sqlite3_file, bytes: sqlite3_int64) -> c_int {
     // SAFETY: see the top.
-    unsafe { file(journal) }.set_len(bytes as u64).map_or(SQLITE_IOERR_TRUNCATE, |()| SQLITE_OK)
+    unsafe { file(journal) }.truncate(bytes as u64).map_or(SQLITE_IOERR_TRUNCATE, |()| SQLITE_OK)
 }
 
 unsafe extern "C" fn file_size(journal: *mut sqlite3_file, bytes: *mut sqlite3_int64) -> c_int {
     // SAFETY: see the top.
     unsafe {
-        let Ok(metadata) = file(journal).metadata() else { return SQLITE_IOERR_FSTAT };
-        *bytes = metadata.len() as sqlite3_int64;
+        let Ok(length) = file(journal).bytes() else { return SQLITE_IOERR_FSTAT };
+        *bytes = length as sqlite3_int64;
     }
     SQLITE_OK
 }

@@ -6,6 +6,7 @@
 //! is a nameless temporary file of the default VFS. So no name of ours exists, or needs deleting.
 #![allow(unsafe_code)]
 
+mod discarded_journal;
 mod file;
 mod guard;
 mod host;

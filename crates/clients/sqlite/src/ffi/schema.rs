@@ -10,7 +10,7 @@ use std::{io, iter};
 
 use libsqlite3_sys::*;
 
-use super::{file, host, kept_journal, large_journal};
+use super::{discarded_journal, file, host, kept_journal, large_journal};
 use crate::connection::Turn;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 
@@ -177,6 +177,13 @@ impl Schema {
                 vfs.map_or(0, |vfs| vfs.szOsFile as usize),
             )
         }
+    }
+
+    /// Returns whether the journal has been discarded. To be called like [`Schema::move_journals_to_files`].
+    pub fn discard_journal(&self) -> bool {
+        let journal = self.name().map(|name| self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER));
+        // SAFETY: it is null or the pager's own.
+        journal.is_some_and(|journal| unsafe { discarded_journal::discard(journal) })
     }
 
     /// Runs `PRAGMA name.{pragma}`, and returns its answer. Without a name it does nothing.
