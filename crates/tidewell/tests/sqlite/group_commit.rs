@@ -188,35 +188,3 @@ async fn a_writer_that_is_refused_at_every_try_gives_up_after_its_busy_timeout()
         shell.fails(&format!(".timeout 1000\n{setup} {}", admit("never")), BUSY).await;
     }
 }
-
-#[tokio::test]
-async fn normal_writers_that_never_pause_get_time_slices_and_still_let_a_full_writer_in() {
-    let (rig, mut full) = start().await;
-    rig.store().set_faults(&Faults { latency_ms: 20.0, ..Faults::default() }).await.unwrap();
-    let stop = CancellationToken::new();
-    let write = async |name| {
-        let (mut shell, mut rows) = (rig.open("inn").await, 0);
-        shell.ok(&format!("{WAIT_FOR_THE_LOCK}\nPRAGMA synchronous=NORMAL;")).await;
-        while !stop.is_cancelled() {
-            shell.ok(&admit(name).repeat(50)).await;
-            rows += 50;
-        }
-        shell.quit().await;
-        rows
-    };
-    // Five rows in a row of one writer, after all have begun.
-    let slices = "SELECT count(DISTINCT name) FROM guests AS g \
-        WHERE rowid > (SELECT max(first) FROM (SELECT min(rowid) AS first FROM guests GROUP BY name) \
-            HAVING count(*) = 5) \
-        AND 5 = (SELECT sum(name = g.name) FROM guests WHERE rowid BETWEEN g.rowid AND g.rowid + 4);";
-    let watch = async {
-        eventually("each has had a slice", async || full.number(slices).await == 4).await;
-        full.ok(&format!("{WAIT_FOR_THE_LOCK}\n{}", admit("fay").repeat(5))).await;
-        stop.cancel();
-    };
-    let (rows, ()) =
-        tokio::join!(join_all(["bo", "cy", "di", "ed"].map(|name| write(name))), watch);
-    rig.wipe(SERVER).await;
-    let saved = rig.open("inn").await.number("SELECT count(*) FROM guests;").await;
-    assert_eq!(saved, 6 + rows.iter().sum::<u64>());
-}

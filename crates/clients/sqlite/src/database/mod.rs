@@ -5,7 +5,6 @@
 //! - A writer's snapshot is the end of the log. If others' commits in it are not durable, it is
 //!   *tentative*, and none of those commits has been confirmed.
 
-mod time_slice;
 mod writing;
 
 use std::mem;
@@ -16,7 +15,6 @@ use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark};
 use tokio::time::{Instant, timeout};
 
-use self::time_slice::TimeSlices;
 use crate::address::Address;
 use crate::failure::Failure;
 use crate::layout::{STAMP_PAGE, Stamp, last_commit};
@@ -57,7 +55,6 @@ pub struct Database {
     refused_at: Option<Instant>,
     /// Whether the write transaction found another connection's commit that was not durable.
     is_contended: bool,
-    time_slices: TimeSlices,
     pen: Option<Pen>,
     /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
     confirmed: Option<Lsn>,
@@ -94,7 +91,6 @@ impl Database {
             tip: None,
             refused_at: None,
             is_contended: false,
-            time_slices: TimeSlices::default(),
             is_cache_stale: false,
             confirmed: None,
             in_doubt: None,
@@ -108,10 +104,7 @@ impl Database {
         self.is_contended = false;
         match intent {
             _ if self.is_past => Ok(()),
-            Intent::Write => {
-                self.time_slices.on_begin(Instant::now());
-                self.begin_writing(true).await
-            }
+            Intent::Write => self.begin_writing(true).await,
             Intent::Unknown if self.begin_retry().await? => Ok(()),
             _ => self.begin_reading().await,
         }

@@ -6,8 +6,7 @@
 //!   cannot be shown to be saved, the snapshot is of a history that never was, and all use ends.
 //! - A commit is reported as busy only if it can never become part of the log.
 //! - The write lock is passed on once a commit is ingested, so that the next writers' commits share
-//!   its flush. `journal/sqlite-group-commit.md` says why that is safe. The exception is a
-//!   [time slice](super::time_slice).
+//!   its flush. `journal/sqlite-group-commit.md` says why that is safe.
 
 use std::time::Duration;
 
@@ -16,7 +15,6 @@ use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::time_slice::MAX_PAUSE;
 use super::{Database, durable};
 use crate::draft::Draft;
 use crate::failure::Failure;
@@ -160,11 +158,9 @@ impl Database {
         if !draft.has_changes() {
             return Ok(false);
         }
-        let keeps_lock = confirm == Confirm::Ingested
-            && self.time_slices.keeps_lock(Instant::now(), self.is_contended);
         // Under contention, the next writer would have to save an early confirmation while all others wait.
         if self.is_tentative
-            || self.is_contended && !keeps_lock
+            || self.is_contended
             || draft.dropped_from.is_some()
             || self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES
         {
@@ -179,9 +175,7 @@ impl Database {
             let lsn = pen.commit(draft.changes(), confirm).await?;
             let ingested = async {
                 pen.ingested(lsn).await?;
-                if !keeps_lock {
-                    lock.release().await;
-                }
+                lock.release().await;
                 Ok(())
             };
             match confirm {
@@ -195,8 +189,7 @@ impl Database {
             && self.confirmed <= Some(pen.durable().lsn)
             && pen.withdraw()
             && pen.durable().lsn < *lsn);
-        let goes_on = keeps_lock && matches!(sent, Ok((_, Ok(()))));
-        lock.release_after(if goes_on { MAX_PAUSE } else { Duration::ZERO }).await;
+        lock.release().await;
         let mut saved = pen.durable();
         let (lsn, outcome) = match sent {
             Ok(sent) => sent,
@@ -229,7 +222,6 @@ impl Database {
         self.snapshot.apply(lsn, draft.into_pages());
         self.snapshot.note_saved(saved);
         self.note_saved_by_pen();
-        self.time_slices.on_committed(Instant::now());
         Ok(true)
     }
 
