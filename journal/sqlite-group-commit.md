@@ -75,4 +75,28 @@ pages, a reader fetches 2 after another's commit, and not all of them.
 
 A tenant has one PUT in flight, so a commit waits for about two. That bounds 16 writers at 16 / 46 ms, or 350 commits a second.
 
-**Fairness cost `NORMAL` its rate.** One writer used to keep the lock and never waited for the store, while the others starved.
+## Contended `NORMAL` writers
+
+Fairness cost `NORMAL` its rate. The 1,540 commits a second were those of one writer, which kept the
+lock while 15 starved. Now each commit rests on another process's unsaved log, which its own writer
+could not send again. So it waits for the store, exactly as under `FULL`.
+
+*Time slices* were built to win that back, and are on the branch `sqlite-lost-time-slices`. On every
+ninth contended turn, a writer that never paused kept the lock for 50 ms, and waited for the store
+only at the start. It put the slice off if it had queued for 150 ms. These are three runs each, side
+by side on 12 cores each of an AMD EPYC (Zen 5):
+
+| | A turn for each commit | Time slices |
+|---|---|---|
+| One writer, commits/s | 1,564; 1,372; 1,393 | 1,470; 1,421; 1,318 |
+| 16 writers, commits/s | 349; 350; 350 | 402; 493; 471 |
+| Their slowest commit, ms | 120; 98; 117 | 295; 291; 294 |
+| The fewest commits of one, as % of the most | 99; 99; 99 | 52; 48; 50 |
+
+The slices lost. Besides the waits, a server's crash could lose a slice's confirmed commits, since the
+queued writers are quicker than the resend. The wrong guess was that a commit within a slice takes
+0.15 ms. It takes 0.65 ms, with three round trips, and each slice costs about two PUTs of idle lock.
+
+Confirming every contended commit early was not built. One killed writer and one crash would then lose
+the confirmed commits of all the others. A program that needs more than 350 commits a second can send
+them through one connection, or put several changes in a transaction.

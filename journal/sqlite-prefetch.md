@@ -38,3 +38,36 @@ The two rewrites took 1,210 MB of memory at 1 GB, because SQLite keeps a stateme
 one is. Moving that to a file too brought them to 193 MB. No call of SQLite's gives that journal, so the extension
 finds it by its place between two files that are given, and checks both the distance and its table of methods. Running
 the pager in another journal mode would need no such knowledge, but would bring super-journals into every commit over two tenants.
+
+## Getting under twice a plain file's time
+
+A profile at 1 GB showed five costs. The changes were timed only together, so the table gives each
+one's own evidence, from single runs.
+
+| Cost | Change | Its own effect |
+|---|---|---|
+| `VACUUM` fetched and journaled every old page. | After `SQLITE_FCNTL_OVERWRITE` and 16 MiB of writes, the journal is discarded and old pages read as zeros. | 163,000 pages are fetched, of 310,000. The journal was 10% of the client's time. |
+| A cold scan had 12 MB in flight. | It has 40 MB. | With 12 idle cores, no clear gain. On an overloaded machine, `CREATE INDEX` reached its commit after 3.6 to 5.9 s, and before that after 12 s. |
+| Closing the temporary files took 9% of `VACUUM`, and a journaled page took three system calls. | Another thread closes them, and writes are buffered. | Not timed. |
+| Each part had a new buffer, and the server uploaded four parts at once. | Buffers are reused, and it uploads eight. | With the next row, a rewrite takes 67,000 page faults, of 321,000. |
+| The deeper scan raised the peak memory to 276 MB. | A commit that has spilled first calls `malloc_trim`. | With the row above, 210 MB. |
+
+These are multiples of the plain file's time, on an AMD EPYC (Zen 5) whose cores ran nothing else.
+
+| | Before, 1 GB, two runs | After, 1 GB, medians of three | After, 5 GB, one run |
+|---|---|---|---|
+| Import | 1.4, 1.6 | 0.9 | 1.1 |
+| `CREATE INDEX` | 1.6, 1.4 | 1.3 | 1.5 |
+| A rewrite of every row | 2.0, 2.0 | 1.6 | 1.6 |
+| Two rewrites, one in a savepoint | 2.1, 2.0 | 1.4 | |
+| `VACUUM` | 2.1, 1.8 | 1.3 | 1.3 |
+
+So much of the earlier miss was the load. A tenant needs cores for the server and the store too, and
+on an overloaded machine `VACUUM` still takes up to 2.6 times as long. The plain file's own time varies
+by a third: against its fastest rewrite, of 2.9 s, the tenant's is 2.1 to 2.3.
+
+Zeros in place of old pages are safe only because SQLite cannot write them back. A rollback must first
+ask for the journal's size, which fails, so SQLite drops its cache and the extension drops the draft.
+The first version still left a page out of the spill if it equalled the cached old one. With SQLite pages
+under 8 KB, such a page could have left the cache half rewritten, and lost its first half. The spill
+now keeps them all, so a `VACUUM` of a compact database uploads all of it.
