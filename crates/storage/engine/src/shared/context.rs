@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
 use tidewell_index::Deleter;
-use tidewell_resources::{Meter, PROCESS_MEMORY, Pool};
+use tidewell_resources::{Meter, PROCESS_MEMORY, Pool, yield_core};
 use tidewell_store::Store;
 use tidewell_types::{Redo, TenantName};
 use tokio::runtime::Handle;
@@ -16,7 +16,6 @@ use tokio::time::Instant;
 use crate::compact::scheduler::CompactionScheduler;
 use crate::shared::check_window::CheckWindow;
 use crate::shared::config::Config;
-use crate::shared::core_yield::yield_core;
 use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
 use crate::shared::memory_split::TAIL_SHARE;
@@ -32,6 +31,12 @@ const CONCURRENT_COLD_CUTS: usize = 256;
 pub const CONCURRENT_TAIL_LOADS: usize = 8;
 /// So many steps of background work take about two milliseconds.
 const LATE_STEPS_PER_YIELD: u64 = 8;
+
+tokio::task_local! {
+    /// How many times longer than others a task keeps its thread while compaction is late. The runtime
+    /// gives each task one turn, so a few jobs would otherwise get next to no time among hundreds of tasks.
+    pub static LATE_WEIGHT: u64;
+}
 
 pub struct Context {
     pub config: Config,
@@ -75,6 +80,9 @@ pub struct Context {
     pub residents: Residents,
     /// Tells the host that the log has grown, or that the cache has to shrink.
     pub memory_wanted: Notify,
+
+    /// Held by the one large flush that may take the log past its limit. It is taken after a flush's turn.
+    pub flush_over_limit: Arc<tokio::sync::Mutex<()>>,
 
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
@@ -132,6 +140,7 @@ impl Context {
             residents: Residents::default(),
             memory_wanted: Notify::new(),
             page_count_turns: Semaphore::new(4),
+            flush_over_limit: Arc::default(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             inline_merge_memory: Semaphore::new(config.inline_merge_bytes() as usize),
@@ -202,8 +211,9 @@ impl Context {
     /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
         // While cores are short, each yield lasts for milliseconds, and compaction would get next to no time.
+        let steps = || LATE_STEPS_PER_YIELD * LATE_WEIGHT.try_get().unwrap_or(1);
         if !self.cache.is_compaction_late()
-            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(LATE_STEPS_PER_YIELD)
+            || self.late_steps.fetch_add(1, Relaxed).is_multiple_of(steps())
         {
             // Yielding the core costs the background some of its share, which flushes may need.
             if !self.flushes_are_behind() {
