@@ -49,7 +49,7 @@ one's own evidence, from single runs.
 | `VACUUM` fetched and journaled every old page. | After `SQLITE_FCNTL_OVERWRITE` and 16 MiB of writes, the journal is discarded and old pages read as zeros. | 163,000 pages are fetched, of 310,000. The journal was 10% of the client's time. |
 | A cold scan had 12 MB in flight. | It has 40 MB. | With 12 idle cores, no clear gain. On an overloaded machine, `CREATE INDEX` reached its commit after 3.6 to 5.9 s, and before that after 12 s. |
 | Closing the temporary files took 9% of `VACUUM`, and a journaled page took three system calls. | Another thread closes them, and writes are buffered. | Not timed. |
-| Each part had a new buffer, and the server uploaded four parts at once. | Buffers are reused, and it uploads eight. | With the next row, a rewrite takes 67,000 page faults, of 321,000. |
+| Each part had a new buffer. | Buffers are reused. | With the next row, a rewrite takes 67,000 page faults, of 321,000. |
 | The deeper scan raised the peak memory to 276 MB. | A commit that has spilled first calls `malloc_trim`. | With the row above, 210 MB. |
 
 These are multiples of the plain file's time, on an AMD EPYC (Zen 5) whose cores ran nothing else.
@@ -62,7 +62,11 @@ These are multiples of the plain file's time, on an AMD EPYC (Zen 5) whose cores
 | Two rewrites, one in a savepoint | 2.1, 2.0 | 1.4 | |
 | `VACUUM` | 2.1, 1.8 | 1.3 | 1.3 |
 
-So much of the earlier miss was the load. A tenant needs cores for the server and the store too, and
+In the "after" runs the server also uploaded eight parts at once, and not four. An import's commit took
+1.5 s either way, and a tenant could hold twice the memory in an outage, so that was taken back. The
+table was not timed again.
+
+Much of the earlier miss was the load. A tenant needs cores for the server and the store too, and
 on an overloaded machine `VACUUM` still takes up to 2.6 times as long. The plain file's own time varies
 by a third: against its fastest rewrite, of 2.9 s, the tenant's is 2.1 to 2.3.
 

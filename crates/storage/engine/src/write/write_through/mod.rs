@@ -39,7 +39,7 @@ use crate::write::backpressure::{Decision, WritePressure, decide};
 use crate::write::flush;
 
 /// How many parts of one entry are uploaded at once.
-const CONCURRENT_PARTS: usize = 8;
+const CONCURRENT_PARTS: usize = 4;
 
 /// What has become of a part that was offered.
 pub enum Offer {
