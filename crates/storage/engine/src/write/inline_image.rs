@@ -115,6 +115,10 @@ fn cut_or_defer(
     slice: &TimeSlice,
     overdue: &mut OverdueCuts,
 ) {
+    // Chains grow without bound while there is no room, so even looking at them would be dear.
+    if !has_room_for_cut(&attachment.context, layer) {
+        return;
+    }
     if let Some(records) = short_chain_above_images(&attachment.reader.view.load(), page) {
         return layer.correct_chain(page, records);
     }
