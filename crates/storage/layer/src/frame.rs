@@ -24,6 +24,8 @@ const MOST_UNTRIED: u32 = 16;
 /// without trying, after another the next two, and so on. So noise costs next to nothing.
 #[derive(Default)]
 pub struct Compressor {
+    /// Whether a frame that shrinks by less than a quarter counts as a failure too.
+    pub is_hurried: bool,
     scratch: Vec<u8>,
     /// How many frames it leaves plain after the next failure, and how many before the next trial.
     backoff: u32,
@@ -55,7 +57,7 @@ impl Compressor {
         self.scratch.resize(room.max(self.scratch.len()), 0);
         let length = lz4_flex::compress_into(plain, &mut self.scratch).ok()?;
         // A smaller gain is not worth decompressing at every read.
-        if length < plain.len() - plain.len() / 16 {
+        if length < plain.len() - plain.len() / if self.is_hurried { 4 } else { 16 } {
             self.backoff = 0;
             return Some(&self.scratch[..length]);
         }
@@ -136,4 +138,30 @@ fn checksum(layer: LayerId, offset: u64, covered: &[u8]) -> u32 {
     place[..16].copy_from_slice(&layer.0);
     place[16..].copy_from_slice(&offset.to_le_bytes());
     crc_fast::crc32_iscsi(covered) ^ crc_fast::crc32_iscsi(&place)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hurried_compressor_gives_up_only_small_gains() {
+        for (zeros, expected) in [(0, [false, false]), (1500, [true, false]), (4000, [true, true])]
+        {
+            let mut plain = vec![0; 8192];
+            fastrand::Rng::with_seed(1).fill(&mut plain[zeros..]);
+            let is_compressed = [false, true].map(|is_hurried| {
+                let mut frame = plain.clone();
+                Compressor { is_hurried, ..Compressor::default() }.seal(
+                    &mut frame,
+                    0,
+                    LayerId([1; 16]),
+                    0,
+                );
+                assert_eq!(open(&frame, &mut Vec::new()), Ok(&plain[..]));
+                frame.len() < plain.len()
+            });
+            assert_eq!(is_compressed, expected);
+        }
+    }
 }

@@ -77,6 +77,11 @@ impl LayerWriter {
         self.buffer.reserve_exact(bytes + SPARE_BYTES.min(bytes));
     }
 
+    /// While it `is_hurried`, it compresses only blocks that shrink by a quarter, and seldom tries others.
+    pub fn set_hurried(&mut self, is_hurried: bool) {
+        self.compressor.is_hurried = is_hurried;
+    }
+
     /// Adds a run to the time list.
     ///
     /// # Panics

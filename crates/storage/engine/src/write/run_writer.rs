@@ -190,6 +190,10 @@ impl<'a> RunWriter<'a> {
             .await;
         let Current { writer, staging, upload, .. } =
             self.current.as_deref_mut().expect("it has bytes");
+        // On small records of rows, LZ4 is two thirds of a flush's work and saves a fifth of its bytes.
+        writer.set_hurried(
+            self.destination == Destination::Pinned && self.attachment.context.memtables_pile_up(),
+        );
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
             if self.destination != Destination::Pinned {
                 upload.push(extent.clone()).await;
