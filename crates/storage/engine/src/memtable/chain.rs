@@ -274,6 +274,14 @@ impl Memtable {
         newest.is_some_and(|it| it.begins_with_base() && Run(it, lsn).slots().nth(1).is_none())
     }
 
+    /// Whether one of its [pages](Memtable::pages) has a cut at `lsn`, which is a base that follows a
+    /// record of the same position.
+    pub fn has_cut_at(&self, history: VersionList, lsn: Lsn) -> bool {
+        let list = history.up_to(self.start, lsn);
+        list.newest(self.start).is_some_and(Segment::begins_with_base)
+            && list.older().newest(self.start).is_some_and(|older| older.last_lsn() == lsn)
+    }
+
     /// The position of the newest version of one of its [pages](Memtable::pages).
     pub fn last_change(&self, history: VersionList) -> Lsn {
         history.newest(self.start).expect("the page has a version").last_lsn()

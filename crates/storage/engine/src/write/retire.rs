@@ -260,6 +260,8 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
 
     /// Caches the base that `layer` has at each page's new anchor, or else the whole page. A base that
     /// is still of use is left as it is unless it is being read.
+    ///
+    /// A page that is not cached gets in only with a cut, since its next cut would have to read that back.
     async fn pages_of(
         &mut self,
         layer: &Memtable,
@@ -273,9 +275,17 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
             let anchor = tails.of(page).map_or(Lsn(0), |tail| tail.anchor);
             let is_left =
                 |changed_at| changed_at >= anchor && self.bases().reads(page) < READS_PER_REPACK;
-            if self.bases().changed_at(page).is_none_or(is_left) {
+            let cached = self.bases().changed_at(page);
+            let keep = |base: CachedBase| match cached {
+                Some(_) => self.bases().replace(page, base),
+                None if self.bases().admit(page, base.packed.len()) => {
+                    self.bases().offer(page, anchor, base)
+                }
+                None => {}
+            };
+            if cached.map_or_else(|| !layer.has_cut_at(history, anchor), is_left) {
                 self.spend(1).await;
-            } else if self.copy_base(layer, (page, history), anchor) {
+            } else if with_base_at(layer, (page, history), anchor, keep) {
                 self.spend(REBASE_WORK).await;
             } else {
                 self.page(page, layer.last_change(history)).await;
@@ -294,26 +304,6 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
             }
             batch.issue();
         }
-    }
-
-    /// False unless the page's last version at `anchor` is a packed base in `layer`.
-    fn copy_base(
-        &self,
-        layer: &Memtable,
-        (page, history): (PageNo, VersionList),
-        anchor: Lsn,
-    ) -> bool {
-        let before = Lsn(anchor.0.saturating_sub(1));
-        let Ok(Some(chain)) = layer.short_chain_in(history, before, anchor) else { return false };
-        let copied = layer.visit(page, &chain.versions, |version| match version.record {
-            Record::PackedBase(packed) if chain.versions.len() == 1 => {
-                let base = CachedBase { packed, changed_at: anchor, proven_through: anchor };
-                self.bases().replace(page, base);
-                Ok(())
-            }
-            _ => Err(()),
-        });
-        copied.is_ok()
     }
 
     /// Packs a cached page anew if its base lacks the change at `changed_at`. A page that cannot be
@@ -349,4 +339,23 @@ impl<'a, Pause: Future<Output = ()>, GiveWay: Fn() -> Pause> Rebase<'a, GiveWay>
             (self.give_way)().await;
         }
     }
+}
+
+/// Shows `look` the page's last version at `anchor`. False unless that is a packed base in `layer`.
+fn with_base_at(
+    layer: &Memtable,
+    (page, history): (PageNo, VersionList),
+    anchor: Lsn,
+    look: impl Fn(CachedBase),
+) -> bool {
+    let before = Lsn(anchor.0.saturating_sub(1));
+    let Ok(Some(chain)) = layer.short_chain_in(history, before, anchor) else { return false };
+    let copied = layer.visit(page, &chain.versions, |version| match version.record {
+        Record::PackedBase(packed) if chain.versions.len() == 1 => {
+            look(CachedBase { packed, changed_at: anchor, proven_through: anchor });
+            Ok(())
+        }
+        _ => Err(()),
+    });
+    copied.is_ok()
 }

@@ -117,3 +117,20 @@ fn a_chain_that_images_have_ended_is_cut_only_once_it_is_long_again() {
         checked.check_history().await;
     });
 }
+
+#[test]
+fn a_page_that_is_only_written_needs_a_file_for_just_its_first_cut() {
+    simulate(async {
+        let (server, mut checked) = with_a_saved_base().await;
+        checked.fill([1000]).await;
+        checked.try_check(PageNo(1000), checked.tip()).await.unwrap();
+        for _ in 0..10 {
+            checked.touch([HOT; 112]).await;
+            checked.flush().await;
+            sleep(20 * SECOND).await;
+        }
+        assert_eq!(["inline_images_total", "cold_cuts_total"].map(|it| server.metric(it)), [10, 1]);
+        checked.tenant.evict().await;
+        checked.check_history().await;
+    });
+}
