@@ -7,8 +7,8 @@ On AMD EPYC (Zen 3), the soak's WAL took 4.4 cores, and `records.toml` and `real
 
 ## What one MB of WAL causes
 
-The counts come from the server's metrics and the workloads' mixes. The cores are for about 500 MB/s, from single
-profiles on Zen 5 without LTO. The two workloads of rows were behind with their image layers.
+The counts come from the server's metrics and the workloads' mixes. The cores are from single profiles on Zen 5 without
+LTO, at about 500 MB/s, but 300 in `real-steady`. The two workloads of rows were behind with their image layers.
 
 | | `soak` | `real-steady` | `records` |
 |---|--:|--:|--:|
