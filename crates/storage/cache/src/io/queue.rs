@@ -39,6 +39,9 @@ const DOUBLING_TIME: Duration = Duration::from_millis(200);
 const READ_WORTH_BYTES: usize = 24 << 10;
 /// Readers are absent once so many pieces have gone by without a read.
 const IDLE_PIECES: u32 = 256;
+/// So many writes of flushes run at once while those are late. When cores are short, a write's thread waits
+/// for one after each piece, and a write that is dropped costs a download as well.
+const LATE_WRITES: usize = 4;
 
 /// Who a call is for. Each class of large writes may have half as much of the device as readers have.
 #[derive(Clone, Copy)]
@@ -229,12 +232,13 @@ impl DiskQueue {
         }
     }
 
-    /// At most two large jobs of a class run at once. Beyond that, their pieces grow.
+    /// Two large jobs of a class usually run at once. Beyond that, their pieces grow.
     fn take_next(&self, class: Class) -> Option<Job> {
         let Share { waiting, running_bytes } = &mut *self.shares[class as usize].lock();
         let pieces = match class {
             Class::Lookup if self.is_compaction_late.load(Relaxed) => 5,
             Class::Lookup => 3,
+            Class::Change if self.are_writes_late.load(Relaxed) => LATE_WRITES,
             _ => 2,
         };
         let room_bytes =
@@ -253,6 +257,8 @@ impl DiskQueue {
         let is_compactions = matches!(class, Class::Compaction | Class::Scan | Class::Lookup);
         if self.pieces_since_a_read.load(Relaxed) >= IDLE_PIECES {
             2 * LARGEST_PIECE_BYTES
+        } else if matches!(class, Class::Change) && self.are_writes_late.load(Relaxed) {
+            LATE_WRITES * class.allowance_bytes(since.elapsed(), 0)
         } else if is_compactions && self.is_compaction_late.load(Relaxed) {
             class.share_bytes(reads).max(LARGEST_PIECE_BYTES)
         } else {
@@ -362,5 +368,21 @@ mod tests {
         assert_eq!(starts.recv().unwrap(), "write");
         drop(first);
         assert_eq!(Vec::from_iter(starts.iter().take(3)), ["second", "other", "third"]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn more_writes_of_flushes_run_at_once_while_they_are_late() {
+        let running = |is_late| {
+            let queue = queue();
+            queue.are_writes_late.store(is_late, Relaxed);
+            let _ends = Vec::from_iter((0..8).map(|_| {
+                let (end, ended) = mpsc::channel::<()>();
+                let request = Request::new(Class::Change, "a".parse().unwrap(), 8 << 20);
+                queue.submit(request, move |_| _ = ended.recv());
+                end
+            }));
+            queue.shares[Class::Change as usize].lock().running_bytes / PIECE_BYTES
+        };
+        assert_eq!([running(false), running(true)], [1, LATE_WRITES]);
     }
 }
