@@ -65,6 +65,9 @@ cores from two of the four runs.
 were left off the disk. Reads and cuts then fetched bases from the store, which took over a core, and appends waited for
 those cuts. Memtables piled up until cuts stopped for want of memory, and long chains made everything dearer.
 
+With all the changes, and with others to the disk cache and to scheduling, one run of `records` on Zen 3 failed no read. Its
+p99 stayed between 0.2 and 9 ms for 36 s, until the deltas overflowed the disk. `real-steady` held for 20 s.
+
 On a machine with 24 cores, `real-steady` measures the load tool: its writers and the emulator fill their four cores
 while the server uses 9 of 16.
 
