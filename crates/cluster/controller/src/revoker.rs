@@ -48,14 +48,17 @@ impl Revoker {
         sleep(SERVING_LEASE_WAIT).await;
         // Records that were restored meanwhile would have let the followers extend the leases.
         let found = loop {
-            match self.records.read(&[id]).await {
+            // The contents of those that are named are not read.
+            let known = self.ledger.without_waiting(|placement| placement.revocation_ids())?;
+            match self.records.read(&known).await {
                 Ok(found) => break found,
                 Err(_) => sleep(POLL).await,
             }
         };
         if found.known.contains(&id) {
             self.ledger.with(|placement| placement.make_effective(id, Instant::now())).await?;
-            while self.ledger.with(|placement| placement.needs_revocation(revocation)).await? {
+            let remaining = &mut revocation.clone();
+            while self.ledger.with(|placement| placement.needs_revocation(remaining)).await? {
                 sleep(POLL).await;
             }
         }

@@ -11,6 +11,7 @@ mod rebuild;
 mod receipts;
 mod room;
 mod sessions;
+mod stalls;
 mod survey;
 mod suspicion;
 mod transitions;
@@ -115,7 +116,7 @@ impl World {
 
     fn admit(&mut self, run: &Register) -> Result<Vec<Attach>, Error> {
         match self.placement.register(run, self.now)? {
-            Admission::Admitted { session, attach } => {
+            Admission::Admitted { session, attach, .. } => {
                 self.sessions.insert(run.server.0, (session, 0));
                 Ok(attach)
             }
