@@ -134,6 +134,7 @@ impl Scenario {
             continues_unsaved_log: false,
             is_mortal: false,
             is_deleted_by_force: false,
+            has_write_lock: false,
             has_drops: false,
             relatives: Vec::new(),
             pace: 50,
