@@ -43,6 +43,7 @@ and a *kept page* is a cached one.
 - [When to flush](flush-policy.md)
 - [Compaction merges in tiers, and thins old images](compaction.md)
 - [Images are made on demand](images-on-demand.md), and [why they came late](late-images.md)
+- [Recovering from an overload](recovering-from-overload.md)
 - [The processor's cost of writing](cost-of-writing.md)
 - [Passes over the WAL](passes-over-the-wal.md)
 - [An attached tenant is a reader and a writer](reader-and-writer.md)

@@ -1,0 +1,64 @@
+# Recovering from an overload
+
+## The problem
+
+A server that was short of cores for 40 s at the peak [never caught up](late-images.md#with-the-readers-changes). Nobody had profiled that state.
+
+To reproduce it, give `soak.toml` `cores = 11` on a Zen 5 EPYC, where it needs about 8, and add a `busy_cores` event on all 11 from
+20 to 60 s. The server gets about 4 cores meanwhile, and then has about 8 GB of late log to take beside the usual load.
+
+## What sustained it
+
+A temporary patch logged each turn of each job. An image job needs about 0.4 s of a core, and took 10 to 25 s. Compaction had 0.15 of
+the background threads' 3.1 cores, and ranged GETs had about 1.
+
+| Cause | Change |
+|---|---|
+| A read that was queued for the disk kept its file from being evicted. Those queues were 0.5 to 10 s long, and every write that needed room waited for them. So flushed layers never reached the disk, reads went to the store, and image jobs stalled. | A queued read holds its file weakly, and asks the store if the file has gone. A late write evicts small files together. |
+| Log and buffers lowered the tails' limit from 2.6 to 1.4 GB. Tails were shed, and misses then read many files each. | Tails keep a third of the memory, within three quarters of the room for caches. |
+| Slow reads and jobs kept what had been shed, so each review shed more, until thousands of tenants had none. | Shedding stops once the current tails are at 5/8 of the limit. |
+| A tenant that had lost its tails once scanned all its deltas, however many its new tails covered. | A first job ends where the tails begin, and a second needs no scan. |
+| Merges of 700 MB ran beside long image jobs, and jobs gave way when half done. | While compaction is late, those merges wait, and a job may take 60 s to finish. |
+| A job had one turn of the runtime among hundreds of tasks, 16 reads of the disk beside the readers' 168, and 64 connections to the store. | While compaction is late, images and retirements keep their thread eight times as long as other tasks. Readers halve their reads in flight, and jobs' small GETs use the readers' lane. |
+| Downloads of 100 to 300 MB/s brought back layers that were soon evicted or superseded. | While upkeep is late, one miss in 1,024 may start one. |
+| A request that needed many files waited for as many rounds of all tenants, and kept its snapshot. | Among hundreds of tenants, a turn has several reads. |
+| A few reads are always late in an overload, and up to 1 GB of memtables was kept. | After 4 s they get little of that memory, if under a quarter of the tenant's reads are late. |
+
+## Results
+
+Each column is **a single run** of the workload above, while builds used the same disk. The changes were not timed one by one.
+The third run also has ingest threads that are tied to cores.
+
+| From 66 to 126 s | Before | Without the first and third rows, and with a quarter of the reads in flight | All changes but the retirements' weight | All, and reads throttled |
+|---|--:|--:|--:|--:|
+| Flushes that missed the disk, MB/s | 17 to 302 | 186 to 426 | 8 to 44 | 0 to 38 |
+| Times that tails were shed | About 1,500 | About 8,000 | 16 | 0 |
+| Most GETs a second | 12,000 | 9,600 | 6,300 | 3,200 |
+| Backlog at the end, GB | 26, rising | 29, rising | 22, nearly level | 7, after a peak of 12 |
+| Failed reads in 130 s, millions | 21 | 25 | 23 | 27 |
+
+**None of these runs recovered within 70 s of the fault's end.**
+
+On 16 Zen 3 cores, with all of them busy for 30 s, the third column's changes ran together with background threads that are tied to cores
+in a shortage. In that single run the backlog peaked at 11 GB and ended at 6.3, and GETs fell from 4,600 a second to 9. So the
+state drained, but reads failed for 75 s.
+
+## What lost
+
+- **Fewer reads in flight, by itself.** It lengthened the queues that evictions waited for, and writes fell to 50 MB/s on an idle device. That is
+  how the first cause was found.
+- **Throttling reads** (`ef74431f`). Read threads slept four fifths of the time while the deltas overflowed the disk and background
+  tasks waited for a thread. That ended the backlog, but failed the most reads. The background threads gained little, and 3 to 5 cores lay idle,
+  probably because those were reserved for the sleepers again. One tenant that outruns its images could also have slowed all others for good.
+
+## Wrong guesses
+
+- **That cuts, loads of tails or small tenants' jobs took the background's cores.** GETs, flushes and retirements did.
+- **That late reads keep most of the flushed memtables.** As much was kept once stragglers no longer counted. Retirements were probably starved too.
+
+## What remains
+
+- Read threads that never run out of work leave each background thread under a third of a core, and a job then waits about 100 ms for each read.
+  A throttle should be tried again with the background threads tied to the cores that it frees.
+- The cache stays near 3 GB until the backlog has gone, and its misses alone then exceed what the disk gives.
+- About 12,000 reads wait for the disk at once. Refusing misses earlier would free their memory and their snapshots.
