@@ -2,6 +2,8 @@
 
 pub mod affinity;
 pub mod balancer;
+pub mod core_shortage;
+pub mod duty_cycle;
 pub mod memory_limit;
 pub mod reclaimer;
 pub mod reservation;

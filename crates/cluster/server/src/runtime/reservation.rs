@@ -6,30 +6,23 @@
 //!
 //! Each submitter of disk reads then gets the core of a calm read thread, since every miss waits for it.
 //!
-//! The cores are given up one by one if the others have had next to no idle time for seconds, or ingest and
-//! compaction would starve there. A burst of background work fills any number of cores, and is no reason.
+//! While the server is [short of cores](super::core_shortage), they are given up one by one, or ingest and
+//! compaction would starve. The read threads there then limit their [duty cycle](super::duty_cycle).
 
-use std::ops::Range;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use foldhash::HashSet;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tokio::time::{Instant, sleep};
 
 use crate::runtime::balancer::ThreadLoad;
+use crate::runtime::core_shortage::{CoreShortage, thread_ids};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// A core is reserved once its read thread is this busy, and until it is half as busy.
 const BUSY: f32 = 0.15;
-/// The other cores' idle time is averaged over about this many periods.
-const PERIODS_AVERAGED: f32 = 30.0;
-/// One core fewer is reserved after each period in which that average is below this range, and one more may be
-/// while it is above.
-const IDLE_ENOUGH: Range<f32> = 0.06..0.1;
-/// The same while flushes are behind.
-const IDLE_ENOUGH_FOR_FLUSHES: Range<f32> = 0.2..0.3;
 
 /// The cores of a server whose threads are tied to them.
 #[derive(Clone)]
@@ -43,27 +36,17 @@ pub struct CoreReservations {
 impl CoreReservations {
     /// Follows the load for ever.
     pub async fn maintain(self, flushes_are_behind: impl Fn() -> bool) {
-        let (mut reserved, mut times, mut idle) = (Reserved::default(), Vec::new(), 1.0);
-        let mut floating = HashSet::default();
+        let (mut reserved, mut floating) = (Reserved::default(), HashSet::default());
+        let mut shortage = CoreShortage::new(self.all.len(), Instant::now());
         loop {
             sleep(PERIOD).await;
-            let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
-            let earlier = std::mem::replace(&mut times, core_times(&stat));
-            let is_shared = |core| self.all.contains(&core) && !reserved.contains(&core);
-            idle += (idle_share(&earlier, &times, is_shared) - idle) / PERIODS_AVERAGED;
-            let enough = if flushes_are_behind() { IDLE_ENOUGH_FOR_FLUSHES } else { IDLE_ENOUGH };
-            let most = match reserved.readers.len() + reserved.submitters.len() {
-                cores if idle < enough.start => {
-                    // This core gets most of a second to show its effect, unless flushes are behind.
-                    idle = idle.max(IDLE_ENOUGH.start.midpoint(IDLE_ENOUGH.end));
-                    cores.saturating_sub(1)
-                }
-                cores if idle > enough.end => cores + 1,
-                cores => cores,
-            };
-            let now = Instant::now();
+            let (now, count) = (Instant::now(), reserved.readers.len() + reserved.submitters.len());
+            let most = shortage.most_reserved(now, count, flushes_are_behind());
             let shares = self.readers.iter().map(|(core, load)| (*core, load.share(now)));
-            let next = reserved.next(shares, self.submitters.len(), most);
+            let next = reserved.next(shares, self.submitters.len(), most.unwrap_or(usize::MAX));
+            for (core, load) in &self.readers {
+                load.duty_cycle.set_limited(most.is_some() && !next.contains(core));
+            }
             // Threads start at any time.
             let is_needed = !reserved.readers.is_empty() || !next.readers.is_empty();
             if is_needed && let Ok(confined) = self.confine_others(&next, &floating) {
@@ -86,50 +69,19 @@ impl CoreReservations {
             let _ = sched_setaffinity(Some(thread), &cores);
         }
         let mut floating = HashSet::default();
-        for entry in fs::read_dir("/proc/self/task")?.flatten() {
-            let id = entry.file_name().to_str().and_then(|id| Pid::from_raw(id.parse().ok()?));
-            let Some(thread) = id.filter(|id| !self.submitters.contains(id)) else { continue };
+        for thread in thread_ids()?.filter(|id| !self.submitters.contains(id)) {
             // It may have ended since.
-            let Ok(own) = sched_getaffinity(id) else { continue };
+            let Ok(own) = sched_getaffinity(Some(thread)) else { continue };
             let cores = || self.all.iter().filter(|&&core| own.is_set(core));
             if known.contains(&thread) || (cores().any(is_readers) && !cores().all(is_readers)) {
                 floating.insert(thread);
                 if own != shared {
-                    let _ = sched_setaffinity(id, &shared);
+                    let _ = sched_setaffinity(Some(thread), &shared);
                 }
             }
         }
         Ok(floating)
     }
-}
-
-/// The ticks that one core has counted. Time that the host has withheld is not idle.
-struct CoreTime {
-    core: usize,
-    idle: u64,
-    all: u64,
-}
-
-/// Reads the text of `/proc/stat`.
-fn core_times(stat: &str) -> Vec<CoreTime> {
-    let parse = |line: &str| {
-        let (core, ticks) = line.strip_prefix("cpu")?.split_once(' ')?;
-        let ticks = ticks.split(' ').take(8).map(|it| it.parse().ok());
-        let ticks: Vec<u64> = ticks.collect::<Option<_>>()?;
-        // The second of these is idle time in which some thread waited for the disk.
-        let idle = ticks.get(3..5)?.iter().sum();
-        Some(CoreTime { core: core.parse().ok()?, idle, all: ticks.iter().sum() })
-    };
-    stat.lines().filter_map(parse).collect()
-}
-
-/// The share of the time between two readings for which some cores were idle, or 0 if that is unknown.
-fn idle_share(earlier: &[CoreTime], later: &[CoreTime], counts: impl Fn(usize) -> bool) -> f32 {
-    let pairs = earlier.iter().zip(later).filter(|(_, later)| counts(later.core));
-    let (idle, all) = pairs.fold((0, 0), |(idle, all), (from, to)| {
-        (idle + to.idle.saturating_sub(from.idle), all + to.all.saturating_sub(from.all))
-    });
-    idle as f32 / all.max(1) as f32
 }
 
 /// The cores that other threads keep off.
@@ -176,17 +128,6 @@ fn set_of<'a>(cores: impl IntoIterator<Item = &'a usize>) -> CpuSet {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn idle_time_is_that_of_the_chosen_cores_and_excludes_what_the_host_withheld() {
-        let earlier =
-            "cpu  2 0 0 2 0 0 0 0 0 0\ncpu0 1 0 0 1 0 0 0 0 0 0\ncpu1 1 0 0 1 0 0 0 0 0 0";
-        let later = "cpu  9 0 0 9 0 0 0 0 0 0\ncpu0 3 0 1 2 1 0 0 3 0 0\ncpu1 1 0 0 9 0 0 0 0 0 0";
-        let [earlier, later] = [earlier, later].map(core_times);
-        assert_eq!(idle_share(&earlier, &later, |core| core == 0), 0.25);
-        assert_eq!(idle_share(&earlier, &later, |_| true), 0.625);
-        assert_eq!(idle_share(&[], &later, |_| true), 0.0);
-    }
 
     #[test]
     fn the_busiest_cores_are_reserved_and_stay_so_until_they_are_much_calmer() {
