@@ -7,4 +7,5 @@ pub mod duty_cycle;
 pub mod memory_limit;
 pub mod reclaimer;
 pub mod reservation;
+pub mod submitter_cores;
 pub mod threads;
