@@ -320,7 +320,7 @@ pub(crate) fn assemble(
     host.keep_publishing_heat();
     if let Some(reservations) = threads.reservations.clone() {
         let host = host.clone();
-        threads.memory.spawn(reservations.maintain(move || host.flushes_are_behind()));
+        threads.memory.spawn(reservations.maintain(move || host.is_background_behind()));
     }
     if let Some(cores) = threads.submitter_cores.clone() {
         threads.memory.spawn(cores.maintain(threads.ingest.clone()));

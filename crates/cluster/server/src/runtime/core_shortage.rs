@@ -1,7 +1,7 @@
 //! Tells when the server is short of cores, and how many may then stay [reserved](super::reservation).
 //!
 //! The measure is *pressure*: the mean number of its threads that wait in a run queue, for each core.
-//! A healthy server has under 0.15, and one that is falling behind 0.4 to 1. Idle time says less,
+//! A healthy server has 0.05 to 0.3, and one that is falling behind 0.55 to 1. Idle time says less,
 //! because the kernel leaves some cores idle while threads queue for others.
 //!
 //! A burst of background work fills any number of cores, so only pressure that lasts for seconds counts.
@@ -18,10 +18,11 @@ use tokio::time::Instant;
 const PERIOD: Duration = Duration::from_millis(400);
 /// Pressure is averaged over about this many periods.
 const PERIODS_AVERAGED: f32 = 5.0;
-/// The limit falls while pressure is above this range, and rises while it is below.
-const TOLERABLE: Range<f32> = 0.2..0.33;
-/// The same while flushes are behind.
-const TOLERABLE_FOR_FLUSHES: Range<f32> = 0.1..0.2;
+/// The limit falls while pressure is above this range, and rises while it is below. Sharing the
+/// read threads' cores adds pressure, so a lower range could keep a shortage going by itself.
+const TOLERABLE: Range<f32> = 0.55..0.65;
+/// The same while flushes or compaction are behind.
+const TOLERABLE_IF_BEHIND: Range<f32> = 0.3..0.4;
 
 pub struct CoreShortage {
     cores: usize,
@@ -43,7 +44,7 @@ impl CoreShortage {
         &mut self,
         now: Instant,
         reserved: usize,
-        flushes_are_behind: bool,
+        is_behind: bool,
     ) -> Option<usize> {
         let elapsed = now - self.measured_at;
         if elapsed >= PERIOD {
@@ -52,7 +53,7 @@ impl CoreShortage {
                 wait.saturating_sub(earlier.get(thread).copied().unwrap_or_default())
             };
             let waited: Duration = self.waits.iter().map(added).sum();
-            let tolerable = if flushes_are_behind { TOLERABLE_FOR_FLUSHES } else { TOLERABLE };
+            let tolerable = if is_behind { TOLERABLE_IF_BEHIND } else { TOLERABLE };
             self.adjust(waited.div_duration_f32(elapsed) / self.cores as f32, reserved, tolerable);
             self.measured_at = now;
         }
@@ -97,7 +98,11 @@ mod tests {
         let mut shortage = CoreShortage::new(16, Instant::now());
         for &(periods, pressure) in stretches {
             for _ in 0..periods {
-                shortage.adjust(pressure, shortage.most_reserved.unwrap_or(8).min(8), TOLERABLE);
+                shortage.adjust(
+                    pressure,
+                    shortage.most_reserved.unwrap_or(8).min(8),
+                    TOLERABLE_IF_BEHIND,
+                );
             }
         }
         shortage.most_reserved
@@ -112,7 +117,7 @@ mod tests {
 
     #[test]
     fn cores_come_back_only_once_the_pressure_is_low() {
-        assert_eq!(limit_after(&[(20, 0.1), (4, 1.0), (50, 0.25)]), Some(6));
+        assert_eq!(limit_after(&[(20, 0.1), (4, 1.0), (50, 0.35)]), Some(6));
         assert_eq!(limit_after(&[(20, 1.0), (20, 0.1)]), None);
     }
 

@@ -8,12 +8,15 @@
 //!
 //! While the server is [short of cores](super::core_shortage), they are given up one by one, or ingest and
 //! compaction would starve. The read threads there then limit their [duty cycle](super::duty_cycle).
+//! Each background worker is also tied to one core meanwhile, because the kernel does not move a waiting
+//! thread to a core that is idle for such short times.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
+use parking_lot::Mutex;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tokio::time::{Instant, sleep};
 
@@ -30,27 +33,34 @@ pub struct CoreReservations {
     /// The core of each read thread.
     pub readers: Vec<(usize, Arc<ThreadLoad>)>,
     pub submitters: Vec<Pid>,
+    /// The background runtime's workers, which add themselves as they start.
+    pub workers: Arc<Mutex<Vec<Pid>>>,
     pub all: Vec<usize>,
 }
 
 impl CoreReservations {
-    /// Follows the load for ever.
-    pub async fn maintain(self, flushes_are_behind: impl Fn() -> bool) {
+    /// Follows the load for ever. `is_behind` tells whether flushes or compaction are.
+    pub async fn maintain(self, is_behind: impl Fn() -> bool) {
         let (mut reserved, mut floating) = (Reserved::default(), HashSet::default());
         let mut shortage = CoreShortage::new(self.all.len(), Instant::now());
+        let mut are_workers_tied = false;
         loop {
             sleep(PERIOD).await;
             let (now, count) = (Instant::now(), reserved.readers.len() + reserved.submitters.len());
-            let most = shortage.most_reserved(now, count, flushes_are_behind());
+            let most = shortage.most_reserved(now, count, is_behind());
             let shares = self.readers.iter().map(|(core, load)| (*core, load.share(now)));
-            let next = reserved.next(shares, self.submitters.len(), most.unwrap_or(usize::MAX));
+            let next =
+                reserved.next(shares.clone(), self.submitters.len(), most.unwrap_or(usize::MAX));
             for (core, load) in &self.readers {
                 load.duty_cycle.set_limited(most.is_some() && !next.contains(core));
             }
+            let ties_workers = most.is_some() && shares.into_iter().any(|it| it.1 >= BUSY);
             // Threads start at any time.
-            let is_needed = !reserved.readers.is_empty() || !next.readers.is_empty();
-            if is_needed && let Ok(confined) = self.confine_others(&next, &floating) {
-                (reserved, floating) = (next, confined);
+            let is_needed = !reserved.readers.is_empty()
+                || !next.readers.is_empty()
+                || ties_workers != are_workers_tied;
+            if is_needed && let Ok(confined) = self.confine_others(&next, &floating, ties_workers) {
+                (reserved, floating, are_workers_tied) = (next, confined, ties_workers);
             }
         }
     }
@@ -61,6 +71,7 @@ impl CoreReservations {
         &self,
         reserved: &Reserved,
         known: &HashSet<Pid>,
+        ties_workers: bool,
     ) -> io::Result<HashSet<Pid>> {
         let is_readers = |core: &usize| self.readers.iter().any(|(own, _)| own == core);
         let shared = set_of(self.all.iter().filter(|core| !reserved.contains(core)));
@@ -68,6 +79,7 @@ impl CoreReservations {
             let cores = reserved.submitters.get(at).map_or(shared, |core| set_of([core]));
             let _ = sched_setaffinity(Some(thread), &cores);
         }
+        let tied = if ties_workers { self.workers.lock().clone() } else { Vec::new() };
         let mut floating = HashSet::default();
         for thread in thread_ids()?.filter(|id| !self.submitters.contains(id)) {
             // It may have ended since.
@@ -75,8 +87,11 @@ impl CoreReservations {
             let cores = || self.all.iter().filter(|&&core| own.is_set(core));
             if known.contains(&thread) || (cores().any(is_readers) && !cores().all(is_readers)) {
                 floating.insert(thread);
-                if own != shared {
-                    let _ = sched_setaffinity(Some(thread), &shared);
+                let core = tied.iter().zip(&self.all).find(|it| *it.0 == thread).map(|it| it.1);
+                let core = core.filter(|core| !reserved.contains(core));
+                let wanted = core.map_or(shared, |core| set_of([core]));
+                if own != wanted {
+                    let _ = sched_setaffinity(Some(thread), &wanted);
                 }
             }
         }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use rustix::thread::{Pid, gettid};
 use tidewell_cache::{DiskSubmitters, serve_disk_reads};
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -78,12 +79,15 @@ impl Threads {
         let AffinityPlan { readers, http, ingest, background, memory, disk, is_tied } =
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
+        let workers = Arc::<parking_lot::Mutex<Vec<Pid>>>::default();
+        let started = workers.clone();
+        let note_worker = move || started.lock().push(gettid());
         let running = Running {
             readers: stop.clone().drop_guard(),
-            memory: pool("memory", vec![memory], disk.clone())?,
-            http: pool("http", http, disk.clone())?,
-            ingest: pool("ingest", ingest, disk.clone())?,
-            background: pool("background", background, disk.clone())?,
+            memory: pool("memory", vec![memory], disk.clone(), || ())?,
+            http: pool("http", http, disk.clone(), || ())?,
+            ingest: pool("ingest", ingest, disk.clone(), || ())?,
+            background: pool("background", background, disk.clone(), note_worker)?,
             disk: disk_pool(disk.clone(), SHARED_DISK_THREADS).build()?,
         };
         let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
@@ -109,6 +113,7 @@ impl Threads {
         let reservations = (is_tied && spares > 0).then(|| CoreReservations {
             readers: cores.iter().copied().zip(loads).collect(),
             submitters: submitters.threads().take(spares).collect(),
+            workers,
             all: disk.cores.clone(),
         });
         let threads = Threads {
@@ -214,11 +219,17 @@ fn reader(
 
 /// The runtime starts its workers first. Later threads make blocking calls, such as lookups of names,
 /// and get the affinity `disk`.
-fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::Result<Runtime> {
+fn pool(
+    name: &str,
+    workers: Vec<ThreadAffinity>,
+    disk: ThreadAffinity,
+    on_worker_start: impl Fn() + Send + Sync + 'static,
+) -> io::Result<Runtime> {
     let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
     builder.worker_threads(workers.len()).thread_name(name);
     builder.on_thread_start(move || {
-        workers.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).apply();
+        let worker = workers.get(started.fetch_add(1, Relaxed));
+        worker.inspect(|_| on_worker_start()).unwrap_or(&disk).apply();
     });
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()

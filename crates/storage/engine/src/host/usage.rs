@@ -97,9 +97,9 @@ impl Host {
         }
     }
 
-    /// Whether flushes need more of the processor than they have been getting.
-    pub fn flushes_are_behind(&self) -> bool {
-        self.context.flushes_are_behind()
+    /// Whether flushes or compaction need more of the processor than they have been getting.
+    pub fn is_background_behind(&self) -> bool {
+        self.context.flushes_are_behind() || self.context.cache.is_compaction_late()
     }
 
     /// Whether the local disk has stopped answering.
