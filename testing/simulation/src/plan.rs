@@ -35,6 +35,11 @@ pub fn is_zoned_seed(seed: u64) -> bool {
     (166..176).contains(&(seed % 200))
 }
 
+/// Whether its owners are often [stranded](Plan::strands_owners).
+pub fn is_stranding_seed(seed: u64) -> bool {
+    (162..166).contains(&(seed % 200))
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub servers: u8,
@@ -51,6 +56,8 @@ pub struct Plan {
     pub climate: Weather,
     /// Whether servers answer without a lease, so that fencing and the clients' rules are put to work.
     pub ignores_leases: bool,
+    /// Whether most faults leave an owner alone with some of its clients until it has been replaced.
+    pub strands_owners: bool,
     /// How long a superseded index is kept. It is mostly so short that indexes are deleted during
     /// the faults.
     pub index_deletion_delay: u64,
@@ -70,8 +77,13 @@ pub struct TenantPlan {
     pub dating: Dating,
     /// Two writers that never resend, in place of the library's. Their log forks.
     pub has_rivals: bool,
+    /// Whether its rivals are five writers that take turns by the write lock.
+    pub has_write_lock: bool,
     /// Whether its log has drops, and a replica asks which pages have changed.
     pub has_drops: bool,
+    /// Whether its compute continues a log without saving it first, and so can write to an owner that
+    /// has lost the store.
+    pub continues_unsaved_log: bool,
     /// Whether it is deleted and created again and again.
     pub is_mortal: bool,
     pub is_deleted_by_force: bool,
@@ -109,6 +121,11 @@ pub enum Build {
 /// Lower seeds have no drops, so that those which tests name keep their workloads.
 pub fn is_dropping_seed(seed: u64) -> bool {
     seed >= 100_000 && seed.is_multiple_of(3)
+}
+
+/// Lower seeds keep their workloads likewise.
+pub fn is_locking_seed(seed: u64) -> bool {
+    seed >= 10_000_000_000 && seed.is_multiple_of(7)
 }
 
 impl Plan {
@@ -160,6 +177,7 @@ impl Plan {
                 is_full: false,
             },
             ignores_leases: chance(0.3),
+            strands_owners: false,
             index_deletion_delay: match chance(0.03) {
                 true => DEFAULT_INDEX_DELETION_DELAY,
                 false => one_of(&[4000, 4000, 8000]),
@@ -176,6 +194,26 @@ impl Plan {
 
     pub fn draw_zoned() -> Plan {
         Plan { servers: number(3..7) as u8, zones: 3, controllers: 3, ..Plan::draw() }
+    }
+
+    /// Replaced owners go on answering from logs that have forked, so only the client's own checks
+    /// keep it from wrong bytes.
+    pub fn draw_stranding() -> Plan {
+        let forking = |number| TenantPlan {
+            settings: TenantSettings::default(),
+            has_rivals: true,
+            continues_unsaved_log: true,
+            is_mortal: false,
+            pace: one_of(&[300, 1000]),
+            ..TenantPlan::draw(number, Build::Small)
+        };
+        Plan {
+            servers: number(2..4) as u8,
+            tenants: (0..number(2..5)).map(forking).collect(),
+            ignores_leases: true,
+            strands_owners: true,
+            ..Plan::draw()
+        }
     }
 
     pub fn draw_cramped() -> Plan {
@@ -278,8 +316,10 @@ impl TenantPlan {
                 Dating::ErraticWriter,
             ]),
             has_rivals: chance(0.5),
+            continues_unsaved_log: false,
             is_mortal: build == Build::Small && chance(0.2),
             is_deleted_by_force: false,
+            has_write_lock: false,
             has_drops: false,
             relatives: Vec::new(),
             pace: match build {

@@ -114,11 +114,29 @@ fn the_promises_hold_while_whole_zones_fail() {
     }
 }
 
+/// These are 20 seeds.
+#[test]
+fn the_promises_hold_while_replaced_owners_keep_some_clients() {
+    let counts = simulate("seeds 0..1000 --stranding");
+    for rare in ["until it is replaced", "a replaced owner answered a read"] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+}
+
 /// These are 40 seeds.
 #[test]
 fn the_promises_hold_while_pages_are_dropped_and_listed_as_changed() {
     let counts = simulate("seeds 100000..100120 --dropping");
     for rare in ["an entry had a drop", "lists of changed pages checked"] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+}
+
+/// These are 40 seeds.
+#[test]
+fn the_promises_hold_while_writers_take_turns_and_share_flushes() {
+    let counts = simulate("seeds 10000000000..10000000280 --locking");
+    for rare in ["unsaved log was saved", "unsaved log was lost"] {
         assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
     }
 }

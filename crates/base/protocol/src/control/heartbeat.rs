@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewell_types::{ClusterId, Generation, Incarnation, Receipt, ServerId, TenantName};
+use tidewell_types::{
+    ClusterId, Generation, Incarnation, Receipt, ServerId, TenantName, WriteProgress,
+};
 
 use super::Attach;
 use crate::http::{ServerProfile, ServerStatus};
@@ -102,6 +104,9 @@ pub enum Admission {
         /// The tenants that the server is to attach, the busiest first. It begins all of them at
         /// once, and the leader repeats each as a call to learn the outcome.
         attach: Vec<Attach>,
+        /// How many servers the cluster has. They share one store, so each paces its attaches by that.
+        #[serde(default)]
+        servers: usize,
     },
     /// The server belongs to another cluster. A server that has never been admitted exits.
     Refused {
@@ -157,6 +162,9 @@ pub struct HealthReport {
     pub status: ServerStatus,
     /// What it knows of its way to the store.
     pub store: StoreReach,
+    /// How its writes of indexes and layers have fared since the report before.
+    #[serde(default)]
+    pub writes: WriteProgress,
     /// Whether any client has asked it about a tenant since the report before.
     pub has_clients: bool,
     /// Once in each [`LOAD_PERIOD`], the load of each of its tenants that has any.

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tidewell_index::{HeatVersion, Index};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -19,6 +20,9 @@ pub struct Heat {
     pub prefetch_began: AtomicBool,
     pub prefetch_called_off: CancellationToken,
     pub prefetching: TaskTracker,
+    /// It has one permit until the first page has been preloaded.
+    pub preload_turns: Semaphore,
+    pub has_preloaded: AtomicBool,
 }
 
 impl Heat {
@@ -35,6 +39,8 @@ impl Heat {
             prefetch_began: AtomicBool::new(false),
             prefetch_called_off: ended.child_token(),
             prefetching,
+            preload_turns: Semaphore::new(1),
+            has_preloaded: AtomicBool::new(false),
         }
     }
 
