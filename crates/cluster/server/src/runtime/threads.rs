@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use rustix::thread::{Pid, gettid};
 use tidewell_cache::{DiskSubmitters, serve_disk_reads};
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -58,8 +59,7 @@ pub(crate) struct ReadThread {
 }
 
 impl ReadThread {
-    fn on(runtime: Handle, is_spare: bool) -> ReadThread {
-        let load = Arc::new(ThreadLoad::new(Instant::now(), is_spare));
+    fn on(runtime: Handle, load: Arc<ThreadLoad>) -> ReadThread {
         ReadThread { runtime, connections: Meter::default(), backlogged: Arc::default(), load }
     }
 }
@@ -79,13 +79,16 @@ impl Threads {
         let AffinityPlan { readers, http, ingest, background, memory, disk, is_tied } =
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
+        let workers = Arc::<parking_lot::Mutex<Vec<Pid>>>::default();
+        let started = workers.clone();
+        let note_worker = move || started.lock().push(gettid());
         let running = Running {
             readers: stop.clone().drop_guard(),
-            memory: pool("memory", vec![memory], disk.clone())?,
-            http: pool("http", http, disk.clone())?,
-            ingest: pool("ingest", ingest, disk.clone())?,
-            background: pool("background", background, disk.clone())?,
-            disk: disk_pool(disk.clone(), SHARED_DISK_THREADS)?,
+            memory: pool("memory", vec![memory], disk.clone(), || ())?,
+            http: pool("http", http, disk.clone(), || ())?,
+            ingest: pool("ingest", ingest, disk.clone(), || ())?,
+            background: pool("background", background, disk.clone(), note_worker)?,
+            disk: disk_pool(disk.clone(), SHARED_DISK_THREADS).build()?,
         };
         let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
         // Each has a few descriptors of its own.
@@ -95,8 +98,9 @@ impl Threads {
         let spares = (readers.len() + READERS_PER_SPARE / 2) / READERS_PER_SPARE;
         let first_spare = readers.len() - if is_tied { spares } else { 0 };
         let readers = readers.enumerate().map(|(at, own)| {
-            let runtime = reader(own, disk.clone(), submitters.clone(), &stop)?;
-            Ok(ReadThread::on(runtime, at >= first_spare))
+            let load = Arc::new(ThreadLoad::new(Instant::now(), at >= first_spare));
+            let runtime = reader(own, disk.clone(), submitters.clone(), &load, &stop)?;
+            Ok(ReadThread::on(runtime, load))
         });
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
@@ -109,6 +113,7 @@ impl Threads {
         let reservations = (is_tied && spares > 0).then(|| CoreReservations {
             readers: cores.iter().copied().zip(loads).collect(),
             submitters: submitters.threads().take(spares).collect(),
+            workers,
             all: disk.cores.clone(),
         });
         let threads = Threads {
@@ -126,7 +131,8 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let readers = vec![ReadThread::on(runtime.clone(), false)];
+        let load = Arc::new(ThreadLoad::new(Instant::now(), false));
+        let readers = vec![ReadThread::on(runtime.clone(), load)];
         Threads {
             readers,
             reservations: None,
@@ -175,22 +181,28 @@ impl Running {
 }
 
 /// A runtime whose blocking threads are for the disk alone.
-fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
-    Builder::new_current_thread()
+fn disk_pool(disk: ThreadAffinity, threads: usize) -> Builder {
+    let mut builder = Builder::new_current_thread();
+    builder
         .thread_name("disk")
         .on_thread_start(move || disk.apply())
         .max_blocking_threads(threads)
-        .enable_all()
-        .build()
+        .enable_all();
+    builder
 }
 
 fn reader(
     own: ThreadAffinity,
     disk: ThreadAffinity,
     submitters: DiskSubmitters,
+    load: &Arc<ThreadLoad>,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
-    let runtime = disk_pool(disk, 16)?;
+    let (parking, unparking) = (load.clone(), load.clone());
+    let runtime = disk_pool(disk, 16)
+        .on_thread_park(move || parking.duty_cycle.before_waiting())
+        .on_thread_unpark(move || unparking.duty_cycle.after_waiting())
+        .build()?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {
         if let Err(error) = serve_disk_reads(submitters).await {
@@ -207,11 +219,17 @@ fn reader(
 
 /// The runtime starts its workers first. Later threads make blocking calls, such as lookups of names,
 /// and get the affinity `disk`.
-fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::Result<Runtime> {
+fn pool(
+    name: &str,
+    workers: Vec<ThreadAffinity>,
+    disk: ThreadAffinity,
+    on_worker_start: impl Fn() + Send + Sync + 'static,
+) -> io::Result<Runtime> {
     let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
     builder.worker_threads(workers.len()).thread_name(name);
     builder.on_thread_start(move || {
-        workers.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).apply();
+        let worker = workers.get(started.fetch_add(1, Relaxed));
+        worker.inspect(|_| on_worker_start()).unwrap_or(&disk).apply();
     });
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
