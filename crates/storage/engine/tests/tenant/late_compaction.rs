@@ -23,6 +23,8 @@ fn shedding_does_not_spread_to_every_tenant_while_slow_reads_keep_what_was_shed(
             let read = checked.tenant.begin_read(checked.tip(), missing, &mut []);
             slow_reads.push(read.unwrap().expect("it is a miss"));
         }
+        // The memory that the log has lately needed would lower the limit too.
+        sleep(600 * SECOND).await;
         server.host.fit_process(0, server.host.usage().tail_bytes / 10 * 18);
         sleep(60 * SECOND).await;
         let shed = server.metric("shed_tails_total");
