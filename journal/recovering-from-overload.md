@@ -37,7 +37,8 @@ The third run also has ingest threads that are tied to cores.
 | Backlog at the end, GB | 26, rising | 29, rising | 22, nearly level | 7, after a peak of 12 |
 | Failed reads in 130 s, millions | 21 | 25 | 23 | 27 |
 
-**None of these runs recovered within 70 s of the fault's end.**
+**None of these runs recovered within 70 s of the fault's end.** The counts of shed tails lack those that a retirement gave up at the
+hard limit, which the metric has counted only since.
 
 On 16 Zen 3 cores, with all of them busy for 30 s, the third column's changes ran together with background threads that are tied to cores
 in a shortage. In that single run the backlog peaked at 11 GB and ended at 6.3, and GETs fell from 4,600 a second to 9. So the

@@ -136,7 +136,10 @@ async fn retire(Attachment { context, reader, .. }: &Attachment) {
     // The tails of a tenant that nobody reads would only take memory from the others.
     let limit_bytes = if reader.is_in_use() { context.most_tail_bytes() } else { 0 };
     let give_way = || context.give_way();
+    let has_tails = || reader.view.load().tails.as_ref().is_some_and(|it| it.bytes() > 0);
+    let had_tails = has_tails();
     let layer = retire_oldest(&reader.view, &*context.redo, limit_bytes, give_way).await;
+    context.metrics.shed_tails.inc_by((limit_bytes > 0 && had_tails && !has_tails()).into());
     // Freeing a large layer takes milliseconds, so a reader should not be the last to let go.
     if layer.memory_bytes() > LARGE_BYTES {
         tokio::spawn(sleep(READ_TIME).map(|()| drop(layer)));
