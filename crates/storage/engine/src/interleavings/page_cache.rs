@@ -15,6 +15,7 @@ use tidewell_resources::Meter;
 use tidewell_types::{Change, Lsn, PAGE_BYTES, PageNo, Record, Redo, SyntheticRedo, pack};
 
 use super::{any_index, empty_layer, explore, increments, page_after, spawn};
+use crate::memtable::ParsedBatch;
 use crate::read::peek_cached;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::view::View;
@@ -74,11 +75,29 @@ fn is_cached_and_exact(view: &View, lsn: u64) -> bool {
     read.is_some()
 }
 
-fn view_before_the_race(index: Arc<Index>, ends_in_an_image: bool) -> View {
+/// The page's last version in the layer that retires.
+#[derive(Clone, Copy, PartialEq)]
+enum Ending {
+    Record,
+    /// A base that the server made, which retiring always caches.
+    Cut,
+    /// A base from the writer, which retiring caches only in place of an earlier one.
+    WrittenImage,
+}
+
+fn view_before_the_race(index: Arc<Index>, ending: Ending) -> View {
     let (retiring, open) = (empty_layer(SAVED), empty_layer(RETIRING));
-    retiring.insert(&increments((SAVED + 1..=RETIRING).map(|lsn| (PAGE, lsn))));
-    if ends_in_an_image {
-        retiring.cut(PAGE, Lsn(RETIRING), &SyntheticRedo.base_of(&page_after(1..=RETIRING)));
+    let base = SyntheticRedo.base_of(&page_after(1..=RETIRING));
+    let last_increment = if ending == Ending::WrittenImage { RETIRING - 1 } else { RETIRING };
+    retiring.insert(&increments((SAVED + 1..=last_increment).map(|lsn| (PAGE, lsn))));
+    match ending {
+        Ending::Record => {}
+        Ending::Cut => retiring.cut(PAGE, Lsn(RETIRING), &base),
+        Ending::WrittenImage => {
+            let mut batch = ParsedBatch::default();
+            batch.push(PAGE, Lsn(RETIRING), &base, true);
+            retiring.insert(&batch);
+        }
     }
     retiring.freeze(Lsn(RETIRING));
     open.insert(&increments((RETIRING + 1..=INGESTED).map(|lsn| (PAGE, lsn))));
@@ -98,8 +117,8 @@ fn load_tails(view: &ArcSwap<View>) {
     prepend_tails(view, &builder.finish(), async || {}).now_or_never().unwrap().unwrap();
 }
 
-fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
-    race(&ACTORS, |_| {}, starts_cached, ends_in_an_image);
+fn race_with_every_pair_of_actors(starts_cached: bool, ending: Ending) {
+    race(&ACTORS, |_| {}, starts_cached, ending);
 }
 
 /// Retiring adds a layer's records to the page's tail, or replaces its base if they end in an image.
@@ -107,7 +126,7 @@ fn race(
     actors: &[Actor],
     before_retiring: fn(&ArcSwap<View>),
     starts_cached: bool,
-    ends_in_an_image: bool,
+    ending: Ending,
 ) {
     let index = any_index();
     let pairs = actors.iter().copied().combinations_with_replacement(2);
@@ -115,7 +134,7 @@ fn race(
         print!("{actors:?}: ");
         let index = index.clone();
         let orders = explore(move || {
-            let view = view_before_the_race(index.clone(), ends_in_an_image);
+            let view = view_before_the_race(index.clone(), ending);
             let view = Arc::new(ArcSwap::from_pointee(view));
             if starts_cached {
                 Actor::Miss(SAVED).act(&view);
@@ -145,17 +164,17 @@ fn race(
 
 #[test]
 fn a_page_that_is_cached_while_its_layer_retires_lacks_no_change() {
-    race_with_every_pair_of_actors(false, false);
+    race_with_every_pair_of_actors(false, Ending::Record);
 }
 
 #[test]
 fn a_cached_page_gets_each_record_of_a_retiring_layer_once() {
-    race_with_every_pair_of_actors(true, false);
+    race_with_every_pair_of_actors(true, Ending::Record);
 }
 
 #[test]
 fn a_cached_page_that_a_retiring_layer_replaces_stays_exact() {
-    race_with_every_pair_of_actors(true, true);
+    race_with_every_pair_of_actors(true, Ending::Cut);
 }
 
 #[test]
@@ -167,5 +186,10 @@ fn a_base_from_beneath_loaded_tails_is_never_used_without_them() {
         Actor::Slow(&Actor::Hit(INGESTED)),
         Actor::Evict,
     ];
-    race(&actors, load_tails, false, false);
+    race(&actors, load_tails, false, Ending::Record);
+}
+
+#[test]
+fn a_base_that_is_cached_late_is_not_used_beneath_the_tail_of_a_later_one() {
+    race(&[Actor::Miss(SAVED), Actor::Hit(INGESTED)], |_| {}, false, Ending::WrittenImage);
 }
