@@ -95,7 +95,8 @@ for each core. It was 0.04 to 0.33 in the healthy soak, and 0.55 to 1.0 in colla
 
 The runs above gave up cores from 0.33 on, or from 0.2 while flushes were behind. One healthy soak on a
 busy host lost six reserved cores to that. The thresholds are now 0.65, and 0.4 while flushes or
-compaction are behind. Those values have not been timed.
+compaction are behind. Those values have not been compared with the others. With them, one run of
+`real-steady.toml` held for 20 s and then collapsed.
 
 ## Not tried
 
