@@ -5,18 +5,27 @@ use std::time::Duration;
 use tidewell_client::{ClientOptions, Position, ReadConnections};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Operation, Pages, Response};
-use tidewell_types::{Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo};
+use tidewell_types::{
+    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo,
+};
 
 use crate::peers::{Scene, Server, marks, name, route, soon};
 
 const EMPTY: Mark = Mark { lsn: Lsn(0), digest: Digest(0) };
 const LATER: Mark = Mark { lsn: Lsn(30), digest: Digest(7) };
+const BARE: Position = Position { lsn: Lsn(5), generation: Generation(0) };
 
 /// Answers every request with what `answer` makes, for ever.
 async fn repeat(server: &mut Server, answer: impl Fn() -> Response) -> ! {
     loop {
         server.next().await.answer(answer());
     }
+}
+
+/// A page that is filled with the number of the generation that serves it.
+fn undurable_page(generation: u8) -> Response {
+    let slot = [&[Pages::NOT_DURABLE], &[generation; PAGE_BYTES][..]].concat();
+    Response::Pages(Pages::new(Generation(generation.into()), slot.into()).unwrap())
 }
 
 fn lost() -> Response {
@@ -71,6 +80,31 @@ async fn a_conflict_is_not_final_while_the_controller_cannot_vouch_for_its_serve
         saved = hasty.save(LATER) => assert_eq!(saved.unwrap_err().code, ErrorCode::Unavailable),
         _ = repeat(&mut scene.server, lost) => {}
     }
+}
+
+#[tokio::test]
+async fn an_undurable_page_at_a_bare_position_is_not_taken_from_a_replaced_owner() {
+    let mut scene = Scene::new().await;
+    scene.tenant.route().await.unwrap();
+    let mut old = scene.replace_server(2).await;
+    tokio::select! {
+        read = scene.tenant.read_page(BARE, PageNo(0)) => assert_eq!(read.unwrap().bytes[0], 2),
+        _ = repeat(&mut old, || undurable_page(1)) => {}
+        _ = repeat(&mut scene.server, || undurable_page(2)) => {}
+    }
+}
+
+#[tokio::test]
+async fn an_undurable_page_at_a_bare_position_is_refused_while_the_controller_is_down() {
+    let mut scene = Scene::new().await;
+    scene.tenant.route().await.unwrap();
+    scene.controller.directory.send_modify(|directory| directory.is_down = true);
+    let hasty = scene.tenant.with_deadline(Duration::from_millis(300));
+    let read = tokio::select! {
+        read = hasty.read_page(BARE, PageNo(0)) => read,
+        never = repeat(&mut scene.server, || undurable_page(1)) => never,
+    };
+    assert_eq!(read.err().map(|it| it.error.code), Some(ErrorCode::Unavailable));
 }
 
 #[tokio::test]
