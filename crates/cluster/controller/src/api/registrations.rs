@@ -23,6 +23,7 @@ struct FirstAnswer {
     generations: HashSet<(TenantName, Generation)>,
     /// The batch of the ledger that saves them.
     batch: u64,
+    servers: usize,
 }
 
 impl Registrations {
@@ -38,9 +39,10 @@ impl Registrations {
             session,
             generations: attach.iter().map(generation).collect(),
             batch,
+            servers,
         });
         attach.retain(|order| first.generations.contains(&generation(order)));
-        let saved = ledger.wait_until_saved(first.batch);
+        let (saved, servers) = (ledger.wait_until_saved(first.batch), first.servers);
         drop(answers);
         saved.await.map(|()| Admission::Admitted { session, attach, servers })
     }
