@@ -52,7 +52,10 @@ pub fn demand_recovery(cluster: &mut Cluster) {
     stage(cluster, "each tenant to have one well owner", |user, plan| Box::pin(settle(user, plan)));
     stage(cluster, "compaction to catch up", |user, plan| Box::pin(grow_shallow(user, plan)));
     let landed_by = store::with(|store| store.late_writes_land_by);
-    run_until(cluster, "late writes to land", || world::now() > landed_by);
+    // The simulated store has fixed this time, and nothing that the cluster does can bring it forward.
+    while world::now() <= landed_by {
+        cluster.run_for(100);
+    }
     stage(cluster, "sweeps to leave no garbage", |user, plan| Box::pin(sweep(user, plan)));
     let earlier = store::with(|store| store.contents.copy(keys::INDEXES));
     wipe_servers(cluster);
