@@ -178,6 +178,11 @@ fn a_cached_page_that_a_retiring_layer_replaces_stays_exact() {
 }
 
 #[test]
+fn a_cut_that_retiring_caches_beside_misses_and_evictions_stays_exact() {
+    race_with_every_pair_of_actors(false, Ending::Cut);
+}
+
+#[test]
 fn a_base_from_beneath_loaded_tails_is_never_used_without_them() {
     let actors = [
         Actor::Miss(0),
