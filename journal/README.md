@@ -95,6 +95,7 @@ and a *kept page* is a cached one.
 - [Every role is told its cluster's id](cluster-id.md)
 - [Failover, leaders and old records](failover.md), and [failing over early](early-failover.md)
 - [A client's report fails no server over](clients-reports.md)
+- [Where the time of a takeover goes](takeover-timeline.md)
 - [A new owner prefetches](warm-takeover.md), and [why standbys were added after all](standbys.md)
 - [Zones, sizes and 100 servers](zones-and-scale.md)
 

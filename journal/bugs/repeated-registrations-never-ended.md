@@ -18,10 +18,32 @@ So to the leader a repeat is no different from one answer that was slow to arriv
 
 The tests are `a_restart_takes_one_generation…` (`promises`) and `a_wave_of_registrations…` (the controller's).
 
-## What remains
+## The leader then fell behind
 
 We restarted 40 servers with 120,000 tenants, once each way, on an AMD EPYC (Zen 5) that had five times as many runnable threads as cores.
 Before, a release build had admitted 15 when the run was stopped after 31 s. Now a debug build admitted all 40 in 26 s.
 
 But its audit had not ended two minutes after the restart. The leader took 980 MB, attaches timed out, and servers that were running
-were failed over as silent. The next thing to try is to pace the attaches of idle tenants after a restart, as after a failover.
+were failed over as silent.
+
+With 24 servers and 70,000 tenants on six shared cores, a restart took 32 s, and servers lost the leader 128 times. We found these
+causes by reading, and did not measure the changes one by one.
+
+| Cause | Change |
+|---|---|
+| Each step of a name searched every revocation, and each revocation parsed all the others. | Revocations are indexed by name, and only unknown ones are parsed. |
+| An attach that took over 0.7 s left its batch. Each name had a task, which queued ahead of the heartbeats. | A batch is one task, and is sent again until few of its attaches are left. |
+| Every server attached 512 tenants at once. | The whole cluster attaches about 2,000 at once, besides those that requests wait for. |
+| A starved leader reviewed names without a pause, in the task that also accepted connections. | It rests eight times as long as a review took, and accepting has its own task. |
+| Each server could send 200 heartbeats a second. | It waits for two round trips. |
+| The leader took its own lag for the servers' silence. | It measures that lag. After one of 0.4 s, only refused connections count as a crash for 4.5 s. |
+| The first servers to restart were witnesses against the last. | Those get 30 s. |
+
+A version without the single task and the rests made no false failover, but did not settle in 200 s, with 14 runnable threads a core.
+
+With all of them, `hundred-servers.toml` passed in a single run on 32 cores of Zen 3. Its 100 servers and 400,000 tenants were restarted with empty disks and
+audited in 78 s. The leader lagged 35 times, and failed no sound server over.
+
+## What remains
+
+A leader that lags all the time never fails a frozen server over. Under starvation like the above, the final version has not been seen to settle.
