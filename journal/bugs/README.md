@@ -55,6 +55,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 
 - [Repeated registrations never ended](repeated-registrations-never-ended.md) (partly open)
 - [A server with stalled writes was cleared amid its failover](a-stalled-server-was-cleared-amid-its-failover.md)
+- [A passing stall kept a server out for five minutes](a-passing-stall-kept-a-server-out.md)
 - [Old records gave a confirmed route to a deleted incarnation](confirmed-route-to-a-deleted-incarnation.md)
 - [A creation landed after its name had been denied](creation-landed-after-its-name-was-denied.md)
 - [A creation that the records had forgotten landed after a lookup had denied its name](forgotten-creation-landed-after-a-lookup.md)

@@ -19,6 +19,6 @@ tenant's owners in turn, which in a test without it left all tenants on the last
 ## The fix
 
 The end of a stall lifts the blame only if the server has as many tenants as it had before it was
-blamed. Otherwise it rests for 300 s, or until an operator fills it.
+blamed. Otherwise it [rests](a-passing-stall-kept-a-server-out.md), unless an operator fills it.
 
 The test is `a_server_rests_although_its_stall_ends_before_its_idle_tenants_have_left`.

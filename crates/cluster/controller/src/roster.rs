@@ -166,7 +166,11 @@ impl Roster {
         {
             return;
         }
-        for (id, other) in self.servers.iter_mut().filter(|(id, _)| **id != witness) {
+        let on_probation = (self.members())
+            .find(|(_, it)| it.signs.write_stall.is_on_probation(now) && it.signs.is_heard(now))
+            .map(|(id, _)| id);
+        let may_be_blamed = |id| id != witness && on_probation.is_none_or(|it| it == id);
+        for (id, other) in self.servers.iter_mut().filter(|(id, _)| may_be_blamed(**id)) {
             if other.signs.write_stall.note_successes_elsewhere(succeeded, now) {
                 tracing::warn!(server = %id, "its writes to the store keep failing while others' succeed");
                 break;

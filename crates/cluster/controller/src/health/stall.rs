@@ -10,11 +10,15 @@ use tokio::time::Instant;
 
 /// A server without tenants writes nothing, so nothing shows that it is mended. It gets none for this long.
 const REST: Duration = Duration::from_secs(300);
+/// Its first rest is shorter, because a fault that passes by itself looks the same as one that lasts.
+const FIRST_REST: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub(crate) struct Stall {
     write: Option<Write>,
     blamed_at: Option<Instant>,
+    /// The beginning of the last rest that ran to its end.
+    rested_from: Option<Instant>,
     /// How many tenants the server had at its last report without blame.
     tenants_before: u64,
 }
@@ -41,7 +45,11 @@ impl Stall {
         });
         // The tenants that write leave first, so the end of a stall proves nothing once any have left.
         let has_all = tenants >= self.tenants_before.max(1);
-        self.blamed_at.take_if(|&mut at| stalled.is_none() && (has_all || now - at >= REST));
+        self.blamed_at.take_if(|_| stalled.is_none() && has_all);
+        let rest = if self.rested_from.is_some() { REST } else { FIRST_REST };
+        if let Some(at) = self.blamed_at.take_if(|&mut at| stalled.is_none() && now - at >= rest) {
+            self.rested_from = Some(at);
+        }
         if self.blamed_at.is_none() {
             self.tenants_before = tenants;
         }
@@ -65,5 +73,10 @@ impl Stall {
 
     pub(crate) fn is_own_fault(&self) -> bool {
         self.blamed_at.is_some()
+    }
+
+    /// Whether its first rest has ended, where a full one would still last.
+    pub(crate) fn is_on_probation(&self, now: Instant) -> bool {
+        self.rested_from.is_some_and(|at| now - at < REST)
     }
 }

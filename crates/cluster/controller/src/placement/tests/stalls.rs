@@ -31,12 +31,14 @@ impl World {
 #[test]
 fn a_server_is_failed_over_if_others_finish_the_writes_that_it_cannot_and_then_rests() {
     let mut world = World::with_tenants(&[2, 2], false);
-    world.pass_writing(10, Some(world.now + HOUR), &[LAYER]);
-    assert_eq!(world.counts(), [0, 4]);
-    world.pass_writing(290, None, &[LAYER]);
-    assert!(!world.placement.roster.is_well(ServerId(0), world.now));
-    world.pass_writing(10, None, &[LAYER]);
-    assert!(world.placement.roster.is_well(ServerId(0), world.now));
+    for rest_seconds in [90, 300, 300] {
+        world.pass_writing(10, Some(world.now + HOUR), &[LAYER]);
+        assert_eq!(world.counts(), [0, 4]);
+        world.pass_writing(rest_seconds - 10, None, &[LAYER]);
+        assert!(!world.placement.roster.is_well(ServerId(0), world.now));
+        world.pass_writing(10, None, &[LAYER]);
+        assert!(world.placement.roster.is_well(ServerId(0), world.now));
+    }
 }
 
 #[test]
@@ -69,7 +71,7 @@ fn a_server_with_gaps_in_its_heartbeats_is_taken_to_be_overloaded() {
 #[test]
 fn a_write_that_stalls_on_every_owner_of_its_tenant_takes_only_one_server_out() {
     let mut world = World::with_tenants(&[2; 4], false);
-    for _ in 0..200 {
+    for step in 1..=580 {
         world.now += Duration::from_millis(500);
         for server in 0..4 {
             let stalled = StalledWrite { class: LAYER, attempted_ms_ago: 0 };
@@ -83,8 +85,13 @@ fn a_write_that_stalls_on_every_owner_of_its_tenant_takes_only_one_server_out() 
             );
         }
         world.placement.fail_over(world.now);
+        let takers = world.placement.roster.takers(world.now).count();
+        match step / 2 {
+            10..90 => assert_eq!(takers, 3),
+            100.. => assert_eq!(takers, 4, "the end of a first rest has let another be blamed"),
+            _ => {}
+        }
     }
-    assert_eq!(world.placement.roster.takers(world.now).count(), 3);
 }
 
 #[test]
