@@ -348,3 +348,36 @@ caught in only 1 seed of 50, so the bulk writer now writes 800 KB a second in pl
 At `b526380`, the 29,132 fresh seeds from 869,164,275,000,000 on passed, which was all that fitted in 40 minutes on a busy machine.
 
 At `e1dd3db`, 43,666 of the 43,668 fresh seeds from 3,076,675,525,000,000 on passed in 35 minutes. The other two, 3076675525014775 and 3076675525027061, stopped because [a process started a thread](bugs/the-simulations-last-reads-can-ask-too-much.md).
+
+## Planted bugs that few seeds reach
+
+After the leases, tails and branches, a few hundred seeds no longer caught four of the planted bugs. An ordinary test
+already fails with each of them.
+
+| Bug | Seeds that missed it | The test that catches it |
+|---|--:|---|
+| `skip-a-missing-layer` | 880 | `only_an_answer_from_the_store_makes_a_layer_corrupt…`, and at least four more |
+| `revocation-not-read-again` | 340 | `a_revocation_that_the_records_have_lost…` |
+| `expire-by-one-clock` | 290 | `a_retired_index_keeps_its_layers…` |
+| `attach-outlives-its-leader` | 800 | `only_the_leader_opens_an_attachment…` |
+
+These reasons come from reading the code. We did not count how often a seed reaches each path, or try all 10,000 seeds.
+
+- **The missing layer.** The simulated store never loses an object, so only a replaced owner finds a layer missing, after its
+  successor has deleted it. Its lease now usually ends first. The patch also acts only when the layer's table is not in
+  memory, and an owner caches the tables of the layers that it writes.
+- **The revocation.** About one seed in 13 tries to set the records back under a living leader during the wait. A rule is broken only if the
+  old owner then extends its lease, and answers a client after its successor has. Earlier, the first such seed was 212.
+- **The expiry.** The job reads the clock and then sleeps on a timer, so it does not see a jump. A grace that begins
+  during a jump counts from the clock that is ahead. So the jump must come after the deletion, and an attach or a release during the jump.
+- **The attach.** Only the leader's list now opens an attachment, so one that outlives its leader serves nothing by itself.
+  It had been counted as caught by a failure of *Recovery* at seed 389, before the script checked that such a seed passes without the bug.
+
+We could have added kinds of seeds, as for [stranded owners](simulating-numbered-indexes.md#planted-bugs). That would
+have changed what existing seeds do, and a later change could hide these bugs again. Instead each of these patches names its test, and
+`scripts/plant-bugs` demands that it fails with the bug and passes without it. The cost is that these safeguards are proven only in the staged cases.
+
+Our first guess was that tails and cached bases hide the missing layer from every check, so we wrote a new test that loses a delta and attaches again.
+It passed with the bug, probably because the same server still had the table, and the read failed at a block. We dropped it.
+
+`trust-a-stale-route` fails 5 of the first 8 stranding seeds. The client's own tests had nothing on it, and now have two that fail with it.
