@@ -6,8 +6,8 @@
 //!
 //! Each submitter of disk reads then gets the core of a calm read thread, since every miss waits for it.
 //!
-//! While the server is [short of cores](super::core_shortage), they are given up one by one, or ingest and
-//! compaction would starve. The read threads there then limit their [duty cycle](super::duty_cycle).
+//! While the server is [short of cores](super::core_shortage), read threads give theirs up one by one, or
+//! ingest and compaction would starve. Those threads then limit their [duty cycle](super::duty_cycle).
 //! Each background worker is also tied to one core meanwhile, because the kernel does not move a waiting
 //! thread to a core that is idle for such short times.
 
@@ -111,8 +111,8 @@ impl Reserved {
         self.readers.contains(core) || self.submitters.contains(core)
     }
 
-    /// At `most` so many cores: first those of the busiest read threads, and then those of the calmest for
-    /// the `submitters`. A core keeps its role unless another is twice as well suited.
+    /// The calmest read threads' cores for the `submitters`, and then those of the busiest, up to the
+    /// `most` in all. A core keeps its role unless another is twice as well suited.
     fn next(
         &self,
         shares: impl Iterator<Item = (usize, f32)>,
@@ -126,9 +126,9 @@ impl Reserved {
         }));
         shares.sort_by(|a, b| b.1.total_cmp(&a.1));
         let (busy, calm) = shares.split_at(shares.partition_point(|it| it.1 >= BUSY));
-        let submitters = submitters.min(busy.len()).min(most.saturating_sub(busy.len()));
+        let submitters = submitters.min(busy.len()).min(calm.len());
         Reserved {
-            readers: busy.iter().take(most).map(|it| it.0).collect(),
+            readers: busy.iter().take(most.saturating_sub(submitters)).map(|it| it.0).collect(),
             submitters: calm.iter().rev().take(submitters).map(|it| it.0).collect(),
         }
     }
@@ -146,18 +146,18 @@ mod tests {
 
     #[test]
     fn the_busiest_cores_are_reserved_and_stay_so_until_they_are_much_calmer() {
-        assert_eq!(next(&[], &[], 4).readers, [2, 4, 3]);
-        assert_eq!(next(&[0, 1], &[], 4).readers, [2, 4, 3, 1]);
-        assert_eq!(next(&[2, 3], &[], 2).readers, [2, 3]);
-        assert_eq!(next(&[2, 3], &[0], 0), Reserved::default());
+        assert_eq!(next(&[], &[], 5).readers, [2, 4, 3]);
+        assert_eq!(next(&[0, 1], &[], 5).readers, [2, 4, 3, 1]);
+        assert_eq!(next(&[2, 3], &[], 3).readers, [2, 3]);
+        assert!(next(&[2, 3], &[0], 0).readers.is_empty());
     }
 
     #[test]
-    fn a_submitter_keeps_a_calm_core_and_is_the_first_to_give_one_up() {
+    fn a_submitter_keeps_a_calm_core_even_in_a_shortage() {
         assert_eq!(next(&[], &[], 4).submitters, [0]);
         assert_eq!(next(&[], &[1], 4).submitters, [1]);
         assert_eq!(next(&[], &[2], 4).submitters, [0]);
-        assert!(next(&[2, 4, 3], &[0], 3).submitters.is_empty());
+        assert_eq!(next(&[2, 4, 3], &[0], 0).submitters, [0]);
         let idle = [(0, 0.0), (1, 0.0)].into_iter();
         assert_eq!(Reserved::default().next(idle, 1, 1), Reserved::default());
     }
