@@ -381,3 +381,7 @@ Our first guess was that tails and cached bases hide the missing layer from ever
 It passed with the bug, probably because the same server still had the table, and the read failed at a block. We dropped it.
 
 `trust-a-stale-route` fails 5 of the first 8 stranding seeds. The client's own tests had nothing on it, and now have two that fail with it.
+
+At `322a59c2`, seeds caught 38 of the 47 patches, and each of those seeds passed without its bug. To save builds, one binary held them
+all, each behind a switch. Directed tests caught the four above. The other five cannot be switched so, and were last caught an hour or two of changes earlier.
+`checksum-of-any-layer` lasted until seed 8,796 of the 10,000, so it is the likeliest to be missed next.
