@@ -39,8 +39,6 @@ use crate::io::submitter::{DiskSubmitters, Doorbell};
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
-/// While [upkeep is late](DiskQueue::is_upkeep_late), readers leave it more of the device.
-const LATE_DEPTH: usize = 12;
 /// Beside a flood, so many more places are for tenants that have nothing queued.
 const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;
@@ -96,8 +94,6 @@ struct Ring {
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
     in_flight: Slab<InFlight>,
-    /// How many reads may be in flight.
-    depth: usize,
 }
 
 struct InFlight {
@@ -149,7 +145,6 @@ pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
         queue: FairQueue::default(),
         queued: queued.clone(),
         in_flight: Slab::new(),
-        depth: DEPTH,
     }));
     let _served = Served;
     let (mut look, mut is_looking) = (pin!(sleep(LOOK_PERIOD)), false);
@@ -215,8 +210,7 @@ fn with_ring<T>(act: impl FnOnce(&mut Ring) -> T) -> T {
 
 fn enqueue(tenant: TenantName, queued: Queued) {
     with_ring(|ring| {
-        let closed_places = DEPTH - ring.depth;
-        match may_skip(&ring.queue, ring.in_flight.len() + closed_places, &tenant) {
+        match may_skip(&ring.queue, ring.in_flight.len(), &tenant) {
             true => ring.start(queued),
             false => ring.queue.push(tenant, queued),
         }
@@ -241,7 +235,7 @@ impl Ring {
     fn turn(&mut self) {
         self.hand_out_completed();
         let reads_per_turn = (self.queue.tenants() / DEPTH).clamp(1, DEPTH);
-        while self.in_flight.len() < self.depth
+        while self.in_flight.len() < DEPTH
             && let Some(queued) = self.queue.pop_in_turns_of(reads_per_turn)
         {
             self.start(queued);
@@ -266,7 +260,6 @@ impl Ring {
         let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
             return drop(reply.send(Outcome::Unopened(transfer.file)));
         };
-        self.depth = if transfer.opener.queue().is_upkeep_late() { LATE_DEPTH } else { DEPTH };
         let descriptor = types::Fd(opened.as_raw_fd());
         let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
         let target = &mut span.buffer[span.target.clone()];

@@ -70,7 +70,7 @@ fn reads_on_a_ring_are_exact_and_need_no_thread_of_the_pool() {
 }
 
 #[test]
-fn readers_take_less_of_the_disk_while_compaction_is_late() {
+fn readers_keep_their_share_of_the_disk_while_compaction_is_late() {
     for is_late in [false, true] {
         on_a_ring(async |scene| {
             let Scene { rig, layer, ring, .. } = &*scene;
@@ -81,8 +81,7 @@ fn readers_take_less_of_the_disk_while_compaction_is_late() {
             for read in reads.iter_mut().filter(|_| !ring.is_finished()) {
                 assert!(poll!(read).is_pending());
             }
-            let has_backlog = has_disk_backlog(&layer.object.namespace.tenant);
-            assert_eq!(has_backlog, is_late && !ring.is_finished());
+            assert!(!has_disk_backlog(&layer.object.namespace.tenant));
             assert!(join_all(reads).await.iter().all(Result::is_ok));
         });
     }
