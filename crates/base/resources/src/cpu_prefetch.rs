@@ -68,6 +68,11 @@ impl PrefetchBatch {
         self.count += usize::from(bytes > 0);
     }
 
+    /// The addresses and lengths that have been noted and not yet issued.
+    pub fn ranges(&self) -> &[(usize, usize)] {
+        &self.ranges[..self.count]
+    }
+
     /// Gives the hints that have been noted, beginning with the first line of each.
     pub fn issue(&mut self) {
         let ranges = &self.ranges[..std::mem::take(&mut self.count)];

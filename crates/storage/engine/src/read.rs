@@ -19,6 +19,7 @@ mod cached;
 mod candidate;
 mod deep;
 mod file_step;
+pub mod footprint;
 mod packed;
 pub mod prefetch;
 pub mod stale_view;
@@ -355,7 +356,7 @@ impl<'a> Read<'a> {
             let wanted = first_blocks(excerpt.numbers(), room);
             room -= wanted.len();
             slice.charge_loads(wanted.len());
-            blocks.extend(wanted.clone().map_while(at_hand));
+if !(tidewell_resources::x::on(5) && will_be_cached && chain.base.is_some()) { blocks.extend(wanted.clone().map_while(at_hand)); tidewell_resources::x::add(8, blocks.len() as u64); } tidewell_resources::x::add(9,1);
             let missing = wanted.start + blocks.len() as u32..wanted.end;
             if !missing.is_empty() {
                 let first_kept =

@@ -75,6 +75,7 @@ impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
         let AffinityPlan { readers, http, ingest, background, memory, disk, is_tied } =
             AffinityPlan::here(shares_cores)?;
+        tidewell_resources::x::start();
         let stop = CancellationToken::new();
         let running = Running {
             readers: stop.clone().drop_guard(),

@@ -160,7 +160,7 @@ impl Connection {
     /// Tells the balancer how long the turn took.
     fn poll_timed_turn(&mut self, context: &mut Context) -> Poll<io::Result<Turn>> {
         let began = Instant::now();
-        self.decide_frugality();
+let _t = tidewell_resources::x::T::new(40);        self.decide_frugality();
         let turn = self.poll_turn(context, began);
         self.charge_buffers();
         if let Some(thread) = &self.thread
@@ -272,6 +272,7 @@ impl Connection {
         if self.has_client_closed {
             return Ok(false);
         }
+let _t = tidewell_resources::x::T::new(38); tidewell_resources::x::add(39,1);
         let read = poll_read_buf(Pin::new(&mut self.socket), context, &mut self.inbox.room())?;
         self.has_client_closed = read == Poll::Ready(0);
         match read {

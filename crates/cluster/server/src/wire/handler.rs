@@ -95,7 +95,7 @@ impl Read {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let durability = flag(!tenant.is_durable(self.lsn), Pages::NOT_DURABLE);
         for (at, slot) in begun.buffer.slots().iter_mut().enumerate() {
-            let is_packed = self.may_pack && (begun.is_packed[at] || pack_slot(slot));
+            let is_packed = self.may_pack && (begun.is_packed[at] || (!tidewell_resources::x::on(2) && { let _t = tidewell_resources::x::T::new(30); tidewell_resources::x::add(2,1); pack_slot(slot) }));
             slot[0] = durability
                 | flag(waited_on_store.get(at) == Some(&true), Pages::WAITED_ON_STORE)
                 | flag(is_packed, Pages::PACKED);

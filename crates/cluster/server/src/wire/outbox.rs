@@ -96,6 +96,7 @@ impl Outbox {
             let slices =
                 self.pieces.iter().take(PIECES_PER_WRITE).map(|it| IoSlice::new(&it.unsent));
             let slices = SmallVec::<[_; PIECES_PER_WRITE]>::from_iter(slices);
+            tidewell_resources::x::add(35,1); let _t = tidewell_resources::x::T::new(36); tidewell_resources::x::add(37,self.bytes as u64);
             let written = ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices))?;
             drop(slices);
             self.advance(written);

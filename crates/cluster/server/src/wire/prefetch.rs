@@ -28,7 +28,8 @@ impl Prefetched {
                 }
             }
             self.0 = reads.len();
-            if !reads.is_empty() {
+            if !reads.is_empty() && !tidewell_resources::x::on(4) {
+let _t = tidewell_resources::x::T::new(31);
                 let expected =
                     |(tenant, lsn, own)| ExpectedRead { tenant, lsn, pages: &pages[own] };
                 host.prefetch_reads(reads.into_iter().map(expected));

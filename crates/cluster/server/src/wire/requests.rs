@@ -382,11 +382,12 @@ impl Requests {
         }
         let reservation = self.reserve(WaitKind::ActiveRead, &read.target.tenant, bytes);
         let steps = self.steps.clone();
-        self.waiting_reads.push(Box::pin(async move {
+        fn sized<T>(t: T) -> T { tidewell_resources::x::add(42, size_of::<T>() as u64); tidewell_resources::x::add(43, 1); t }
+        self.waiting_reads.push(Box::pin(sized(async move {
             let _reservation = reservation;
             let answer = steps.limit(pin!(read.finish(id, &tenant, begun, unfinished))).await;
             answer.map_or_else(|error| Resumed::Refused(id, error), Resumed::Answered)
-        }));
+        })));
         Ok(())
     }
 
@@ -407,6 +408,7 @@ impl Requests {
 
     /// False if no waiting read has finished its wait.
     fn resume_a_read(&mut self, context: &mut Context, now: Instant) -> bool {
+let _t = tidewell_resources::x::T::new(41);
         let Poll::Ready(Some(resumed)) = self.waiting_reads.poll_next_unpin(context) else {
             return false;
         };

@@ -89,12 +89,14 @@ impl Submitter {
             on_start();
             let _ = started.send(gettid());
             // A receiver that blocked would make all senders take a lock, and hold it while they wake this thread.
+            let mut naps = 0;
             loop {
                 match rings.try_recv() {
                     Ok(ring) => {
-                        ring.submit();
+                        ring.submit(); naps = 0;
                         length.fetch_sub(1, Relaxed);
                     }
+                    Err(TryRecvError::Empty) if naps < 2 && tidewell_resources::x::on(0) => { naps += 1; thread::sleep(std::time::Duration::from_micros(20)) }
                     Err(TryRecvError::Empty) => thread::park(),
                     Err(TryRecvError::Disconnected) => return,
                 }

@@ -112,6 +112,12 @@ impl PageCache {
         self.memory.prefetch(&self.set.owner, page.0, part, batch);
     }
 
+    /// Notes what a search for any page looks at.
+    pub fn add_parts_to(&self, batch: &mut PrefetchBatch) {
+        batch.add(&*self.set);
+        self.set.owner.prefetch(batch);
+    }
+
     /// The [`CachedBase::changed_at`] of a page, if it is cached.
     pub fn changed_at(&self, page: PageNo) -> Option<Lsn> {
         self.place(page).lsn()

@@ -239,7 +239,7 @@ impl SlabCache {
                 let counts = [(&raw const entry.hits).addr(), (&raw const entry.reads).addr()];
                 drop(shard);
                 counts.into_iter().for_each(prefetch_for_writing);
-                return addresses.into_iter().for_each(|it| batch.add_at(it, CELL_BYTES));
+                return addresses.into_iter().for_each(|it| batch.add_at(it, if tidewell_resources::x::on(3) { 64 } else { CELL_BYTES }));
             }
             batch.add(&*entry.remainder);
             cells.for_each(|&cell| batch.add(&shard.chunks[usize::from(cell) / CELLS_PER_CHUNK]));

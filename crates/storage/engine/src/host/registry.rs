@@ -57,7 +57,9 @@ impl Host {
     /// Hints that these reads are about to begin. It looks at the first [`READS_AT_ONCE`].
     pub fn prefetch_reads<'a>(&self, reads: impl Iterator<Item = ExpectedRead<'a>>) {
         let slots = self.slots();
-        let reads: SmallVec<[_; READS_AT_ONCE]> = (reads.take(READS_AT_ONCE))
+        let reads = SmallVec::<[_; READS_AT_ONCE]>::from_iter(reads.take(READS_AT_ONCE));
+        if tidewell_resources::x::on(1) { crate::read::prefetch::prefetch_tenants(&reads); }
+        let reads: SmallVec<[_; READS_AT_ONCE]> = (reads.into_iter())
             .filter_map(|read| Some((&**slots.get(read.tenant)?, read)))
             .inspect(|(slot, _)| prefetch_memory(&slot.tenant))
             .collect();

@@ -279,6 +279,12 @@ impl Memtable {
         history.newest(self.start).expect("the page has a version").last_lsn()
     }
 
+    /// Notes what a search for any page looks at.
+    pub fn add_parts_to(&self, batch: &mut PrefetchBatch) {
+        batch.add(&self.directory);
+        batch.add(&**self.directory.load());
+    }
+
     /// Hints at the records of the [pages](Memtable::pages) that follow the one that is about to be
     /// visited, which is the first of these. Each gets a segment nearer at each call.
     pub fn prefetch_after(&self, pages: &[(PageNo, VersionList)]) {

@@ -101,6 +101,7 @@ impl<'a, 'view> CachedChain<'a, 'view> {
         stretch: Range<Lsn>,
         recent: &'a mut Runs<'view>,
     ) -> Option<Self> {
+let _t = tidewell_resources::x::T::new(32);
         let mut beneath = Some((view.page_cache.as_ref()?, view.tails_for(stretch.end)?));
         for layer in view.recent_below(stretch.end) {
             if layer.find_runs(page, stretch.clone(), recent).ok()? {
@@ -108,11 +109,13 @@ impl<'a, 'view> CachedChain<'a, 'view> {
                 break;
             }
         }
+        tidewell_resources::x::add(6, beneath.is_none() as u64); tidewell_resources::x::add(7, recent.len() as u64);
         Some(CachedChain { page, stretch, beneath, recent })
     }
 
     /// Writes it to `out` as a packed page, if it may be sent as one.
     fn copy(&self, view: &View, out: &mut Page, slice: &TimeSlice) -> Option<Built> {
+let _t = tidewell_resources::x::T::new(33);
         let mut answer = PackedAnswer::new(view, out);
         let stamp = match self.beneath {
             Some((bases, _)) => Some(answer.copy_base(bases, self.page, self.stretch.end)?),
@@ -131,6 +134,7 @@ impl<'a, 'view> CachedChain<'a, 'view> {
         out: &mut Page,
         slice: &TimeSlice,
     ) -> Option<Built> {
+let _t = tidewell_resources::x::T::new(34);
         let unpack = |base: CachedBase| {
             Record::PackedBase(base.packed).apply(redo, out).ok().map(|()| base.stamp())
         };

@@ -46,7 +46,9 @@ impl<'a> PackedAnswer<'a> {
             None => matches!(record, Record::PackedBase(_)),
             Some(before) => lsn > self.horizon.max(before),
         };
-        may_be_sent.then(|| self.writer.push(record).ok())?
+        let r = may_be_sent.then(|| self.writer.push(record).ok()).flatten();
+        if r.is_none() { tidewell_resources::x::add(if may_be_sent { 3 } else if lsn <= self.horizon { 4 } else { 5 }, 1); }
+        r
     }
 
     pub fn finish(self) {

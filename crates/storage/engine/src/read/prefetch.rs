@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use tidewell_resources::{PrefetchBatch, prefetch_memory};
 use tidewell_types::{Lsn, PageNo};
 
+use super::footprint::Footprint;
 use crate::memtable::{ChainPrefetch, Memtable};
 use crate::state::view::View;
 use crate::tenant::Tenant;
@@ -35,6 +36,14 @@ pub struct ExpectedRead<'a> {
     pub pages: &'a [PageNo],
 }
 
+/// Hints at where the tenants of these reads were last found, before they are looked up.
+pub fn prefetch_tenants(reads: &[ExpectedRead]) {
+    let batch = &mut PrefetchBatch::default();
+    reads.iter().for_each(|read| prefetch_memory(Footprint::of(read.tenant)));
+    reads.iter().for_each(|read| Footprint::of(read.tenant).prefetch(batch));
+    batch.issue();
+}
+
 /// Hints at the tenants of these reads, and then at their first pages.
 pub fn prefetch_reads(reads: &[(&Tenant, ExpectedRead)]) {
     reads.iter().for_each(|(tenant, _)| tenant.0.prefetch());
@@ -48,6 +57,11 @@ pub fn prefetch_reads(reads: &[(&Tenant, ExpectedRead)]) {
         read.pages.iter().map(move |&page| (&***view, read.lsn, page))
     });
     prefetch_pages(pages);
+    if tidewell_resources::x::on(1) {
+    for ((tenant, read), view) in reads.iter().zip(&views) {
+        Footprint::of(read.tenant).record(tenant, view);
+    }
+    }
 }
 
 /// Hints at the cached bases, the tails and the recent records of the first [`PAGES_AT_ONCE`] pages.
@@ -55,7 +69,11 @@ pub fn prefetch_pages<'a>(pages: impl Iterator<Item = (&'a View, Lsn, PageNo)>) 
     let pages: SmallVec<[_; PAGES_AT_ONCE]> = pages.take(PAGES_AT_ONCE).collect();
     let mut chains = SmallVec::<[ChainPrefetch; 2 * PAGES_AT_ONCE]>::new();
     let batch = &mut PrefetchBatch::default();
+    use tidewell_resources::x; x::add(0,1); x::add(1,pages.len() as u64);
     for step in 0..STEPS {
+        if x::on(7) && step > 4 && chains.is_empty() { break; }
+        if step > 2 { x::add(20 + step, chains.len() as u64); }
+        let _t = x::T::new(10+step);
         // Taking a lock waits for all earlier loads, so the tails' map is searched in a loop without one.
         for &(view, _, page) in &pages {
             view.tails.iter().for_each(|tails| tails.prefetch(page, step, batch));

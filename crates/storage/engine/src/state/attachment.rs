@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
-use tidewell_resources::{Charge, prefetch_for_writing, prefetch_memory};
+use tidewell_resources::{Charge, PrefetchBatch, prefetch_for_writing, prefetch_memory};
 use tidewell_store::RequestCount;
 use tidewell_types::{Error, Generation, Incarnation, Lsn, UsageCounts};
 use tokio::sync::{Notify, watch};
@@ -152,6 +152,14 @@ impl Attachment {
         prefetch_memory(&*self.writer.lease);
         self.cancel_flag.prefetch();
         self.reader.traffic.reads.prefetch();
+    }
+
+    /// Notes the separate allocations that every read looks at.
+    pub fn add_parts_to(&self, batch: &mut PrefetchBatch) {
+        batch.add(&self.reader);
+        batch.add(&self.cancel_flag);
+        batch.add(&self.writer.lease);
+        batch.add(&*self.writer.lease);
     }
 
     /// The reads and store requests that are not among the `saved` counts of one of its indexes.

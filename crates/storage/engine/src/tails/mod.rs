@@ -103,6 +103,15 @@ impl Tails {
         }
     }
 
+    /// Notes what a search for any page of a small tenant looks at.
+    pub fn add_parts_to(&self, batch: &mut PrefetchBatch) {
+        batch.add(self);
+        if let Some((number, range)) = self.ranges.first_key_value() {
+            batch.add_at(std::ptr::from_ref(number).addr().min(std::ptr::from_ref(range).addr()), 192);
+            batch.add_at(Arc::as_ptr(range).addr(), 64);
+        }
+    }
+
     /// Those of `pages` that have changed, in order.
     pub fn changed(&self, pages: RangeInclusive<PageNo>) -> impl Iterator<Item = PageNo> + Send {
         let (first, last) = pages.into_inner();
