@@ -16,6 +16,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::runtime::duty_cycle::DutyCycle;
+
 /// The time constant of the moving averages.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
 /// A thread is busy if its connections' turns take this share of its time. Waking up and polling
@@ -58,11 +60,12 @@ impl BusyShare {
 pub struct ThreadLoad {
     state: Mutex<(BusyShare, Instant)>,
     pub is_spare: bool,
+    pub duty_cycle: DutyCycle,
 }
 
 impl ThreadLoad {
     pub fn new(now: Instant, is_spare: bool) -> ThreadLoad {
-        ThreadLoad { state: Mutex::new((BusyShare::idle(now), now)), is_spare }
+        ThreadLoad { state: Mutex::new((BusyShare::idle(now), now)), is_spare, duty_cycle: DutyCycle::default() }
     }
 
     /// The share of a core that its connections have used lately.

@@ -2,6 +2,7 @@
 
 pub mod affinity;
 pub mod balancer;
+pub mod duty_cycle;
 pub mod memory_limit;
 pub mod reclaimer;
 pub mod reservation;

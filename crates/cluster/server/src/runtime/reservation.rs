@@ -8,6 +8,7 @@
 //!
 //! The cores are given up one by one if the others have had next to no idle time for seconds, or ingest and
 //! compaction would starve there. A burst of background work fills any number of cores, and is no reason.
+//! A read thread that has given up its core also limits its [duty cycle](super::duty_cycle).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -64,6 +65,9 @@ impl CoreReservations {
             let now = Instant::now();
             let shares = self.readers.iter().map(|(core, load)| (*core, load.share(now)));
             let next = reserved.next(shares, self.submitters.len(), most);
+            for (core, load) in &self.readers {
+                load.duty_cycle.set_limited(idle <= enough.end && !next.contains(core));
+            }
             // Threads start at any time.
             let is_needed = !reserved.readers.is_empty() || !next.readers.is_empty();
             if is_needed && let Ok(confined) = self.confine_others(&next, &floating) {

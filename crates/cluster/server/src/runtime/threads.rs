@@ -55,8 +55,7 @@ pub(crate) struct ReadThread {
 }
 
 impl ReadThread {
-    fn on(runtime: Handle, is_spare: bool) -> ReadThread {
-        let load = Arc::new(ThreadLoad::new(Instant::now(), is_spare));
+    fn on(runtime: Handle, load: Arc<ThreadLoad>) -> ReadThread {
         ReadThread { runtime, connections: Meter::default(), backlogged: Arc::default(), load }
     }
 }
@@ -83,7 +82,7 @@ impl Threads {
             http: pool("http", http, disk.clone())?,
             ingest: pool("ingest", ingest, disk.clone())?,
             background: pool("background", background, disk.clone())?,
-            disk: disk_pool(disk.clone(), SHARED_DISK_THREADS)?,
+            disk: disk_pool(disk.clone(), SHARED_DISK_THREADS).build()?,
         };
         let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
         // Each has a few descriptors of its own.
@@ -93,8 +92,9 @@ impl Threads {
         let spares = (readers.len() + READERS_PER_SPARE / 2) / READERS_PER_SPARE;
         let first_spare = readers.len() - if is_tied { spares } else { 0 };
         let readers = readers.enumerate().map(|(at, own)| {
-            let runtime = reader(own, disk.clone(), submitters.clone(), &stop)?;
-            Ok(ReadThread::on(runtime, at >= first_spare))
+            let load = Arc::new(ThreadLoad::new(Instant::now(), at >= first_spare));
+            let runtime = reader(own, disk.clone(), submitters.clone(), &load, &stop)?;
+            Ok(ReadThread::on(runtime, load))
         });
         let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
         let loads = readers.iter().map(|thread| thread.load.clone());
@@ -118,7 +118,8 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let readers = vec![ReadThread::on(runtime.clone(), false)];
+        let load = Arc::new(ThreadLoad::new(Instant::now(), false));
+        let readers = vec![ReadThread::on(runtime.clone(), load)];
         Threads {
             readers,
             reservations: None,
@@ -166,22 +167,28 @@ impl Running {
 }
 
 /// A runtime whose blocking threads are for the disk alone.
-fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
-    Builder::new_current_thread()
+fn disk_pool(disk: ThreadAffinity, threads: usize) -> Builder {
+    let mut builder = Builder::new_current_thread();
+    builder
         .thread_name("disk")
         .on_thread_start(move || disk.apply())
         .max_blocking_threads(threads)
-        .enable_all()
-        .build()
+        .enable_all();
+    builder
 }
 
 fn reader(
     own: ThreadAffinity,
     disk: ThreadAffinity,
     submitters: DiskSubmitters,
+    load: &Arc<ThreadLoad>,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
-    let runtime = disk_pool(disk, 16)?;
+    let (parking, unparking) = (load.clone(), load.clone());
+    let runtime = disk_pool(disk, 16)
+        .on_thread_park(move || parking.duty_cycle.before_waiting())
+        .on_thread_unpark(move || unparking.duty_cycle.after_waiting())
+        .build()?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {
         if let Err(error) = serve_disk_reads(submitters).await {
