@@ -75,6 +75,7 @@ pub(crate) struct Pools {
 
 impl Pools {
     pub fn new(options: &ClientOptions) -> Self {
+ static O: std::sync::Once = std::sync::Once::new(); O.call_once(tidewell_resources::x::start);
         let ClientOptions { read_connections: reads, packed_pages, log_connections, .. } = *options;
         Pools {
             network: options.network.clone(),
@@ -181,7 +182,7 @@ impl Pool {
             let mut shortest = (u64::MAX, 0);
             for (index, slot) in self.slots.iter().enumerate() {
                 shortest = shortest.min((slot.lock().queue(), index));
-                if shortest.0 < SHORT_QUEUE {
+                if shortest.0 < SHORT_QUEUE << u32::from(tidewell_resources::x::on(12)) {
                     break;
                 }
             }

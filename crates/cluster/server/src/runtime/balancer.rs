@@ -65,7 +65,11 @@ pub struct ThreadLoad {
 
 impl ThreadLoad {
     pub fn new(now: Instant, is_spare: bool) -> ThreadLoad {
-        ThreadLoad { state: Mutex::new((BusyShare::idle(now), now)), is_spare, duty_cycle: DutyCycle::default() }
+        ThreadLoad {
+            state: Mutex::new((BusyShare::idle(now), now)),
+            is_spare,
+            duty_cycle: DutyCycle::default(),
+        }
     }
 
     /// The share of a core that its connections have used lately.
