@@ -49,7 +49,7 @@ impl CoreReservations {
             }
             // Threads start at any time.
             let is_needed = !reserved.readers.is_empty() || !next.readers.is_empty();
-            if is_needed && let Ok(confined) = self.confine_others(&next, &floating) {
+            if is_needed && let Ok(confined) = self.confine_others(&next, &floating, most.is_some()) {
                 (reserved, floating) = (next, confined);
             }
         }
@@ -61,6 +61,7 @@ impl CoreReservations {
         &self,
         reserved: &Reserved,
         known: &HashSet<Pid>,
+ short: bool,
     ) -> io::Result<HashSet<Pid>> {
         let is_readers = |core: &usize| self.readers.iter().any(|(own, _)| own == core);
         let shared = set_of(self.all.iter().filter(|core| !reserved.contains(core)));
@@ -68,13 +69,15 @@ impl CoreReservations {
             let cores = reserved.submitters.get(at).map_or(shared, |core| set_of([core]));
             let _ = sched_setaffinity(Some(thread), &cores);
         }
-        let mut floating = HashSet::default();
+        let mut floating = HashSet::default(); let mut pins = self.all.iter();
         for thread in thread_ids()?.filter(|id| !self.submitters.contains(id)) {
             // It may have ended since.
             let Ok(own) = sched_getaffinity(Some(thread)) else { continue };
             let cores = || self.all.iter().filter(|&&core| own.is_set(core));
             if known.contains(&thread) || (cores().any(is_readers) && !cores().all(is_readers)) {
                 floating.insert(thread);
+                let mut shared = shared;
+                if short && tidewell_resources::x::on(13) && std::fs::read_to_string(format!("/proc/self/task/{}/comm", thread.as_raw_nonzero())).is_ok_and(|it| it == "background\n") && let Some(core) = pins.next().filter(|core| !reserved.contains(core)) { shared = set_of([core]); }
                 if own != shared {
                     let _ = sched_setaffinity(Some(thread), &shared);
                 }
