@@ -79,6 +79,8 @@ impl PrefetchBatch {
         ranges.iter().for_each(|&(address, _)| fetch(address));
         for &(address, bytes) in ranges {
             let second_line = (address | (LINE_BYTES - 1)) + 1;
+            #[allow(unsafe_code)]
+            if bytes >= 512 && crate::x::on(6) { for at in (second_line..address + bytes).step_by(64) { unsafe { std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_NTA }>(at as *const i8) } } continue; }
             prefetch_memory_at(second_line, (address + bytes).saturating_sub(second_line));
         }
     }
