@@ -8,7 +8,7 @@ use crate::compaction::depth;
 use crate::long_jobs::pile_up;
 use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
 
-const PAGES: u64 = 256;
+pub const PAGES: u64 = 256;
 
 /// No depth that these tests reach asks for a job.
 fn deep() -> Setup {
@@ -16,7 +16,7 @@ fn deep() -> Setup {
 }
 
 /// A tenant that has 2 MB of images, and is being read.
-async fn imaged(server: &Server, name: &str) -> Checked {
+pub async fn imaged(server: &Server, name: &str) -> Checked {
     let mut checked = Checked::create(server, name).await;
     checked.fill(0..PAGES).await;
     checked.compact().await;
