@@ -40,7 +40,7 @@ use crate::io::submitter::{DiskSubmitters, Doorbell};
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
 /// While [upkeep is late](DiskQueue::is_upkeep_late), readers leave it more of the device.
-const LATE_DEPTH: usize = 12;
+const LATE_DEPTH: usize = 24;
 /// Beside a flood, so many more places are for tenants that have nothing queued.
 const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;

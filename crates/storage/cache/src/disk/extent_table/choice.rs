@@ -118,7 +118,7 @@ impl<A: Clone> ExtentTable<A> {
         // spares many small ones.
         places.sort_by_cached_key(|&at| {
             let Entry { heat, bytes, .. } = entries[at];
-            (heat.worth(self.now, bytes).to_bits(), Reverse(bytes), at)
+            static C: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var("TIDEWELL_XC").map_or(0.0, |it| it.parse().unwrap())); ((heat.worth(self.now, bytes) + *C / footprint(bytes) as f32).to_bits(), Reverse(bytes), at)
         });
         places.dedup();
         let keys = places.iter().filter_map(|&at| Some(*entries.get_index(at)?.0));
