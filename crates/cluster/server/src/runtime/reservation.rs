@@ -55,10 +55,8 @@ impl CoreReservations {
                 load.duty_cycle.set_limited(most.is_some() && !next.contains(core));
             }
             let ties_workers = most.is_some() && shares.into_iter().any(|it| it.1 >= BUSY);
-            // Threads start at any time.
-            let is_needed = !reserved.readers.is_empty()
-                || !next.readers.is_empty()
-                || ties_workers != are_workers_tied;
+            let is_needed =
+                reserved.must_apply(&next, ties_workers) || ties_workers != are_workers_tied;
             if is_needed && let Ok(confined) = self.confine_others(&next, &floating, ties_workers) {
                 (reserved, floating, are_workers_tied) = (next, confined, ties_workers);
             }
@@ -111,8 +109,14 @@ impl Reserved {
         self.readers.contains(core) || self.submitters.contains(core)
     }
 
-    /// The calmest read threads' cores for the `submitters`, and then those of the busiest, up to the
-    /// `most` in all. A core keeps its role unless another is twice as well suited.
+    /// Whether to confine the threads anew. They start at any time, so that is repeated while read threads
+    /// have cores. Once those have none, the submitters stay where they are until the workers are untied.
+    fn must_apply(&self, next: &Reserved, ties_workers: bool) -> bool {
+        !self.readers.is_empty() || !next.readers.is_empty() || (!ties_workers && self != next)
+    }
+
+    /// The calmest read threads' cores for the `submitters`, whatever the limit, and then those of the busiest,
+    /// up to the `most` in all. A core keeps its role unless another is twice as well suited.
     fn next(
         &self,
         shares: impl Iterator<Item = (usize, f32)>,
@@ -160,6 +164,16 @@ mod tests {
         assert_eq!(next(&[2, 4, 3], &[0], 0).submitters, [0]);
         let idle = [(0, 0.0), (1, 0.0)].into_iter();
         assert_eq!(Reserved::default().next(idle, 1, 1), Reserved::default());
+    }
+
+    #[test]
+    fn a_submitter_gives_its_core_back_when_reads_end_in_a_shortage() {
+        let fading = || [(0, 0.0), (1, 0.1)].into_iter();
+        let kept = Reserved { readers: vec![1], submitters: vec![0] }.next(fading(), 1, 1);
+        assert_eq!(kept, Reserved { readers: vec![], submitters: vec![0] });
+        let none = kept.next(fading(), 1, 1);
+        assert_eq!(none, Reserved::default());
+        assert!(kept.must_apply(&none, false));
     }
 
     fn next(readers: &[usize], submitters: &[usize], most: usize) -> Reserved {
