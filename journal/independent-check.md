@@ -86,6 +86,36 @@ Beside a flood on a server of 500 MB, `overload` gets two thirds of its reads re
 from outside whether compaction was late meanwhile, and says nothing about recovery under a load
 that continues. Nor can `reads_through_a_failover` tell how many of its waiting reads were preloaded.
 
+## The last checks
+
+These ran side by side on 32 cores of an AMD EPYC (Zen 5), at a load of 40 to 145. The product's code
+was that of `4f4b4526`, except in the first row. None found a wrong page or a loss of durable data.
+
+| Check | Seeds | Result |
+|---|---|---|
+| The simulation, at `75c219b5` | 1704400000..1704405000 | 9 of 5,000 failed. So did seed 1704405200, before the next batch was stopped. |
+| The simulation | 1704405000..1704435000 | **2 of 30,000 failed.** |
+| `scripts/check-independently` | 1382660473, 1915205325 and 825341701 | All 8 parts held with each seed. |
+| The history check, for 1,200 s | 3227874142 | Neither cluster had a violation. |
+| `scripts/check-sqlite 600` | 193847362 | All 137 tests passed, and 12,142 transfers took effect. |
+| [The scripts of earlier bugs](review-of-replaced-tests.md#the-ported-scripts) | | 107 of 110 cases held, with all 33 of a loss or a wrong answer. |
+
+The three cases that showed were expected. One has SQLite's two known refusals, and two remove every
+key of a tenant, which the guarantees assume that nobody does. The small server that used to stay
+collapsed recovered, in this single run.
+
+The simulation's failures had three causes. The last two are [known issues](../testing/known-issues/README.md).
+
+| Seeds | Cause | State |
+|---|---|---|
+| 1704400236 and eight more, at `75c219b5` | [A passing stall kept a server out for five minutes.](bugs/a-passing-stall-kept-a-server-out.md) | `4f4b4526` fixed it, and all nine pass. |
+| 1704403101, at both commits, and 1704427962 | These seeds ignore leases. An owner committed an append that bypassed the memtable, but was cut off before it learned so. Once replaced, it answered `lsn-at` without that entry. | Open. A lease refuses this request. |
+| 1704414670 | The job that expires retired indexes did not return from the sweep after one expiry, so the next expiry was late. The sweep has probably failed, since it is then repeated only after 15 to 30 minutes. | Open. The data is deleted late. |
+
+Three commits changed the product afterwards, and none of these checks has run on them. `2566d65d` and
+`1a43fc2a` change when the disk's submitter has a core of its own, and `94a62820` changes how many of
+the disk's requests readers may have while compaction is late.
+
 ## What the first runs found
 
 These runs were made at commit `b87f49a`. They found no wrong byte, lost durable data or panic.

@@ -164,3 +164,14 @@ The remaining scripts were ported later. Four needed more than new frames, keys 
 | `exclusive_stuck.py` | A commit of 70 MB now succeeds, so a limit on the tenant's size makes it fail. |
 | `log_budget_shut_out.py` | One bulk append now waits for its upload, which is not counted as a hold. It also runs with two, and then demands a hold. |
 | `deleted_tenant_stays…` | It compacts first, since a small layer is inline, and deletes without a grace period. |
+
+A model that had written none of these four compared each with its original, and read what it printed
+against `4f4b4526`. No verdict's rule has changed, and all four held.
+
+| Change | Judgement |
+|---|---|
+| `false_not_found.py` | As strict about refusals. Its 25 s for the failover begin up to 4 s later after the loss of the bucket, which decided nothing, since the failover took 5 s of them. |
+| `exclusive_stuck.py` | As strict. The commit must still fail, and it does so as `full`. |
+| `log_budget_shut_out.py` | As strict in its verdict, but it no longer fills the limit on undurable WAL, because a server of 500 MB writes such appends straight to the store. It also held with 8,000 MB, where 328 MB were undurable. |
+| `deleted_tenant_stays…` | Stricter, since the layer must first be seen in the bucket. That part does not run today: the server refuses to start and names the missing permission, which both versions accept. |
+| `--second-purge-ms=1000` in the SQLite tests' rig | Stricter. It came with a new demand that no layer be left at the end of the lineage test, which is the only one there that purges. Purged parents are now also swept every second while their branches are read. |
