@@ -44,8 +44,39 @@ On 16 Zen 3 cores, with all of them busy for 30 s, the third column's changes ra
 in a shortage. In that single run the backlog peaked at 11 GB and ended at 6.3, and GETs fell from 4,600 a second to 9. So the
 state drained, but reads failed for 75 s.
 
+## The merged changes
+
+These are single runs on 16 Zen 3 cores, with the changes to [writing](passes-over-the-wal.md) and to
+[the read threads](elastic-read-threads.md) as well. The first whole soak showed that **the new rules had made a stable state of their own.**
+After 160 s the backlog passed 6.5 GB, so compaction counted as late. Readers then halved their reads in flight, and the submitter lost
+its core. Reads failed until the end, on a host that had become calm, and images came no faster: 160 to 180 MB/s, against 210 before.
+
+So readers now keep their depth, and the submitter keeps its core. The two changes were not timed apart, and the host favoured the second column.
+
+| | With the lower depth | Without it, and with the submitter's core |
+|---|---|---|
+| `soak`: failed reads; p99; withheld | 1.9 million; past the deadline; 69 s | 0; 2.0 ms; 28 s |
+| Its images, MB/s, and its backlog, GB, at the end | 180; 6.8 | 270; 4.9 |
+| `busy-cores`: failed reads; p99 afterwards; withheld | 250,000; 3.6 s; 10 s | 81,000; 5.4 ms; 3 s |
+
+The following ran only with the lower depth.
+
+| Workload | Result |
+|---|---|
+| `memory-1000`, `hot-restart`, `overload` | They passed. |
+| `surge`, `store-down` | No read failed, but the p99 afterwards was 13 and 7.5 ms. |
+| `stall` | No read failed, but it took **8,040 MB of 8,000.** |
+| `memory-500` | 6,600 reads failed in its last phase. |
+| `records` | No read failed. It fell behind after 36 s, and had a p99 of 1.1 s on 12.5 cores. |
+| 75 s of `real-steady` | It fell behind after 20 s of its peak, and 5.3 million reads failed. |
+
+Four writes of flushes now run at once while those are late, where two did. That was not timed by itself. With it, `records`
+wrote 800 MB/s for half a minute, where its writes had fallen to 320.
+
 ## What lost
 
+- **A fixed cost for each eviction** (`d65fec8e`), so that few large files would go in place of many small ones. In one run of
+  `busy-cores`, from which the host withheld 40 s, discards still reached 385 a second, and GETs 1,000.
 - **Fewer reads in flight, by itself.** It lengthened the queues that evictions waited for, and writes fell to 50 MB/s on an idle device. That is
   how the first cause was found.
 - **Throttling reads** (`ef74431f`). Read threads slept four fifths of the time while the deltas overflowed the disk and background
