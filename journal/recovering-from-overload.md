@@ -59,6 +59,17 @@ So readers now keep their depth, and the submitter keeps its core. The two chang
 | Its images, MB/s, and its backlog, GB, at the end | 180; 6.8 | 270; 4.9 |
 | `busy-cores`: failed reads; p99 afterwards; withheld | 250,000; 3.6 s; 10 s | 81,000; 5.4 ms; 3 s |
 
+A second soak of the kept design failed no read either. It had a p99 of 24 ms, and of 716 ms in its last minute, and the host withheld up to 69 s.
+`peak` had a p99 of 63 ms in its busiest phase on a calm host, which was not traced. `stall` took **8,105 MB of 8,000.**
+
+These are 75 s of the soak at half its rates, three times in turns.
+
+| | `1d36d9b` | `414c7aac` |
+|---|---|---|
+| p99, ms | 2.75; 7.47; 5.09 | 0.48; 0.50; 0.66 |
+| The worst second's | 585; 979; 1,155 | 2.3; 8.8; 1.7 |
+| Cores | 9.95; 9.75; 9.58 | 6.60; 6.76; 6.90 |
+
 The following ran only with the lower depth.
 
 | Workload | Result |
