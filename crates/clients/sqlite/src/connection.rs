@@ -127,7 +127,7 @@ impl Connection {
     }
 
     pub fn unlock(&mut self, to: Lock) {
-        if (self.lock == Lock::Write || self.database.is_writing()) && to < Lock::Write {
+        if (self.lock == Lock::Write || self.database.holds_lock()) && to < Lock::Write {
             self.end_writing();
         }
         if to == Lock::None {
@@ -175,8 +175,8 @@ impl Connection {
             return Ok(VERSION_BYTES);
         }
         // A writer reads only the first page before it asks for the write lock, so this is a reader.
-        if self.lock == Lock::Read && offset > VERSION_OFFSET && self.database.is_writing() {
-            self.runtime.block_on(self.database.end_writing())?;
+        if self.lock == Lock::Read && offset > VERSION_OFFSET && self.database.holds_lock() {
+            self.runtime.block_on(self.database.release_lock());
         }
         let fetched_before = self.fetched();
         let length = self.fetch(|this| {
@@ -343,8 +343,7 @@ impl Connection {
 
     fn end_writing(&mut self) {
         self.forget_transaction();
-        // SQLite ignores an error here. The next transaction does what is left to do.
-        _ = self.runtime.block_on(self.database.end_writing());
+        self.runtime.block_on(self.database.release_lock());
     }
 
     fn begin_unless_locked(&mut self, intent: Intent) -> Result<(), Failure> {

@@ -63,7 +63,7 @@ pub fn may_pass(refusal: &Error) -> bool {
 }
 
 impl Pen {
-    /// Continues the log at `marks.ingested`. Every commit in it that was confirmed must be durable.
+    /// Continues the log at `marks.ingested`, which must be durable.
     pub fn open(tenant: &Tenant, marks: Marks, timeout: Duration) -> Result<Pen, Error> {
         let writer = tenant.open_writer_at(marks, WriterOptions::default());
         Ok(Pen {
@@ -73,11 +73,6 @@ impl Pen {
             confirmed_early: Lsn(0),
             timeout,
         })
-    }
-
-    /// Whether the log that it continues is known to be durable.
-    pub fn has_durable_start(&self) -> bool {
-        self.durable().lsn >= self.start
     }
 
     pub fn progress(&self) -> Progress {

@@ -3,9 +3,9 @@
 //! They are those at a *base* position, overlaid with what this connection has committed above it.
 //! The cache holds only pages of this very snapshot.
 //!
-//! A reader's base is durable. A writer's may not be, so a crash can replace it, and a rollback of the
-//! bucket that the cluster does not notice replaces even durable log. Both begin a new generation. So
-//! pages from a new generation are taken only once it has shown that it has the snapshot's [`Witness`].
+//! The base is durable, but a rollback of the bucket that the cluster does not notice replaces even
+//! durable log. Such a rollback begins a new generation. So pages from a new generation are taken
+//! only once it has shown that it has the snapshot's [`Witness`].
 //! A tenant that is created anew after its bucket was lost can even have the same generation, so every
 //! read brings the stamp with it.
 

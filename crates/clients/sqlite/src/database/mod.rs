@@ -1,9 +1,9 @@
 //! Which history a connection reads. [`writing`] continues that history.
 //!
-//! - A reader's snapshot has every commit that was confirmed before it began. It has no other
-//!   connection's commit that is not durable.
-//! - A writer's snapshot is the end of the log. If others' commits in it are not durable, it is
-//!   *tentative*, and none of those commits has been confirmed.
+//! - No snapshot has another connection's commit that is not durable: [`Database::move_to_durable`]
+//!   is the only way to reach others' commits.
+//! - A reader's snapshot has every commit that was confirmed before it began.
+//! - A writer's snapshot is the end of the log, so a writer first waits until all of that is durable.
 
 mod writing;
 
@@ -45,7 +45,6 @@ pub struct Database {
     /// False if it was opened at a time from before entries had times, and so may be too old.
     pub is_exact: bool,
     pub snapshot: Snapshot,
-    is_tentative: bool,
     /// The end of the snapshot's history, and who reported it, while there is no pen.
     seen: (Generation, Mark),
     /// The last stamp that was read above durable, with the end of its entry.
@@ -87,7 +86,6 @@ impl Database {
             is_past: address.past.is_some(),
             seen: (marks.generation, marks.durable),
             pen: None,
-            is_tentative: false,
             tip: None,
             refused_at: None,
             is_contended: false,
@@ -104,7 +102,7 @@ impl Database {
         self.is_contended = false;
         match intent {
             _ if self.is_past => Ok(()),
-            Intent::Write => self.begin_writing(true).await,
+            Intent::Write => self.begin_writing().await,
             Intent::Unknown if self.begin_retry().await? => Ok(()),
             _ => self.begin_reading().await,
         }
@@ -126,7 +124,7 @@ impl Database {
             }
             newest => newest?,
         };
-        self.move_to(newest.generation, newest.durable, None).await
+        self.move_to_durable(newest).await
     }
 
     /// Returns `None` if the log ends with the pen's entries, so that the snapshot is the newest.
@@ -134,7 +132,7 @@ impl Database {
     async fn leave_own_log(&mut self, marks: Marks) -> Result<Option<Marks>, Failure> {
         let Some(pen) = &self.pen else { return Ok(Some(marks)) };
         let progress = pen.progress();
-        if self.in_doubt.is_none() && !self.is_tentative && marks.ingested == progress.appended {
+        if self.in_doubt.is_none() && marks.ingested == progress.appended {
             self.note_saved_by_pen();
             return Ok(None);
         }
@@ -145,16 +143,11 @@ impl Database {
         Ok(Some(self.link.tenant.marks().await?))
     }
 
-    /// Moves the snapshot to `mark`, which is durable unless its `stamp` is given.
-    async fn move_to(
-        &mut self,
-        generation: Generation,
-        mark: Mark,
-        stamp: Option<Stamp>,
-    ) -> Result<(), Failure> {
-        let to = Position { lsn: mark.lsn, generation };
-        let given = stamp.map(|stamp| Witness::of(mark.lsn, Some(stamp)));
-        let ((is_continued, witness), changed) = tokio::join!(biased; self.follow(generation, mark, given), self.snapshot.changed_pages(to));
+    /// Moves the snapshot to the durable end of the log in `marks`.
+    async fn move_to_durable(&mut self, marks: Marks) -> Result<(), Failure> {
+        let (to, generation, mark) = (durable(marks), marks.generation, marks.durable);
+        let ((is_continued, witness), changed) =
+            tokio::join!(biased; self.follow(generation, mark), self.snapshot.changed_pages(to));
         let has_changed = !is_continued || !self.is_unchanged_at(generation, mark);
         if !is_continued {
             // The two highest bits stay clear, so that `PRAGMA schema_version` stays positive.
@@ -165,9 +158,9 @@ impl Database {
             let is_same_log = is_continued && self.link.tenant.generation() == generation;
             self.snapshot.invalidate(changed.filter(|_| is_same_log));
         }
-        self.snapshot.move_to(to, given.or(witness));
+        self.snapshot.move_to(to, witness);
         self.is_cache_stale |= has_changed;
-        (self.seen, self.is_tentative) = ((generation, mark), stamp.is_some());
+        self.seen = (generation, mark);
         Ok(())
     }
 
@@ -221,15 +214,10 @@ impl Database {
     }
 
     /// Whether the log that ends at `mark` is known to continue the snapshot's, and if so its witness.
-    /// That is read first unless it is `given`, so it is of no later history than the one that was judged.
-    async fn follow(
-        &self,
-        generation: Generation,
-        mark: Mark,
-        given: Option<Witness>,
-    ) -> (bool, Option<Witness>) {
-        let mut witness = given.or(self.snapshot.witness());
-        if given.is_none() && witness.is_some() && mark != self.seen.1 {
+    /// That is read first, so it is of no later history than the one that was judged.
+    async fn follow(&self, generation: Generation, mark: Mark) -> (bool, Option<Witness>) {
+        let mut witness = self.snapshot.witness();
+        if witness.is_some() && mark != self.seen.1 {
             let at = Position { lsn: mark.lsn, generation };
             witness = self.briefly(self.snapshot.read_witness(at)).await;
             if witness.is_none() {

@@ -5,8 +5,8 @@
 //! - A pen is put down only once the fate of its last commit is known. If one that was confirmed
 //!   cannot be shown to be saved, the snapshot is of a history that never was, and all use ends.
 //! - A commit is reported as busy only if it can never become part of the log.
-//! - The write lock is passed on once a commit is ingested, so that the next writers' commits share
-//!   its flush. `journal/sqlite-group-commit.md` says why that is safe.
+//! - The write lock is passed on once a commit is ingested, but the next writer reads nothing until
+//!   that commit is durable. `journal/sqlite-reads-only-durable-commits.md` says why.
 
 use std::time::Duration;
 
@@ -34,13 +34,12 @@ const RETRY_HEAD_START: Duration = Duration::from_millis(100);
 const FENCE_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Database {
-    /// Whether [`Database::end_writing`] has anything to do.
-    pub fn is_writing(&self) -> bool {
-        self.lock.is_held() || self.is_tentative
+    pub fn holds_lock(&self) -> bool {
+        self.lock.is_held()
     }
 
-    /// Waits for the write lock, and moves the snapshot to the end of the log.
-    pub(super) async fn begin_writing(&mut self, may_be_tentative: bool) -> Result<(), Failure> {
+    /// Waits for the write lock, has the whole log saved, and moves the snapshot to its end.
+    pub(super) async fn begin_writing(&mut self) -> Result<(), Failure> {
         let begin = async {
             if self.in_doubt.is_some() {
                 self.put_down_pen().await?;
@@ -48,17 +47,8 @@ impl Database {
             let marks = self.lock.acquire(PATIENCE).await?.ok_or(Failure::Locked)?;
             let Some(marks) = self.leave_own_log(marks).await? else { return Ok(()) };
             self.is_contended = marks.durable != marks.ingested;
-            let mut marks = self.save_confirmed_commits(marks).await?;
-            let tip = self.tip.filter(|(mark, stamp)| {
-                may_be_tentative
-                    && *mark == marks.ingested
-                    && (stamp.confirmed_early..mark.lsn).contains(&marks.durable.lsn)
-            });
-            if tip.is_none() {
-                marks = self.save_through(marks.ingested.lsn, marks).await?;
-            }
-            let (mark, stamp) = tip.unzip();
-            self.move_to(marks.generation, mark.unwrap_or(marks.durable), stamp).await?;
+            let marks = self.save_through(marks.ingested.lsn, marks).await?;
+            self.move_to_durable(marks).await?;
             self.pick_up_pen(marks).await
         };
         let outcome = begin.await;
@@ -74,7 +64,7 @@ impl Database {
         if self.refused_at.take().is_none_or(|at| at.elapsed() > RETRY_WINDOW) {
             return Ok(false);
         }
-        match self.begin_writing(false).await {
+        match self.begin_writing().await {
             Ok(()) => self.lock.release_after(RETRY_HEAD_START).await,
             Err(Failure::Locked | Failure::Overtaken) => return Ok(false),
             Err(failure) => return Err(failure),
@@ -130,27 +120,16 @@ impl Database {
         self.renew_lock().await.map(|()| true)
     }
 
-    /// Gives up the write lock, and then waits until all that the transaction has read is durable.
-    pub async fn end_writing(&mut self) -> Result<(), Failure> {
+    pub async fn release_lock(&mut self) {
         self.lock.release().await;
-        // A commit in doubt has had its wait.
-        if self.is_tentative && self.in_doubt.is_none() {
-            self.put_down_pen().await?;
-            let marks = self.link.tenant.marks().await?;
-            let saved = self.save_through(self.snapshot.lsn(), marks).await?;
-            if !self.is_continued_by(saved.generation, saved.durable).await {
-                return Err(Failure::Replaced);
-            }
-            self.is_tentative = false;
-        }
-        Ok(())
     }
 
     /// Ends a write transaction that changed no byte. On a newer snapshot it might have changed
     /// some, so it too fails if it was overtaken.
     pub async fn commit_nothing(&mut self) -> Result<(), Failure> {
         self.renew_lock().await?;
-        self.end_writing().await
+        self.lock.release().await;
+        Ok(())
     }
 
     /// Makes the draft one entry, and gives up the write lock. Returns whether it needed an entry.
@@ -158,9 +137,8 @@ impl Database {
         if !draft.has_changes() {
             return Ok(false);
         }
-        // Under contention, the next writer would have to save an early confirmation while all others wait.
-        if self.is_tentative
-            || self.is_contended
+        // After a crash, a writer in the queue would displace an early confirmation before it was resent.
+        if self.is_contended
             || draft.dropped_from.is_some()
             || self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES
         {
@@ -218,7 +196,6 @@ impl Database {
         if let Some(first) = draft.spill().map(|_| HEADER_PAGE).or(draft.dropped_from) {
             self.snapshot.forget_pages_from(first);
         }
-        self.is_tentative = false;
         self.snapshot.apply(lsn, draft.into_pages());
         self.snapshot.note_saved(saved);
         self.note_saved_by_pen();
@@ -248,18 +225,16 @@ impl Database {
     }
 
     /// Opens a pen at the end of the log in `marks`, provided that the snapshot has all its commits.
-    async fn pick_up_pen(&mut self, mut marks: Marks) -> Result<(), Failure> {
+    async fn pick_up_pen(&mut self, marks: Marks) -> Result<(), Failure> {
         let Marks { generation, ingested, .. } = marks;
         if !self.is_unchanged_at(generation, ingested)
             || !self.is_continued_by(generation, ingested).await
         {
             return Err(Failure::Overtaken);
         }
-        if !self.is_tentative {
-            marks = Marks { ingested, ..self.save_through(ingested.lsn, marks).await? };
-            if marks.durable != ingested {
-                return Err(Failure::Overtaken);
-            }
+        let marks = Marks { ingested, ..self.save_through(ingested.lsn, marks).await? };
+        if marks.durable != ingested {
+            return Err(Failure::Overtaken);
         }
         let witness = match self.snapshot.witness().filter(|witness| witness.entry.is_some()) {
             Some(witness) => witness,
@@ -306,9 +281,7 @@ impl Database {
             None => None,
         };
         let Progress { generation, durable, .. } = pen.progress();
-        if pen.has_durable_start() {
-            self.seen = (generation, durable);
-        }
+        self.seen = (generation, durable);
         let last_commit = self.in_doubt.filter(|_| fate == Some(Fate::Saved)).or(self.confirmed);
         self.snapshot.note_witness(pen.witness(durable.lsn.max(last_commit.unwrap_or_default())));
         (self.pen, self.confirmed, self.in_doubt) = (None, None, None);

@@ -1,13 +1,16 @@
-//! Writers that build on each other's commits before those are durable.
+//! What other connections see and do while a commit waits for the store.
+
+use std::time::Duration;
 
 use futures::future::join_all;
 use rustix::process::Signal;
+use tidewell_client::WriteLock;
 use tidewell_emulator::{Faults, Hold, HoldId, Method};
 use tidewell_local::Node;
 use tidewell_types::Lsn;
 use tokio_util::sync::CancellationToken;
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, outage};
 use crate::shell::{BUSY, Shell};
 use crate::writers::{NAMES, WAIT_FOR_THE_LOCK, admit, assert_saved, start};
 
@@ -22,7 +25,54 @@ async fn start_with_held_commit() -> (Rig, HoldId, Shell, Shell) {
     let hold = rig.store().hold(hold).await.unwrap();
     first.send(&admit("bo")).await;
     rig.store().wait_until_held(hold, 1).await.unwrap();
+    wait_until_lock_is_held(&rig, false).await;
     (rig, hold, first, second)
+}
+
+async fn wait_until_lock_is_held(rig: &Rig, wanted: bool) {
+    let mut probe = WriteLock::new(rig.tenant("inn"), 1);
+    let is_as_wanted = async || {
+        let is_held = probe.acquire(Duration::ZERO).await.unwrap().is_none();
+        probe.release().await;
+        is_held == wanted
+    };
+    eventually("the write lock changes hands", is_as_wanted).await;
+}
+
+/// A connection runs `statements` while another's `commit` waits for the store. It must get no answer
+/// but a timeout. The commit is then lost, and this returns what the statements give after that.
+async fn run_beside_a_commit_that_is_lost(commit: &str, statements: &str) -> String {
+    let (rig, mut first) = start().await;
+    first.ok("CREATE UNIQUE INDEX names ON guests(name); PRAGMA user_version=1;").await;
+    let mut second = rig.open("inn?timeout=3").await;
+    eventually("the schema is read", async || second.run(NAMES).await.is_ok()).await;
+    let hold = Hold { limit: Some(1), ..Hold::before(Method::Put, "index/") };
+    let hold = rig.store().hold(hold).await.unwrap();
+    first.send(commit).await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    // This keeps a second attempt at the PUT from saving the commit.
+    rig.store().set_faults(&outage()).await.unwrap();
+    let answer = second.run(statements).await.unwrap_err();
+    assert!(answer.lines().all(|line| line.contains("disk I/O error")), "{answer}");
+    first.kill().await;
+    second.kill().await;
+    rig.cluster.kill(SERVER).await;
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    rig.restart(SERVER).await;
+    rig.open("inn").await.ok(statements).await
+}
+
+#[tokio::test]
+async fn an_insert_is_not_refused_as_a_duplicate_of_a_row_that_can_be_lost() {
+    let insert = format!("{} {NAMES}", admit("bo"));
+    assert_eq!(run_beside_a_commit_that_is_lost(&admit("bo"), &insert).await, "ann bo");
+}
+
+#[tokio::test]
+async fn a_write_transaction_reads_no_row_and_no_header_that_can_be_lost() {
+    let commit = format!("BEGIN; {} PRAGMA user_version=2; COMMIT;", admit("bo"));
+    let look = format!("BEGIN IMMEDIATE; PRAGMA user_version; {NAMES} COMMIT;");
+    assert_eq!(run_beside_a_commit_that_is_lost(&commit, &look).await, "1\nann");
 }
 
 async fn wait_until_ingested(rig: &Rig, lsn: u64) {
@@ -31,10 +81,10 @@ async fn wait_until_ingested(rig: &Rig, lsn: u64) {
 }
 
 #[tokio::test]
-async fn a_commit_that_waits_for_the_store_holds_up_no_writer_and_is_hidden_from_readers() {
+async fn a_commit_that_waits_for_the_store_holds_up_the_next_writer_and_is_hidden_from_readers() {
     let (rig, hold, mut first, mut second) = start_with_held_commit().await;
     second.send(&admit("cy")).await;
-    wait_until_ingested(&rig, 400).await;
+    wait_until_lock_is_held(&rig, true).await;
     let mut reader = rig.open("inn").await;
     assert_eq!(reader.ok(NAMES).await, "ann");
     let copy = "CREATE TEMP TABLE copy AS SELECT * FROM guests; SELECT * FROM copy;";
@@ -47,52 +97,32 @@ async fn a_commit_that_waits_for_the_store_holds_up_no_writer_and_is_hidden_from
 }
 
 #[tokio::test]
-async fn commits_on_top_of_each_other_are_sent_again_after_a_crash() {
+async fn a_commit_is_sent_again_after_a_crash_and_the_writer_that_waited_follows_it() {
     let (rig, _, mut first, mut second) = start_with_held_commit().await;
     second.send(&admit("cy")).await;
-    wait_until_ingested(&rig, 400).await;
+    wait_until_lock_is_held(&rig, true).await;
+    second.process().pause();
     rig.restart(SERVER).await;
     first.answer().await.unwrap();
+    second.process().signal(Signal::CONT);
     second.answer().await.unwrap();
     assert_saved(&rig, "ann bo cy").await;
 }
 
 #[tokio::test]
-async fn a_commit_on_top_of_a_lost_one_is_busy_and_neither_can_arrive_later() {
+async fn a_writer_that_waited_for_a_lost_commit_goes_on_without_it_and_it_cannot_arrive_later() {
     for level in ["FULL", "NORMAL"] {
         let (rig, _, mut first, mut second) = start_with_held_commit().await;
-        second.send(&format!("PRAGMA synchronous={level}; {}", admit("never"))).await;
-        wait_until_ingested(&rig, 400).await;
+        second.send(&format!("PRAGMA synchronous={level}; {} {NAMES}", admit("cy"))).await;
+        wait_until_lock_is_held(&rig, true).await;
         first.process().pause();
         rig.restart(SERVER).await;
-        assert!(second.answer().await.unwrap_err().contains(BUSY));
+        assert_eq!(second.answer().await.unwrap(), "ann cy");
         first.process().signal(Signal::CONT);
         assert!(first.answer().await.unwrap_err().contains(BUSY));
-        assert_eq!(second.ok(&format!("{} {NAMES}", admit("cy"))).await, "ann cy");
         // A reader sees even a commit under `NORMAL`, and has it saved first.
         assert_eq!(first.ok(NAMES).await, "ann cy");
         assert_saved(&rig, "ann cy").await;
-    }
-}
-
-#[tokio::test]
-async fn a_transaction_that_has_read_a_lost_commit_cannot_commit_even_if_it_changed_nothing() {
-    for (change, rival) in [("", ""), ("", "di"), (&*admit("never"), "di")] {
-        let (rig, _, first, mut second) = start_with_held_commit().await;
-        assert_eq!(second.ok(&format!("BEGIN IMMEDIATE; {NAMES} {change}")).await, "ann bo");
-        first.kill().await;
-        second.process().pause();
-        rig.restart(SERVER).await;
-        if !rival.is_empty() {
-            // This gets the position and the change counter of the commit that was lost.
-            rig.open("inn").await.ok(&admit(rival)).await;
-        }
-        second.process().signal(Signal::CONT);
-        second.run("COMMIT;").await.unwrap_err();
-        _ = second.run("ROLLBACK;").await;
-        let names = format!("ann {rival}");
-        assert_eq!(second.ok(NAMES).await, names.trim());
-        assert_saved(&rig, names.trim()).await;
     }
 }
 
@@ -150,31 +180,11 @@ async fn a_write_transaction_finds_the_commit_in_doubt_that_a_reader_does_not_se
     let (rig, hold, first, mut second) = start_with_held_commit().await;
     first.kill().await;
     assert_eq!(second.ok(NAMES).await, "ann");
-    assert_eq!(second.ok(&format!("BEGIN IMMEDIATE; {NAMES}")).await, "ann bo");
+    second.send(&format!("BEGIN IMMEDIATE; {NAMES}")).await;
+    wait_until_lock_is_held(&rig, true).await;
     rig.store().release(hold).await.unwrap();
+    assert_eq!(second.answer().await.unwrap(), "ann bo");
     second.ok("COMMIT;").await;
-    assert_saved(&rig, "ann bo").await;
-}
-
-#[tokio::test]
-async fn a_chain_of_commits_survives_a_crash_up_to_its_dead_writer_and_no_cache_keeps_the_rest() {
-    let (rig, _, mut first, mut second) = start_with_held_commit().await;
-    let mut third = rig.open("inn").await;
-    second.send("CREATE TABLE lost AS SELECT zeroblob(50000);").await;
-    wait_until_ingested(&rig, 400).await;
-    third.send(&format!("{WAIT_FOR_THE_LOCK}\nBEGIN IMMEDIATE; PRAGMA integrity_check;")).await;
-    third.answer().await.unwrap();
-    third.send("INSERT INTO guests SELECT count(*) FROM lost; COMMIT;").await;
-    wait_until_ingested(&rig, 500).await;
-    second.kill().await;
-    rig.restart(SERVER).await;
-    first.answer().await.unwrap();
-    assert!(third.answer().await.unwrap_err().contains(BUSY));
-    _ = third.run("ROLLBACK;").await;
-    // This has the pages, the change counter and the schema cookie of the commit that was lost.
-    first.ok("CREATE TABLE kept AS SELECT randomblob(50000);").await;
-    third.fails("SELECT count(*) FROM lost;", "no such table").await;
-    assert_eq!(third.checked_contents().await, first.checked_contents().await);
     assert_saved(&rig, "ann bo").await;
 }
 
