@@ -104,11 +104,18 @@ fn describe(report: &BackupReport) -> String {
         ("copied", format!("{} objects ({})", report.copied_objects, size(report.copied_bytes))),
         ("failed", report.failed.len().to_string()),
     ]);
-    if report.failed.is_empty() {
-        return totals;
+    let mut parts = Vec::new();
+    if !report.replaced.is_empty() {
+        let rows = (report.replaced.iter())
+            .map(|it| [it.tenant.to_string(), it.durable_lsn.to_string(), it.from.clone()]);
+        parts.push(table(["EARLIER TENANT", "DURABLE", "RESTORE FROM"], rows));
     }
-    let rows = report.failed.iter().map(|(tenant, why)| [tenant.to_string(), why.clone()]);
-    format!("{}\n\n{totals}", table(["TENANT", "WHY IT WAS NOT BACKED UP"], rows))
+    if !report.failed.is_empty() {
+        let rows = report.failed.iter().map(|(tenant, why)| [tenant.to_string(), why.clone()]);
+        parts.push(table(["TENANT", "WHY IT WAS NOT BACKED UP"], rows));
+    }
+    parts.push(totals);
+    parts.join("\n\n")
 }
 
 /// Connects to the cluster when the first pin is needed.

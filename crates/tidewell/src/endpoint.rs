@@ -51,6 +51,8 @@ struct Endpoint {
 pub async fn run(Args { action, bucket, cluster_id, format }: Args) -> Result<()> {
     let url = bucket.url()?;
     let store = bucket.open()?;
+    // A store that ignores checksums then still refuses a garbled label.
+    store.bucket().sign_payloads();
     let membership = cluster_id
         .map(|cluster_id| Membership { cluster_id, url, name: None })
         .context("give --cluster-id the id that the cluster's servers have");

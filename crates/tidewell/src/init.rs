@@ -5,9 +5,10 @@ mod leader_lock;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tidewell_index::{
-    Label, LabelError, UpgradeReport, Upgraded, adopt, init_label, read_label, upgrade,
+    Label, LabelError, UpgradeReport, Upgraded, adopt_giving_up, init_label, read_label, upgrade,
 };
 use tidewell_store::{Store, StoreOptions};
+use tidewell_types::TenantName;
 
 use self::leader_lock::LeaderLock;
 use crate::bucket_args::{BucketArgs, store_options};
@@ -26,8 +27,11 @@ pub struct Args {
     /// Give a backup, a copy or an abandoned bucket a new cluster id; no cluster may be running on it
     #[arg(long)]
     adopt: bool,
+    /// Adopt a backup although its index of this tenant is damaged, which loses the tenant for good
+    #[arg(long, value_name = "TENANT", requires = "adopt")]
+    give_up: Vec<TenantName>,
     // The server's flag of this name says what it gains, and why it is off.
-    /// Upgrade even on a store that verifies no upload, where one that is garbled loses a tenant
+    /// Upgrade or adopt even on a store that verifies no upload, where one that is garbled loses a tenant
     #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
     accept_unverified_uploads: bool,
     #[command(flatten)]
@@ -55,12 +59,14 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(name.is_none_or(is_fit), "a name has 1 to 200 printable characters, and no spaces");
     let accept_unverified_uploads = args.accept_unverified_uploads;
     let store = Store::open(url, StoreOptions { accept_unverified_uploads, ..store_options()? })?;
+    // A store that ignores checksums then still refuses a garbled label.
+    store.bucket().sign_payloads();
 
     let found = doing(format!("reading {url}"), read_label(&store, url)).await;
     let answer = match found {
         Err(error @ LabelError::Unavailable(_)) => return Err(error.into()),
         _ if args.adopt => {
-            let adopt = async { Ok(adopt(&store, url, name).await?) };
+            let adopt = async { Ok(adopt_giving_up(&store, url, name, &args.give_up).await?) };
             Answer { label: args.lock.hold_during(adopt).await?, is_new: true, upgraded: None }
         }
         // A mistyped prefix must not pass for an upgraded bucket that has no tenants.

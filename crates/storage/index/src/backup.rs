@@ -5,8 +5,10 @@
 //! Whoever reads a backup goes by the newest manifest, so a run may be killed at any point.
 
 mod adopt;
+mod announcement;
 mod error;
 pub(crate) mod manifest;
+mod needed;
 mod tenant_copy;
 
 use std::collections::BTreeMap;
@@ -16,16 +18,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use tidewell_store::{Store, Tries};
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{ClusterId, Error, Lsn, TenantName};
 use tokio::sync::Semaphore;
 
-pub use self::adopt::adopt;
+pub(crate) use self::adopt::has_been_served;
+pub use self::adopt::{adopt, adopt_giving_up};
+use self::announcement::check_writable;
 pub use self::error::BackupError;
-pub use self::manifest::find_in_backup;
 use self::manifest::{Entry, Manifest};
-use self::tenant_copy::TenantCopy;
+pub use self::manifest::{backup_url, find_in_backup};
+use self::needed::KeptObjects;
+use self::tenant_copy::{Copied, TenantCopy};
 use crate::keys;
-use crate::label::{LABELS, Label, LabelError, label_as_backup, read_label};
+use crate::label::{LABELS, LabelError, has_keys, label_as_backup, read_label};
 use crate::name_key::list_names_by_any_key;
 
 const TENANTS_IN_FLIGHT: usize = 64;
@@ -60,12 +65,25 @@ pub struct BackupReport {
     pub tenants: u64,
     /// The tenants that have been deleted since an earlier run. The backup keeps their last copies.
     pub deleted: u64,
+    /// The deleted tenants whose names have been used again. The backup keeps their last copies too.
+    pub replaced: Vec<ReplacedTenant>,
     /// The objects that it had to copy.
     pub copied_objects: u64,
     /// Their total size.
     pub copied_bytes: u64,
     /// The tenants that it could not copy, and why. The backup keeps their earlier copies.
     pub failed: BTreeMap<TenantName, String>,
+}
+
+/// The last copy of a tenant whose name a later tenant has.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct ReplacedTenant {
+    /// The name.
+    pub tenant: TenantName,
+    /// The end of the copy's log.
+    pub durable_lsn: Lsn,
+    /// The source that a restore of this copy names.
+    pub from: String,
 }
 
 /// One run of a backup.
@@ -89,14 +107,20 @@ impl Backup<'_> {
     /// Copies at least what each tenant had made durable when this was called.
     pub async fn run(&self) -> Result<BackupReport, BackupError> {
         let started_unix_ms = self.to.unix_ms();
-        self.claim_destination().await?;
-        let mut manifest = Manifest::read(self.to, self.to_url).await?.unwrap_or_default();
+        let cluster = Some(self.claim_destination().await?);
+        let earlier = Manifest::read(self.to, self.to_url).await?.unwrap_or_default();
         let abandoned_uploads = self.to.list_uploads(None, keys::OBJECTS, Tries::Few).await;
 
-        let mut report = self.copy_tenants(&mut manifest.entries).await?;
+        let mut manifest =
+            Manifest { number: earlier.number + 1, started_unix_ms, cluster, ..earlier.clone() };
+        let mut report = self.copy_tenants(&earlier, &mut manifest).await?;
+        report.replaced.extend(manifest.replaced.iter().map(|(tenant, entry)| ReplacedTenant {
+            tenant: tenant.clone(),
+            durable_lsn: entry.durable,
+            from: entry.source_in(self.to_url),
+        }));
         report.copied_objects = self.progress.objects.load(Relaxed);
         report.copied_bytes = self.progress.bytes.load(Relaxed);
-        let manifest = Manifest { number: manifest.number + 1, started_unix_ms, ..manifest };
         manifest.create(self.to, self.to_url).await?;
 
         // Any run that began these can no longer write its manifest.
@@ -108,8 +132,8 @@ impl Backup<'_> {
         Ok(report)
     }
 
-    /// Labels an empty destination. It writes nothing to one that it refuses.
-    async fn claim_destination(&self) -> Result<(), BackupError> {
+    /// Labels an empty destination, and returns the cluster's id. It writes nothing to one that it refuses.
+    async fn claim_destination(&self) -> Result<ClusterId, BackupError> {
         let source = read_label(self.from, self.from_url).await?;
         source.check_url(self.from_url)?;
         source.check_endpoint(self.from)?;
@@ -119,44 +143,53 @@ impl Backup<'_> {
         {
             return Err(BackupError::Overlap { url });
         }
-        match read_label(self.to, self.to_url).await {
-            Ok(label) => self.check_destination(&label, &source)?,
-            Err(LabelError::Empty { .. }) => {}
+        let check_cluster = |of| match of == source.id {
+            true => Ok(of),
+            false => Err(BackupError::OtherCluster { url: url.clone(), of }),
+        };
+        let copied_cluster = match read_label(self.to, self.to_url).await {
+            Ok(label) => check_writable(&label, &url).map(|()| Some(label.id))?,
+            Err(LabelError::Empty { .. }) => None,
+            Err(LabelError::UnlabelledBackup { .. }) => {
+                Manifest::read_required(self.to, &url).await?.cluster
+            }
             Err(LabelError::Unlabelled { .. }) => return Err(BackupError::InUse { url }),
             Err(error) => return Err(error.into()),
+        };
+        copied_cluster.map(check_cluster).transpose()?;
+        // A cluster that has lost its label may still have that of the backup which it adopted.
+        if has_keys(self.to, keys::NAMES).await? {
+            return Err(BackupError::InUse { url });
         }
         self.to.probe().await?;
-        self.check_destination(&label_as_backup(self.to, self.to_url, &source).await?, &source)
-    }
-
-    fn check_destination(&self, label: &Label, source: &Label) -> Result<(), BackupError> {
-        let url = self.to_url.to_owned();
-        match label.is_backup {
-            false => Err(BackupError::InUse { url }),
-            true if label.id != source.id => Err(BackupError::OtherCluster { url, of: label.id }),
-            true => Ok(()),
-        }
+        let label = label_as_backup(self.to, &url, &source).await?;
+        check_writable(&label, &url)?;
+        check_cluster(label.id)
     }
 
     async fn copy_tenants(
         &self,
-        entries: &mut BTreeMap<TenantName, Entry>,
+        earlier: &Manifest,
+        Manifest { entries, replaced, .. }: &mut Manifest,
     ) -> Result<BackupReport, BackupError> {
+        let kept = &KeptObjects::new(self.to, earlier);
         let mut names = list_names_by_any_key(self.from).await?;
         names.extend(entries.keys().cloned());
         self.progress.names.store(names.len() as u64, Relaxed);
         let jobs = Vec::from_iter(names.iter().map(|name| (name, entries.get(name).copied())));
         let index_memory = &Semaphore::new(self.to.options().copy_memory_bytes as usize);
         let copy = |(name, earlier)| async move {
-            (name, Box::pin(TenantCopy::new(self, name, earlier, index_memory).run()).await)
+            (name, Box::pin(TenantCopy::new(self, name, earlier, kept, index_memory).run()).await)
         };
         let mut copies = stream::iter(jobs).map(copy).buffer_unordered(TENANTS_IN_FLIGHT);
 
         let mut report = BackupReport::default();
         while let Some((name, outcome)) = copies.next().await {
             match outcome {
-                Ok(Some(entry)) => {
-                    entries.insert(name.clone(), entry);
+                Ok(Some(Copied { entry, is_another_tenant })) => {
+                    let former = entries.insert(name.clone(), entry).filter(|_| is_another_tenant);
+                    replaced
+                        .extend(former.map(|it| (name.clone(), Entry { is_deleted: true, ..it })));
                     report.tenants += 1;
                 }
                 Ok(None) => {
@@ -165,7 +198,11 @@ impl Backup<'_> {
                         report.deleted += 1;
                     }
                 }
-                Err(error @ BackupError::Label(_)) => return Err(error),
+                Err(
+                    error @ (BackupError::Label(_)
+                    | BackupError::InUse { .. }
+                    | BackupError::Claimed { .. }),
+                ) => return Err(error),
                 Err(error) if self.from.seems_down() || self.to.seems_down() => return Err(error),
                 Err(error) => _ = report.failed.insert(name.clone(), error.to_string()),
             }
@@ -184,7 +221,8 @@ fn lies_among_keys_of(inner: &str, outer: &str) -> bool {
         keys::HEAT,
         keys::REVOKED,
         LABELS,
-        manifest::MANIFESTS,
+        keys::MANIFESTS,
+        keys::ANNOUNCED,
     ];
     let inner = format!("{inner}/");
     let outer = outer.trim_end_matches('/');

@@ -19,6 +19,10 @@ pub const OBJECTS: &str = "objects/";
 pub const HEAT: &str = "heat/";
 /// What the key of every revocation starts with.
 pub const REVOKED: &str = "revoked/";
+/// What the key of every manifest of a backup starts with.
+pub const MANIFESTS: &str = "manifests/";
+/// What the key of every announcement in a backup starts with.
+pub const ANNOUNCED: &str = "announced/";
 /// The prefixes under which a server writes and deletes. Under [`NAMES`] it only writes.
 pub const WRITTEN_AND_DELETED: [&str; 4] = [INDEXES, OBJECTS, HEAT, REVOKED];
 /// What the key of every chunk ends with.

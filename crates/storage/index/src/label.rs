@@ -1,9 +1,11 @@
 //! The bucket's label, which says which cluster the bucket belongs to and how it may be reached.
 //!
 //! Labels are numbered and only ever created, like indexes, and the one with the highest number is
-//! in force. A stale backup that is copied over the bucket therefore cannot set the label back.
+//! in force. A cluster's labels count from 1 and a backup's label has the number 0, so a backup that
+//! is copied over the bucket neither replaces the label nor sets it back.
 //! Only the operator's commands write a label. Servers check it, and never write one.
 
+mod adoption;
 mod endpoint;
 mod error;
 mod format;
@@ -11,8 +13,10 @@ mod format;
 use tidewell_store::{
     Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
 };
-use tidewell_types::{ClusterId, Malformed};
+use tidewell_types::{ClusterId, Generation, Malformed, Nonce};
 
+pub(crate) use self::adoption::Succession;
+pub use self::adoption::adopt_label;
 pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
 pub use self::error::LabelError;
 pub(crate) use self::format::Fields;
@@ -22,6 +26,7 @@ use crate::keys;
 pub(crate) const LABELS: &str = "label/";
 /// The one label of a bucket in the old format.
 const OLD_LABEL: &str = "cluster";
+const BACKUP_NUMBER: u64 = 0;
 const MOST_BYTES: u64 = 1 << 20;
 
 /// The contents of a label.
@@ -40,6 +45,12 @@ pub struct Label {
     /// Whether the bucket is a backup of that cluster and URL, on which no server may run.
     #[serde(skip)]
     pub is_backup: bool,
+    /// Set in a backup whose adoption has begun. It identifies that run of the adoption.
+    #[serde(skip)]
+    pub claim: Option<Nonce>,
+    /// A former cluster may have used the generations up to this one, so no attach uses them again.
+    #[serde(skip)]
+    pub generation_floor: Generation,
 }
 
 /// What a process has been told about its cluster.
@@ -62,6 +73,8 @@ impl Label {
             name: name.map(str::to_owned),
             endpoints: store.endpoint().into_iter().map(str::to_owned).collect(),
             is_backup: false,
+            claim: None,
+            generation_floor: Generation(0),
         }
     }
 
@@ -138,9 +151,17 @@ pub async fn init_label(
     name: Option<&str>,
 ) -> Result<(Label, bool), LabelError> {
     match read_label(store, url).await {
-        Ok(_) | Err(LabelError::Empty { .. }) => ensure_label(store, url, name).await,
-        Err(error) => Err(error),
+        Ok(_) | Err(LabelError::Empty { .. }) => {}
+        Err(error) => return Err(error),
     }
+    let (label, is_new) = ensure_label(store, url, name).await?;
+    // A first backup may have found the prefix empty too. Its label has another key, so each of the
+    // two looks for the other's label after it has written its own.
+    if is_new && let Some(backup) = read_number(store, BACKUP_NUMBER).await? {
+        store.delete(None, &[key_of(1)]).await;
+        backup.into_label(url)?.check_url(url)?;
+    }
+    Ok((label, is_new))
 }
 
 /// As [`init_label`], whatever else the bucket holds. This is the last step of an upgrade.
@@ -161,22 +182,6 @@ pub(crate) async fn ensure_label(
     Ok((label, is_new))
 }
 
-/// Gives the bucket to a new cluster: a new id, this URL, and only this endpoint. It also replaces a
-/// damaged label. The cluster that used this bucket before must have stopped.
-pub async fn adopt_label(
-    store: &Store,
-    url: &str,
-    name: Option<&str>,
-) -> Result<Label, LabelError> {
-    let former_name = match read_label(store, url).await {
-        Ok(label) => label.name,
-        Err(LabelError::Damaged { .. }) => None,
-        Err(error) => return Err(error),
-    };
-    let new = Label::new(store, url, name.or(former_name.as_deref()));
-    revise(store, |_| Ok(new.clone())).await
-}
-
 /// Labels an unlabelled bucket as a backup of the cluster `source`, and returns the label in force.
 pub(crate) async fn label_as_backup(
     store: &Store,
@@ -184,7 +189,10 @@ pub(crate) async fn label_as_backup(
     source: &Label,
 ) -> Result<Label, LabelError> {
     let new = Label { is_backup: true, endpoints: Vec::new(), ..source.clone() };
-    revise(store, |newest| newest.map_or_else(|| Ok(new.clone()), |it| it.into_label(url))).await
+    if read_newest(store).await?.is_none() {
+        create(store, &key_of(BACKUP_NUMBER), format::encode(&new, BACKUP_NUMBER).into()).await?;
+    }
+    read_label(store, url).await
 }
 
 /// The name in the label of the old format, if there is such a label and it can be read.
@@ -218,12 +226,17 @@ async fn read_newest(store: &Store) -> Result<Option<Newest>, ReadError> {
     let Some(number) = listed.iter().filter_map(|object| number_in(&object.key)).max() else {
         return Ok(None);
     };
+    let vanished = || ReadError::unavailable(&key_of(number), "it is listed, but not found");
+    read_number(store, number).await?.ok_or_else(vanished).map(Some)
+}
+
+async fn read_number(store: &Store, number: u64) -> Result<Option<Newest>, ReadError> {
     let key = key_of(number);
     let decode = |body: &[u8]| format::decode(body, number);
     let label = match store.get_decoded(request(Operation::Get, &key), MOST_BYTES, decode).await? {
         Found::Whole(_, label) => Ok(label),
         Found::Unreadable(_, why) => Err(why),
-        Found::Missing => return Err(ReadError::unavailable(&key, "it is listed, but not found")),
+        Found::Missing => return Ok(None),
     };
     Ok(Some(Newest { number, label }))
 }
@@ -261,23 +274,39 @@ pub(crate) async fn create(store: &Store, key: &str, payload: Payload) -> Result
     }
 }
 
-/// Tells a bucket that nobody has used from one that has tenants, or a label of the old format.
+/// Tells a bucket that nobody has used from a backup, and from one that has tenants or an old label.
 async fn why_unlabelled(store: &Store, url: &str) -> Result<LabelError, ReadError> {
     let url = url.to_owned();
-    let (names, old_label) = tokio::join!(
-        store.list_page(None, keys::NAMES, None, Tries::Many),
-        store.get(request(Operation::Get, OLD_LABEL), 0),
-    );
-    let (names, _) = names.map_err(|why| ReadError::unavailable(keys::NAMES, why))?;
-    match old_label {
-        Err(Failure::Missing) if names.is_empty() => Ok(LabelError::Empty { url }),
-        Ok(_) | Err(Failure::Missing) => Ok(LabelError::Unlabelled { url }),
-        Err(why) => Err(ReadError::unavailable(OLD_LABEL, why)),
-    }
+    let has_old_label = async {
+        match store.get(request(Operation::Get, OLD_LABEL), 0).await {
+            Ok(_) => Ok(true),
+            Err(Failure::Missing) => Ok(false),
+            Err(why) => Err(ReadError::unavailable(OLD_LABEL, why)),
+        }
+    };
+    let (old_label, names, manifests, indexes, objects) = tokio::try_join!(
+        biased;
+        has_old_label,
+        has_keys(store, keys::NAMES),
+        has_keys(store, keys::MANIFESTS),
+        has_keys(store, keys::INDEXES),
+        has_keys(store, keys::OBJECTS),
+    )?;
+    Ok(match (old_label || names, manifests, indexes || objects) {
+        (false, false, false) => LabelError::Empty { url },
+        (false, true, _) => LabelError::UnlabelledBackup { url },
+        _ => LabelError::Unlabelled { url },
+    })
+}
+
+/// Whether any key starts with `prefix`.
+pub(crate) async fn has_keys(store: &Store, prefix: &str) -> Result<bool, ReadError> {
+    let page = store.list_page_as(request(Operation::List, prefix), None, Some(1)).await;
+    Ok(!page.map_err(|why| ReadError::unavailable(prefix, why))?.0.is_empty())
 }
 
 /// The number is inverted, so that a listing shows the newest label first.
-pub(crate) fn key_of(number: u64) -> String {
+fn key_of(number: u64) -> String {
     format!("{LABELS}{:016x}", u64::MAX - number)
 }
 

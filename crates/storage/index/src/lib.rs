@@ -45,7 +45,8 @@ mod upload;
 
 pub use attach::{AttachError, AttachOptions, Attached, Force, attach};
 pub use backup::{
-    Backup, BackupError, BackupProgress, BackupReport, Pinner, adopt, find_in_backup,
+    Backup, BackupError, BackupProgress, BackupReport, Pinner, ReplacedTenant, adopt,
+    adopt_giving_up, backup_url, find_in_backup,
 };
 pub use borrowers::write_borrower_key;
 pub use change::{ChangeError, DEFAULT_GRACE, TenantChange};

@@ -52,10 +52,7 @@ pub(crate) async fn list_names_by_any_key(
 impl Indexes<'_> {
     /// For a name that has no index, says why it cannot be taken as unused, if its key shows that.
     pub(crate) async fn check_name_key(self) -> Result<Option<Corruption>, ReadError> {
-        let decode = |body: &[u8]| unseal(body).map(|envelope| (envelope.version, envelope.kind));
-        let key = keys::name(self.tenant);
-        let request = self.request(Operation::Get, &key, 0);
-        let why = match self.store.get_decoded(request, MOST_INDEX_BYTES, decode).await? {
+        let why = match self.read_name_key().await? {
             Found::Missing | Found::Whole(_, (NAME_KEY_VERSION, PLAIN)) => return Ok(None),
             Found::Whole(_, (..NAME_KEY_VERSION, _) | (NAME_KEY_VERSION, FROZEN_ROOT)) => {
                 NEEDS_UPGRADE
@@ -68,7 +65,21 @@ impl Indexes<'_> {
             Found::Whole(..) => Malformed::LATER_FORMAT,
             Found::Unreadable(_, why) => why,
         };
-        Ok(Some(Corruption { key, why }))
+        Ok(Some(Corruption { key: keys::name(self.tenant), why }))
+    }
+
+    /// Whether the name's key is of the kind that is written before the name has had a tenant.
+    pub(crate) async fn has_plain_name_key(self) -> Result<bool, ReadError> {
+        Ok(matches!(self.read_name_key().await?, Found::Whole(_, (NAME_KEY_VERSION, PLAIN))))
+    }
+
+    /// The version and the kind of the name's key.
+    async fn read_name_key(self) -> Result<Found<(u8, u8)>, ReadError> {
+        let decode = |body: &[u8]| unseal(body).map(|envelope| (envelope.version, envelope.kind));
+        let key = keys::name(self.tenant);
+        self.store
+            .get_decoded(self.request(Operation::Get, &key, 0), MOST_INDEX_BYTES, decode)
+            .await
     }
 
     /// Writes the name key unless there is one, however long that takes.

@@ -137,14 +137,14 @@ pub async fn scrub_backup(
     options: &ScrubOptions,
     progress: impl FnMut(usize, usize),
 ) -> Result<ScrubReport, BackupError> {
-    let mut entries = Manifest::read_required(store, url).await?.entries;
+    let manifest = Manifest::read_required(store, url).await?;
+    let mut names = Vec::from_iter(manifest.copies().map(|(name, it)| (name.clone(), Some(*it))));
     if let Some(tenant) = &options.tenant {
-        entries.retain(|name, _| name == tenant);
-        if entries.is_empty() {
+        names.retain(|(name, _)| name == tenant);
+        if names.is_empty() {
             return Err(BackupError::NoSuchTenant { url: url.to_owned(), tenant: tenant.clone() });
         }
     }
-    let names = entries.into_iter().map(|(tenant, entry)| (tenant, Some(entry))).collect();
     Ok(audit_all(store, options, names, progress).await)
 }
 

@@ -29,10 +29,13 @@ use tokio::time::sleep;
 use self::frozen_root::{Frozen, freeze};
 use self::markers::{FLOORS, Marker, list_markers, write_stop_marker};
 use self::old_root::OldRoot;
+use crate::backup::has_been_served;
 use crate::errors::MISSING;
 use crate::index::{Header, Root};
 use crate::keys;
-use crate::label::{Label, LabelError, ensure_label, read_label, read_old_cluster_name};
+use crate::label::{
+    Label, LabelError, Succession, ensure_label, has_keys, read_label, read_old_cluster_name,
+};
 use crate::name_key::list_names;
 use crate::stored::Indexes;
 
@@ -77,6 +80,7 @@ pub async fn upgrade(
     cluster_name: Option<&str>,
     progress: impl Fn(usize, usize),
 ) -> Result<Upgraded, LabelError> {
+    let is_relabelled = Box::pin(replace_lost_label(store, url)).await?;
     let old_cluster_name = match read_label(store, url).await {
         Ok(label) => label.check_url(url).map(|()| None)?,
         Err(LabelError::Empty { .. } | LabelError::Unlabelled { .. }) => {
@@ -106,7 +110,25 @@ pub async fn upgrade(
     }
     let cluster_name = cluster_name.or(old_cluster_name.as_deref());
     let (label, is_new) = ensure_label(store, url, cluster_name).await?;
-    Ok(Upgraded { label, is_new, report })
+    Ok(Upgraded { label, is_new: is_new || is_relabelled, report })
+}
+
+/// Labels a cluster that has lost its label, and still has the manifests or even the label of a
+/// backup. Returns whether it has written a label.
+async fn replace_lost_label(store: &Store, url: &str) -> Result<bool, LabelError> {
+    if !has_keys(store, keys::MANIFESTS).await? {
+        return Ok(false);
+    }
+    let succession = Succession::begin(store, url).await?;
+    let refusal = match &succession.former {
+        Ok(label) if label.is_backup => label.check_url(url),
+        Err(LabelError::Unlabelled { .. }) => Err(LabelError::UnlabelledBackup { url: url.into() }),
+        _ => return Ok(false),
+    };
+    if !has_been_served(store, url).await? {
+        refusal?;
+    }
+    succession.finish(None).await.map(|_| true)
 }
 
 /// Every name, and whether it has an index. A name whose root is lost shows by its other keys.

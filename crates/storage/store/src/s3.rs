@@ -29,7 +29,7 @@ use crate::interceptor::{Connector, Listing};
 use crate::listing;
 use crate::payload::Payload;
 use crate::signing::{Amendment, CHECKSUM_HEADER, ReportedChecksum, encode_checksum};
-use crate::variables::{OpenError, Variables};
+use crate::variables::{OpenError, Variables, check_virtual_host};
 
 /// Makes a multipart upload's checksum that of the whole object, as it is for a single PUT.
 const FULL_OBJECT: (&str, &str) = ("x-amz-checksum-type", "FULL_OBJECT");
@@ -81,6 +81,10 @@ impl S3Bucket {
         }
         let endpoint = (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
             .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
+        let style = builder.get_config_value(&AmazonS3ConfigKey::VirtualHostedStyleRequest);
+        if let Some((endpoint, style)) = endpoint.as_deref().zip(style) {
+            check_virtual_host(&style, endpoint, bucket)?;
+        }
         let fixed_keys = variables.has_keys();
         let mut is_local = false;
         if let Some(endpoint) = endpoint.as_ref().filter(|endpoint| endpoint.starts_with("http://"))

@@ -32,6 +32,29 @@ pub enum OpenError {
     Variable(&'static str, String),
 }
 
+/// In the virtual-hosted style, requests go to whichever bucket the endpoint names. So this fails if
+/// `style` turns that style on, and `endpoint` does not name `bucket`.
+pub(crate) fn check_virtual_host(
+    style: &str,
+    endpoint: &str,
+    bucket: &str,
+) -> Result<(), OpenError> {
+    // These are the spellings that `object_store` takes for true.
+    let is_on = ["1", "true", "on", "yes", "y"].iter().any(|it| style.eq_ignore_ascii_case(it));
+    let names_bucket = |url: reqwest::Url| match url.path().trim_matches('/') {
+        "" => url.domain().is_some_and(|host| host.starts_with(&format!("{bucket}."))),
+        path => path.rsplit('/').next() == Some(bucket),
+    };
+    if !is_on || endpoint.parse().is_ok_and(names_bucket) {
+        return Ok(());
+    }
+    let why = format!(
+        "the endpoint then stands for one bucket, and it does not name {bucket}; unset the \
+         variable, or give that bucket's endpoint, for a backup in the TIDEWELL_BACKUP_AWS_* variables"
+    );
+    Err(OpenError::Variable("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", why))
+}
+
 /// The variables whose names begin with `AWS_`.
 pub(crate) struct Variables(pub(super) BTreeMap<String, String>);
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_index::{
-    Attached, BackupError, ChangeError, Committer, Header, Rewind, TenantChange, check_restorable,
-    find_in_backup, find_newest_undamaged, lookup, read_index_at,
+    Attached, BackupError, ChangeError, Committer, Header, Rewind, TenantChange, backup_url,
+    check_restorable, find_in_backup, find_newest_undamaged, lookup, read_index_at,
 };
 use tidewell_protocol::control::{Change, CheckRestore, Commit, Outcome, RestoreSource};
 use tidewell_store::Store;
@@ -89,9 +89,10 @@ impl Host {
     ) -> Result<(Store, u64), Error> {
         let mut store = self.context.store.clone();
         let number = match source {
-            RestoreSource::Backup(url) => {
+            RestoreSource::Backup(source) => {
+                let url = backup_url(source);
                 store = Store::open_backup(url, store.options().clone()).map_err(Error::invalid)?;
-                find_in_backup(&store, url, tenant).await.map_err(BackupError::refusal)?
+                find_in_backup(&store, source, tenant).await.map_err(BackupError::refusal)?
             }
             RestoreSource::Index(number) => *number,
             RestoreSource::Newest => {

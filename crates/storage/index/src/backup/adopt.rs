@@ -1,144 +1,267 @@
 //! Makes a backup, or any other copy of a bucket, the bucket of a new cluster.
 //!
-//! Each name of a backup gets a released attach index above every number that the backup can hold.
-//! The label is written last, so no server starts early, and an interrupted run can be repeated.
+//! A bucket in which a server has written only gets a new label, whatever its old label says. For a
+//! backup, each name is first set to its copy in the newest manifest:
+//!
+//! 1. Claim the label, which stops backups and earlier adoptions.
+//! 2. Choose each name's place, above all that the backup holds or has announced.
+//! 3. Check the claim. No place then depends on what a later adoption or its cluster has written.
+//! 4. Create a released attach index at each place. If this is late, it lands below a later run's.
+//! 5. Create the label that directly follows the claim.
+//!
+//! No server starts before step 5, so a run may be paused or killed at any step, and repeated.
 
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer::Layer;
-use tidewell_store::{Store, Tries};
+use tidewell_store::{Found, ReadError, Store, Tries};
 use tidewell_types::{Generation, Incarnation, IndexState, Nonce, TenantName};
 
 use super::BackupError;
+use super::announcement::read_announced;
 use super::manifest::{Entry, Manifest};
 use crate::borrowers::write_borrower_key;
-use crate::errors::IndexError;
+use crate::errors::{Corruption, IndexError};
 use crate::index::{Borrower, Header, Root, first_number_after_loss};
-use crate::label::{self, Label, LabelError, adopt_label, read_label};
-use crate::name_key::list_names_by_any_key;
+use crate::keys;
+use crate::label::{self, Label, LabelError, Succession, has_keys};
+use crate::name_key::{list_names, list_names_by_any_key};
 use crate::stored::Indexes;
 
 const NAMES_IN_FLIGHT: usize = 128;
 
 /// Gives the bucket at `url` to a new cluster. If the bucket is a backup, that cluster has the
-/// tenants of its newest manifest. Nothing else may be using the bucket.
+/// tenants of its newest manifest. No cluster may be running on the bucket.
 pub async fn adopt(store: &Store, url: &str, name: Option<&str>) -> Result<Label, BackupError> {
-    let manifest = match read_label(store, url).await {
-        Ok(label) if label.is_backup => Some(Manifest::read_required(store, url).await?),
-        // A backup has only one label, and its adoption writes the second.
-        Err(LabelError::Damaged { key, .. }) if key == label::key_of(1) => {
-            Manifest::read(store, url).await?
-        }
-        Ok(_) | Err(LabelError::Damaged { .. }) => None,
-        Err(error) => return Err(error.into()),
-    };
-    if let Some(Manifest { entries, .. }) = manifest {
-        let mut names = list_names_by_any_key(store).await?;
-        names.extend(entries.keys().cloned());
-        let borrowers = find_borrowers(store, &entries).await?;
-        names.extend(borrowers.keys().cloned());
-        let adopt_one = |tenant| {
-            let borrowers = borrowers.get(tenant).cloned().unwrap_or_default();
-            adopt_name(
-                Indexes { store, tenant, tries: Tries::Many },
-                entries.get(tenant),
-                borrowers,
-            )
-        };
-        stream::iter(&names).map(Ok).try_for_each_concurrent(NAMES_IN_FLIGHT, adopt_one).await?;
-    }
-    Ok(adopt_label(store, url, name).await?)
+    adopt_giving_up(store, url, name, &[]).await
 }
 
-/// The borrowers of each name. The heads were copied at different times, and a deleted parent's was
-/// not copied at all, so their own lists prove nothing. Each branch is listed by every ancestor whose
-/// layers it names.
-async fn find_borrowers(
+/// As [`adopt`], but goes ahead although the indexes of the tenants in `given_up` are damaged. The
+/// new cluster may delete the layers that those tenants have borrowed.
+pub async fn adopt_giving_up(
     store: &Store,
-    entries: &BTreeMap<TenantName, Entry>,
-) -> Result<BTreeMap<TenantName, Vec<Borrower>>, IndexError> {
-    let find = |(tenant, entry)| find_lenders(Indexes { store, tenant, tries: Tries::Many }, entry);
-    let finds = Vec::from_iter(entries.iter().map(find));
-    let found: Vec<_> = stream::iter(finds).buffered(NAMES_IN_FLIGHT).try_collect().await?;
-    let mut borrowers = BTreeMap::<_, Vec<_>>::new();
-    for borrower in found.into_iter().flatten() {
-        borrowers.entry(borrower.lender.tenant.clone()).or_default().push(borrower);
+    url: &str,
+    name: Option<&str>,
+    given_up: &[TenantName],
+) -> Result<Label, BackupError> {
+    let mut succession = Succession::begin(store, url).await?;
+    let may_be_backup = match &succession.former {
+        Ok(label) => label.is_backup,
+        Err(LabelError::UnlabelledBackup { .. }) => true,
+        Err(LabelError::Damaged { .. }) => has_keys(store, keys::MANIFESTS).await?,
+        Err(LabelError::Unlabelled { .. }) if has_keys(store, keys::MANIFESTS).await? => true,
+        Err(error) => return Err(error.clone().into()),
+    };
+    if may_be_backup && !has_been_served(store, url).await? {
+        Box::pin(Adoption { store, url, given_up }.apply_manifest(&mut succession)).await?;
     }
-    Ok(borrowers)
+    Ok(succession.finish(name).await?)
 }
 
-async fn find_lenders(indexes: Indexes<'_>, entry: &Entry) -> Result<Vec<Borrower>, IndexError> {
-    let root = read_copy(indexes, Some(entry)).await?;
-    if root.header.source.is_none() {
-        return Ok(Vec::new());
-    }
-    let child = root.header.namespace.clone();
-    let mut lenders = vec![child.clone()];
-    // The parent always lists it, so that a damaged chunk stops that parent's sweeps.
-    lenders.extend(root.header.source.iter().map(|source| source.namespace.clone()));
-    let note = |layer: &Layer| {
-        if !lenders.contains(&layer.object.namespace) {
-            lenders.push(layer.object.namespace.clone());
+/// Whether a server has written to the bucket, whose manifests are then out of date.
+///
+/// The label cannot tell, since it may have been deleted or overwritten. A backup has no name keys,
+/// and an adoption writes one only for a name whose head is its own.
+pub(crate) async fn has_been_served(store: &Store, url: &str) -> Result<bool, ReadError> {
+    let names = list_names(store).await?;
+    let entries = &match Manifest::read(store, url).await {
+        Err(BackupError::Index(IndexError::Unavailable(why))) => return Err(why),
+        manifest => manifest.ok().flatten().unwrap_or_default().entries,
+    };
+    let check = |tenant| async move {
+        let indexes = Indexes { store, tenant, tries: Tries::Many };
+        let is_as_copied = match indexes.read_head(None).await?.map(|head| head.root) {
+            Some(Ok(root)) if is_by_adoption(&root.header) => return Ok(false),
+            Some(Ok(root)) => {
+                entries.get(tenant).is_some_and(|entry| entry.receipt == root.header.receipt())
+            }
+            Some(Err(_)) => false,
+            None => true,
+        };
+        // The adoptions of earlier versions wrote a plain name key before their index.
+        Ok(!(is_as_copied && indexes.has_plain_name_key().await?))
+    };
+    let checks = stream::iter(Vec::from_iter(names.iter().map(check)));
+    checks.buffered(NAMES_IN_FLIGHT).try_any(std::future::ready).await
+}
+
+fn is_by_adoption(header: &Header) -> bool {
+    header.is_released
+        && header.is_attach_index()
+        && header.number >= first_number_after_loss(header.generation)
+}
+
+/// The generation and the number of the index with which a name begins in the new cluster.
+#[derive(Clone, Copy)]
+struct Place {
+    generation: Generation,
+    number: u64,
+}
+
+type Borrowers = BTreeMap<TenantName, Vec<Borrower>>;
+
+#[derive(Clone, Copy)]
+struct Adoption<'a> {
+    store: &'a Store,
+    url: &'a str,
+    given_up: &'a [TenantName],
+}
+
+impl<'a> Adoption<'a> {
+    /// Takes steps 1 to 4.
+    async fn apply_manifest(self, succession: &mut Succession<'_>) -> Result<(), BackupError> {
+        let Adoption { store, url, .. } = self;
+        // A backup that is refused stays unclaimed, so that the next run can repair it.
+        let checked = Manifest::read_required(store, url).await?;
+        let mut borrowers = self.find_borrowers(&checked).await?;
+        store.probe().await?;
+        succession.claim().await?;
+        let manifest = Manifest::read_required(store, url).await?;
+        if manifest != checked {
+            borrowers = self.find_borrowers(&manifest).await?;
         }
-    };
-    match indexes.visit_layers(root, note).await {
-        Ok(()) | Err(IndexError::Corrupt(_)) => {}
-        Err(error) => return Err(error),
-    }
-    Ok(lenders.drain(1..).map(|lender| Borrower { lender, child: child.clone() }).collect())
-}
 
-async fn adopt_name(
-    indexes: Indexes<'_>,
-    entry: Option<&Entry>,
-    borrowers: Vec<Borrower>,
-) -> Result<(), BackupError> {
-    let Indexes { store, tenant, .. } = indexes;
-    let (Root { header: copied, chunks, top }, highest, newest_object) = tokio::try_join!(
-        biased;
-        read_copy(indexes, entry),
-        async { Ok(indexes.read_head(None).await?) },
-        async { Ok(indexes.newest_object().await?) },
-    )?;
-    let highest_number = highest.as_ref().map_or(0, |head| head.number);
-    let stored = highest.and_then(|head| Some(head.root.ok()?.header.generation));
-    let stored = stored.max(newest_object).unwrap_or_default().max(copied.generation);
-    // The time is above whatever the former cluster has used since the backup (rule 15). So that
-    // cluster's clients and delayed requests name another incarnation or version.
-    let generation = Generation(store.unix_ms().max(stored.0.saturating_add(1)));
-    let below = highest_number.max(first_number_after_loss(generation) - 1);
-    let base = Header { number: below, ..Header::unused(tenant.clone()) };
-    let mut header = Header {
-        namespace: copied.namespace.clone(),
-        incarnation: Incarnation(generation.0),
-        state: copied.state,
-        is_released: true,
-        version: generation.0,
-        usage: copied.usage,
-        ..base.attached(generation, Nonce(store.nonce())).with_tenant_of(&copied)
-    };
-    let write_key = |borrower| write_borrower_key(store, borrower);
-    stream::iter(&borrowers).for_each_concurrent(NAMES_IN_FLIGHT, write_key).await;
-    header.add_borrowers(borrowers);
-    indexes.create_name_key().await;
-    // If the key is taken, an earlier attempt of this request has created the index.
-    label::create(store, &header.key(), Root { header, chunks, top }.encode().into()).await?;
-    indexes.mark_name_as_indexed().await;
-    Ok(())
-}
+        let announced = read_announced(store).await?;
+        let mut names = list_names_by_any_key(store).await?;
+        names.extend(
+            manifest.entries.keys().chain(borrowers.keys()).chain(announced.keys()).cloned(),
+        );
+        let floor = succession.generation_floor;
+        let choose = |tenant| {
+            let copied = manifest.entries.get(tenant).map(|entry| entry.receipt.generation);
+            self.choose_place(tenant, announced.get(tenant).copied().max(copied), floor)
+        };
+        let choices = stream::iter(Vec::from_iter(names.iter().map(choose)));
+        let places: Vec<_> = choices.buffered(NAMES_IN_FLIGHT).try_collect().await?;
+        succession.check_claim().await?;
 
-/// The root that a name is to continue from. One damaged root must not keep the other tenants out.
-async fn read_copy(indexes: Indexes<'_>, entry: Option<&Entry>) -> Result<Root, IndexError> {
-    let tombstone = Header::unused(indexes.tenant.clone());
-    let Some(entry) = entry.filter(|entry| !entry.is_deleted) else {
-        return Ok(Root::empty(tombstone));
-    };
-    match entry.read_root(indexes).await {
-        Err(IndexError::Corrupt(error)) if error.is_damage() => {
-            tracing::error!(tenant = %indexes.tenant, %error, "this tenant will not be served");
-            Ok(Root::empty(Header { state: IndexState::Damaged, ..tombstone }))
+        let create = |(tenant, &place)| {
+            let borrowers = borrowers.get(tenant).cloned().unwrap_or_default();
+            self.create_index(tenant, manifest.entries.get(tenant), borrowers, place)
+        };
+        let creations = stream::iter(names.iter().zip(&places)).map(create);
+        if !creations.buffer_unordered(NAMES_IN_FLIGHT).try_all(std::future::ready).await? {
+            return Err(succession.overtaken().into());
         }
-        root => root,
+        succession.generation_floor = places.iter().map(|it| it.generation).fold(floor, Ord::max);
+        Ok(())
+    }
+
+    fn indexes(self, tenant: &'a TenantName) -> Indexes<'a> {
+        Indexes { store: self.store, tenant, tries: Tries::Many }
+    }
+
+    /// The borrowers of each name. The heads were copied at different times, and a deleted parent's was
+    /// not copied at all, so their own lists prove nothing. Each branch is listed by every ancestor whose
+    /// layers it names.
+    async fn find_borrowers(self, manifest: &Manifest) -> Result<Borrowers, BackupError> {
+        let find = |(tenant, entry)| self.find_lenders(tenant, entry);
+        let finds = Vec::from_iter(manifest.entries.iter().map(find));
+        let found: Vec<_> = stream::iter(finds).buffered(NAMES_IN_FLIGHT).try_collect().await?;
+        let mut borrowers = Borrowers::new();
+        for borrower in found.into_iter().flatten() {
+            borrowers.entry(borrower.lender.tenant.clone()).or_default().push(borrower);
+        }
+        Ok(borrowers)
+    }
+
+    async fn find_lenders(
+        self,
+        tenant: &TenantName,
+        entry: &Entry,
+    ) -> Result<Vec<Borrower>, BackupError> {
+        let root = self.read_copy(tenant, Some(entry)).await?;
+        let Some(source) = &root.header.source else { return Ok(Vec::new()) };
+        let child = root.header.namespace.clone();
+        // The parent always lists it, so that a damaged chunk stops that parent's sweeps.
+        let mut lenders = vec![child.clone(), source.namespace.clone()];
+        let note = |layer: &Layer| {
+            if !lenders.contains(&layer.object.namespace) {
+                lenders.push(layer.object.namespace.clone());
+            }
+        };
+        match self.indexes(tenant).visit_layers(root, note).await {
+            Err(IndexError::Corrupt(damage)) => self.give_up(tenant, damage)?,
+            visited => visited?,
+        }
+        Ok(lenders.drain(1..).map(|lender| Borrower { lender, child: child.clone() }).collect())
+    }
+
+    /// The root that a name is to continue from.
+    async fn read_copy(
+        self,
+        tenant: &TenantName,
+        entry: Option<&Entry>,
+    ) -> Result<Root, BackupError> {
+        let tombstone = Header::unused(tenant.clone());
+        let Some(entry) = entry.filter(|entry| !entry.is_deleted) else {
+            return Ok(Root::empty(tombstone));
+        };
+        match entry.read_root(self.indexes(tenant)).await {
+            Err(IndexError::Corrupt(damage)) if damage.is_damage() => {
+                self.give_up(tenant, damage)?;
+                Ok(Root::empty(Header { state: IndexState::Damaged, ..tombstone }))
+            }
+            root => Ok(root?),
+        }
+    }
+
+    /// Nothing shows whose layers a damaged index names, so the new cluster could not keep them.
+    fn give_up(self, tenant: &TenantName, damage: Corruption) -> Result<(), BackupError> {
+        match self.given_up.contains(tenant) {
+            true => Ok(()),
+            false => Err(BackupError::DamagedCopy { tenant: tenant.clone(), damage }),
+        }
+    }
+
+    /// Its inputs only rise, so a later run never chooses a lower place than an earlier one.
+    async fn choose_place(
+        self,
+        tenant: &TenantName,
+        recorded: Option<Generation>,
+        floor: Generation,
+    ) -> Result<Place, ReadError> {
+        let indexes = self.indexes(tenant);
+        let (head, newest_object) = tokio::try_join!(biased; Box::pin(indexes.read_head(None)), Box::pin(indexes.newest_object()))?;
+        let next_number = head.as_ref().map_or(1, |head| head.number.saturating_add(1));
+        let stored = head.and_then(|head| Some(head.root.ok()?.header.generation));
+        let stored = stored.max(newest_object).max(recorded).unwrap_or_default();
+        let generation = floor.max(Generation(stored.0.saturating_add(1)));
+        Ok(Place { generation, number: next_number.max(first_number_after_loss(generation)) })
+    }
+
+    /// Returns false if another run has taken the place.
+    async fn create_index(
+        self,
+        tenant: &TenantName,
+        entry: Option<&Entry>,
+        borrowers: Vec<Borrower>,
+        Place { generation, number }: Place,
+    ) -> Result<bool, BackupError> {
+        let (store, indexes) = (self.store, self.indexes(tenant));
+        let Root { header: copied, chunks, top } = self.read_copy(tenant, entry).await?;
+        let base = Header { number: number - 1, ..Header::unused(tenant.clone()) };
+        // The former cluster's clients and delayed requests name another incarnation or version.
+        let mut header = Header {
+            namespace: copied.namespace.clone(),
+            incarnation: Incarnation(generation.0),
+            state: copied.state,
+            is_released: true,
+            version: generation.0,
+            usage: copied.usage,
+            ..base.attached(generation, Nonce(store.nonce())).with_tenant_of(&copied)
+        };
+        let write_key = |borrower| write_borrower_key(store, borrower);
+        stream::iter(&borrowers).for_each_concurrent(NAMES_IN_FLIGHT, write_key).await;
+        header.add_borrowers(borrowers);
+        let root = Root { header, chunks, top };
+        // Unlike a server's write, this one gives up in an outage, since somebody is waiting.
+        let is_stored = label::create(store, &root.header.key(), root.encode().into()).await?
+            || matches!(indexes.read(number).await?, Found::Whole(_, it) if it.header == root.header);
+        if is_stored {
+            indexes.mark_name_as_indexed().await;
+        }
+        Ok(is_stored)
     }
 }

@@ -20,6 +20,15 @@ pub enum BackupError {
     Overtaken { url: String },
     #[error("{url} is now a cluster's bucket, and no longer a backup")]
     Adopted { url: String },
+    #[error("an adoption of {url} has begun; give --to an empty bucket or prefix")]
+    Claimed { url: String },
+    #[error(
+        "the backup's index of {tenant} cannot be read: {damage}; put that object back and run this \
+         again, since --give-up {tenant} would lose that tenant for good"
+    )]
+    DamagedCopy { tenant: TenantName, damage: Corruption },
+    #[error("the backup has no such copy of {tenant}; it has {}", kept.join(" and "))]
+    NoSuchCopy { tenant: TenantName, kept: Vec<String> },
     #[error("no backup to {url} has finished; check the bucket and the prefix")]
     NoManifest { url: String },
     #[error("{url} cannot be listed: {why}")]

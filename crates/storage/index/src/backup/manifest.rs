@@ -7,27 +7,33 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewell_store::{Failure, Operation, ReadError, Store, Tries};
-use tidewell_types::{Lsn, Malformed, Receipt, TenantName};
+use tidewell_types::{ClusterId, Lsn, Malformed, Receipt, TenantName};
 
 use super::BackupError;
+use super::announcement::check_writable;
 use crate::errors::{Corruption, IndexError, Required};
 use crate::index::Root;
-use crate::keys;
+use crate::keys::{self, MANIFESTS};
 use crate::label::{self, Fields, LabelError, read_label};
 use crate::stored::Indexes;
 
-/// What the key of every manifest starts with.
-pub(super) const MANIFESTS: &str = "manifests/";
+/// What follows a backup's URL, together with the number of an index, to name one copy of a tenant.
+const COPY_SELECTOR: &str = "#index:";
 const FORMAT: u64 = 1;
 /// Enough for over a million tenants.
 const MOST_BYTES: u64 = 256 << 20;
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Manifest {
     /// Counts the runs that have finished.
     pub(crate) number: u64,
     pub(crate) started_unix_ms: u64,
+    /// The cluster that was copied. Earlier versions did not record it.
+    pub(crate) cluster: Option<ClusterId>,
+    /// The newest tenant of each name.
     pub(crate) entries: BTreeMap<TenantName, Entry>,
+    /// The deleted tenants whose names have been used again, oldest first for each name.
+    pub(crate) replaced: Vec<(TenantName, Entry)>,
 }
 
 /// The newest complete copy of a tenant.
@@ -39,16 +45,34 @@ pub(crate) struct Entry {
     pub(crate) is_deleted: bool,
 }
 
-/// The number of the index that the backup at `url` holds of `tenant`.
+/// The backup's URL in the source of a restore, which is `URL` or `URL#index:NUMBER`.
+pub fn backup_url(source: &str) -> &str {
+    source.rsplit_once(COPY_SELECTOR).map_or(source, |(url, _)| url)
+}
+
+/// The number of the index of `tenant` that `source` names. A plain URL names the newest copy, but
+/// a tenant that was never written does not hide an earlier one: opening a database creates such a
+/// tenant, and it has nothing to restore.
 pub async fn find_in_backup(
     store: &Store,
-    url: &str,
+    source: &str,
     tenant: &TenantName,
 ) -> Result<u64, BackupError> {
+    let url = backup_url(source);
     let manifest = Manifest::read_required(store, url).await?;
     check_not_adopted(store, url).await?;
+    let copies = Vec::from_iter(manifest.copies().filter(|it| it.0 == tenant).map(|it| it.1));
     let absent = || BackupError::NoSuchTenant { url: url.to_owned(), tenant: tenant.clone() };
-    let entry = manifest.entries.get(tenant).ok_or_else(absent)?;
+    let newest = copies.last().ok_or_else(absent)?;
+    let entry = if source == url {
+        copies.iter().rfind(|entry| entry.durable > Lsn(0)).unwrap_or(newest)
+    } else {
+        copies.iter().find(|entry| entry.source_in(url) == source).ok_or_else(|| {
+            let kept =
+                copies.iter().map(|it| format!("{} (LSN {})", it.source_in(url), it.durable));
+            BackupError::NoSuchCopy { tenant: tenant.clone(), kept: kept.collect() }
+        })?
+    };
     Ok(entry.read_root(Indexes { store, tenant, tries: Tries::Many }).await?.header.number)
 }
 
@@ -65,6 +89,11 @@ async fn check_not_adopted(store: &Store, url: &str) -> Result<(), BackupError> 
 }
 
 impl Entry {
+    /// What a restore is given to choose this copy in the backup at `url`.
+    pub(super) fn source_in(&self, url: &str) -> String {
+        format!("{url}{COPY_SELECTOR}{}", self.receipt.number)
+    }
+
     /// Reads the root that the entry names, from the backup.
     pub(crate) async fn read_root(&self, indexes: Indexes<'_>) -> Result<Root, IndexError> {
         let key = || keys::index(indexes.tenant, self.receipt.number);
@@ -78,6 +107,11 @@ impl Entry {
 }
 
 impl Manifest {
+    /// Every copy that can be restored, oldest first for each name.
+    pub(crate) fn copies(&self) -> impl Iterator<Item = (&TenantName, &Entry)> {
+        self.replaced.iter().map(|(name, entry)| (name, entry)).chain(&self.entries)
+    }
+
     /// Reads the newest manifest, if any run has finished. An unreadable one is never passed over.
     pub(crate) async fn read(store: &Store, url: &str) -> Result<Option<Manifest>, BackupError> {
         let listed = match store.list(None, MANIFESTS, Tries::Few).await {
@@ -110,17 +144,24 @@ impl Manifest {
 
     /// Stores the manifest, unless another run has taken its number.
     pub(super) async fn create(&self, store: &Store, url: &str) -> Result<(), BackupError> {
-        check_not_adopted(store, url).await?;
+        check_writable(&read_label(store, url).await?, url)?;
         let is_stored = label::create(store, &key_of(self.number), self.encode().into()).await?
             || Manifest::read_number(store, self.number).await? == *self;
-        if is_stored { Ok(()) } else { Err(BackupError::Overtaken { url: url.to_owned() }) }
+        if !is_stored {
+            return Err(BackupError::Overtaken { url: url.to_owned() });
+        }
+        // An adoption that has begun meanwhile may have gone by the manifest before this one.
+        check_writable(&read_label(store, url).await?, url)
     }
 
     fn encode(&self) -> Bytes {
-        let Manifest { number, started_unix_ms, entries } = self;
+        let Manifest { number, started_unix_ms, cluster, entries, replaced } = self;
         let mut text = format!("format {FORMAT}\nnumber {number}\nstarted {started_unix_ms}\n");
-        for (name, Entry { receipt, durable, is_deleted }) in entries {
-            let field = if *is_deleted { "deleted" } else { "tenant" };
+        text.extend(cluster.map(|cluster| format!("cluster {cluster}\n")));
+        let field_of = |entry: &Entry| if entry.is_deleted { "deleted" } else { "tenant" };
+        let newest = entries.iter().map(|(name, entry)| (field_of(entry), name, entry));
+        let replaced = replaced.iter().map(|(name, entry)| ("replaced", name, entry));
+        for (field, name, Entry { receipt, durable, .. }) in newest.chain(replaced) {
             let Receipt { generation, nonce, attach_number, number } = receipt;
             text += &format!(
                 "{field} {name} {durable} {generation} {nonce} {attach_number} {number}\n"
@@ -142,8 +183,12 @@ fn decode(body: &[u8], number: u64) -> Result<Manifest, Malformed> {
     }
     let live = fields.values("tenant").map(|line| decode_entry(line, false));
     let deleted = fields.values("deleted").map(|line| decode_entry(line, true));
+    let replaced = fields.values("replaced").map(|line| decode_entry(line, true));
+    let cluster = fields.values("cluster").next().map(str::parse).transpose();
     Ok(Manifest {
         number,
+        cluster: cluster.map_err(|_| invalid)?,
+        replaced: replaced.collect::<Option<_>>().ok_or(invalid)?,
         started_unix_ms: figure("started").ok_or(invalid)?,
         entries: live.chain(deleted).collect::<Option<_>>().ok_or(invalid)?,
     })

@@ -11,18 +11,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_layer::{Layer, Stratum, checksum};
-use tidewell_store::{Lane, Listed, MOST_INDEX_BYTES, Operation, ReadError, Tries};
+use tidewell_store::{Found, Lane, Listed, MOST_INDEX_BYTES, Operation, ReadError, Tries};
 use tidewell_types::{Error, IndexState, Malformed, TenantName};
 use tokio::sync::Semaphore;
 
+use super::announcement::{announce, highest_of_each};
 use super::manifest::Entry;
+use super::needed::{KeptObjects, Needed};
 use super::{Backup, BackupError};
-use crate::errors::{Corruption, IndexError, ROLLED_BACK, Required, WRONG_CHECKSUM};
-use crate::index::{ChunkRef, Header, Index, Root, decode_chunk, decode_root};
+use crate::errors::{Corruption, IndexError, ROLLED_BACK, Required};
+use crate::index::{Header, Index, Root};
 use crate::keys;
 use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer};
-use crate::stored::{Indexes, USUAL_INDEX_BYTES};
+use crate::stored::Indexes;
 
 const ATTEMPTS_WITHOUT_A_PIN: u32 = 3;
 const MOST_ATTEMPTS: u32 = 8;
@@ -33,56 +34,11 @@ const BEHIND_THE_BACKUP: Malformed = Malformed(
      keep this backup to restore from, and make new ones elsewhere",
 );
 
-/// An object that an index needs.
-#[derive(Clone, Copy)]
-enum Needed<'a> {
-    Head(&'a Header),
-    Chunk(&'a ChunkRef),
-    Layer(&'a Layer),
-}
-
-impl<'a> Needed<'a> {
-    /// All that `index` needs, with the keys. Newer layers come first, since they are merged sooner.
-    fn by(index: &'a Index) -> impl Iterator<Item = (String, Needed<'a>)> {
-        let tiles = index.map().iter().rev().flat_map(Stratum::tiles);
-        let layers = tiles.map(|tile| (tile.layer.key(), Needed::Layer(&tile.layer)));
-        let chunks = index.map().chunks().map(|chunk| (chunk.key(), Needed::Chunk(chunk)));
-        // A head that has an inline layer is copied as that layer, which checks more.
-        let head = (index.header().key(), Needed::Head(index.header()));
-        let head = layers.clone().all(|(key, _)| key != head.0).then_some(head);
-        let mut seen = HashSet::default();
-        head.into_iter().chain(chunks).chain(layers).filter(move |it| seen.insert(it.0.clone()))
-    }
-
-    /// About the size of the object.
-    fn bytes(self) -> u64 {
-        match self {
-            Needed::Head(_) => USUAL_INDEX_BYTES,
-            Needed::Chunk(chunk) => chunk.bytes,
-            Needed::Layer(layer) => layer.bytes,
-        }
-    }
-
-    fn may_have_size(self, bytes: u64) -> bool {
-        match self {
-            Needed::Head(_) => true,
-            Needed::Layer(layer) if layer.is_inline() => bytes > layer.bytes,
-            _ => bytes == self.bytes(),
-        }
-    }
-
-    /// Checks a chunk or an index object. A deleted index's number can come back with other bytes.
-    fn check(self, body: &[u8]) -> Result<(), Malformed> {
-        let is_right = match self {
-            Needed::Head(header) => decode_root(body)?.header == *header,
-            Needed::Chunk(chunk) => decode_chunk(body)?.1 == chunk.checksum,
-            Needed::Layer(layer) => {
-                decode_root(body)?;
-                body.get(..layer.bytes as usize).map(checksum) == Some(layer.checksum)
-            }
-        };
-        if is_right { Ok(()) } else { Err(WRONG_CHECKSUM) }
-    }
+/// A complete copy of a tenant.
+pub(super) struct Copied {
+    pub(super) entry: Entry,
+    /// Whether the name's earlier copy, if it has one, is of another tenant.
+    pub(super) is_another_tenant: bool,
 }
 
 pub(super) struct TenantCopy<'a> {
@@ -91,6 +47,7 @@ pub(super) struct TenantCopy<'a> {
     to: Indexes<'a>,
     /// What the last manifest has of the tenant.
     earlier: Option<Entry>,
+    kept: &'a KeptObjects<'a>,
     /// One permit for each byte.
     index_memory: &'a Semaphore,
     /// The keys whose objects were checked when they were put into the backup.
@@ -102,15 +59,16 @@ impl<'a> TenantCopy<'a> {
         backup: &'a Backup<'a>,
         tenant: &'a TenantName,
         earlier: Option<Entry>,
+        kept: &'a KeptObjects<'a>,
         index_memory: &'a Semaphore,
     ) -> Self {
         let from = Indexes { store: backup.from, tenant, tries: Tries::Many };
         let to = Indexes { store: backup.to, ..from };
-        TenantCopy { backup, from, to, earlier, index_memory, verified: HashSet::default() }
+        TenantCopy { backup, from, to, earlier, kept, index_memory, verified: HashSet::default() }
     }
 
-    /// Returns the entry for the manifest, or `None` if the name has no tenant.
-    pub(super) async fn run(mut self) -> Result<Option<Entry>, BackupError> {
+    /// Returns `None` if the name has no tenant.
+    pub(super) async fn run(mut self) -> Result<Option<Copied>, BackupError> {
         let Backup { pinner, .. } = *self.backup;
         let tenant = self.from.tenant;
         let mut lost_before = HashSet::default();
@@ -126,9 +84,9 @@ impl<'a> TenantCopy<'a> {
             {
                 tracing::warn!(%tenant, %error, "a pin stays until it expires");
             }
-            let (entry, lost) = outcome?;
+            let (copied, lost) = outcome?;
             if lost.is_empty() {
-                return Ok(entry);
+                return Ok(copied);
             }
             // An object that a later head still names was not dropped by any commit.
             if let Some(damage) = lost.iter().find(|it| lost_before.contains(&it.key)) {
@@ -143,7 +101,7 @@ impl<'a> TenantCopy<'a> {
     async fn attempt(
         &mut self,
         pin: Option<u64>,
-    ) -> Result<(Option<Entry>, Vec<Corruption>), IndexError> {
+    ) -> Result<(Option<Copied>, Vec<Corruption>), BackupError> {
         let Some(mut root) = self.read_live_head().await? else { return Ok((None, Vec::new())) };
         if let Some(number) = pin.filter(|&number| root.header.has_pin(number)) {
             let key = || keys::index(self.from.tenant, number);
@@ -152,15 +110,29 @@ impl<'a> TenantCopy<'a> {
         let header = &root.header;
         let entry =
             Entry { receipt: header.receipt(), durable: header.durable().lsn, is_deleted: false };
+        let is_another_tenant = self.follows_another_tenant(header).await?;
         let limit = u64::from(self.to.store.options().copy_memory_bytes);
         let bytes = root.memory_bytes().saturating_mul(MEMORY_PER_INDEX_BYTE).min(limit);
         let _memory = self.index_memory.acquire_many(bytes as u32).await;
         let lost = match self.from.load(root).await {
             Ok(index) => self.copy_objects(&index).await?,
             Err(IndexError::Corrupt(chunk)) => vec![chunk],
-            Err(error) => return Err(error),
+            Err(error) => return Err(error.into()),
         };
-        Ok((Some(entry), lost))
+        Ok((Some(Copied { entry, is_another_tenant }), lost))
+    }
+
+    /// Whether the name's earlier copy is of another tenant than the one that `header` describes.
+    async fn follows_another_tenant(&self, header: &Header) -> Result<bool, IndexError> {
+        let is_older = |entry: &Entry| entry.receipt.generation.0 < header.incarnation.0;
+        let Some(earlier) = self.earlier.filter(is_older) else { return Ok(false) };
+        match earlier.read_root(self.to).await {
+            Ok(root) => Ok(root.header.namespace != header.namespace),
+            Err(IndexError::Corrupt(_)) => {
+                Ok(earlier.receipt.generation < header.namespace.created)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// A head that does not descend from the backup's may have other bytes under the same keys.
@@ -180,15 +152,25 @@ impl<'a> TenantCopy<'a> {
     }
 
     /// Copies what the backup lacks, and returns the objects that the source no longer has intact.
-    async fn copy_objects(&mut self, index: &Index) -> Result<Vec<Corruption>, IndexError> {
+    async fn copy_objects(&mut self, index: &Index) -> Result<Vec<Corruption>, BackupError> {
         let needs = Vec::from_iter(Needed::by(index));
-        let (absent, earlier) = tokio::join!(biased; self.find_absent(&needs), self.earlier_keys());
-        let absent = absent?;
+        // An adoption starts above the earlier copy anyway, and above all that it has borrowed.
+        if self.earlier.is_none_or(|entry| entry.receipt.generation != index.generation()) {
+            let all = needs.iter().map(|it| it.1).chain([Needed::Head(index.header())]);
+            let names = highest_of_each(all.map(Needed::writer));
+            announce(self.to.store, self.backup.to_url, names).await?;
+        }
+        let (sizes, earlier) = tokio::join!(biased; self.list_sizes(&needs), self.earlier_keys());
+        let sizes = sizes?;
         self.verified.extend(earlier);
         let ensure = async |(key, needed): &(String, Needed<'_>)| {
-            if absent.contains(key) || !self.is_verified(key, *needed).await {
-                self.copy(key, *needed).await?;
+            if let Some(&bytes) = sizes.get(key) {
+                if needed.may_have_size(bytes) && self.is_verified(key, *needed).await {
+                    return Ok(key.clone());
+                }
+                self.kept.check_replacement(key, *needed).await?;
             }
+            self.copy(key, *needed).await?;
             Ok(key.clone())
         };
         let mut copies = stream::iter(&needs).map(&ensure).buffer_unordered(COPIES_IN_FLIGHT);
@@ -198,7 +180,7 @@ impl<'a> TenantCopy<'a> {
             match outcome {
                 Ok(key) => copied.push(key),
                 Err(IndexError::Corrupt(object)) => lost.push(object),
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into()),
             }
         }
         drop(copies);
@@ -206,31 +188,28 @@ impl<'a> TenantCopy<'a> {
         Ok(lost)
     }
 
-    /// The keys that the backup does not have with the right size.
-    async fn find_absent(
+    /// The sizes of those of the objects that the backup has.
+    async fn list_sizes(
         &self,
         needs: &[(String, Needed<'_>)],
-    ) -> Result<HashSet<String>, ReadError> {
+    ) -> Result<HashMap<String, u64>, ReadError> {
         let Indexes { store, tenant, .. } = self.to;
-        let mut absent = HashMap::from_iter(needs.iter().cloned());
-        let lenders = needs.iter().filter_map(|(_, needed)| match needed {
-            Needed::Layer(layer) => Some(&layer.object.namespace.tenant),
-            _ => None,
-        });
-        let names = BTreeSet::from_iter(lenders.chain([tenant]));
+        let mut unseen = HashSet::from_iter(needs.iter().map(|(key, _)| key.as_str()));
+        let mut sizes = HashMap::default();
+        let names = BTreeSet::from_iter(needs.iter().map(|(_, needed)| needed.writer().0));
         for prefix in Vec::from_iter(names.into_iter().flat_map(keys::layer_prefixes_of)) {
             let mut pages = pin!(store.list_pages(tenant, &prefix));
-            while absent.keys().any(|key| key.starts_with(&prefix))
+            while unseen.iter().any(|key| key.starts_with(&prefix))
                 && let Some(page) = pages.try_next().await?
             {
                 for Listed { key, bytes, .. } in page {
-                    if absent.get(&key).is_some_and(|needed| needed.may_have_size(bytes)) {
-                        absent.remove(&key);
+                    if unseen.remove(key.as_str()) {
+                        sizes.insert(key, bytes);
                     }
                 }
             }
         }
-        Ok(absent.into_keys().collect())
+        Ok(sizes)
     }
 
     /// What the last run has verified. If that cannot be read, each object is checked again.
@@ -239,7 +218,7 @@ impl<'a> TenantCopy<'a> {
         load.await.iter().flat_map(Needed::by).map(|(key, _)| key).collect()
     }
 
-    /// A run that was killed may have left the object. The store's checksum then spares a new copy.
+    /// A run that was killed, or the copy of a related branch, may have left the object.
     async fn is_verified(&self, key: &str, needed: Needed<'_>) -> bool {
         match needed {
             _ if self.verified.contains(key) => true,
@@ -247,7 +226,13 @@ impl<'a> TenantCopy<'a> {
                 let stored = self.to.store.head(self.to.request(Operation::Get, key, 0)).await;
                 stored.is_ok_and(|stored| stored.checksum == Some(layer.checksum))
             }
-            _ => false,
+            _ => {
+                let _memory = self.to.store.reserve_for_copy(needed.bytes()).await;
+                let request = self.to.request(Operation::Get, key, needed.bytes());
+                let found =
+                    self.to.store.get_decoded(request, MOST_INDEX_BYTES, |it| needed.check(it));
+                matches!(found.await, Ok(Found::Whole(..)))
+            }
         }
     }
 

@@ -17,11 +17,21 @@ pub enum LabelError {
          run `tidewell init --upgrade --store {url}` with the controller's --dir or --etcd"
     )]
     Unlabelled { url: String },
+    #[error(
+        "{url} is a backup that has lost its label; correct --store, or repair the backup with \
+         `tidewell backup --to {url}`"
+    )]
+    UnlabelledBackup { url: String },
+    #[error(
+        "another command has changed {url} meanwhile, so this one has stopped; \
+         `tidewell init --store {url}` tells whose the bucket is now"
+    )]
+    Overtaken { url: String },
     #[error("{url} was labelled by a later version of Tidewell; run that version")]
     LaterFormat { url: String },
     #[error(
-        "the label {key} of {url} is damaged: {why}; put it back from a backup, or stop every \
-         server and controller and run `tidewell init --adopt --store {url}`"
+        "the label {key} of {url} is damaged: {why}; stop every server and controller, and \
+         replace it with `tidewell init --adopt --store {url}`"
     )]
     Damaged { url: String, key: String, why: Malformed },
     #[error(
@@ -39,8 +49,8 @@ pub enum LabelError {
     )]
     Copy { url: String, original: String },
     #[error(
-        "{url} is a backup of {original}; correct --store, or make the backup a cluster of its own \
-         with `tidewell init --adopt --store {url}`"
+        "{url} is a backup of {original}; correct --store, or copy the backup and make the copy \
+         a cluster of its own with `tidewell init --adopt`"
     )]
     Backup { url: String, original: String },
     #[error(

@@ -1,5 +1,7 @@
 //! A backup is complete whenever it has a manifest, whatever the owner and the stores do meanwhile.
 
+mod only_copy;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -161,7 +163,10 @@ async fn a_backup_that_is_killed_at_any_point_leaves_the_last_one_to_restore_rep
             () = process.crashed() => {}
             finished = site.back_up_to(&process) => return assert_eq!(finished.unwrap().tenants, 1),
         }
-        assert_eq!(site.backed_up_contents().await, first);
+        // A run checks the label once more after it has written its manifest.
+        let manifests = site.vault.keys().into_iter().filter(|key| key.starts_with("manifests/"));
+        let last = if manifests.count() == 1 { first } else { site.live_contents().await };
+        assert_eq!(site.backed_up_contents().await, last);
         if turn % 2 == 0 {
             site.back_up().await;
             assert_eq!(site.backed_up_contents().await, site.live_contents().await);
@@ -170,7 +175,7 @@ async fn a_backup_that_is_killed_at_any_point_leaves_the_last_one_to_restore_rep
             let generation = head(&site.vault, &[]).await.unwrap().generation.0 + 1;
             let owner = Owner::attach(site.vault.store(), generation).await;
             owner.committer.sweeper().purge().await.unwrap();
-            assert_eq!(contents(&site.vault, owner.committer.index()).await, first);
+            assert_eq!(contents(&site.vault, owner.committer.index()).await, last);
             assert!(site.vault.orphans().iter().all(|key| !key.starts_with(keys::OBJECTS)));
         }
     }

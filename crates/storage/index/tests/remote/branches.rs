@@ -67,7 +67,7 @@ async fn lend(parent: &mut Owner, child: &Attached, lsn: u64) -> TenantChange {
     TenantChange::Branch { parent: lender.tenant.clone(), loan: parent.receipt(), lsn: Lsn(lsn) }
 }
 
-async fn branch(bucket: &Arc<TestBucket>, parent: &mut Owner, child: &str, lsn: u64) -> Owner {
+pub async fn branch(bucket: &Arc<TestBucket>, parent: &mut Owner, child: &str, lsn: u64) -> Owner {
     let attached = attach_next(bucket, child).await;
     let change = lend(parent, &attached, lsn).await;
     Owner { store: bucket.store(), committer: attached.change(change, None).await.unwrap() }

@@ -1,0 +1,61 @@
+//! Keeps a backup that is still running from harming the cluster that adopts its destination.
+//!
+//! A run *announces* a name and a generation, then checks the label, and only then writes keys of that
+//! generation. An adoption claims the label, then reads the announcements, and starts each name above
+//! them. So either the run sees the claim and stops, or all that it may yet write lies below the new
+//! cluster's keys, however long it is paused.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewell_store::{Lane, ReadError, Store, Tries};
+use tidewell_types::{Generation, TenantName};
+
+use super::BackupError;
+use crate::keys::ANNOUNCED;
+use crate::label::{Label, read_label};
+
+/// Returns once the run may write the keys of these names, up to these generations.
+pub(super) async fn announce(
+    store: &Store,
+    url: &str,
+    names: BTreeMap<&TenantName, Generation>,
+) -> Result<(), BackupError> {
+    for (tenant, generation) in names {
+        let key = format!("{ANNOUNCED}{tenant}/{generation}");
+        store.put(Lane::Index, tenant, &key, Bytes::from_static(b"\n").into()).await;
+    }
+    check_writable(&read_label(store, url).await?, url)
+}
+
+/// Fails unless `label` is that of a backup whose adoption has not begun.
+pub(super) fn check_writable(label: &Label, url: &str) -> Result<(), BackupError> {
+    match label {
+        Label { is_backup: false, .. } => Err(BackupError::InUse { url: url.to_owned() }),
+        Label { claim: Some(_), .. } => Err(BackupError::Claimed { url: url.to_owned() }),
+        _ => Ok(()),
+    }
+}
+
+/// The highest generation that has been announced for each name.
+pub(super) async fn read_announced(
+    store: &Store,
+) -> Result<BTreeMap<TenantName, Generation>, ReadError> {
+    let listed = store.list(None, ANNOUNCED, Tries::Many).await;
+    let listed = listed.map_err(|why| ReadError::unavailable(ANNOUNCED, why))?;
+    Ok(highest_of_each(listed.iter().filter_map(|object| {
+        let (tenant, generation) = object.key.strip_prefix(ANNOUNCED)?.split_once('/')?;
+        Some((tenant.parse().ok()?, generation.parse().ok()?))
+    })))
+}
+
+pub(super) fn highest_of_each<Name: Ord>(
+    generations: impl Iterator<Item = (Name, Generation)>,
+) -> BTreeMap<Name, Generation> {
+    let mut highest = BTreeMap::new();
+    for (name, generation) in generations {
+        let known = highest.entry(name).or_insert(generation);
+        *known = generation.max(*known);
+    }
+    highest
+}
