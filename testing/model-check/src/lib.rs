@@ -6,6 +6,7 @@
 
 pub mod ancestry;
 pub mod branches;
+pub mod election;
 pub mod index;
 pub mod race;
 pub mod renumbering;

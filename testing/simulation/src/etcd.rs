@@ -30,8 +30,8 @@ thread_local! {
 
 #[derive(Clone, Default)]
 pub struct Data {
-    /// Each key's value, and its lease or 0.
-    keys: BTreeMap<Vec<u8>, (Value, u64)>,
+    /// Each key's value, its lease or 0, and the revision of its last write.
+    keys: BTreeMap<Vec<u8>, (Value, u64, u64)>,
     /// How long each lease lasts, and when it ends.
     leases: BTreeMap<u64, (u64, u64)>,
     /// Rises with every change of a key.
@@ -60,8 +60,8 @@ pub fn restore(data: Data) {
 pub fn restore_under_the_leader(backup: Data) {
     ARE_RECORDS_MIXED.set(true);
     DATA.with_borrow_mut(|data| {
-        data.keys.retain(|_, (_, lease)| *lease != 0);
-        data.keys.extend(backup.keys.into_iter().filter(|(_, (_, lease))| *lease == 0));
+        data.keys.retain(|_, (_, lease, _)| *lease != 0);
+        data.keys.extend(backup.keys.into_iter().filter(|(_, (_, lease, _))| *lease == 0));
         data.revision += 1;
     });
 }
@@ -74,7 +74,7 @@ pub fn are_records_mixed() -> bool {
 /// The value of the leader's key, which is the only key that has a lease.
 pub fn leader_value() -> Option<String> {
     DATA.with_borrow(|data| {
-        let (value, _) = data.keys.values().find(|(_, lease)| *lease != 0)?;
+        let (value, ..) = data.keys.values().find(|(_, lease, _)| *lease != 0)?;
         String::from_utf8(bytes(value)?).ok()
     })
 }
@@ -111,7 +111,7 @@ impl Data {
     fn answer(&mut self, path: &str, body: &Value) -> Option<Value> {
         self.leases.retain(|_, (_, end)| *end > world::now());
         let keys = self.keys.len();
-        self.keys.retain(|_, (_, lease)| *lease == 0 || self.leases.contains_key(lease));
+        self.keys.retain(|_, (_, lease, _)| *lease == 0 || self.leases.contains_key(lease));
         self.revision += (keys - self.keys.len()) as u64;
         match path {
             "kv/range" => self.range(body),
@@ -137,21 +137,25 @@ impl Data {
     fn range(&self, body: &Value) -> Option<Value> {
         let first = bytes(&body["key"])?;
         let end = bytes(&body["range_end"]).unwrap_or_else(|| [&first[..], &[0]].concat());
-        let entries = self.keys.range(first..end).map(|(key, (value, lease))| {
-            json!({"key": BASE64_STANDARD.encode(key), "value": value, "lease": lease.to_string()})
+        let entries = self.keys.range(first..end).map(|(key, (value, lease, written))| {
+            json!({"key": BASE64_STANDARD.encode(key), "value": value, "lease": lease.to_string(),
+                "mod_revision": written.to_string()})
         });
         let header = json!({"revision": self.revision.to_string()});
         Some(json!({"header": header, "kvs": entries.collect::<Vec<_>>()}))
     }
 
     fn transact(&mut self, body: &Value) -> Option<Value> {
-        let test = &body["compare"][0];
-        let stored = self.keys.get(&bytes(&test["key"])?);
-        let succeeded = match test["target"].as_str()? {
-            "CREATE" => stored.is_none(),
-            "LEASE" => stored.is_some_and(|(_, lease)| *lease == number(&test["lease"])),
-            _ => return None,
-        };
+        let mut succeeded = true;
+        for test in body["compare"].as_array()? {
+            let stored = self.keys.get(&bytes(&test["key"])?);
+            succeeded &= match test["target"].as_str()? {
+                "MOD" => stored.map_or(0, |&(.., at)| at) == number(&test["mod_revision"]),
+                "LEASE" => stored.is_some_and(|(_, lease, _)| *lease == number(&test["lease"])),
+                "VALUE" => stored.is_some_and(|(value, ..)| *value == test["value"]),
+                _ => return None,
+            };
+        }
         for change in body["success"].as_array()?.iter().filter(|_| succeeded) {
             if let Some(key) = bytes(&change["request_delete_range"]["key"]) {
                 self.keys.remove(&key);
@@ -162,10 +166,12 @@ impl Data {
             if lease != 0 && !self.leases.contains_key(&lease) {
                 return None;
             }
-            self.keys.insert(bytes(&put["key"])?, (put["value"].clone(), lease));
+            self.keys.insert(bytes(&put["key"])?, (put["value"].clone(), lease, self.revision + 1));
         }
         self.revision += u64::from(succeeded);
-        if succeeded && IS_BACKUP_DUE.take() {
+        let first_put = bytes(&body["success"][0]["request_put"]["key"]);
+        let is_renewal = first_put.is_some_and(|key| key.ends_with(b"/leader.term"));
+        if succeeded && !is_renewal && IS_BACKUP_DUE.take() {
             TIMELY_BACKUPS.with_borrow_mut(|backups| backups.push(self.clone()));
         }
         Some(json!({"succeeded": succeeded}))

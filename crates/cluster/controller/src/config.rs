@@ -22,7 +22,8 @@ pub struct Config {
     /// What this cluster's keys in etcd start with
     #[arg(long, default_value = "/tidewell")]
     pub etcd_prefix: String,
-    /// How long the leader may be out of touch with etcd before another controller takes over
+    /// How long the leader may be out of touch with etcd before another controller takes over;
+    /// values above 3 count as 3
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     pub lease_seconds: u32,
     /// The address to listen on

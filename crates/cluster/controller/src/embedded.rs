@@ -18,9 +18,11 @@ use async_trait::async_trait;
 use parking_lot::RwLock;
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use rustix::fs::{FallocateFlags, fallocate};
+use serde::de::DeserializeOwned;
 use tidewell_protocol::control::Revocations;
-use tidewell_types::{RevocationId, ServerId};
+use tidewell_types::{Revocation, RevocationId, ServerId};
 
+use crate::encoding::{decode, encode};
 use crate::lease::Lease;
 use crate::records::Records;
 use crate::storage::{RevocationReader, Standing, Storage, StorageError};
@@ -196,13 +198,19 @@ fn load(database: &Database) -> Result<Records, Cause> {
     let mut records = Records::default();
     for row in transaction.open_table(TENANTS)?.iter()? {
         let (name, record) = row?;
-        records.tenants.push((name.value().parse()?, serde_json::from_slice(record.value())?));
+        let record = decode_or_log(name.value(), record.value());
+        records.tenants.extend(name.value().parse().ok().zip(record));
     }
     for row in transaction.open_table(SERVERS)?.iter()? {
         let (id, record) = row?;
-        records.servers.push((ServerId(id.value()), serde_json::from_slice(record.value())?));
+        let record = decode_or_log(&id.value().to_string(), record.value());
+        records.servers.extend(record.map(|record| (ServerId(id.value()), record)));
     }
-    records.revocations = read_revocations(database, &[])?.new;
+    for row in transaction.open_table(REVOCATIONS)?.iter()? {
+        let (id, record) = row?;
+        let key = RevocationId(id.value()).to_string();
+        records.revocations.extend(decode_or_log::<Revocation>(&key, record.value()));
+    }
     Ok(records)
 }
 
@@ -212,7 +220,10 @@ fn read_revocations(database: &Database, known: &[RevocationId]) -> Result<Revoc
         let (id, revocation) = row?;
         match RevocationId(id.value()) {
             id if known.contains(&id) => found.known.push(id),
-            _ => found.new.push(serde_json::from_slice(revocation.value())?),
+            id => {
+                let revocation = decode(&id.to_string(), revocation.value());
+                found.new.push(revocation.ok_or_else(|| format!("revocation {id} is damaged"))?);
+            }
         }
     }
     Ok(found)
@@ -223,15 +234,18 @@ fn save(database: &Database, records: &Records) -> Result<(), redb::Error> {
     {
         let mut tenants = transaction.open_table(TENANTS)?;
         for (name, record) in &records.tenants {
-            tenants.insert(name.as_str(), json(record).as_slice())?;
+            tenants.insert(name.as_str(), encode(name.as_str(), record).as_slice())?;
         }
         let mut servers = transaction.open_table(SERVERS)?;
         for (id, record) in &records.servers {
-            servers.insert(id.0, json(record).as_slice())?;
+            servers.insert(id.0, encode(&id.0.to_string(), record).as_slice())?;
         }
         let mut revocations = transaction.open_table(REVOCATIONS)?;
         for revocation in &records.revocations {
-            revocations.insert(revocation.id.0, json(revocation).as_slice())?;
+            revocations.insert(
+                revocation.id.0,
+                encode(&revocation.id.to_string(), revocation).as_slice(),
+            )?;
         }
         for id in &records.removed_revocations {
             revocations.remove(id.0)?;
@@ -240,8 +254,12 @@ fn save(database: &Database, records: &Records) -> Result<(), redb::Error> {
     Ok(transaction.commit()?)
 }
 
-fn json(record: &impl serde::Serialize) -> Vec<u8> {
-    serde_json::to_vec(record).expect("records are plain JSON")
+fn decode_or_log<R: DeserializeOwned>(key: &str, bytes: &[u8]) -> Option<R> {
+    let record = decode(key, bytes);
+    if record.is_none() {
+        tracing::error!(key, "a record is damaged, and will be rebuilt");
+    }
+    record
 }
 
 /// Allocates blocks for the file's holes and for its growth, on a file system that can do so.

@@ -4,33 +4,69 @@
 //! that was frozen from answering with routes that have changed, denying tenants that are new, or
 //! renewing the serving lease of an owner that has been replaced.
 
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use std::sync::Arc;
+use std::time::Duration;
 
-/// A controller's right to lead.
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+/// A controller's right to lead. Once it has ended, it never holds again.
 #[derive(Clone, Debug)]
-pub struct Lease(Option<watch::Receiver<Instant>>);
+pub struct Lease(Option<Arc<Timed>>);
+
+#[derive(Debug)]
+struct Timed {
+    length: Duration,
+    /// When the last confirmed renewal was sent.
+    renewed: Mutex<Instant>,
+    given_up: CancellationToken,
+}
+
+impl Timed {
+    fn is_running(&self, renewed: Instant) -> bool {
+        Instant::now() < renewed + self.length
+    }
+}
 
 impl Lease {
     /// That of the only controller.
     pub const ENDLESS: Lease = Lease(None);
 
-    /// A lease that ends at whichever time was last sent.
-    pub(crate) fn until(end: Instant) -> (Lease, watch::Sender<Instant>) {
-        let (renewals, end) = watch::channel(end);
-        (Lease(Some(end)), renewals)
+    pub(crate) fn starting(start: Instant, length: Duration) -> Lease {
+        let given_up = CancellationToken::new();
+        Lease(Some(Arc::new(Timed { length, renewed: Mutex::new(start), given_up })))
+    }
+
+    /// Lets the lease run from `sent`, unless it has run out: work that found it so was given up.
+    pub(crate) fn renew(&self, sent: Instant) {
+        let Some(timed) = &self.0 else { return };
+        let mut renewed = timed.renewed.lock();
+        if timed.is_running(*renewed) {
+            *renewed = sent.max(*renewed);
+        }
+    }
+
+    /// Ends the lease before its time.
+    pub(crate) fn give_up(&self) {
+        self.0.iter().for_each(|timed| timed.given_up.cancel());
+    }
+
+    /// Whether its time has passed, so that another controller may have begun to lead.
+    pub(crate) fn has_run_out(&self) -> bool {
+        self.0.as_ref().is_some_and(|timed| !timed.is_running(*timed.renewed.lock()))
     }
 
     pub(crate) fn holds(&self) -> bool {
-        self.0.as_ref().is_none_or(|end| Instant::now() < *end.borrow())
+        !self.has_run_out() && self.0.as_ref().is_none_or(|timed| !timed.given_up.is_cancelled())
     }
 
-    /// Waits until the lease has run out.
+    /// Waits until the lease has run out or been given up.
     pub async fn ended(&self) {
-        let Some(mut renewed) = self.0.clone() else { return std::future::pending().await };
+        let Some(timed) = &self.0 else { return std::future::pending().await };
         while self.holds() {
-            let end = *renewed.borrow_and_update();
-            tokio::select! { biased; Ok(()) = renewed.changed() => {} () = sleep_until(end) => {} }
+            let end = *timed.renewed.lock() + timed.length;
+            timed.given_up.run_until_cancelled(sleep_until(end)).await;
         }
     }
 }

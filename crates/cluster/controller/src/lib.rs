@@ -26,6 +26,7 @@ mod changes;
 mod config;
 mod console;
 mod embedded;
+mod encoding;
 mod etcd;
 mod front;
 mod health;
@@ -53,7 +54,7 @@ mod weight;
 
 pub use config::{Config, Policy, Timing, WallClock};
 pub use embedded::Embedded;
-pub use etcd::Etcd;
+pub use etcd::{Etcd, LONGEST_LEADER_LEASE};
 pub use lease::Lease;
 pub use records::{Life, Records, ServerRecord, TenantRecord};
 pub use run::{Port, RunError, run, serve};

@@ -1,5 +1,6 @@
 //! The controller on etcd.
 
+mod etcd_faults;
 mod scripted;
 
 use serde_json::json;
@@ -26,7 +27,7 @@ impl Backend {
     fn open(&self) -> Box<dyn Storage> {
         let members = self.etcd.urls().parse().unwrap();
         let etcd = Etcd::new(&Default::default(), members, "/test", LEASE_SECONDS).unwrap();
-        Box::new(etcd.without_earlier_leader())
+        Box::new(etcd.with_equal_leases().without_earlier_leader())
     }
 
     /// Does to the leader what the end of its lease would, without its knowing.
@@ -69,6 +70,8 @@ async fn a_former_leader_saves_nothing_and_its_successor_finds_all_that_it_had_s
     old.save(records(5001, 1)).await.unwrap();
 
     backend.depose().await;
+    // This one does not wait for the old lease, so only etcd can refuse the old leader's save.
+    let mut new = backend.open();
     assert!(matches!(campaign(&mut *new, "new").await, Standing::Leader(_)));
     assert!(matches!(old.save(records(1, 2)).await, Err(StorageError::Interrupted(_))));
     old.resign().await;
@@ -106,7 +109,8 @@ async fn a_leader_that_was_replaced_redirects_to_its_successor_and_can_lead_agai
 async fn nobody_leads_beside_a_leader_that_a_wiped_etcd_has_forgotten() {
     let mut backend = Backend::new().await;
     let members = backend.etcd.urls().parse().unwrap();
-    let mut follower = Etcd::new(&Default::default(), members, "/test", LEASE_SECONDS).unwrap();
+    let follower = Etcd::new(&Default::default(), members, "/test", LEASE_SECONDS).unwrap();
+    let mut follower = follower.with_equal_leases();
     let mut leader = backend.open();
     assert!(matches!(campaign(&mut *leader, "first").await, Standing::Leader(_)));
     assert!(matches!(campaign(&mut follower, "second").await, Standing::FollowerOf(_)));

@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use tidewell_controller::{Embedded, Etcd, Lease, Standing, Storage, StorageError};
+use tidewell_controller::{
+    Embedded, Etcd, LONGEST_LEADER_LEASE, Lease, Standing, Storage, StorageError,
+};
 use tidewell_net::{Network, acquire_when_released};
 use tidewell_protocol::peers::Peers;
 use tokio::time::{Instant, sleep};
@@ -77,7 +79,8 @@ impl LeaderLock {
 
     /// Waits for long enough that the key of a leader which was killed has expired.
     async fn campaign(&self, storage: &mut dyn Storage) -> Result<Lease> {
-        let deadline = Instant::now() + Duration::from_secs(self.lease_seconds.into()) * 3;
+        let lease = Duration::from_secs(self.lease_seconds.into()).max(LONGEST_LEADER_LEASE);
+        let deadline = Instant::now() + 3 * lease;
         loop {
             match storage.campaign(HOLDER).await {
                 Ok(Standing::Leader(lease)) => return Ok(lease),

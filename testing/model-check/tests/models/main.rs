@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod branches;
+mod election;
 mod index;
 mod race;
 mod renumbering;

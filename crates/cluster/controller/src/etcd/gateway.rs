@@ -8,7 +8,7 @@ use std::time::Duration;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::de::{DeserializeOwned, Error, IgnoredAny};
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use tidewell_net::{Http, HttpError, excerpt};
 use tidewell_protocol::peers::{Peers, without_password};
@@ -19,7 +19,7 @@ use crate::storage::StorageError;
 pub(super) const WRITES_IN_A_TRANSACTION: usize = 128;
 const KEYS_IN_A_PAGE: usize = 5000;
 /// For what an election waits on: a member that is frozen must be given up well within a lease.
-const QUICK_LIMIT: Duration = Duration::from_secs(1);
+pub(super) const QUICK_LIMIT: Duration = Duration::from_secs(1);
 const BULK_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -28,20 +28,56 @@ pub(super) struct Gateway {
     pub(super) http: Http,
 }
 
-pub(super) struct Write {
-    pub(super) key: String,
-    /// `None` deletes the key.
-    pub(super) value: Option<String>,
+/// One change in a transaction.
+#[derive(Serialize)]
+pub(super) struct Write(Value);
+
+impl Write {
+    pub(super) fn put(key: impl AsRef<[u8]>, value: Vec<u8>) -> Write {
+        Write(json!({"request_put": {"key": bytes(key), "value": bytes(value)}}))
+    }
+
+    /// The key lasts as long as `lease`.
+    pub(super) fn put_with_lease(key: &str, value: &str, lease: i64) -> Write {
+        let put = json!({"key": bytes(key), "value": bytes(value), "lease": lease.to_string()});
+        Write(json!({"request_put": put}))
+    }
+
+    pub(super) fn delete(key: impl AsRef<[u8]>) -> Write {
+        Write(json!({"request_delete_range": {"key": bytes(key)}}))
+    }
 }
 
+/// What a transaction demands of one key.
+#[derive(Serialize)]
+pub(super) struct Condition(Value);
+
+impl Condition {
+    pub(super) fn has_lease(key: &str, lease: i64) -> Condition {
+        Condition(json!({"key": bytes(key), "target": "LEASE", "lease": lease.to_string()}))
+    }
+
+    pub(super) fn has_value(key: &str, value: Vec<u8>) -> Condition {
+        Condition(json!({"key": bytes(key), "target": "VALUE", "value": bytes(value)}))
+    }
+
+    /// The key's last write has this revision. That of a missing key is 0.
+    pub(super) fn written_in(key: &str, revision: i64) -> Condition {
+        Condition(json!({"key": bytes(key), "target": "MOD", "mod_revision": revision.to_string()}))
+    }
+}
+
+/// A key and its value, which may be any bytes if they are damaged.
 #[derive(Deserialize)]
 pub(super) struct Entry {
-    #[serde(deserialize_with = "text")]
-    pub(super) key: String,
-    #[serde(default, deserialize_with = "text")]
-    pub(super) value: String,
+    #[serde(deserialize_with = "base64")]
+    pub(super) key: Vec<u8>,
+    #[serde(default, deserialize_with = "base64")]
+    pub(super) value: Vec<u8>,
     #[serde(default, deserialize_with = "number")]
     pub(super) lease: i64,
+    #[serde(default, deserialize_with = "number")]
+    pub(super) mod_revision: i64,
 }
 
 #[derive(Default, Deserialize)]
@@ -80,10 +116,21 @@ struct Renewed {
 }
 
 impl Gateway {
-    /// A key, and the revision of the whole of etcd, which rises with every change.
-    pub(super) async fn get(&self, key: &str) -> Result<(Option<Entry>, i64), StorageError> {
+    pub(super) async fn get(&self, key: &[u8]) -> Result<Option<Entry>, StorageError> {
         let mut page: Page = self.call("kv/range", json!({"key": bytes(key)}), QUICK_LIMIT).await?;
-        Ok((page.kvs.pop(), page.header.revision))
+        Ok(page.kvs.pop())
+    }
+
+    /// The keys from `first` to `last` inclusive, and the revision of the whole of etcd, which rises
+    /// with every change.
+    pub(super) async fn span(
+        &self,
+        first: &str,
+        last: &str,
+    ) -> Result<(Vec<Entry>, i64), StorageError> {
+        let range = json!({"key": bytes(first), "range_end": bytes(after(last.as_bytes()))});
+        let page: Page = self.call("kv/range", range, QUICK_LIMIT).await?;
+        Ok((page.kvs, page.header.revision))
     }
 
     /// Everything in `folder`, whose name ends with a slash. It must not be written meanwhile.
@@ -91,7 +138,7 @@ impl Gateway {
         let end = end_of(folder);
         let mut all: Vec<Entry> = Vec::new();
         loop {
-            let start = all.last().map_or(folder.into(), |last| format!("{}\0", last.key));
+            let start = all.last().map_or(folder.into(), |last| after(&last.key));
             let range = json!({"key": bytes(&start), "range_end": end, "limit": KEYS_IN_A_PAGE});
             let Page { kvs, more, .. } = self.call("kv/range", range, BULK_LIMIT).await?;
             all.extend(kvs);
@@ -102,38 +149,22 @@ impl Gateway {
     }
 
     /// The keys in `folder` at one moment. Like every read here, it goes through a quorum.
-    pub(super) async fn keys(&self, folder: &str) -> Result<Vec<String>, StorageError> {
+    pub(super) async fn keys(&self, folder: &str) -> Result<Vec<Vec<u8>>, StorageError> {
         let range = json!({"key": bytes(folder), "range_end": end_of(folder), "keys_only": true});
         let page: Page = self.call("kv/range", range, QUICK_LIMIT).await?;
         Ok(page.kvs.into_iter().map(|entry| entry.key).collect())
     }
 
-    /// Makes a key that lasts as long as `lease`. False if it exists.
-    pub(super) async fn claim(
+    /// Makes `writes` if all the `conditions` hold, and says whether they do.
+    pub(super) async fn transact(
         &self,
-        key: &str,
-        value: &str,
-        lease: i64,
-    ) -> Result<bool, StorageError> {
-        let absent = json!({"key": bytes(key), "target": "CREATE", "create_revision": "0"});
-        let put = json!({"key": bytes(key), "value": bytes(value), "lease": lease.to_string()});
-        self.transact(absent, vec![json!({"request_put": put})], QUICK_LIMIT).await
-    }
-
-    /// Makes `writes` if `guard` still belongs to `lease`, and says whether it does.
-    pub(super) async fn write_while(
-        &self,
-        guard: &str,
-        lease: i64,
+        conditions: &[Condition],
         writes: &[Write],
         limit: Duration,
     ) -> Result<bool, StorageError> {
-        let held = json!({"key": bytes(guard), "target": "LEASE", "lease": lease.to_string()});
-        let request = |Write { key, value }: &Write| match value {
-            Some(value) => json!({"request_put": {"key": bytes(key), "value": bytes(value)}}),
-            None => json!({"request_delete_range": {"key": bytes(key)}}),
-        };
-        self.transact(held, writes.iter().map(request).collect(), limit.min(BULK_LIMIT)).await
+        let body = json!({"compare": conditions, "success": writes});
+        let done = self.call("kv/txn", body, limit.min(BULK_LIMIT));
+        done.await.map(|done: Transaction| done.succeeded)
     }
 
     pub(super) async fn grant(&self, time: Duration) -> Result<i64, StorageError> {
@@ -149,16 +180,6 @@ impl Gateway {
 
     pub(super) async fn revoke(&self, lease: i64) -> Result<IgnoredAny, StorageError> {
         self.call("lease/revoke", json!({"ID": lease.to_string()}), QUICK_LIMIT).await
-    }
-
-    async fn transact(
-        &self,
-        test: Value,
-        then: Vec<Value>,
-        limit: Duration,
-    ) -> Result<bool, StorageError> {
-        let done = self.call("kv/txn", json!({"compare": [test], "success": then}), limit);
-        done.await.map(|done: Transaction| done.succeeded)
     }
 
     /// Asks one member, once. After a failure the next call goes to another.
@@ -191,16 +212,20 @@ impl Gateway {
 
 /// The key after all those in `folder`. The character after '/' is '0'.
 fn end_of(folder: &str) -> String {
-    bytes(&format!("{}0", &folder[..folder.len() - 1]))
+    bytes(format!("{}0", &folder[..folder.len() - 1]))
 }
 
-fn bytes(text: &str) -> String {
-    BASE64_STANDARD.encode(text)
+/// The lowest key above `key`.
+fn after(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
 }
 
-fn text<'de, D: Deserializer<'de>>(json: D) -> Result<String, D::Error> {
-    let bytes = BASE64_STANDARD.decode(String::deserialize(json)?).map_err(Error::custom)?;
-    String::from_utf8(bytes).map_err(Error::custom)
+fn bytes(plain: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(plain)
+}
+
+fn base64<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<u8>, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(json)?).map_err(Error::custom)
 }
 
 fn number<'de, D: Deserializer<'de>>(json: D) -> Result<i64, D::Error> {

@@ -4,7 +4,10 @@
 //! condition that it still does, so nothing from a former leader lands after its successor has
 //! begun, however late it comes. A save is never sent twice: the first might land after a newer one.
 //! Instead the term ends, and the next leader reads what is there.
+//!
+//! A damaged record counts as lost. The leader that loads it removes it, and it is then rebuilt.
 
+mod election;
 mod gateway;
 mod vacancy;
 
@@ -19,36 +22,34 @@ use serde::de::DeserializeOwned;
 use tidewell_net::{HttpError, HttpOptions, Network};
 use tidewell_protocol::control::Revocations;
 use tidewell_protocol::peers::Peers;
-use tidewell_types::RevocationId;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
+use tidewell_types::{Revocation, RevocationId};
 
+use self::election::Election;
+pub use self::election::LONGEST_LEADER_LEASE;
 use self::gateway::{Entry, Gateway, WRITES_IN_A_TRANSACTION, Write};
-use self::vacancy::Vacancy;
-use crate::lease::Lease;
+use crate::encoding::{decode, encode, has_checksum};
 use crate::records::Records;
 use crate::storage::{RevocationReader, Standing, Storage, StorageError};
 
-const RENEWAL_PAUSE: Duration = Duration::from_millis(250);
 const TRANSACTIONS_AT_ONCE: usize = 8;
+/// A revocation has up to 350 KB, and etcd takes 1.5 MB in a request.
+const REVOCATIONS_IN_A_TRANSACTION: usize = 1;
 const REVOKED: &str = "revoked/";
 
 /// The storage of controllers on several machines.
 pub struct Etcd {
     gateway: Gateway,
     prefix: String,
-    lease_time: Duration,
-    vacancy: Vacancy,
+    configured_lease: Duration,
+    election: Election,
     /// How many campaigns in a row were refused. `None` once one has been decided: a later refusal
     /// is not a mistake in this controller's settings, so it is waited out.
     refusals_at_start: Option<usize>,
-    /// This controller's lease while it leads, and the task that renews it.
-    term: Option<(i64, AbortOnDropHandle<()>)>,
 }
 
 impl Etcd {
-    /// Uses the keys under `prefix`. A leader that is not heard for `lease_seconds` is replaced.
+    /// Uses the keys under `prefix`. A leader that is not heard for `lease_seconds`, or for
+    /// [`LONGEST_LEADER_LEASE`] if that is less, is replaced.
     pub fn new(
         network: &Network,
         members: Peers,
@@ -58,22 +59,34 @@ impl Etcd {
         let needs_certificates = members.urls().iter().any(|url| !url.starts_with("http:"));
         let options = HttpOptions { needs_certificates, uses_crcs: false, ..Default::default() };
         let http = network.http(&options)?;
-        let lease_time = Duration::from_secs(lease_seconds.into());
+        let (gateway, prefix) = (Gateway { members, http }, prefix.trim_end_matches('/'));
+        let configured_lease = Duration::from_secs(lease_seconds.into());
+        let own = configured_lease.min(LONGEST_LEADER_LEASE);
+        // A leader of an earlier version relies on the whole of its setting.
+        let longest = configured_lease.max(LONGEST_LEADER_LEASE);
         Ok(Etcd {
-            gateway: Gateway { members, http },
-            prefix: prefix.trim_end_matches('/').into(),
-            lease_time,
-            vacancy: Vacancy::new(lease_time),
+            election: Election::new(gateway.clone(), prefix, own, longest),
+            gateway,
+            prefix: prefix.into(),
+            configured_lease,
             refusals_at_start: Some(0),
-            term: None,
         })
+    }
+
+    /// For a caller that gives every controller the same `lease_seconds`, which may then exceed
+    /// [`LONGEST_LEADER_LEASE`]. It must directly follow [`Etcd::new`].
+    #[must_use]
+    pub fn with_equal_leases(mut self) -> Etcd {
+        let lease = self.configured_lease;
+        self.election = Election::new(self.gateway.clone(), &self.prefix, lease, lease);
+        self
     }
 
     /// For a caller that knows that no controller leads now, and that none will for a lease's time
     /// unless this etcd shows it. The first campaign then need not wait.
     #[must_use]
     pub fn without_earlier_leader(mut self) -> Etcd {
-        self.vacancy.assume_clear(Instant::now());
+        self.election.vacancy.assume_clear();
         self
     }
 
@@ -81,47 +94,36 @@ impl Etcd {
         format!("{}/{rest}", self.prefix)
     }
 
-    async fn try_to_lead(&mut self, url: &str) -> Result<Standing, StorageError> {
-        let key = self.key("leader");
-        loop {
-            let asked = Instant::now();
-            let (leader, revision) = self.gateway.get(&key).await?;
-            let is_clear = self.vacancy.observe(asked..Instant::now(), revision, leader.is_some());
-            if let Some(leader) = leader {
-                return Ok(Standing::FollowerOf(leader.value));
-            }
-            if !is_clear {
-                let why = "the lease of a leader that etcd has forgotten could still be running";
-                return Err(StorageError::Interrupted(why.into()));
-            }
-            let asked = Instant::now();
-            let id = self.gateway.grant(self.lease_time).await?;
-            if self.gateway.claim(&key, url, id).await? {
-                self.vacancy = Vacancy::new(self.lease_time);
-                let (lease, end) = Lease::until(asked + self.lease_time);
-                let renewing = keep_renewing(self.gateway.clone(), key, id, self.lease_time, end);
-                self.term = Some((id, AbortOnDropHandle::new(tokio::spawn(renewing))));
-                return Ok(Standing::Leader(lease));
-            }
-        }
-    }
-
-    async fn load_all<K: FromStr, R: DeserializeOwned>(
+    /// The sound records in a folder. It removes the damaged ones, and gives a checksum to those of
+    /// earlier versions.
+    async fn load_all<K: FromStr, R: Serialize + DeserializeOwned>(
         &self,
         folder: &str,
+        per_transaction: usize,
     ) -> Result<Vec<(K, R)>, StorageError> {
         let folder = self.key(folder);
-        let decode = |Entry { key, value, .. }| {
-            let name = key.strip_prefix(&folder).and_then(|name| name.parse().ok());
-            name.zip(serde_json::from_str(&value).ok())
-                .ok_or_else(|| not_a_record(&self.gateway, &key))
-        };
-        self.gateway.list(&folder).await?.into_iter().map(decode).collect()
+        let (mut records, mut repairs) = (Vec::new(), Vec::new());
+        for Entry { key, value, .. } in self.gateway.list(&folder).await? {
+            let name = name_in(&folder, &key);
+            if let (Ok(id), Some(record)) = (name.parse(), decode::<R>(name, &value)) {
+                if !has_checksum(&value) {
+                    repairs.push(Write::put(&key, encode(name, &record)));
+                }
+                records.push((id, record));
+            } else {
+                tracing::error!(key = %key.escape_ascii(), "a record is damaged, and will be rebuilt");
+                repairs.push(Write::delete(&key));
+            }
+        }
+        if !repairs.is_empty() {
+            self.save_all(repairs, per_transaction).await?;
+        }
+        Ok(records)
     }
 
-    fn write(&self, folder: &str, name: impl ToString, record: Option<&impl Serialize>) -> Write {
-        let value = record.map(|it| serde_json::to_string(it).expect("records are plain JSON"));
-        Write { key: self.key(folder) + &name.to_string(), value }
+    fn write(&self, folder: &str, name: impl ToString, record: &impl Serialize) -> Write {
+        let name = name.to_string();
+        Write::put(self.key(folder) + &name, encode(&name, record))
     }
 
     async fn save_all(
@@ -130,11 +132,10 @@ impl Etcd {
         per_transaction: usize,
     ) -> Result<(), StorageError> {
         let deposed = || StorageError::Interrupted("this controller no longer leads".into());
-        let lease = self.term.as_ref().ok_or_else(deposed)?.0;
-        let guard = self.key("leader");
+        let guard = [self.election.guard().ok_or_else(deposed)?];
         // A leader answers little while a save hangs, so that must end its term as a freeze would.
         let batches = writes.chunks(per_transaction).map(|writes| async {
-            let is_held = self.gateway.write_while(&guard, lease, writes, self.lease_time).await?;
+            let is_held = self.gateway.transact(&guard, writes, self.election.lease_time).await?;
             is_held.then_some(()).ok_or_else(deposed)
         });
         let batches: Vec<_> = batches.collect();
@@ -145,7 +146,7 @@ impl Etcd {
 #[async_trait]
 impl Storage for Etcd {
     async fn campaign(&mut self, url: &str) -> Result<Standing, StorageError> {
-        let standing = self.try_to_lead(url).await;
+        let standing = self.election.try_to_lead(url).await;
         self.refusals_at_start = match &standing {
             Ok(_) => None,
             Err(StorageError::Refused(_)) => self.refusals_at_start.map(|count| count + 1),
@@ -162,34 +163,30 @@ impl Storage for Etcd {
     }
 
     async fn resign(&mut self) {
-        if let Some((lease, renewing)) = self.term.take() {
-            drop(renewing);
-            // If this fails, the lease runs out.
-            _ = self.gateway.revoke(lease).await;
-        }
+        self.election.resign().await;
     }
 
     async fn load(&mut self) -> Result<Records, StorageError> {
-        let reader = self.revocation_reader();
         let (tenants, servers, revocations) = tokio::try_join!(
-            self.load_all("tenants/"),
-            self.load_all("servers/"),
-            reader.read(&[])
+            self.load_all("tenants/", WRITES_IN_A_TRANSACTION),
+            self.load_all("servers/", WRITES_IN_A_TRANSACTION),
+            self.load_all::<RevocationId, Revocation>(REVOKED, REVOCATIONS_IN_A_TRANSACTION),
         )?;
-        Ok(Records { tenants, servers, revocations: revocations.new, ..Records::default() })
+        let revocations = revocations.into_iter().map(|(_, revocation)| revocation).collect();
+        Ok(Records { tenants, servers, revocations, ..Records::default() })
     }
 
     async fn save(&mut self, records: Records) -> Result<(), StorageError> {
-        let tenants =
-            records.tenants.iter().map(|(name, it)| self.write("tenants/", name, Some(it)));
+        let tenants = records.tenants.iter().map(|(name, it)| self.write("tenants/", name, it));
         self.save_all(tenants.collect(), WRITES_IN_A_TRANSACTION).await?;
-        let servers = records.servers.iter().map(|(id, it)| self.write("servers/", id, Some(it)));
+        let servers = records.servers.iter().map(|(id, it)| self.write("servers/", id, it));
         self.save_all(servers.collect(), WRITES_IN_A_TRANSACTION).await?;
-        // A revocation has up to 350 KB, and etcd takes 1.5 MB in a request.
-        let added = records.revocations.iter().map(|it| self.write(REVOKED, it.id, Some(it)));
-        self.save_all(added.collect(), 1).await?;
-        let removed =
-            records.removed_revocations.iter().map(|id| self.write(REVOKED, id, None::<&()>));
+        let added = records.revocations.iter().map(|it| self.write(REVOKED, it.id, it));
+        self.save_all(added.collect(), REVOCATIONS_IN_A_TRANSACTION).await?;
+        let removed = records
+            .removed_revocations
+            .iter()
+            .map(|id| Write::delete(self.key(&format!("{REVOKED}{id}"))));
         self.save_all(removed.collect(), WRITES_IN_A_TRANSACTION).await
     }
 
@@ -208,49 +205,29 @@ impl RevocationReader for EtcdRevocations {
     async fn read(&self, known: &[RevocationId]) -> Result<Revocations, StorageError> {
         let mut found = Revocations::default();
         for key in self.gateway.keys(&self.folder).await? {
-            let id = key.strip_prefix(&self.folder).and_then(|id| id.parse().ok());
-            if let Some(id) = id.filter(|id| known.contains(id)) {
+            let name = name_in(&self.folder, &key);
+            if let Some(id) = name.parse().ok().filter(|id| known.contains(id)) {
                 found.known.push(id);
-            } else if let (Some(entry), _) = self.gateway.get(&key).await? {
-                let revocation = serde_json::from_str(&entry.value);
-                found.new.push(revocation.map_err(|_| not_a_record(&self.gateway, &key))?);
+            } else if let Some(entry) = self.gateway.get(&key).await? {
+                // It may cover any attachment, so this read must extend no lease (S3).
+                let damaged = || StorageError::Interrupted(format!("revocation {name} is damaged"));
+                found.new.push(decode(name, &entry.value).ok_or_else(damaged)?);
             }
         }
         Ok(found)
     }
 }
 
-fn not_a_record(gateway: &Gateway, key: &str) -> StorageError {
-    let why = format!("{key} is not a record").into();
-    StorageError::Failed { location: gateway.members.to_string(), why }
-}
-
-/// Counts each renewal from when it was sent, so the lease ends here before it does in etcd.
-async fn keep_renewing(
-    gateway: Gateway,
-    key: String,
-    lease: i64,
-    time: Duration,
-    end: watch::Sender<Instant>,
-) {
-    loop {
-        sleep(RENEWAL_PAUSE).await;
-        let asked = Instant::now();
-        // A member renews without a quorum, and even if the key is gone. Reading it shows both.
-        match tokio::try_join!(gateway.renew(lease), gateway.get(&key)) {
-            // Work that found the lease run out has been given up, so it must stay that way.
-            _ if *end.borrow() <= Instant::now() => return,
-            Ok((true, (Some(leader), _))) if leader.lease == lease => _ = end.send(asked + time),
-            Ok(_) => _ = end.send(asked),
-            Err(_) => {}
-        }
-    }
+/// The part of `key` after `folder`. It is empty, which no name is, if the key is not text.
+fn name_in<'a>(folder: &str, key: &'a [u8]) -> &'a str {
+    str::from_utf8(key).ok().and_then(|key| key.strip_prefix(folder)).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
     use std::net::TcpListener;
+
+    use tokio::time::Instant;
 
     use super::*;
     use crate::records::TenantRecord;
@@ -261,11 +238,11 @@ mod tests {
         let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
         let members = format!("http://{}", frozen.local_addr().unwrap()).parse().unwrap();
         let mut etcd = Etcd::new(&Network::default(), members, "/test", 2).unwrap();
-        etcd.term = Some((1, AbortOnDropHandle::new(tokio::spawn(pending()))));
+        etcd.election.begin_term(1, Instant::now());
         let tenants = vec![("a".parse().unwrap(), TenantRecord::default())];
         let began = Instant::now();
         let saved = etcd.save(Records { tenants, ..Records::default() }).await;
         assert!(matches!(saved, Err(StorageError::Interrupted(_))));
-        assert!(began.elapsed() <= etcd.lease_time, "it waited for {:?}", began.elapsed());
+        assert!(began.elapsed() <= etcd.configured_lease, "it waited for {:?}", began.elapsed());
     }
 }

@@ -1,53 +1,112 @@
-//! Decides when the lack of a leader in etcd shows that no controller leads.
+//! Decides when no other controller can be leading.
 //!
-//! An etcd that has been wiped or restored may have forgotten a leader whose lease is still running.
-//! Two leaders at once could each have an owner serve the same tenant. So a controller stands at once
-//! only if it has watched the last term end in this etcd, and otherwise after a lease's time.
+//! A missing leader's key proves nothing. A member of etcd that wakes from a stall revokes leases
+//! that are alive, an operator can delete the key, and a wiped or restored etcd forgets it. Two
+//! leaders at once could each have an owner serve the same tenant. So a term is over only when its
+//! leader has resigned, or when the leader's own lease has run out.
+//!
+//! The leader writes a [`TermNote`] with its claim, each renewal and its resignation. A controller
+//! that watches the note without a break counts the lease from the last write that it saw. Any other
+//! waits for the longest lease that a leader can have.
 //!
 //! The wait comes before the claim. So the end of any term proves that all earlier ones are over.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+/// What a leader says of its term. The note outlasts the leader's key.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct TermNote {
+    /// The etcd lease of the leader's key, which identifies the term.
+    pub(super) lease_id: i64,
+    /// For how long after this write the leader may act. A resignation says 0.
+    pub(super) lease_ms: u64,
+}
+
+/// What one linearizable read of the leader's key and the note showed.
+#[derive(Clone, Copy)]
+pub(super) struct Observation {
+    /// The revision of the whole of etcd.
+    pub(super) revision: i64,
+    /// The etcd lease of the leader's key, if the key exists.
+    pub(super) holder: Option<i64>,
+    /// `None` if the note is missing or damaged.
+    pub(super) note: Option<TermNote>,
+    /// The revision of the note's last write, or 0.
+    pub(super) note_revision: i64,
+}
+
+impl Observation {
+    fn noted_term(&self) -> Option<i64> {
+        self.note.map(|note| note.lease_id)
+    }
+
+    /// A leader of an earlier version renews its lease without a trace.
+    fn has_leader_without_note(&self) -> bool {
+        self.holder.is_some() && self.holder != self.noted_term()
+    }
+}
+
 pub(super) struct Vacancy {
-    lease_time: Duration,
+    /// Two reads that are this far apart could hide a whole term, and a restore that erased it.
+    longest_gap: Duration,
+    longest_lease: Duration,
+    is_assumed_clear: bool,
     last: Option<Look>,
 }
 
-/// What one read of the leader's key showed.
 #[derive(Clone, Copy)]
 struct Look {
     asked: Instant,
-    revision: i64,
-    /// From when no controller can be leading. `None` if the key was there.
-    clear_at: Option<Instant>,
+    seen: Observation,
+    /// From when no controller can be leading, unless the note is written again.
+    clear_at: Instant,
 }
 
 impl Vacancy {
-    pub(super) fn new(lease_time: Duration) -> Vacancy {
-        Vacancy { lease_time, last: None }
+    pub(super) fn new(longest_gap: Duration, longest_lease: Duration) -> Vacancy {
+        Vacancy { longest_gap, longest_lease, is_assumed_clear: false, last: None }
     }
 
-    pub(super) fn assume_clear(&mut self, now: Instant) {
-        self.last = Some(Look { asked: now, revision: 0, clear_at: Some(now) });
+    /// Lets the next read that finds no leader's key count as proof.
+    pub(super) fn assume_clear(&mut self) {
+        self.is_assumed_clear = true;
     }
 
-    /// Takes in a read of the leader's key, and says whether this controller may claim it now.
-    pub(super) fn observe(&mut self, read: Range<Instant>, revision: i64, is_led: bool) -> bool {
-        // A long gap could hide a whole term, and a revision falls only if etcd has lost its data.
-        let is_unbroken =
-            |last: &Look| read.end - last.asked < self.lease_time && revision >= last.revision;
-        let clear_at = match self.last.filter(is_unbroken) {
-            _ if is_led => None,
-            Some(Look { clear_at: Some(clear_at), .. }) => Some(clear_at),
-            // The end of a term deletes the key, which is a change.
-            Some(last) if revision > last.revision => Some(read.end),
-            _ => Some(read.end + self.lease_time),
+    /// Takes in a read, and says whether this controller may claim the leader's key. The claim must
+    /// be conditional on the note being unchanged.
+    pub(super) fn observe(&mut self, read: Range<Instant>, seen: Observation) -> bool {
+        // A revision falls only if etcd has lost its data.
+        let is_unbroken = |last: &Look| {
+            read.end - last.asked < self.longest_gap && seen.revision >= last.seen.revision
         };
-        self.last = Some(Look { asked: read.start, revision, clear_at });
-        clear_at.is_some_and(|clear_at| clear_at <= read.end)
+        let clear_at = if std::mem::take(&mut self.is_assumed_clear) && seen.holder.is_none() {
+            read.end
+        } else {
+            let known = self.last.filter(is_unbroken).and_then(|it| it.end_of_term(seen, read.end));
+            known.unwrap_or(read.end + self.longest_lease)
+        };
+        self.last = Some(Look { asked: read.start, seen, clear_at });
+        seen.holder.is_none() && clear_at <= read.end
+    }
+}
+
+impl Look {
+    /// When the latest term ends, if this look and the next one can tell.
+    fn end_of_term(&self, next: Observation, now: Instant) -> Option<Instant> {
+        if self.seen.has_leader_without_note() || next.has_leader_without_note() {
+            return None;
+        }
+        if (next.note, next.note_revision) == (self.seen.note, self.seen.note_revision) {
+            return Some(self.clear_at);
+        }
+        match next.note?.lease_ms {
+            0 => (next.noted_term() == self.seen.noted_term()).then_some(now),
+            lease_ms => Some(self.clear_at.max(now + Duration::from_millis(lease_ms))),
+        }
     }
 }
 
@@ -55,31 +114,61 @@ impl Vacancy {
 mod tests {
     use super::*;
 
-    /// Each look is the second at which it is made, the revision, and whether the key is there.
-    fn first_claim(looks: &[(u64, i64, bool)]) -> Option<u64> {
-        let (mut vacancy, start) = (Vacancy::new(Duration::from_secs(3)), Instant::now());
-        let claim = looks.iter().find(|&&(second, revision, is_led)| {
-            let at = start + Duration::from_secs(second);
-            vacancy.observe(at..at, revision, is_led)
-        });
+    const WIPED: Observation =
+        Observation { revision: 1, holder: None, note: None, note_revision: 0 };
+
+    /// A leader with a lease of 3 s has just renewed it, in this revision.
+    fn led(revision: i64) -> Observation {
+        let note = Some(TermNote { lease_id: 9, lease_ms: 3000 });
+        Observation { revision, holder: Some(9), note, note_revision: revision }
+    }
+
+    fn without_key(seen: Observation) -> Observation {
+        Observation { revision: seen.revision + 1, holder: None, ..seen }
+    }
+
+    fn resigned(revision: i64) -> Observation {
+        let note = Some(TermNote { lease_id: 9, lease_ms: 0 });
+        Observation { holder: None, note, ..led(revision) }
+    }
+
+    /// The second of the first claim. The controller sees `before` in each second up to 10, and
+    /// `after` in each one from `from` on. Its own lease is 2 s, and the longest is 5 s.
+    fn first_claim(before: fn(i64) -> Observation, from: u64, after: Observation) -> Option<u64> {
+        let seconds = Duration::from_secs;
+        let (mut vacancy, start) = (Vacancy::new(seconds(2), seconds(5)), Instant::now());
+        let watched = (0..=10).map(|second| (second, before(second as i64)));
+        let claim = watched
+            .chain((from..30).map(|second| (second, after)))
+            .find(|&(at, seen)| vacancy.observe(start + seconds(at)..start + seconds(at), seen));
         claim.map(|look| look.0)
     }
 
     #[test]
-    fn a_controller_that_watched_the_last_term_end_stands_at_once() {
-        assert_eq!(first_claim(&[(0, 7, true), (1, 8, false)]), Some(1));
+    fn a_controller_that_watched_the_leader_resign_stands_at_once() {
+        assert_eq!(first_claim(led, 11, resigned(11)), Some(11));
     }
 
     #[test]
-    fn any_other_waits_until_a_forgotten_lease_would_have_run_out() {
-        let vacant = |from: u64, revision| (from..20).map(move |at| (at, revision, false));
-        let after = |look, from, revision| {
-            first_claim(&Vec::from_iter([look].into_iter().chain(vacant(from, revision))))
-        };
-        assert_eq!(first_claim(&Vec::from_iter(vacant(0, 1))), Some(3), "it has just started");
-        assert_eq!(after((0, 7, true), 1, 1), Some(4), "etcd was wiped");
-        assert_eq!(after((0, 7, true), 1, 7), Some(4), "the key went without a change");
-        assert_eq!(after((0, 7, true), 5, 8), Some(8), "it was away");
-        assert_eq!(after((0, 7, false), 2, 1), Some(5), "etcd was wiped during the wait");
+    fn a_vanished_key_is_claimed_once_the_leaders_last_renewal_has_run_out() {
+        assert_eq!(first_claim(led, 11, without_key(led(10))), Some(13));
+        assert_eq!(first_claim(led, 11, without_key(led(11))), Some(14), "it renewed once more");
+        let crashed = |revision: i64| led(revision.min(8));
+        assert_eq!(first_claim(crashed, 11, without_key(led(8))), Some(11), "etcd was right");
+    }
+
+    #[test]
+    fn a_controller_that_may_have_missed_a_renewal_waits_for_the_longest_lease() {
+        assert_eq!(first_claim(|_| WIPED, 11, WIPED), Some(5), "it has just started");
+        assert_eq!(first_claim(|_| resigned(4), 11, WIPED), Some(5), "it may see a snapshot");
+        assert_eq!(first_claim(led, 11, WIPED), Some(16), "etcd was wiped");
+        assert_eq!(first_claim(led, 11, resigned(4)), Some(16), "etcd was restored");
+        assert_eq!(first_claim(led, 15, resigned(11)), Some(20), "it was away");
+        let wiped_again = |second| if second < 2 { resigned(4) } else { WIPED };
+        assert_eq!(first_claim(wiped_again, 11, WIPED), Some(7), "etcd was wiped in the wait");
+        let bare = Observation { revision: 11, ..WIPED };
+        assert_eq!(first_claim(led, 11, bare), Some(16), "both keys were deleted");
+        let earlier_version = |_| Observation { holder: Some(9), ..WIPED };
+        assert_eq!(first_claim(earlier_version, 11, bare), Some(16), "the leader wrote no note");
     }
 }

@@ -1,0 +1,26 @@
+# A stalled member of etcd made two leaders
+
+Two independent tests, by models, found this: one of the controller, and one of what the code assumes
+of etcd.
+
+## How it showed
+
+etcd's leading member was paused, or its `fdatasync` hung, for longer than `--lease-seconds`. As it
+woke, the leading controller and one server were cut off. A second controller led 0.1 s later and
+moved a tenant. The old owner went on answering, with other bytes at an LSN that was durable at its
+successor.
+
+## The cause
+
+The member that wakes revokes the leases that have expired by its old timers. A follower took the
+vanished key as proof that the term was over, while the leader still relied on its last renewal.
+
+## The fix
+
+Each renewal writes a note. A follower stands only after a resignation, or one lease after the last
+write that it saw. [The design](../one-leader.md) has the options.
+
+The test is `a_vanished_key_lets_nobody_lead_until_its_leader_has_resigned`.
+
+The cost is four small writes a second to etcd, and a term now ends if a majority of etcd's disks
+stall for a lease.

@@ -1,0 +1,44 @@
+# One leader, and one owner who answers
+
+## The problem
+
+The serving lease keeps a replaced owner silent only if one controller leads at a time, and only if
+each lease really ends. Independent tests, by models, broke both conditions on the real programs.
+The election took a vanished key for the end of a term, and etcd 3.4 revokes living leases when a
+stalled member wakes.
+
+The rule now is that **a term or a lease ends by its holder's own word or its holder's own time,**
+and never by what etcd says of it. `etcd/vacancy.rs` decides this for terms.
+
+## Options for the election
+
+| Option | Takeover after a crash, with a lease of 2 s | Verdict |
+|---|---|---|
+| Require a newer etcd | Unchanged | The manual installs 3.4, and a deleted key would still make two leaders. |
+| Wait a whole lease after the key has vanished | Two leases, by calculation | It is safe, and twice as slow. |
+| Ask etcd for the lease's remaining time | Unchanged | The answer needs no quorum, so the stalled member can give it. |
+| Write a note with each renewal, and count from the last write seen | Unchanged | Chosen. |
+
+Only the last was built. The follower's count runs beside etcd's own timer, and ends at about the
+same time. The note is a key of its own, so that it outlasts the leader's key, and so that earlier
+versions still find a plain URL in `leader`. The model `election` checks the rules, and finds two
+leaders when any of five is left out.
+
+A renewal now needs etcd's disks, and a write is lost if etcd holds an election meanwhile. Renewals
+therefore overlap, where one used to wait for the timeout of the last.
+
+### Leases of different lengths
+
+The first idea was to state the lease in the note, and to wait for the longest one seen. That fails
+for a controller that starts on a wiped etcd, which has seen none. Refusing unequal settings fails in
+the same case. Only a bound that every controller knows in advance is safe.
+
+The bound is paid at every cold start and after every outage of etcd, so it is short: 3 s, which was
+the former default. Two things were given up. The default wait in those cases grew from 2 s to 3 s,
+and a high `--lease-seconds` no longer lets a term outlast a long outage of etcd.
+
+### What the election still assumes
+
+A controller must be able to notice a wipe or a restore, by a revision that has fallen, a note that
+has gone, or a gap of one lease between two reads. A restore that is over within one lease, and that
+brings back exactly the state which the controller last read, is invisible to it.
