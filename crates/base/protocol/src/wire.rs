@@ -151,6 +151,18 @@ impl Operation {
         let end_digest = scan_log(previous, &entries, |_| Ok(()))?.digest;
         Ok(Operation::Append { previous, end_digest, part: None, entries })
     }
+
+    /// Whether it changes something that its sender must not be misled about. A flush only hurries
+    /// what the server would do unasked.
+    pub fn takes_effect(&self) -> bool {
+        match self {
+            Operation::Append { .. } | Operation::Lock { .. } => true,
+            Operation::Read { .. }
+            | Operation::ChangedPages(_)
+            | Operation::Flush { .. }
+            | Operation::Watch { .. } => false,
+        }
+    }
 }
 
 /// Where a tenant's log stands: `horizon <= durable <= ingested`.

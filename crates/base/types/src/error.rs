@@ -92,3 +92,11 @@ pub struct Error {
     /// What happened.
     pub message: String,
 }
+
+impl Error {
+    /// The answer to a request that met this error after it could have taken effect. Any other code
+    /// would tell its sender that nothing changed, or have an HTTP client repeat it unasked.
+    pub fn in_doubt(self) -> Error {
+        Error::unavailable(format!("{}; the request may have been carried out", self.message))
+    }
+}

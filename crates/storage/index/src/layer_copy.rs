@@ -16,8 +16,6 @@ pub(crate) const COPIES_IN_FLIGHT: usize = 64;
 const PIECE_BYTES: u64 = 1 << 20;
 /// With the pauses between them, these outlast an outage of about 20 s.
 const ATTEMPTS: u32 = 16;
-/// A copy with the wrong checksum may have been garbled on its way, but not this many times.
-const MOST_WRONG_COPIES: u32 = 8;
 
 /// Copies `layer` to the key `name`. The copy keeps the layer's id, which seeds its checksums.
 pub(crate) async fn copy_layer(
@@ -31,29 +29,29 @@ pub(crate) async fn copy_layer(
     let held_bytes = layer.bytes.min(2 * to.options().part_bytes as u64 + PIECE_BYTES);
     let _memory = to.reserve_for_copy(held_bytes).await;
     let mut failures = 0;
-    let mut wrong_copies = 0;
+    let mut evidence = from.evidence_against(layer, Priority::Background);
     loop {
         failures += 1;
         match transfer(from, to, layer, &copy).await {
-            Ok(true) => return Ok(copy),
-            Ok(false) => wrong_copies += 1,
+            Ok(None) => return Ok(copy),
+            Ok(Some(wrong)) => match evidence.weigh(wrong, WRONG_CHECKSUM).await? {
+                Some(why) => return Err(Corruption { key: layer.key(), why }.into()),
+                None => from.pause(failures.min(3)).await,
+            },
             Err(ReadError::Missing { key }) => return Err(Corruption { key, why: MISSING }.into()),
             Err(error) if failures >= ATTEMPTS => return Err(error.into()),
             Err(_) => from.pause(failures).await,
         }
-        if wrong_copies == MOST_WRONG_COPIES {
-            return Err(Corruption { key: layer.key(), why: WRONG_CHECKSUM }.into());
-        }
     }
 }
 
-/// Makes one attempt, and returns whether the bytes had their checksum.
+/// Makes one attempt, and returns the checksum of the bytes if that was wrong.
 async fn transfer(
     from: &Store,
     to: &Store,
     layer: &Layer,
     copy: &Arc<Layer>,
-) -> Result<bool, ReadError> {
+) -> Result<Option<u32>, ReadError> {
     let mut download = from.download(layer, 0..layer.bytes, Priority::Background);
     let mut upload =
         Upload::new(to, NewObject::unclaimed(copy.object.clone(), copy.id)).sending_at_most(0);
@@ -63,9 +61,9 @@ async fn transfer(
     match upload.finish(copy.clone()).await {
         Ok(_) => {
             to.pins().forget(std::slice::from_ref(copy));
-            Ok(true)
+            Ok(None)
         }
-        Err(UploadError::WrongLayer(_)) => Ok(false),
+        Err(UploadError::WrongLayer(_, checksum)) => Ok(Some(checksum)),
         Err(lost @ UploadError::PartsLost(_)) => Err(ReadError::unavailable(&layer.key(), lost)),
     }
 }

@@ -47,7 +47,7 @@ impl Uploaded {
         if (&layer.object, layer.id, layer.bytes, layer.checksum) != given
             || layer.bytes > MOST_INLINE_BYTES
         {
-            return Err(UploadError::WrongLayer(object.name().clone()));
+            return Err(UploadError::WrongLayer(object.name().clone(), payload.checksum));
         }
         Ok(Uploaded { object, layer, inline: Some(payload.pieces) })
     }
@@ -70,9 +70,10 @@ pub enum UploadError {
     /// lost or altered them. The same bytes may be uploaded again under the name that is handed back.
     #[error("the store has lost the parts of {}", .0.name())]
     PartsLost(NewObject),
-    /// The layer has another name, identity, size or checksum than what was pushed.
+    /// The layer has another name, identity, size or checksum than what was pushed, which had this
+    /// checksum.
     #[error("the layer given for {0} does not describe what was uploaded")]
-    WrongLayer(ObjectName),
+    WrongLayer(ObjectName, u32),
 }
 
 /// See the module's description. After a cancelled call it can only be dropped.
@@ -156,7 +157,7 @@ impl Upload {
         let rest = self.take_unsent(self.unsent_bytes);
         let pushed = (&name, self.object.id(), self.pushed_bytes, self.taken_checksum);
         if (&layer.object, layer.id, layer.bytes, layer.checksum) != pushed {
-            return Err(UploadError::WrongLayer(name));
+            return Err(UploadError::WrongLayer(name, self.taken_checksum));
         }
         let tenant = &name.namespace.tenant;
         match self.multipart.clone() {

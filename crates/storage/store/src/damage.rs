@@ -5,7 +5,8 @@
 //! transit, however often it repeats. The read then fails as unavailable, and never as corrupt.
 //!
 //! The checksum alone cannot condemn a range of a layer, because the damage may lie in another
-//! range, and some stores report none. So the same bad bytes must also arrive several times.
+//! range. So the same bad bytes must also arrive several times. Some objects have no checksum, such
+//! as those that another tool has copied. Their bad bytes must arrive too often for it to be chance.
 
 use bytes::Bytes;
 use tidewell_layer::{Layer, checksum};
@@ -19,8 +20,11 @@ use crate::read::{Priority, ReadError};
 
 /// How many equal bad replies make the reader ask the store for its checksum.
 const EQUAL_BAD_REPLIES: u32 = 3;
+/// How many condemn an object that has no checksum. If every reply of 100 bytes has a random one of
+/// them garbled, that happens to one read in 10^10.
+const EQUAL_BAD_REPLIES_WITHOUT_CHECKSUM: u32 = 8;
 /// How many bad replies a read takes before it fails as unavailable.
-const MOST_BAD_REPLIES: u32 = 4 * EQUAL_BAD_REPLIES;
+const MOST_BAD_REPLIES: u32 = 2 * EQUAL_BAD_REPLIES_WITHOUT_CHECKSUM;
 /// Bounds what a stray object can make a reader hold. No commit writes a larger index object.
 pub const MOST_INDEX_BYTES: u64 = 64 << 20;
 
@@ -57,14 +61,74 @@ impl BadReplies {
 
     /// Counts a bad reply, and says whether it has now come often enough to suspect the object.
     /// The equal replies need not be consecutive, since those of a damaged object get garbled too.
-    fn note(&mut self, reply: &[u8]) -> bool {
-        let checksum = checksum(reply);
+    fn note(&mut self, checksum: u32) -> bool {
         self.0.push(checksum);
-        self.0.iter().filter(|&&earlier| earlier == checksum).count() as u32 >= EQUAL_BAD_REPLIES
+        self.equal_to_last() >= EQUAL_BAD_REPLIES
+    }
+
+    /// Whether a suspect object is damaged. `proves` tells that from the `stored` checksum, if any.
+    fn condemn(&self, stored: Option<u32>, proves: impl FnOnce(u32) -> bool) -> bool {
+        stored.map_or(self.equal_to_last() >= EQUAL_BAD_REPLIES_WITHOUT_CHECKSUM, proves)
+    }
+
+    fn equal_to_last(&self) -> u32 {
+        self.0.iter().filter(|&earlier| Some(earlier) == self.0.last()).count() as u32
+    }
+}
+
+/// The evidence that one reader has against a layer. Nothing else may call a layer's bytes damaged.
+pub struct LayerEvidence<'a> {
+    store: &'a Store,
+    layer: &'a Layer,
+    priority: Priority,
+    bad: BadReplies,
+}
+
+impl LayerEvidence<'_> {
+    /// Counts a reply with this `checksum` that has failed its check for the reason `why`.
+    ///
+    /// It returns the damage once that is proven, and `None` if the reader should try again.
+    pub async fn weigh(
+        &mut self,
+        checksum: u32,
+        why: Malformed,
+    ) -> Result<Option<Malformed>, ReadError> {
+        let (layer, key) = (self.layer, self.layer.key());
+        if self.bad.note(checksum) {
+            let request = Request {
+                operation: Operation::Get,
+                lane: if self.priority == Priority::Reader { Lane::Read } else { Lane::Background },
+                tenant: Some(&layer.object.namespace.tenant),
+                key: &key,
+                bytes: 0,
+                tries: Tries::Few,
+            };
+            let stored = self.store.stored_checksum(request, layer).await;
+            let stored = stored.map_err(|why| ReadError::new(&key, why))?;
+            if why == Malformed::LATER_FORMAT {
+                return match stored.is_none_or(|it| it == layer.checksum) {
+                    true => Err(ReadError::unavailable(&key, why)),
+                    false => Ok(Some(Malformed("its footer is damaged"))),
+                };
+            }
+            if self.bad.condemn(stored, |stored| stored != layer.checksum) {
+                return Ok(Some(why));
+            }
+        }
+        if self.bad.count() < MOST_BAD_REPLIES { Ok(None) } else { Err(garbled(&key)) }
     }
 }
 
 impl Store {
+    /// No evidence yet, for a reader that streams `layer` and so cannot use [`Store::read_checked`].
+    pub fn evidence_against<'a>(
+        &'a self,
+        layer: &'a Layer,
+        priority: Priority,
+    ) -> LayerEvidence<'a> {
+        LayerEvidence { store: self, layer, priority, bad: BadReplies::default() }
+    }
+
     /// Repeats `fetch`, which reads part of `layer` from the store, until `check` accepts a reply.
     ///
     /// The inner error means that the layer is damaged in the store. The outer error is one of
@@ -77,37 +141,18 @@ impl Store {
         check: impl Fn(&Bytes) -> Result<T, Malformed>,
         store_error: impl Fn(ReadError) -> E,
     ) -> Result<Result<T, Malformed>, E> {
-        let key = layer.key();
-        let mut bad = BadReplies::default();
-        let request = Request {
-            operation: Operation::Get,
-            lane: if priority == Priority::Reader { Lane::Read } else { Lane::Background },
-            tenant: Some(&layer.object.namespace.tenant),
-            key: &key,
-            bytes: 0,
-            tries: Tries::Few,
-        };
-        while bad.count() < MOST_BAD_REPLIES {
+        let mut evidence = self.evidence_against(layer, priority);
+        loop {
             let reply = fetch().await?;
             let why = match check(&reply) {
                 Ok(value) => return Ok(Ok(value)),
                 Err(why) => why,
             };
-            if bad.note(&reply) {
-                let stored = self.stored_checksum(request, layer).await;
-                let stored = stored.map_err(|why| store_error(ReadError::new(&key, why)))?;
-                if why == Malformed::LATER_FORMAT {
-                    return match stored.is_none_or(|it| it == layer.checksum) {
-                        true => Err(store_error(ReadError::unavailable(&key, why))),
-                        false => Ok(Err(Malformed("its footer is damaged"))),
-                    };
-                }
-                if stored != Some(layer.checksum) {
-                    return Ok(Err(why));
-                }
+            let verdict = evidence.weigh(checksum(&reply), why).await;
+            if let Some(damage) = verdict.map_err(&store_error)? {
+                return Ok(Err(damage));
             }
         }
-        Err(store_error(garbled(&key)))
     }
 
     /// The checksum of the bytes that the store holds in a layer's place, if it can be known.
@@ -168,9 +213,10 @@ impl Store {
                 Ok(whole) => return Ok(Some(Found::Whole(version, whole))),
                 Err(why) => why,
             };
-            if bad.note(&body) {
+            let arrived = checksum(&body);
+            if bad.note(arrived) {
                 let stored = self.head(request).await?;
-                let arrived_intact = stored.checksum.is_none_or(|it| it == checksum(&body));
+                let arrived_intact = bad.condemn(stored.checksum, |stored| stored == arrived);
                 if stored.version == version && (arrived_intact || stored.bytes > most_bytes) {
                     return Ok(Some(Found::Unreadable(version, why)));
                 }

@@ -37,7 +37,7 @@ pub use bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
 pub use client::Store;
-pub use damage::{Found, MOST_INDEX_BYTES};
+pub use damage::{Found, LayerEvidence, MOST_INDEX_BYTES};
 pub use deletion::DELETE_BATCH_KEYS;
 pub use download::Download;
 pub use link::{Lane, Request, Tries};

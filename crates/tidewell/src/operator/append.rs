@@ -126,19 +126,19 @@ async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
             let first = entries.first().map_or(Ok(end), |entry| mark_after(start, entry))?;
             settle(tenant, start, first, end, rival).await?;
         }
-        // The writer would have gone on, and the server saves what it has taken unasked.
+        Err(error)
+            if error.code == ErrorCode::Full
+                && writer.withdraw()
+                && writer.progress().durable == start =>
+        {
+            return Err(error.into());
+        }
+        // Whatever has stopped the writer, an earlier request may have been taken, and the server
+        // saves that unasked.
         Err(error) if matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt) => {
             return Err(anyhow!(error).context("the entries may or may not be saved"));
         }
-        Err(error)
-            if error.code == ErrorCode::Full
-                && !(writer.withdraw() && writer.progress().durable == start) =>
-        {
-            return Err(in_doubt(error));
-        }
-        // One request may have been garbled after another had been taken.
-        Err(error) if error.code == ErrorCode::Invalid => return Err(in_doubt(error)),
-        Err(error) => return Err(error.into()),
+        Err(error) => return Err(in_doubt(error)),
     }
     Ok(end)
 }

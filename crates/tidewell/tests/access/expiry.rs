@@ -6,6 +6,7 @@ use std::time::Duration;
 use reqwest::Method;
 use tidewell_auth::{Claims, Credentials, Scope, Token, system_clock};
 use tidewell_client::WriterOptions;
+use tidewell_emulator::{Control, Hold, Method as StoreMethod};
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::{ErrorCode, Lsn, PageNo};
@@ -127,6 +128,27 @@ async fn an_http_read_waits_no_longer_than_its_token_lasts() {
         answer.text().await.unwrap().contains("expired meanwhile").then_some(())
     };
     start_briefly(&rig, Scope::Read(name("shop")), start).await;
+}
+
+#[tokio::test]
+async fn a_change_whose_token_expires_during_its_commit_is_not_denied() {
+    let rig = Rig::start().await;
+    let store = Control::new(&rig.cluster.url_of(Node::Emulator)).unwrap();
+    let commits = store.hold(Hold::before(StoreMethod::Put, "index/shop/")).await.unwrap();
+    let shop = rig.client.tenant(&name("shop"));
+    let incarnation = shop.state().await.unwrap().incarnation;
+    let path = format!("/v1/tenants/shop/horizon?incarnation={incarnation}&wait_ms=80000");
+    let start = async |token| {
+        let answer = rig.ask(SERVER, (&Method::POST, &path, r#"{"lsn": 1}"#), Some(&token)).await;
+        let status = answer.status();
+        answer.text().await.unwrap().contains("expired meanwhile").then_some(status)
+    };
+    let (status, _) = start_briefly(&rig, Scope::Admin, start).await;
+    assert_eq!(status, 503);
+
+    store.release(commits).await.unwrap();
+    let has_risen = async || shop.state().await.unwrap().horizon_lsn == Lsn(1);
+    eventually("the horizon rose", has_risen).await;
 }
 
 #[tokio::test]

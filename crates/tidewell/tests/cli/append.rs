@@ -76,7 +76,7 @@ async fn equal_entries_for_a_named_position_are_one_and_each_command_succeeds() 
 }
 
 /// A shell whose controller gives the route of `a` as `change` makes it of the true one. Like the
-/// true controller, it gives none while `a` is corrupt.
+/// true controller, it gives none while `a` is corrupt or deleted.
 async fn misled(site: &Site, change: impl FnOnce(Route) -> Route) -> Shell {
     let client = Client::new(&site.cluster.url(), ClientOptions::default()).unwrap();
     let route = client.with_deadline(FOR_EVER).route(&"a".parse().unwrap()).await.unwrap();
@@ -84,8 +84,8 @@ async fn misled(site: &Site, change: impl FnOnce(Route) -> Route) -> Shell {
     let lookup = site.cluster.url() + "/v1/routes";
     let locate = async move || {
         let truth = async { http().post(lookup).json(&["a"]).send().await?.json::<Value>().await };
-        let damage = truth.await.ok().filter(|truth| truth[0]["corrupt"].is_string());
-        Json(damage.unwrap_or(json!([route])))
+        let is_denied = |truth: &Value| truth[0]["corrupt"].is_string() || *truth == json!([null]);
+        Json(truth.await.ok().filter(is_denied).unwrap_or(json!([route])))
     };
     let paths =
         Router::new().route("/v1/servers", get(Json(json!([])))).route("/v1/routes", post(locate));
@@ -272,6 +272,28 @@ async fn an_append_that_is_refused_after_its_entry_was_taken_does_not_say_that_i
     let told = relaying(&door, &server, append.wait_with_output()).await.unwrap().stderr;
     let told = String::from_utf8_lossy(&told);
     assert!(told.contains("corrupt") && told.contains("may or may not be saved"), "{told}");
+}
+
+#[tokio::test]
+async fn an_append_that_a_deletion_has_saved_does_not_say_that_it_was_not_saved() {
+    let site = Site::new(1).await;
+    site.shell.text("tenant create a").await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    let store = Control::new(&site.cluster.url_of(Node::Emulator)).unwrap();
+    let shell = misled(&site, |route| Route { address, ..route }).await;
+    let commits = store.hold(Hold::after(Method::Put, "index/a/").first(1)).await.unwrap();
+    let server = site.cluster.address_of(Node::Server(0)).unwrap();
+
+    let append = shell.spawn("append a --page 7 --add 1 --timeout 2m");
+    relaying(&door, &server, store.wait_until_held(commits, 1)).await.unwrap();
+    store.release(commits).await.unwrap();
+    site.shell.text("tenant delete a").await;
+    let told = relaying(&door, &server, append.wait_with_output()).await.unwrap().stderr;
+    let told = String::from_utf8_lossy(&told);
+    assert!(told.contains("no_such_tenant") && told.contains("may or may not be saved"), "{told}");
+    site.shell.text("tenant undelete a").await;
+    assert_eq!(site.shell.bytes("get a 7 --timeout 2m").await[0], 1);
 }
 
 #[tokio::test]

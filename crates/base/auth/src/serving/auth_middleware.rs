@@ -28,7 +28,7 @@ use tidewell_protocol::serving::{
     Refusal, SMALL_BODY_BYTES, body_error, check_host, check_same_origin,
 };
 use tidewell_resources::PROCESS_MEMORY;
-use tidewell_types::Error;
+use tidewell_types::{Error, ErrorCode};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -219,12 +219,19 @@ impl AuthMiddleware {
             .then(|| Arc::new(Mutex::new(self.arriving.lease(&scope, eviction.clone()))));
         let mut request = request.map(|body| metered(body, lease.clone()));
         request.extensions_mut().insert(scope.clone());
-        let expired = |_| unauthenticated(Error::unauthorized("the token expired meanwhile"));
+        // From here on the handler may have acted, so only a request that reads can still be refused.
+        let only_reads = request.method().is_safe();
+        let cut_short = |error: Error| match error.code {
+            _ if !only_reads => Refusal::from(error.in_doubt()).into_response(),
+            ErrorCode::Unauthorized => unauthenticated(error),
+            _ => Refusal::from(error).into_response(),
+        };
+        let expired = |_| cut_short(Error::unauthorized("the token expired meanwhile"));
         let response = timeout(time_left, self.route(request)).await.unwrap_or_else(expired);
         match response.body().size_hint().exact() {
             Some(bytes) if bytes > SMALL_BODY_BYTES as u64 && !is_admin => {
                 let charged = charged(response, bytes, self.arriving.lease(&scope, eviction)).await;
-                charged.unwrap_or_else(|error| Refusal::from(error).into_response())
+                charged.unwrap_or_else(cut_short)
             }
             _ => response,
         }

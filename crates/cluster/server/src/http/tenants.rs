@@ -136,13 +136,24 @@ pub async fn changed_pages(asked: Asked, uri: Uri) -> Result<Json<JsonChangedPag
     Ok(Json(tenant.changed_pages(stretch, wait).await?.into()))
 }
 
-/// Waits for a commit, which goes on afterwards if the store is slow.
+/// Waits for a commit, which may land although the store is slow or the attachment ends.
+async fn committed<T>(
+    wait: Duration,
+    commit: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    match timeout(wait, commit).await {
+        Err(_) => Err(Error::unavailable("the store has not confirmed the change yet")),
+        Ok(Err(ended)) if ended.code == ErrorCode::Moved => Err(ended.in_doubt()),
+        Ok(outcome) => outcome,
+    }
+}
+
+/// The same for a request that is answered with the tenant's state.
 async fn commit(
     wait: Duration,
     commit: impl Future<Output = Result<(), Error>>,
 ) -> Result<Option<Progress>, Error> {
-    let slow = |_| Error::unavailable("the store has not confirmed the change yet");
-    timeout(wait, commit).await.map_err(slow)?.map(|()| None)
+    committed(wait, commit).await.map(|()| None)
 }
 
 pub async fn show(asked: Asked) -> Answer {
@@ -244,8 +255,7 @@ pub async fn sweep(asked: Asked) -> Answer {
 
 pub async fn pin(asked: Asked) -> Result<Json<PinnedIndex>, Refusal> {
     let (tenant, wait) = asked.find_with_wait(DEFAULT_WRITE_WAIT_MS).await?;
-    let slow = |_| Error::unavailable("the store has not confirmed the pin yet");
-    Ok(Json(PinnedIndex { index: timeout(wait, tenant.pin()).await.map_err(slow)?? }))
+    Ok(Json(PinnedIndex { index: committed(wait, tenant.pin()).await? }))
 }
 
 pub async fn unpin(asked: Asked, body: Body) -> Answer {

@@ -427,6 +427,12 @@ impl Requests {
         mut operation: Operation,
         lease: Option<Lease>,
     ) -> Result<(), Error> {
+        // This is the only look at the budget. Even a first poll can apply an append, so only a
+        // request that may be dropped half way is tried without room.
+        let has_room = self.has_room(WaitKind::Log, &target.tenant);
+        if !has_room && operation.takes_effect() {
+            return Err(self.no_room(WaitKind::Log));
+        }
         let (mut bytes, mut unleased_bytes) = (0, 0);
         if let Operation::Append { entries, .. } = &mut operation {
             bytes = entries.len();
@@ -446,7 +452,9 @@ impl Requests {
             self.outbox.push(id, response);
             return Ok(());
         }
-        self.check_room(WaitKind::Log, &tenant)?;
+        if !has_room {
+            return Err(self.no_room(WaitKind::Log));
+        }
         let reservation = self.reserve(WaitKind::Log, &tenant, unleased_bytes + FUTURE_BYTES);
         let task = async move {
             let _lease = lease;

@@ -12,7 +12,7 @@ use tidewell_layer::{Layer, Namespace, ObjectName};
 use tidewell_store::{Checksums, Priority, ReadError, Store, StoreOptions};
 use tidewell_types::{Generation, Malformed, PageNo};
 
-use crate::owner::{Owner, delete, describe, mark, stratum, tenant};
+use crate::owner::{Owner, change, delete, describe, mark, restore_of, stratum, tenant};
 use crate::transfer::{noise, upload};
 
 fn garbles_uploads() -> Faults {
@@ -66,7 +66,7 @@ async fn bytes_that_changed_after_the_layer_was_written_are_not_uploaded() {
         changed[7] ^= 1;
         let mut upload = Upload::new(&owner.store, object);
         upload.push(changed.into()).await;
-        assert!(matches!(upload.finish(layer.clone()).await, Err(UploadError::WrongLayer(_))));
+        assert!(matches!(upload.finish(layer.clone()).await, Err(UploadError::WrongLayer(..))));
         assert_eq!(bucket.object(&layer.object.to_string()), None);
     }
 }
@@ -208,4 +208,29 @@ async fn an_inline_layer_that_is_garbled_is_told_from_one_that_is_damaged() {
     damaged[5] ^= 1;
     bucket.plant(&layer.key(), damaged);
     assert_eq!(read_start(&owner.store, &layer, &body).await, Ok(Err(Malformed("wrong"))));
+}
+
+/// Ten bytes can be garbled in so few ways that some replies are equal by chance.
+#[tokio::test(start_paused = true)]
+async fn a_sound_layer_without_a_stored_checksum_is_not_condemned_by_chance() {
+    let bucket = TestBucket::new(1);
+    let (owner, body) = (Owner::attach(bucket.store(), 1).await, noise(100));
+    let uploaded = upload(&owner.store, owner.committer.names().next(), &body).await.unwrap();
+    bucket.set_faults(Faults { corrupt: 1.0, ignore_checksums: true, ..Faults::default() });
+    for _ in 0..1000 {
+        let read = read_start(&owner.store, uploaded.layer(), &body).await;
+        assert!(matches!(read, Err(ReadError::Unavailable { .. })), "{read:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_whose_copies_are_all_garbled_does_not_call_its_source_corrupt() {
+    let (source, live) = (TestBucket::new(1), TestBucket::new(2));
+    Owner::attach(source.store(), 1).await.flush(1).await;
+    Owner::attach(live.store(), 1).await;
+    let index = read_index(&source.store(), &tenant()).await.unwrap();
+    source.set_faults(garbles_every_get_alike());
+    let restored = change(&live.store(), 2, restore_of(&source, index)).await.map(drop);
+    let complaint = restored.unwrap_err().to_string();
+    assert!(complaint.contains("it keeps arriving damaged"), "{complaint}");
 }

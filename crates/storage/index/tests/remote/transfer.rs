@@ -178,5 +178,5 @@ async fn an_upload_holds_few_parts_and_is_not_proven_if_the_store_loses_them() {
 
     let object = owner.committer.names().next();
     let (layer, nothing_pushed) = (describe(&object, &body), Upload::new(&owner.store, object));
-    assert!(matches!(nothing_pushed.finish(layer).await, Err(UploadError::WrongLayer(_))));
+    assert!(matches!(nothing_pushed.finish(layer).await, Err(UploadError::WrongLayer(..))));
 }

@@ -3,6 +3,7 @@
 //! Every file that is opened for reading is a pipe to which nobody writes.
 
 mod outage;
+mod refusals;
 
 use std::fs::File;
 use std::io::{self, PipeWriter};

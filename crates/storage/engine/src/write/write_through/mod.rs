@@ -24,6 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use tidewell_types::{Error, Mark, ThrottleCause};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -161,7 +162,9 @@ impl Waiter {
     /// Answers the append by `deadline`.
     pub async fn wait(self, attachment: &Attachment, deadline: Instant) -> Result<Progress, Error> {
         let [previous, reached] = self.marks;
-        let committed = || attachment.wait_for_commit(deadline, previous.lsn);
+        // The commit may have landed although the attachment has ended.
+        let committed =
+            || attachment.wait_for_commit(deadline, previous.lsn).map_err(Error::in_doubt);
         self.ended.run_until_cancelled(committed()).await.transpose()?;
         {
             let mut log = attachment.writer.log.lock();
