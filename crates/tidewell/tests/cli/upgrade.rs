@@ -31,6 +31,12 @@ struct Expected {
     live: BTreeMap<TenantName, Answers>,
     deleted: Vec<TenantName>,
     damaged: Vec<TenantName>,
+    /// What an undelete or an undo brings back.
+    #[serde(default)]
+    kept: BTreeMap<TenantName, Answers>,
+    /// The requests that put the controllers' records into an etcd.
+    #[serde(default)]
+    etcd: Vec<Value>,
 }
 
 /// What the earlier version answered for one tenant. `testing/fixtures/README.md` has the fields.
@@ -63,7 +69,13 @@ impl Fixture {
 
     /// Runs the fixture's store alone, and returns a shell that reaches it.
     async fn start_store(&self) -> (Child, Shell) {
-        let line = format!("emulator --listen 127.0.0.1:0 --dir {}/store", self.data().display());
+        self.start_emulator("store", "tidewell").await
+    }
+
+    async fn start_emulator(&self, folder: &str, bucket: &str) -> (Child, Shell) {
+        let dir = self.data().join(folder);
+        let line =
+            format!("emulator --listen 127.0.0.1:0 --bucket {bucket} --dir {}", dir.display());
         let mut emulator = Shell::default().spawn(&line);
         let url = next_line(&mut lines(emulator.stdout.take()), "ready ").await;
         let variables = aws_variables(&url, "operator").into_iter();
@@ -151,7 +163,7 @@ async fn upgrade_unasked_and_go_on(fixture: &str) {
     let others = fixture.expected.damaged.iter().filter(|name| name.as_str() != "rolled-back");
     join_all(others.map(async |name| shell.text(&format!("tenant delete {name} --force")).await))
         .await;
-    let Expected { live, deleted, damaged } = &fixture.expected;
+    let Expected { live, deleted, damaged, .. } = &fixture.expected;
     for name in deleted.iter().chain(damaged) {
         shell.text(&format!("tenant create {name}")).await;
     }
@@ -252,4 +264,79 @@ async fn up_refuses_a_store_that_has_vanished_and_upgrades_an_old_one_that_is_pu
     fs::rename(fixture.data().join("store"), dir.join("store")).unwrap();
     let up = Up::start(&Shell::default(), &dir, "--servers 1", &[]).await;
     fixture.assert_same_answers(&up).await;
+}
+
+/// Only the records know that a server was drained.
+async fn assert_records_were_read(up: &Up) {
+    assert_eq!(up.shell.json("node list").await[2]["duty"], "draining");
+}
+
+#[tokio::test]
+async fn a_directory_with_numbered_indexes_opens_with_its_branches_and_kept_states() {
+    let mut fixture = Fixture::unpack("numbered-indexes").await;
+    let up = Up::start(&Shell::default(), &fixture.data(), "--servers 3", &[]).await;
+    assert_records_were_read(&up).await;
+    fixture.assert_same_answers(&up).await;
+    for name in fixture.expected.live.keys().filter(|name| name.as_str() != "sqlite") {
+        up.shell.text(&format!("append {name} --page 99 --patch later")).await;
+        up.shell.text(&format!("tenant compact {name}")).await;
+        up.shell.text(&format!("tenant sweep {name}")).await;
+    }
+    let write = "INSERT INTO stock VALUES ('coffee', 1); PRAGMA integrity_check;";
+    assert_eq!(sqlite(&up, "", write).await, "ok");
+    up.shell.text("tenant undelete deleted").await;
+    up.shell.text("tenant restore restored --undo").await;
+    fixture.expected.live.append(&mut fixture.expected.kept);
+
+    up.stop().await;
+    for part in ["controller", "server-0", "server-1", "server-2"] {
+        fs::remove_dir_all(fixture.data().join(part)).unwrap();
+    }
+    let up = Up::start(&Shell::default(), &fixture.data(), "--servers 3", &[]).await;
+    fixture.assert_same_history(&up).await;
+    up.stop().await;
+    let (_store, shell) = fixture.start_store().await;
+    shell.text(&format!("scrub --deep {STORE}")).await;
+}
+
+#[tokio::test]
+async fn records_without_checksums_are_read_from_etcd() {
+    let fixture = Fixture::unpack("numbered-indexes").await;
+    let etcd = Etcd::launch(fixture.scratch.path(), 1).await.unwrap();
+    for put in &fixture.expected.etcd {
+        let answer = http().post(etcd.urls() + "/v3/kv/put").json(put).send().await.unwrap();
+        assert_eq!(answer.status(), 200);
+    }
+    let flags = format!("--servers 3 --etcd {}", etcd.urls());
+    let up = Up::start(&Shell::default(), &fixture.data(), &flags, &[]).await;
+    assert_records_were_read(&up).await;
+    fixture.assert_same_answers(&up).await;
+}
+
+#[tokio::test]
+async fn an_earlier_versions_backup_is_restored_from_and_brought_up_to_date() {
+    let fixture = Fixture::unpack("numbered-indexes").await;
+    let (_store, mut shell) = fixture.start_store().await;
+    let (_vault, vault) = fixture.start_emulator("vault", "vault").await;
+    shell
+        .0
+        .extend(vault.0.iter().map(|(name, it)| (format!("TIDEWELL_BACKUP_{name}"), it.clone())));
+    vault.text("scrub --deep --store s3://vault").await;
+    let up = Up::start(&shell, &fixture.data(), &format!("--servers 3 {STORE}"), &[]).await;
+    for name in fixture.expected.live.keys() {
+        up.shell.text(&format!("tenant restore {name} --from s3://vault")).await;
+    }
+    fixture.assert_same_history(&up).await;
+    shell.text(&format!("backup {STORE} --to s3://vault --url {}", up.url)).await;
+    vault.text("scrub --deep --store s3://vault").await;
+}
+
+#[tokio::test]
+async fn an_earlier_versions_backup_is_adopted() {
+    let fixture = Fixture::unpack("numbered-indexes").await;
+    let (_store, shell) = fixture.start_emulator("vault", "vault").await;
+    let id = shell.text("init --adopt --store s3://vault").await;
+    let flags = format!("--servers 2 --store s3://vault --cluster-id {}", id.trim());
+    let up = Up::start(&shell, &fixture.scratch.path().join("new"), &flags, &[]).await;
+    fixture.assert_same_history(&up).await;
 }
