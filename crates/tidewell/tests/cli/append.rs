@@ -84,7 +84,7 @@ async fn misled(site: &Site, change: impl FnOnce(Route) -> Route) -> Shell {
     let lookup = site.cluster.url() + "/v1/routes";
     let locate = async move || {
         let truth = async { http().post(lookup).json(&["a"]).send().await?.json::<Value>().await };
-        let is_denied = |truth: &Value| truth[0]["corrupt"].is_string() || *truth == json!([null]);
+        let is_denied = |truth: &Value| truth[0]["corrupt"].is_string() || *truth == json!([]);
         Json(truth.await.ok().filter(is_denied).unwrap_or(json!([route])))
     };
     let paths =

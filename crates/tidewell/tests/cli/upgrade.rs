@@ -316,18 +316,20 @@ async fn records_without_checksums_are_read_from_etcd() {
 #[tokio::test]
 async fn an_earlier_versions_backup_is_restored_from_and_brought_up_to_date() {
     let fixture = Fixture::unpack("numbered-indexes").await;
-    let (_store, mut shell) = fixture.start_store().await;
     let (_vault, vault) = fixture.start_emulator("vault", "vault").await;
-    shell
-        .0
-        .extend(vault.0.iter().map(|(name, it)| (format!("TIDEWELL_BACKUP_{name}"), it.clone())));
     vault.text("scrub --deep --store s3://vault").await;
-    let up = Up::start(&shell, &fixture.data(), &format!("--servers 3 {STORE}"), &[]).await;
+    let renamed = vault.0.iter().map(|(name, it)| (format!("TIDEWELL_BACKUP_{name}"), it.clone()));
+    let mut shell = Shell(renamed.collect());
+    let up = Up::start(&shell, &fixture.data(), "--servers 3", &[]).await;
     for name in fixture.expected.live.keys() {
         up.shell.text(&format!("tenant restore {name} --from s3://vault")).await;
     }
     fixture.assert_same_history(&up).await;
-    shell.text(&format!("backup {STORE} --to s3://vault --url {}", up.url)).await;
+    up.stop().await;
+
+    let (_store, live) = fixture.start_store().await;
+    shell.0.extend(live.0);
+    shell.text(&format!("backup {STORE} --to s3://vault")).await;
     vault.text("scrub --deep --store s3://vault").await;
 }
 

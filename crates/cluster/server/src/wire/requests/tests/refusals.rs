@@ -24,7 +24,7 @@ async fn an_append_that_is_refused_for_want_of_room_is_not_applied() {
     let mut scene = Scene::with_budgets_of(Some(100_000)).await;
     scene.tenant.evict().await;
     let previous @ Mark { lsn, digest } = scene.tenant.progress().ingested;
-    let (change, mut log) = (Change::Drop { last_page: PageNo(5) }, Vec::new());
+    let (change, mut log) = (Change::<Vec<u8>>::Drop { last_page: PageNo(5) }, Vec::new());
     Entry { lsn: Lsn(2), changes: vec![(PageNo(0), change)] }.encode(&mut log).unwrap();
     // This begins the upload, so the next copy of the append would begin the commit at once.
     scene.tenant.append(lsn, Some(digest), &log, Duration::ZERO).await.unwrap_err();
