@@ -49,7 +49,7 @@ fn decimal_seconds(text: &str) -> Option<Duration> {
     Some(Duration::new(seconds.parse().ok()?, format!("{fraction:0<9.9}").parse().ok()?))
 }
 
-/// Reads RFC 3339. A time with no zone is in UTC.
+/// Reads RFC 3339. A time with no zone is refused, since programs print both UTC and local time that way.
 fn date_and_time(text: &str) -> Option<SystemTime> {
     const DATE_BYTES: usize = "2030-01-31".len();
     // The library would skip a few bytes after a `Z`.
@@ -60,7 +60,9 @@ fn date_and_time(text: &str) -> Option<SystemTime> {
     // The library would skip an offset that follows a fraction, so it is never shown one.
     let (local, offset) = text.split_at(zone);
     let time = humantime::parse_rfc3339_weak(local).ok()?;
-    let Some((sign, offset)) = offset.split_at_checked(1) else { return Some(time) };
+    let Some((sign, offset)) = offset.split_at_checked(1) else {
+        return text.ends_with('Z').then_some(time);
+    };
     let two_digits = |text: &str, below: u64| {
         let is_plain = text.len() == 2 && text.bytes().all(|byte| byte.is_ascii_digit());
         text.parse::<u64>().ok().filter(|&number| is_plain && number < below)
@@ -102,12 +104,13 @@ mod tests {
             "00:00:00.5+00:00",
             "00:00:00-00:00",
             "00:00:00.999Z",
-            "00:00:00",
         ] {
             assert_eq!(read(time), Some(86_400), "{time}");
         }
         assert_eq!(read("00:00:00.25-08:00"), Some(86_400 + 8 * 3600));
         for time in [
+            "00:00:00",
+            "00:00:00.123456",
             "02:00:00.1+0200",
             "02:00:00.1+02",
             "02:00:00.1+",

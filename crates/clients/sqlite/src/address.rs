@@ -64,10 +64,9 @@ impl Address {
                 "token_file" => token_file = Some(value.clone()),
                 "tls_ca" => tls_ca = Some(value.clone()),
                 "lsn" => past.push(Past::Position(Lsn(number(key, value)?))),
-                "at" => past.push(Past::UnixMs(
-                    last_unix_ms(value, now)
-                        .ok_or_else(|| unfit("a time like 10m ago or 2030-01-31T12:00:00Z"))?,
-                )),
+                "at" => past.push(Past::UnixMs(last_unix_ms(value, now).ok_or_else(|| {
+                    unfit("a time like 10m ago or, with a zone, 2030-01-31T12:00:00Z")
+                })?)),
                 "timeout" => timeout_seconds = number(key, value)?,
                 "cache_mb" => cache_mb = number(key, value)?,
                 "vfs" | "mode" => {}

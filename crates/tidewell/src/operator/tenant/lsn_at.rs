@@ -19,7 +19,7 @@ pub struct Args {
 /// The last Unix millisecond that a time includes.
 pub fn parse_time(time: &str) -> Result<u64> {
     last_unix_ms(time, SystemTime::now()).with_context(|| {
-        format!("{time:?} is not a time; try \"10m ago\", 2030-01-31T12:00:00Z or Unix seconds")
+        format!("{time:?} is not a time, or lacks a zone; try \"10m ago\", 2030-01-31T12:00:00Z or Unix seconds")
     })
 }
 
