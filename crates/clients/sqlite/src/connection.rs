@@ -9,9 +9,9 @@
 //! | ends a commit | commit the draft, if that is still to do |
 //! | unlocks | drop the draft, and give up the write lock |
 //!
-//! SQLite also syncs after it has undone a transaction. That draft is commonly the snapshot again,
-//! and commits nothing. But once a write or a commit has failed, the draft cannot be trusted to be
-//! either, so everything fails until SQLite unlocks; it then drops its own cache too.
+//! SQLite also syncs after it has undone a transaction. That draft does not count a commit in its
+//! header, and is dropped at the unlock. But once a write or a commit has failed, the draft cannot be
+//! trusted, so everything fails until SQLite unlocks; it then drops its own cache too.
 
 use std::borrow::Cow;
 use std::mem;
@@ -81,6 +81,8 @@ pub struct Connection {
     written_bytes: usize,
     index_prefetch: IndexPrefetch,
     is_doomed: bool,
+    /// The file was empty under the present lock, so SQLite has made up the header that it holds.
+    has_own_header: bool,
     stage: Stage,
     /// The open write transaction has made an entry, which proves that its snapshot was the newest.
     has_entry: bool,
@@ -104,6 +106,7 @@ impl Connection {
             written_bytes: 0,
             index_prefetch: IndexPrefetch::default(),
             is_doomed: false,
+            has_own_header: false,
             stage: Stage::Open,
             has_entry: false,
             overwrites_file: false,
@@ -134,6 +137,8 @@ impl Connection {
             self.database.snapshot.pipeline.clear();
             self.index_prefetch.end_transaction();
             self.database.is_cache_stale |= mem::take(&mut self.is_doomed);
+            self.database.is_cache_stale |=
+                mem::take(&mut self.has_own_header) && self.database.cookie_shift != 0;
         }
         self.lock = self.lock.min(to);
     }
@@ -150,6 +155,11 @@ impl Connection {
         if is_newest { Ok(()) } else { Err(Failure::KeptSnapshot) }
     }
 
+    /// To be called as a shared lock is granted.
+    pub fn drop_cache_of_sqlite(&mut self) {
+        self.database.is_cache_stale = true;
+    }
+
     pub fn is_exact(&self) -> bool {
         self.database.is_exact
     }
@@ -160,7 +170,16 @@ impl Connection {
 
     pub fn file_bytes(&mut self) -> Result<u64, Failure> {
         self.check()?;
-        self.fetch(|this| this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot)))
+        let bytes = self.fetch(|this| {
+            this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot))
+        })?;
+        self.has_own_header |= bytes == 0 && self.lock > Lock::None;
+        Ok(bytes)
+    }
+
+    /// How far the schema cookie that SQLite holds is above the stored one.
+    fn cookie_shift(&self) -> u32 {
+        if self.has_own_header { 0 } else { self.database.cookie_shift }
     }
 
     /// Fills `buffer` as far as the file goes, and returns how far that is.
@@ -182,7 +201,7 @@ impl Connection {
         let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
         })?;
-        shift_schema_cookie(&mut buffer[..length], offset, self.database.cookie_shift);
+        shift_schema_cookie(&mut buffer[..length], offset, self.cookie_shift());
         if offset > VERSION_OFFSET && length > 0 {
             let number = offset / buffer.len() as u64 + 1;
             let snapshot = &mut self.database.snapshot;
@@ -198,8 +217,8 @@ impl Connection {
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
         let mut data = Cow::from(data);
-        if offset == 0 && self.database.cookie_shift != 0 {
-            shift_schema_cookie(data.to_mut(), offset, self.database.cookie_shift.wrapping_neg());
+        if offset == 0 && self.cookie_shift() != 0 {
+            shift_schema_cookie(data.to_mut(), offset, self.cookie_shift().wrapping_neg());
         }
         // A restore or a pragma may ask for WAL mode. SQLite must then read the header again.
         if offset == 0 && is_in_wal_mode(&data) {
@@ -251,6 +270,8 @@ impl Connection {
             // This is known to be a rollback.
             _ if this.stage == Stage::Waiting => Err(Failure::Doomed),
             _ if !has_journal && !this.is_only_counted()? => Err(Failure::NoJournal),
+            // A rollback leaves its bytes in free pages. Were this a commit, its end would make the entry.
+            Turn::Only | Turn::Last | Turn::Earlier if !this.is_counted()? => Ok(()),
             Turn::Only => this.commit(),
             Turn::Last => this.commit().map(|()| this.stage = Stage::Committed),
             Turn::Earlier => this.prepare(),
@@ -284,6 +305,10 @@ impl Connection {
         self.commit_prepared()?;
         self.forget_transaction();
         Ok(())
+    }
+
+    fn is_counted(&mut self) -> Result<bool, Failure> {
+        self.fetch(|this| this.runtime.block_on(this.draft.is_counted(&mut this.database.snapshot)))
     }
 
     /// SQLite turns the journal off while it asks for WAL mode, which leaves such a draft.

@@ -11,7 +11,7 @@ use tidewell_types::{Change, PAGE_BYTES, Page, PageNo};
 use crate::diff;
 use crate::failure::Failure;
 use crate::layout::{
-    HEADER_PAGE, drop_from, file_bytes, is_same_but_for_counters, last_page, locate,
+    CHANGE_COUNTER, HEADER_PAGE, drop_from, file_bytes, is_same_but_for_counters, last_page, locate,
 };
 use crate::snapshot::Snapshot;
 use crate::spill::Spill;
@@ -183,6 +183,13 @@ impl Draft {
 
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty() && self.spill.is_none()
+    }
+
+    /// Whether it changes the header's count of commits.
+    pub async fn is_counted(&self, snapshot: &mut Snapshot) -> Result<bool, Failure> {
+        let mut header = [0; CHANGE_COUNTER.end];
+        self.read(snapshot, 0, &mut header).await?;
+        Ok(header[CHANGE_COUNTER] != snapshot.page(HEADER_PAGE).await?[CHANGE_COUNTER])
     }
 
     /// Whether it changes nothing but the header's count of commits.

@@ -54,6 +54,9 @@ pub fn file_bytes(header: &Page) -> u64 {
     u64::from(page_bytes) * u64::from(pages)
 }
 
+/// Where the header counts commits.
+pub const CHANGE_COUNTER: Range<usize> = 24..28;
+
 /// Where the header says that the database is in WAL mode.
 pub const WAL_FLAGS: Range<usize> = 18..20;
 

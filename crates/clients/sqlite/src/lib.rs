@@ -31,5 +31,6 @@ mod runtime;
 mod scan_pipeline;
 mod snapshot;
 mod spill;
+mod statement;
 mod temp_file;
 mod tokens;

@@ -78,10 +78,6 @@ async fn the_first_statement_of_an_exclusive_connection_uses_no_old_snapshot() {
     for (label, first, rows) in [("reader", ROWS, "1 2"), ("writer", &write, "1 2 3")] {
         for (way, mut shell, mut other) in pairs(&rig, label).await {
             other.ok("INSERT INTO t VALUES (2);").await;
-            // SQLite has kept the lock, and so the snapshot, with which `ATTACH` read the schema.
-            if let Way::BeforeAttach = way {
-                assert!(shell.run(first).await.is_err());
-            }
             assert_eq!(shell.ok(first).await, rows, "{way:?}");
         }
     }
@@ -191,7 +187,7 @@ async fn what_such_a_transaction_rolls_back_without_a_journal_is_never_committed
     let mut shell = rig.attach_to_file("shop").await;
     shell.ok("PRAGMA shop.cache_size=5; PRAGMA journal_mode=OFF;").await;
     shell.ok(&format!("BEGIN; {LARGE} {EXCLUSIVE} ROLLBACK;")).await;
-    shell.fails(ROWS, "disk I/O error").await;
+    assert_eq!(shell.ok(ROWS).await, "1");
     shell.ok("PRAGMA journal_mode=MEMORY; INSERT INTO t VALUES (2);").await;
     other.checked_contents().await;
     assert_eq!(other.ok(&format!("SELECT count(*) FROM u; {ROWS}")).await, "0\n1 2");

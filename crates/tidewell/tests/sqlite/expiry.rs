@@ -321,6 +321,19 @@ async fn a_schema_that_one_survivor_makes_in_an_empty_history_is_read_by_another
 }
 
 #[tokio::test]
+async fn the_first_table_that_a_survivor_makes_is_stored_with_the_first_schema_version() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut survivor = rig.open("shop").await;
+    let empty = rig.head_key("shop").await;
+    survivor.ok("CREATE TABLE notes(x);").await;
+    roll_back(&rig, empty).await;
+    for version in ["1", "2"] {
+        survivor.ok(&format!("CREATE TABLE t{version}(x);")).await;
+        assert_eq!(rig.open("shop").await.ok("PRAGMA schema_version;").await, version);
+    }
+}
+
+#[tokio::test]
 async fn a_connection_that_outlives_its_cluster_does_not_mix_two_tenants_of_a_name() {
     outlive_the_cluster("").await;
 }

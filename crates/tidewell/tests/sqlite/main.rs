@@ -9,11 +9,14 @@ mod exclusive;
 mod expiry;
 mod full;
 mod garbled;
+mod kept_locks;
 mod large;
 mod lineage;
 mod many;
+mod names;
 mod past;
 mod pragmas;
+mod recipes;
 #[expect(dead_code, reason = "the tests of the promises use the rest")]
 #[path = "../promises/rig.rs"]
 mod rig;

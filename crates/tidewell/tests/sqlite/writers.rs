@@ -223,3 +223,29 @@ async fn reads_and_commits_go_on_while_the_controller_is_frozen() {
     sleep(Duration::from_secs(2)).await;
     assert_eq!(first.ok(&format!("{} {NAMES}", admit("bo"))).await, "ann bo");
 }
+
+#[tokio::test]
+async fn a_change_of_the_schema_that_has_nothing_to_do_is_a_read() {
+    let (rig, mut writer) = start().await;
+    let idle = "CREATE TABLE IF NOT EXISTS guests(name); DROP TABLE IF EXISTS ghosts;";
+    for name in ["inn", "inn?mode=ro"] {
+        let mut reader = rig.open(name).await;
+        writer.ok("BEGIN IMMEDIATE;").await;
+        reader.ok(&format!("{NAMES} BEGIN; {idle} {NAMES}")).await;
+        writer.ok(&format!("COMMIT; {}", admit("bo"))).await;
+    }
+}
+
+#[tokio::test]
+async fn a_rollback_that_has_written_free_pages_makes_no_commit() {
+    let (rig, mut shell) = start().await;
+    shell.ok("CREATE TABLE gone AS SELECT zeroblob(800000); DROP TABLE gone;").await;
+    let before = shell.number("PRAGMA cache_size=5; PRAGMA tidewell_lsn;").await;
+    let large = "CREATE TABLE large AS SELECT randomblob(700000);";
+    assert_eq!(
+        shell.number(&format!("BEGIN; {large} ROLLBACK; PRAGMA tidewell_lsn;")).await,
+        before
+    );
+    shell.ok(large).await;
+    assert_eq!(rig.open("inn").await.checked_contents().await, shell.checked_contents().await);
+}

@@ -5,12 +5,14 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null;
+use std::rc::Rc;
 use std::slice;
 
 use libsqlite3_sys::*;
 use tidewell_types::PAGE_BYTES;
 
 use super::guard::{Guarded, shield};
+use super::lock_watch::{self, LockWatch};
 use super::locking_mode::{self, LockingMode};
 use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
@@ -30,6 +32,8 @@ pub struct File {
     /// Where SQLite keeps the connection that is using the file, once it has told us.
     handle: *const *mut sqlite3,
     locking_mode: LockingMode,
+    is_locked: bool,
+    lock_watch: Option<Rc<LockWatch>>,
 }
 
 static METHODS: sqlite3_io_methods = method_table!();
@@ -45,6 +49,8 @@ impl File {
             guarded: guarded.into(),
             handle: null(),
             locking_mode: LockingMode::Unknown,
+            is_locked: false,
+            lock_watch: None,
         };
         // SAFETY: as above; SQLite aligns it to eight bytes.
         unsafe { at.cast::<File>().write(file) }
@@ -59,7 +65,10 @@ unsafe fn with(
 ) -> c_int {
     // SAFETY: see the top.
     shield(otherwise, || unsafe {
-        let has_kept_lock = has_kept_lock_of_schema(file);
+        let has_kept_lock = match has_kept_lock_of_schema(file) {
+            Ok(has_kept_lock) => has_kept_lock,
+            Err(code) => return code,
+        };
         let outcome = (*file.cast::<File>()).guarded.call(otherwise, |connection| {
             if has_kept_lock {
                 connection.check_snapshot_is_newest()?;
@@ -68,7 +77,7 @@ unsafe fn with(
         });
         // A connection recovers from a failure only when SQLite unlocks it.
         if outcome.is_err() {
-            keep_normal_mode(file);
+            _ = keep_normal_mode(file);
         }
         outcome.unwrap_or_else(|code| code)
     })
@@ -76,28 +85,58 @@ unsafe fn with(
 
 /// Makes a reset of the mode that is due, and tells whether that has succeeded. SQLite may then
 /// have begun this statement under the lock with which it read the schema, and so on that snapshot.
-unsafe fn has_kept_lock_of_schema(file: *mut sqlite3_file) -> bool {
+unsafe fn has_kept_lock_of_schema(file: *mut sqlite3_file) -> Result<bool, c_int> {
     // SAFETY: see the top.
     unsafe {
         let is_due = || (*file.cast::<File>()).locking_mode == LockingMode::ResetDue;
         if !is_due() {
-            return false;
+            return Ok(false);
         }
-        keep_normal_mode(file);
-        !is_due()
+        keep_normal_mode(file).map(|()| !is_due())
     }
 }
 
 /// Takes the database out of exclusive mode, if it may have got into it.
-unsafe fn keep_normal_mode(file: *mut sqlite3_file) {
+unsafe fn keep_normal_mode(file: *mut sqlite3_file) -> Result<(), c_int> {
     // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
     unsafe {
         if (*file.cast::<File>()).locking_mode != LockingMode::StaysNormal
             && let Some(schema) = schema(file)
         {
-            schema.control_own_file(FCNTL_RESET_LOCKING_MODE);
+            return schema.control_own_file(FCNTL_RESET_LOCKING_MODE);
         }
+        Ok(())
     }
+}
+
+/// Makes sure that SQLite gives back the shared lock that it has just been granted.
+unsafe fn watch_lock(file: *mut sqlite3_file) {
+    // SAFETY: see the top. Nothing here has SQLite call the file.
+    let (schema, file) = unsafe { (schema(file), &mut *file.cast::<File>()) };
+    file.is_locked = true;
+    let is_exposed =
+        |it: &Schema| file.locking_mode != LockingMode::StaysNormal && !it.is_main_a_tenant();
+    let Some(schema) = schema.filter(is_exposed) else { return };
+    file.lock_watch = LockWatch::start(&schema);
+    let is_reset_due = file.locking_mode == LockingMode::ResetDue;
+    if is_reset_due {
+        // Without its cache, the next query has to call the file, which then resets the mode.
+        _ = file.guarded.call(SQLITE_IOERR_LOCK, |connection| {
+            connection.drop_cache_of_sqlite();
+            Ok(())
+        });
+    }
+    if is_reset_due || file.lock_watch.is_none() {
+        lock_watch::release_kept_locks_after_statements(&schema);
+    }
+}
+
+/// # Safety
+///
+/// `file` is a pager's own, of any VFS, and is not borrowed.
+pub unsafe fn is_locked_tenant(file: *mut sqlite3_file) -> bool {
+    // SAFETY: as above.
+    unsafe { is_tenant(&*file) && (*file.cast::<File>()).is_locked }
 }
 
 /// `None` until SQLite has told the file of its connection, which is before any statement.
@@ -143,6 +182,8 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     // SAFETY: see the top. Nothing uses the file after this, so its contents are ours to drop.
     shield(SQLITE_IOERR_CLOSE, || unsafe {
         super_journal::withdraw(file);
+        // A connection that is closing can run no statement.
+        (*file.cast::<File>()).locking_mode = LockingMode::StaysNormal;
         let code = with(file, SQLITE_IOERR_CLOSE, |connection| connection.close().map(ok));
         file.cast::<File>().drop_in_place();
         code
@@ -213,27 +254,37 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         // one, it is too late to say "busy".
         let is_last_chance = level == SQLITE_LOCK_EXCLUSIVE
             && schema(file).is_some_and(|it| it.is_between_transactions() && it.follows_another());
-        keep_normal_mode(file);
+        // In exclusive mode, this would be SQLite's last request for a lock.
+        if let (Err(code), SQLITE_LOCK_SHARED) = (keep_normal_mode(file), level) {
+            return code;
+        }
         let will_write = level == SQLITE_LOCK_SHARED
             && schema(file).is_some_and(|it| it.is_about_to_be_written());
-        with(file, SQLITE_IOERR_LOCK, |connection| {
+        let code = with(file, SQLITE_IOERR_LOCK, |connection| {
             connection
                 .lock(lock_of(level), if will_write { Intent::Write } else { Intent::Unknown })?;
             if is_last_chance {
                 connection.renew_lock()?;
             }
             Ok(SQLITE_OK)
-        })
+        });
+        if (code, level) == (SQLITE_OK, SQLITE_LOCK_SHARED) {
+            watch_lock(file);
+        }
+        code
     }
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the top.
     unsafe {
+        let own = &mut *file.cast::<File>();
         // In exclusive mode SQLite would not unlock.
-        let mode = &mut (*file.cast::<File>()).locking_mode;
-        if *mode == LockingMode::ResetDue {
-            *mode = LockingMode::Unknown;
+        if own.locking_mode == LockingMode::ResetDue {
+            own.locking_mode = LockingMode::Unknown;
+        }
+        if level == SQLITE_LOCK_NONE {
+            (own.is_locked, own.lock_watch) = (false, None);
         }
         with(file, SQLITE_IOERR_UNLOCK, |connection| {
             connection.unlock(lock_of(level));
@@ -259,7 +310,7 @@ unsafe extern "C" fn file_control(
         match op {
             SQLITE_FCNTL_SYNC => on_sync(file, argument.cast()),
             SQLITE_FCNTL_COMMIT_PHASETWO => {
-                keep_normal_mode(file);
+                _ = keep_normal_mode(file);
                 let code = with(file, SQLITE_IOERR_FSYNC, |it| it.end_commit().map(ok));
                 schema(file).filter(|_| code == SQLITE_OK).inspect(Schema::doubt_later_files);
                 code
@@ -271,14 +322,20 @@ unsafe extern "C" fn file_control(
             }),
             SQLITE_FCNTL_PDB => {
                 (*file.cast::<File>()).handle = argument.cast();
-                SQLITE_OK
-            }
-            FCNTL_RESET_LOCKING_MODE => {
-                if let Some(schema) = schema(file) {
-                    (*file.cast::<File>()).locking_mode = locking_mode::reset(&schema);
+                if let Some(schema) = schema(file).filter(Schema::is_being_attached) {
+                    // SQLite ignores an error here, but the first lock checks the mode again.
+                    _ = locking_mode::end_exclusive_default(&schema);
                 }
                 SQLITE_OK
             }
+            FCNTL_RESET_LOCKING_MODE => match schema(file).map(|it| locking_mode::reset(&it)) {
+                Some(Ok(mode)) => {
+                    (*file.cast::<File>()).locking_mode = mode;
+                    SQLITE_OK
+                }
+                Some(Err(code)) => code,
+                None => SQLITE_OK,
+            },
             _ => SQLITE_NOTFOUND,
         }
     })
@@ -288,7 +345,7 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
     // SAFETY: see the top. The super-journal's name is null or a C string.
     unsafe {
         super_journal::withdraw(file);
-        keep_normal_mode(file);
+        _ = keep_normal_mode(file);
         let Some(schema) = schema(file) else { return SQLITE_IOERR_FSYNC };
         let turn = if super_journal.is_null() { schema.turn() } else { Turn::UnderSuperJournal };
         let (has_journal, is_late) = (schema.has_journal(), schema.follows_another());
@@ -331,7 +388,7 @@ unsafe fn on_pragma(
         let name = host::text(*name).unwrap_or_default();
         let pragma = pragma::read(&schema, &name, host::text(*value).as_deref());
         if let Ok(Pragma::Declined) = pragma {
-            turn_into_query(*value);
+            pragma::turn_into_query(*value);
         }
         pragma.and_then(|pragma| pragma.answer(&mut (*file.cast::<File>()).guarded))
     };
@@ -342,23 +399,6 @@ unsafe fn on_pragma(
         }
         Ok(None) => SQLITE_NOTFOUND,
         Err(code) => code,
-    }
-}
-
-/// Makes the value of a pragma into a mode that SQLite does not know, so that it only reports the
-/// present mode. If the VFS answered instead, SQLite would name the column after the answer, and
-/// drivers look it up by the pragma's name.
-///
-/// # Safety
-///
-/// `value` is the `char*` that `SQLITE_FCNTL_PRAGMA` passed, and is not null. SQLite has copied it from
-/// the statement for this one pragma.
-unsafe fn turn_into_query(value: *mut c_char) {
-    // SAFETY: as above. The terminator of an empty string is left alone.
-    unsafe {
-        if *value != 0 {
-            *value = b'?' as c_char;
-        }
     }
 }
 

@@ -3,8 +3,15 @@
 //! In that mode SQLite locks a file once and never unlocks it, so the extension would not learn where
 //! transactions begin and end. A tenant declines the pragma when it is shown one (see `pragma`).
 //! But a pragma that names no database is shown only to the main one, and applies to all that are
-//! attached, now or later. So a tenant also checks the mode when SQLite locks or commits it.
-//! `journal/sqlite-exclusive-mode.md` has the cases in which SQLite makes no such call in time.
+//! attached, now or later.
+//!
+//! | That pragma comes | The tenant |
+//! |---|---|
+//! | before the `ATTACH` | does not inherit the mode: [`end_exclusive_default`] |
+//! | while the tenant is unlocked | grants no lock until [`reset`] has succeeded |
+//! | while the tenant is locked | hears of it through `lock_watch` |
+
+use std::ffi::c_int;
 
 use super::schema::Schema;
 
@@ -15,21 +22,39 @@ pub enum LockingMode {
     Unknown,
     /// The mode may be exclusive, and SQLite was reading a schema, when it cannot be changed.
     ResetDue,
-    /// The mode is normal. This is the main database, which is shown every pragma that affects it.
+    /// The mode is normal. The main database is a tenant, and declines every pragma that names none.
     StaysNormal,
 }
 
 /// Sets the mode to normal if it may be exclusive. This runs statements, so nothing of the file may
-/// be borrowed.
-pub fn reset(schema: &Schema) -> LockingMode {
+/// be borrowed. They fail if the program cancels its own statement, or if an authorizer forbids them.
+pub fn reset(schema: &Schema) -> Result<LockingMode, c_int> {
+    let is_main_a_tenant = schema.is_main_a_tenant();
     // Whatever changes a tenant's mode unseen also sets the connection's default.
-    if schema.is_exclusive_by_default() {
-        if schema.is_reading_a_schema() {
-            return LockingMode::ResetDue;
-        }
-        if schema.run_pragma("locking_mode=normal").is_err() {
-            return LockingMode::Unknown;
+    match schema.is_exclusive_by_default() {
+        Ok(true) if schema.is_reading_a_schema()? => return Ok(LockingMode::ResetDue),
+        Ok(true) => schema.set_normal_mode()?,
+        Ok(false) => {}
+        Err(_) if is_main_a_tenant => return Ok(LockingMode::Unknown),
+        Err(code) => return Err(code),
+    }
+    Ok(if is_main_a_tenant { LockingMode::StaysNormal } else { LockingMode::Unknown })
+}
+
+/// For a tenant that is being attached, and is about to get the connection's default mode. This makes
+/// the default normal, and leaves every other database in its own mode.
+pub fn end_exclusive_default(schema: &Schema) -> Result<(), c_int> {
+    if !schema.is_exclusive_by_default()? {
+        return Ok(());
+    }
+    let mut exclusive = Vec::new();
+    for database in schema.all() {
+        if database.run_pragma("locking_mode")?.as_deref() == Some("exclusive") {
+            exclusive.push(database);
         }
     }
-    if schema.is_main() { LockingMode::StaysNormal } else { LockingMode::Unknown }
+    // A pragma takes effect as it is prepared, so even one that fails may have to be undone.
+    let outcome = schema.run("PRAGMA locking_mode=normal");
+    let restored = exclusive.iter().map(|database| database.run_pragma("locking_mode=exclusive"));
+    restored.collect::<Vec<_>>().into_iter().chain([outcome]).try_for_each(|it| it.map(drop))
 }

@@ -12,6 +12,7 @@ mod guard;
 mod host;
 mod kept_journal;
 mod large_journal;
+mod lock_watch;
 mod locking_mode;
 mod methods;
 mod pragma;
@@ -23,6 +24,7 @@ mod unparsed_uri;
 use std::env;
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{null, null_mut};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use libsqlite3_sys::*;
@@ -32,6 +34,8 @@ use crate::connection::Connection;
 use crate::failure::Failure;
 
 const VFS_NAME: &CStr = c"tidewell";
+/// Separates the tenant from the serial number in a database's full name.
+const SERIAL_MARK: char = '#';
 /// 3.39 is the first to list a connection's databases, without which `schema` can learn nothing.
 const OLDEST_VERSION: c_int = 3_039_000;
 /// How a VFS asks SQLite to keep the journal in memory.
@@ -125,7 +129,8 @@ unsafe extern "C" fn open(
             return open
                 .map_or(SQLITE_CANTOPEN, |open| open(default, null(), file, kind, out_flags));
         }
-        let tenant = host::text(name).unwrap_or_default();
+        let mut tenant = host::text(name).unwrap_or_default();
+        tenant.truncate(tenant.rfind(SERIAL_MARK).unwrap_or(tenant.len()));
         match connect(&tenant, &host::parameters(name), flags) {
             Ok((connection, flags)) => {
                 file::File::place(file, guard::Guarded::new(tenant, connection));
@@ -180,19 +185,23 @@ unsafe extern "C" fn access(
     SQLITE_OK
 }
 
+/// Gives no name twice. SQLite's shared cache takes databases of one full name for one file, although
+/// they may differ in their position, their cluster or their token.
 unsafe extern "C" fn full_pathname(
     _: *mut sqlite3_vfs,
     name: *const c_char,
     room: c_int,
     out: *mut c_char,
 ) -> c_int {
+    static SERIAL: AtomicU64 = AtomicU64::new(1);
+    let suffix = format!("{SERIAL_MARK}{}\0", SERIAL.fetch_add(1, Ordering::Relaxed));
     // SAFETY: `name` is a C string, and `out` is another buffer, of `room` bytes.
     unsafe {
-        let bytes = CStr::from_ptr(name).to_bytes_with_nul().len();
-        if bytes > room as usize {
+        let full = [CStr::from_ptr(name).to_bytes(), suffix.as_bytes()].concat();
+        if full.len() > room as usize {
             return SQLITE_CANTOPEN;
         }
-        out.copy_from_nonoverlapping(name, bytes);
+        out.copy_from_nonoverlapping(full.as_ptr().cast(), full.len());
     }
     SQLITE_OK
 }

@@ -1,6 +1,6 @@
 //! The pragmas that the VFS answers or listens to. SQLite shows it each one first.
 
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int};
 
 use libsqlite3_sys::SQLITE_IOERR;
 
@@ -53,6 +53,23 @@ pub fn read(schema: &Schema, name: &str, value: Option<&str>) -> Result<Pragma, 
         },
         _ => Pragma::LeftToSqlite,
     })
+}
+
+/// Makes the value of a pragma into a mode that SQLite does not know, so that it only reports the
+/// present mode. If the VFS answered instead, SQLite would name the column after the answer, and
+/// drivers look it up by the pragma's name.
+///
+/// # Safety
+///
+/// `value` is the `char*` that `SQLITE_FCNTL_PRAGMA` passed, and is not null. SQLite has copied it from
+/// the statement for this one pragma.
+pub unsafe fn turn_into_query(value: *mut c_char) {
+    // SAFETY: as above. The terminator of an empty string is left alone.
+    unsafe {
+        if *value != 0 {
+            *value = b'?' as c_char;
+        }
+    }
 }
 
 impl Pragma {

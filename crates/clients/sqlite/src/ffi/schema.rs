@@ -3,7 +3,8 @@
 //! A file learns its own name from the list of the connection's databases. Each question says what
 //! is assumed if the file is not in that list.
 
-use std::ffi::{CString, c_char, c_int, c_void};
+use std::cell::Cell;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::{io, iter};
@@ -13,8 +14,10 @@ use libsqlite3_sys::*;
 use super::{discarded_journal, file, host, kept_journal, large_journal};
 use crate::connection::Turn;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
+use crate::statement::may_only_read;
 
 type Text = *const c_char;
+type Profiler = unsafe extern "C" fn(*mut c_void, Text, sqlite3_uint64);
 
 struct Routines {
     get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
@@ -35,9 +38,22 @@ struct Routines {
     stmt_busy: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     stmt_readonly: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
+    db_readonly: unsafe extern "C" fn(*mut sqlite3, Text) -> c_int,
+    /// A SQLite that was built without its deprecated calls lacks this one.
+    profile:
+        Option<unsafe extern "C" fn(*mut sqlite3, Option<Profiler>, *mut c_void) -> *mut c_void>,
 }
 
 static ROUTINES: OnceLock<Routines> = OnceLock::new();
+
+thread_local! {
+    static IS_RUNNING_OWN_STATEMENT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether SQLite's present call comes from a statement of the extension's, and not of the program's.
+pub fn is_running_own_statement() -> bool {
+    IS_RUNNING_OWN_STATEMENT.get()
+}
 
 /// # Safety
 ///
@@ -57,6 +73,8 @@ pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
             stmt_busy: (*api).stmt_busy?,
             stmt_readonly: (*api).stmt_readonly?,
             finalize: (*api).finalize?,
+            db_readonly: (*api).db_readonly?,
+            profile: (*api).profile,
         }
     });
     Some(())
@@ -78,37 +96,79 @@ impl Schema {
         Some(Schema { routines: ROUTINES.get()?, handle, file })
     }
 
+    pub fn handle(&self) -> *mut sqlite3 {
+        self.handle
+    }
+
+    pub fn file(&self) -> *mut sqlite3_file {
+        self.file
+    }
+
+    /// All the connection's open databases.
+    pub fn all(&self) -> impl Iterator<Item = Schema> {
+        let files = self.names().map(|name| self.file_of(name, SQLITE_FCNTL_FILE_POINTER));
+        files.filter(|file| !file.is_null()).map(|file| Schema { file, ..*self })
+    }
+
+    /// Whether a transaction is using this database, as is assumed without a name.
+    pub fn has_transaction(&self) -> bool {
+        // SAFETY: see `new`.
+        self.name().is_none_or(|name| unsafe {
+            (self.routines.txn_state)(self.handle, name) != SQLITE_TXN_NONE
+        })
+    }
+
+    /// Has SQLite pass the connection to `call` after each statement. Of SQLite's hooks, this is the
+    /// one that drivers leave unused.
+    pub fn call_after_statements(&self, call: Profiler) {
+        if let Some(profile) = self.routines.profile {
+            // SAFETY: see `new`.
+            unsafe { profile(self.handle, Some(call), self.handle.cast()) };
+        }
+    }
+
     pub fn is_between_transactions(&self) -> bool {
         // SAFETY: see `new`.
         unsafe { (self.routines.get_autocommit)(self.handle) != 0 }
     }
 
     /// Whether the statement that is locking this database is sure to write to it: every running
-    /// statement writes, and the connection has no other database open.
+    /// statement writes, and the connection has only this database open, for writing.
     pub fn is_about_to_be_written(&self) -> bool {
-        let Routines { next_stmt, stmt_busy, stmt_readonly, .. } = self.routines;
+        let Routines { next_stmt, stmt_busy, stmt_readonly, db_readonly, sql, .. } = self.routines;
         // SAFETY: see `new`. No statement is finalized while SQLite is calling the file.
         let all_write = unsafe {
             let after = |&last: &_| Some(next_stmt(self.handle, last)).filter(|it| !it.is_null());
             let statements = iter::successors(after(&null_mut()), after);
             let mut running = statements.filter(|&it| stmt_busy(it) != 0).peekable();
-            running.peek().is_some() && running.all(|it| stmt_readonly(it) == 0)
+            let is_in_doubt =
+                |text: Text| !text.is_null() && may_only_read(CStr::from_ptr(text).to_bytes());
+            running.peek().is_some()
+                && running.all(|it| stmt_readonly(it) == 0 && !is_in_doubt(sql(it)))
+                && db_readonly(self.handle, c"main".as_ptr()) == 0
         };
-        let mut files = self.names().map(|name| self.file_of(name, SQLITE_FCNTL_FILE_POINTER));
-        all_write && files.all(|file| file.is_null() || file == self.file)
+        all_write && self.all().all(|database| database.file == self.file)
     }
 
-    pub fn is_main(&self) -> bool {
-        self.file_of(c"main".as_ptr(), SQLITE_FCNTL_FILE_POINTER) == self.file
+    pub fn main_file(&self) -> *mut sqlite3_file {
+        self.file_of(c"main".as_ptr(), SQLITE_FCNTL_FILE_POINTER)
+    }
+
+    pub fn is_main_a_tenant(&self) -> bool {
+        self.is_tenant(c"main".as_ptr())
+    }
+
+    /// For a file that SQLite has just opened. If that is the main one, no statement can run yet.
+    pub fn is_being_attached(&self) -> bool {
+        ![null_mut(), self.file].contains(&self.main_file())
     }
 
     /// Has SQLite call the file's own `xFileControl` with `op`. Every statement restarts the
     /// connection's `busy_timeout`, but SQLite undoes that for statements that run within such a call.
-    pub fn control_own_file(&self, op: c_int) {
-        if let Some(name) = self.name() {
-            // SAFETY: see `new`. The operation is our own, and takes no argument.
-            unsafe { (self.routines.file_control)(self.handle, name, op, null_mut()) };
-        }
+    pub fn control_own_file(&self, op: c_int) -> Result<(), c_int> {
+        let Some(name) = self.name() else { return Ok(()) };
+        // SAFETY: see `new`. The operation is our own, and takes no argument.
+        checked(unsafe { (self.routines.file_control)(self.handle, name, op, null_mut()) })
     }
 
     /// Without a name, another database may always follow.
@@ -198,21 +258,27 @@ impl Schema {
 
     /// Whether the connection's default locking mode is `EXCLUSIVE`. This pragma touches no
     /// database. As for [`Schema::run_pragma`], nothing of the file may be borrowed.
-    pub fn is_exclusive_by_default(&self) -> bool {
-        self.run("PRAGMA locking_mode").is_ok_and(|mode| mode.as_deref() == Some("exclusive"))
+    pub fn is_exclusive_by_default(&self) -> Result<bool, c_int> {
+        // A pragma that an authorizer ignores has no answer.
+        Ok(self.run("PRAGMA locking_mode")?.ok_or(SQLITE_AUTH)? == "exclusive")
+    }
+
+    /// As for [`Schema::run_pragma`], nothing of the file may be borrowed.
+    pub fn set_normal_mode(&self) -> Result<(), c_int> {
+        self.run_pragma("locking_mode=normal")?.map(drop).ok_or(SQLITE_AUTH)
     }
 
     /// Whether SQLite is loading a schema. A pragma that names a database then fails, and writes
     /// "corrupt database" to the error log. The only harmless sign is that statements keep no text.
-    pub fn is_reading_a_schema(&self) -> bool {
+    pub fn is_reading_a_schema(&self) -> Result<bool, c_int> {
         let sql = c"PRAGMA locking_mode".as_ptr();
         let mut statement = null_mut();
         // SAFETY: see `new`. The last two routines accept a statement that is null.
         unsafe {
-            (self.routines.prepare)(self.handle, sql, -1, &mut statement, null_mut());
+            let code = (self.routines.prepare)(self.handle, sql, -1, &mut statement, null_mut());
             let has_text = !(self.routines.sql)(statement).is_null();
             (self.routines.finalize)(statement);
-            !has_text
+            checked(code).map(|()| !has_text)
         }
     }
 
@@ -222,7 +288,8 @@ impl Schema {
         self.run("PRAGMA main.synchronous").map(drop)
     }
 
-    fn run(&self, sql: &str) -> Result<Option<String>, c_int> {
+    /// As for [`Schema::run_pragma`], nothing of the file may be borrowed.
+    pub fn run(&self, sql: &str) -> Result<Option<String>, c_int> {
         unsafe extern "C" fn keep(
             answer: *mut c_void,
             _: c_int,
@@ -237,13 +304,13 @@ impl Schema {
         }
         let (sql, mut answer) = (CString::new(sql).map_err(|_| SQLITE_MISUSE)?, None::<String>);
         let into = (&raw mut answer).cast();
+        let was_running = IS_RUNNING_OWN_STATEMENT.replace(true);
         // SAFETY: see `new`. SQLite lets one statement run while another is being prepared.
-        match unsafe {
+        let code = unsafe {
             (self.routines.exec)(self.handle, sql.as_ptr(), Some(keep), into, null_mut())
-        } {
-            SQLITE_OK => Ok(answer),
-            code => Err(code),
-        }
+        };
+        IS_RUNNING_OWN_STATEMENT.set(was_running);
+        checked(code).map(|()| answer)
     }
 
     /// Those of all the connection's databases, in the order in which they commit.
@@ -295,4 +362,8 @@ impl Schema {
         unsafe { (self.routines.file_control)(self.handle, name, which, (&raw mut answer).cast()) };
         answer
     }
+}
+
+fn checked(code: c_int) -> Result<(), c_int> {
+    if code == SQLITE_OK { Ok(()) } else { Err(code) }
 }

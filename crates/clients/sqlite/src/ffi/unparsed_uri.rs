@@ -1,29 +1,80 @@
-//! Refuses to open a local file that is named like a tenant.
+//! Refuses a local file that is named like a tenant.
 //!
 //! Where URIs are off, SQLite takes `file:shop?vfs=tidewell` for a file's name, and the program would
-//! write to the local disk without noticing. So every new connection of the process is checked.
+//! write to the local disk without noticing. So the `xOpen` of the VFSs for local files is wrapped,
+//! and gives such a name a file that cannot be locked. That fails an `ATTACH` or a `VACUUM INTO`.
+//! A new connection takes no lock, and is refused by [`check`], which unlike `xOpen` can say why.
 
-use std::ffi::{c_char, c_int};
-use std::{fs, mem};
+use std::ffi::{c_char, c_int, c_void};
+use std::mem;
+use std::ptr::{fn_addr_eq, null};
+use std::sync::OnceLock;
 
 use libsqlite3_sys::*;
 
+use super::methods::{method_table, sync, zeroed};
 use super::{guard, host};
 
 const COMPLAINT: &str = "this name asks for vfs=tidewell, but SQLite took it for a local file; \
     turn URIs on, with uri=True in Python or SQLITE_USE_URI=1 for better-sqlite3";
 
+type Open = unsafe extern "C" fn(
+    *mut sqlite3_vfs,
+    sqlite3_filename,
+    *mut sqlite3_file,
+    c_int,
+    *mut c_int,
+) -> c_int;
+
+/// The `xOpen` of the default VFS. All of SQLite's own VFSs for files share it.
+static WRAPPED: OnceLock<Open> = OnceLock::new();
+static REFUSING_METHODS: sqlite3_io_methods = method_table!();
+
 /// # Safety
 ///
 /// `api` is the table of SQLite 3.39 or later.
 pub unsafe fn refuse_from_now_on(api: *const sqlite3_api_routines) -> Option<()> {
-    // SAFETY: the table has this field. SQLite calls the function as an extension's entry point.
+    // SAFETY: the table has these fields. A registered VFS is writable, since SQLite links it into a
+    // list that begins with the default. The store is of one aligned word, and a thread that reads
+    // either value opens its file. SQLite calls `check` as an extension's entry point.
     let code = unsafe {
+        let mut vfs = (*api).vfs_find?(null());
+        let default = vfs.as_ref()?.xOpen?;
+        let wrapped = *WRAPPED.get_or_init(|| default);
+        while !vfs.is_null() {
+            if (*vfs).xOpen.is_some_and(|own| fn_addr_eq(own, wrapped)) {
+                (&raw mut (*vfs).xOpen).write_volatile(Some(open));
+            }
+            vfs = (*vfs).pNext;
+        }
         (*api).auto_extension?(Some(mem::transmute::<*const (), unsafe extern "C" fn()>(
             check as *const (),
         )))
     };
     (code == SQLITE_OK).then_some(())
+}
+
+fn is_named_like_a_tenant(path: Option<String>) -> bool {
+    path.is_some_and(|path| path.contains("/file:") && path.contains("vfs=tidewell"))
+}
+
+unsafe extern "C" fn open(
+    vfs: *mut sqlite3_vfs,
+    name: sqlite3_filename,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    out_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: the arguments are those of an `xOpen`, and every VFS's file has room for a table.
+    guard::shield(SQLITE_CANTOPEN, || unsafe {
+        if flags & SQLITE_OPEN_MAIN_DB != 0 && is_named_like_a_tenant(host::text(name)) {
+            host::log(SQLITE_CANTOPEN, COMPLAINT);
+            (*file).pMethods = &REFUSING_METHODS;
+            out_flags.as_mut().into_iter().for_each(|out| *out = flags);
+            return SQLITE_OK;
+        }
+        WRAPPED.get().map_or(SQLITE_CANTOPEN, |own| own(vfs, name, file, flags, out_flags))
+    })
 }
 
 unsafe extern "C" fn check(
@@ -35,13 +86,42 @@ unsafe extern "C" fn check(
     guard::shield(SQLITE_OK, || unsafe {
         let path =
             (*api).db_filename.and_then(|name| host::text(name(connection, c"main".as_ptr())));
-        let is_uri = |path: &String| path.contains("/file:") && path.contains("vfs=tidewell");
-        let Some(path) = path.filter(is_uri) else { return SQLITE_OK };
-        // SQLite has created the file by now. One that has data is left for its owner to rename.
-        if fs::metadata(&path).is_ok_and(|file| file.len() == 0) {
-            _ = fs::remove_file(&path);
+        if !is_named_like_a_tenant(path) {
+            return SQLITE_OK;
         }
         *message = host::string(COMPLAINT);
         SQLITE_CANTOPEN
     })
 }
+
+/// SQLite reads the header as it opens a file, before [`check`] has its turn.
+unsafe extern "C" fn read(
+    _: *mut sqlite3_file,
+    buffer: *mut c_void,
+    length: c_int,
+    _: sqlite3_int64,
+) -> c_int {
+    // SAFETY: `buffer` has room for `length` bytes.
+    unsafe { zeroed(buffer, length) };
+    SQLITE_IOERR_SHORT_READ
+}
+
+/// Defines a method that only returns `$answer`.
+macro_rules! answer {
+    ($name:ident($($type:ty),*), $answer:expr) => {
+        unsafe extern "C" fn $name(_: *mut sqlite3_file $(, _: $type)*) -> c_int {
+            $answer
+        }
+    };
+}
+
+answer!(lock(c_int), SQLITE_CANTOPEN);
+answer!(file_size(*mut sqlite3_int64), SQLITE_CANTOPEN);
+answer!(write(*const c_void, c_int, sqlite3_int64), SQLITE_CANTOPEN);
+answer!(truncate(sqlite3_int64), SQLITE_CANTOPEN);
+answer!(check_reserved_lock(*mut c_int), SQLITE_CANTOPEN);
+answer!(file_control(c_int, *mut c_void), SQLITE_NOTFOUND);
+answer!(unlock(c_int), SQLITE_OK);
+answer!(close(), SQLITE_OK);
+answer!(sector_size(), 0);
+answer!(device_characteristics(), 0);
