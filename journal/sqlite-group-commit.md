@@ -1,5 +1,7 @@
 # SQLite's writers take turns and share PUTs
 
+The turns remain, but [the shared PUTs were given up](sqlite-reads-only-durable-commits.md).
+
 ## The problem
 
 Every connection had the commit before its own saved first, and only then read a page. With a store of
