@@ -329,6 +329,8 @@ async fn an_earlier_versions_backup_is_restored_from_and_brought_up_to_date() {
 
     let (_store, live) = fixture.start_store().await;
     shell.0.extend(live.0);
+    let id = fs::read_to_string(fixture.data().join("cluster-id")).unwrap();
+    shell.text(&format!("endpoint reset {STORE} --cluster-id {}", id.trim())).await;
     shell.text(&format!("backup {STORE} --to s3://vault")).await;
     vault.text("scrub --deep --store s3://vault").await;
 }
