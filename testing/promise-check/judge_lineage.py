@@ -66,6 +66,8 @@ class LineageRules:
             code, lsn, ended = event["refusal"], event["lsn"], event["ended"]
             is_branch = event["event"] == "branch_refused"
             self.verdict.counts[f"{event['event']} {code}"] += 1
+            if event.get("is_made"):
+                self.find("a branch was made, and was refused for good", event)
             if not (
                 code == "below_horizon"
                 and (lsn or self.durable.before(event["began"])) < self.horizon_allowed(ended)

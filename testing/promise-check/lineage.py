@@ -56,20 +56,18 @@ class Lineage:
         if random.random() < 0.3:
             body["server"] = random.randrange(self.servers)
         code, answer = await self.insist("POST", f"/v1/tenants/{name}/branch", body)
-        state = answer
-        if code != "ok":  # an unanswered copy may have succeeded
-            found, state = await self.insist("GET", f"/v1/tenants/{name}")
-            if found != "ok":
-                return parent.note(
-                    "branch_refused",
-                    lsn=body.get("lsn"),
-                    pinned="server" in body,
-                    refusal=code,
-                    message=answer["message"][:200],
-                    began=began,
-                    ended=now(),
-                )
-        await self.run_lives(self.descend(state, parent, "branch", began, body.get("lsn")), False)
+        if code != "ok":
+            return parent.note(
+                "branch_refused",
+                lsn=body.get("lsn"),
+                pinned="server" in body,
+                refusal=code,
+                message=answer["message"][:200],
+                is_made=(await self.insist("GET", f"/v1/tenants/{name}"))[0] == "ok",
+                began=began,
+                ended=now(),
+            )
+        await self.run_lives(self.descend(answer, parent, "branch", began, body.get("lsn")), False)
 
     async def restore(self, life):
         """The next life of a tenant that is taken back, or None if that was refused."""

@@ -17,9 +17,9 @@ use crate::http::{
     AppendLog, Branch, BranchInfo, ClusterInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant,
     DeleteQuery, Deleted, DeletedTenant, ErrorBody, Explanation, Flush, JsonChangedPages,
     LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
-    Migrate, NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon, Removed, Restore,
-    Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState, TenantUsage, Undelete,
-    UsageList, UsageQuery, VersionQuery,
+    Migrate, MigrateQuery, NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon,
+    Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
+    TenantUsage, Undelete, UsageList, UsageQuery, VersionQuery,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -51,7 +51,7 @@ fn tenants(api: &mut Api) {
     api.tag = "tenants";
     api.add(Get, "/v1/tenants", "listTenants", "Every tenant's route").lists::<Route>();
     api.add(Put, "/v1/tenants/{tenant}", "createTenant", "Creates a tenant, unless it exists")
-        .may_take::<CreateTenant>().answers::<TenantState>();
+        .query::<VersionQuery>().may_take::<CreateTenant>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}", "showTenant", "A tenant as its owner sees it")
         .answers::<TenantState>();
     api.add(Delete, "/v1/tenants/{tenant}", "deleteTenant", "Deletes a tenant, with a grace period")
@@ -65,7 +65,7 @@ fn tenants(api: &mut Api) {
     api.add(Get, "/v1/usage", "listUsage", "What every tenant has used, 64 at a time")
         .query::<UsageQuery>().answers::<UsageList>();
     api.add(Post, "/v1/tenants/{tenant}/migrate", "migrate", "Moves it, and pins it there")
-        .takes::<Migrate>().answers::<TenantState>();
+        .query::<MigrateQuery>().takes::<Migrate>().answers::<TenantState>();
     api.add(Get, "/v1/deleted-tenants", "listDeleted", "The tenants that can be undeleted")
         .lists::<DeletedTenant>();
     api.add(Get, "/v1/tenants/{tenant}/version", "version", "The version that a change must name")
@@ -75,7 +75,7 @@ fn tenants(api: &mut Api) {
     api.add(Post, "/v1/tenants/{tenant}/restore", "restore", "Takes it back, or to a backup")
         .query::<Precondition>().takes::<Restore>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/branch", "branch", "Makes it, as a branch of another")
-        .takes::<Branch>().answers::<TenantState>();
+        .query::<VersionQuery>().takes::<Branch>().answers::<TenantState>();
     api.add(Get, "/v1/branches", "listBranches", "Every branch, with its parent")
         .lists::<BranchInfo>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")

@@ -1,34 +1,48 @@
-//! Branches, deletes, undeletes and restores tenants.
+//! Creates, branches, deletes, undeletes and restores tenants.
 //!
-//! A call sends its request again after a retryable error. All of its requests name the same
-//! incarnation or version, so that none can act on what has become of the name since.
-
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+//! A call reads the name's version once, and sends its request again after a retryable error. All of
+//! its requests name that version, so that none can act on what has become of the name since.
 
 use reqwest::Method;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
-    Branch, BranchInfo, Deleted, DeletedTenant, NameVersion, Point, Precondition, Restore,
-    TenantState, Undelete,
+    Branch, BranchInfo, CreateTenant, Deleted, DeletedTenant, NameVersion, Point, Precondition,
+    Restore, TenantState, Undelete,
 };
-use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
+use tidewell_types::{Error, ErrorCode, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
+use crate::attempts::{Attempts, Target};
 use crate::client::Client;
 use crate::http::Call;
-use crate::tenant::Context;
+use crate::tenant::{Context, Tenant};
 
 /// How a tenant is deleted.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DeleteOptions {
-    /// Removes its data now, with no grace period. That also ends the grace of a deleted tenant.
+    /// Removes its data now, with no grace period. If the name's last tenant has been deleted, this
+    /// ends the grace of that tenant, and of no earlier one.
     pub purge: bool,
     /// Deletes it even if its index is `corrupt`, or its owner cannot flush.
     pub force: bool,
 }
 
 impl Client {
+    /// Creates a tenant unless it exists, and returns a handle to it. A tenant that exists with
+    /// other settings is a `conflict`.
+    pub async fn create_tenant(
+        &self,
+        name: &TenantName,
+        create: &CreateTenant,
+    ) -> Result<Tenant, Error> {
+        self.make_tenant(name, Method::PUT, "", create).await?;
+        let tenant = self.tenant(name);
+        let lost = |why| Error::unavailable(format!("{name} was created, but then: {why}"));
+        tenant.route().await.map_err(lost)?;
+        Ok(tenant)
+    }
+
     /// Makes `child` a tenant that has the history of `parent` up to `point`, and copies no data.
     /// It succeeds too if `child` is such a branch already. With a `server`, it is pinned there.
     pub async fn branch_tenant(
@@ -40,16 +54,13 @@ impl Client {
     ) -> Result<TenantState, Error> {
         let (lsn, unix_ms) = point.fields();
         let mut branch = Branch { parent: parent.clone(), incarnation: None, lsn, unix_ms, server };
-        // Every attempt must name the same position, or a repeat would meet a `conflict`.
+        // A request without a position would accept an older branch, which lacks acknowledged log.
         if point == Point::Newest {
             let flushed = self.tenant(parent).flush().await?;
             (branch.incarnation, branch.lsn) =
                 (Some(flushed.incarnation), Some(flushed.durable_lsn));
         }
-        let call =
-            Call::new(Method::POST, format!("/v1/tenants/{child}/branch")).with_body(&branch);
-        let state = self.ask_controller(call).await;
-        state.inspect(|_| self.context.router.whereabouts(child).forget_owner())
+        self.make_tenant(child, Method::POST, "/branch", &branch).await
     }
 
     /// Every branch whose server answers, with its parent.
@@ -65,27 +76,50 @@ impl Client {
         point: Point,
     ) -> Result<TenantState, Error> {
         let (lsn, unix_ms) = point.fields();
-        self.replace(name, "restore", &Restore { lsn, unix_ms, ..Restore::default() }).await
+        self.make_tenant(
+            name,
+            Method::POST,
+            "/restore",
+            &Restore { lsn, unix_ms, ..Restore::default() },
+        )
+        .await
     }
 
     /// Brings back the state that a tenant's last restore replaced, within the grace period. That is
     /// a restore too, so a second call undoes the first.
     pub async fn undo_restore(&self, name: &TenantName) -> Result<TenantState, Error> {
-        self.replace(name, "restore", &Restore { undo: true, ..Restore::default() }).await
+        self.make_tenant(
+            name,
+            Method::POST,
+            "/restore",
+            &Restore { undo: true, ..Restore::default() },
+        )
+        .await
     }
 
     /// Deletes a tenant. Its data stays for the controller's grace period, within which
     /// [`Client::undelete_tenant`] brings it back.
     ///
-    /// After a retryable error the tenant may or may not be deleted, so repeat the call.
+    /// After a retryable error the tenant may or may not be deleted. Another call means whichever
+    /// tenant has the name by then.
     /// After success, and after `no_such_tenant` too, no earlier creation can still take effect.
     pub async fn delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
         self.delete_tenant_with(name, DeleteOptions::default()).await.map(drop)
     }
 
-    /// Deletes a tenant and its data for good, even if it has been deleted already.
+    /// Deletes the name's last tenant and its data for good, even if it has been deleted already.
     pub async fn purge_tenant(&self, name: &TenantName) -> Result<(), Error> {
         self.delete_tenant_with(name, DeleteOptions { purge: true, force: false }).await.map(drop)
+    }
+
+    /// Purges one of the incarnations that [`Client::deleted_tenants`] lists for a name, with the
+    /// earlier incarnations of the same tenant. Only this reaches a tenant whose name was used again.
+    pub async fn purge_incarnation(
+        &self,
+        name: &TenantName,
+        incarnation: Incarnation,
+    ) -> Result<Deleted, Error> {
+        self.delete(name, &format!("&purge=true&incarnation={incarnation}")).await
     }
 
     /// Deletes a tenant even if its index cannot be read, which [`Client::delete_tenant`] refuses
@@ -100,51 +134,18 @@ impl Client {
         name: &TenantName,
         DeleteOptions { purge, force }: DeleteOptions,
     ) -> Result<Deleted, Error> {
-        let Context { router, backoff, .. } = &self.context;
-        let whereabouts = router.whereabouts(name);
-        let meant = OnceLock::new();
-        let attempts = AtomicU32::new(0);
-        let is_known_to_exist = AtomicBool::new(false);
-        let attempt = || async {
-            attempts.fetch_add(1, Relaxed);
-            // Incarnation 0 matches no live tenant. An unconfirmed route may name an earlier one.
-            if meant.get().is_none()
-                && router.look_up(&whereabouts).await.is_ok()
-                && let (Some(owner), true) = whereabouts.last_answer()
-            {
-                meant.get_or_init(|| format!("incarnation={}", owner.route.incarnation));
-            }
-            // The route of a tenant that fits on no server may never be confirmed.
-            if meant.get().is_none() && is_known_to_exist.load(Relaxed) {
-                let present = self.version_of(name).await?;
-                meant.get_or_init(|| present.precondition.to_query());
-            }
-            let named = meant.get().map_or("incarnation=0", String::as_str);
-            let purge = if purge { "&purge=true" } else { "" };
-            let force = if force { "&force=true" } else { "" };
-            let path = format!("/v1/tenants/{name}?{named}{purge}{force}");
-            match router.controllers.ask::<Deleted>(&Call::new(Method::DELETE, path)).await {
-                Err(error) if error.code == ErrorCode::Conflict && meant.get().is_none() => {
-                    is_known_to_exist.store(true, Relaxed);
-                    Err(Error::unavailable(error.message))
-                }
-                outcome => outcome,
-            }
-        };
-        let deadline = Instant::now() + self.context.work_deadline;
-        let deleted = match backoff.retry(&router.controllers.name, deadline, attempt).await {
-            // An earlier attempt may have succeeded and lost its answer, if there was a tenant.
-            Err(error)
-                if error.code == ErrorCode::NoSuchTenant
-                    && attempts.into_inner() > 1
-                    && meant.get().is_some() =>
-            {
-                let tenant = name.clone();
-                Deleted { tenant, deleted: true, retired_lsn: None, expires_unix_ms: None }
-            }
-            outcome => outcome?,
-        };
-        whereabouts.forget_owner();
+        let purge = if purge { "&purge=true" } else { "" };
+        let force = if force { "&force=true" } else { "" };
+        self.delete(name, &format!("{purge}{force}")).await
+    }
+
+    async fn delete(&self, name: &TenantName, options: &str) -> Result<Deleted, Error> {
+        let call =
+            |named| Call::new(Method::DELETE, format!("/v1/tenants/{name}?{named}{options}"));
+        let tenant = name.clone();
+        let gone = Deleted { tenant, deleted: true, retired_lsn: None, expires_unix_ms: None };
+        let deleted = self.change(name, call, Some(gone)).await?;
+        self.context.router.whereabouts(name).forget_owner();
         Ok(deleted)
     }
 
@@ -164,7 +165,7 @@ impl Client {
         name: &TenantName,
         undelete: Undelete,
     ) -> Result<TenantState, Error> {
-        self.replace(name, "undelete", &undelete).await
+        self.make_tenant(name, Method::POST, "/undelete", &undelete).await
     }
 
     /// Replaces whatever the name has with a copy of the tenant in `from`, which
@@ -177,55 +178,70 @@ impl Client {
         force: bool,
     ) -> Result<TenantState, Error> {
         let restore = Restore { from: Some(from.into()), force, ..Restore::default() };
-        self.replace(name, "restore", &restore).await
+        self.make_tenant(name, Method::POST, "/restore", &restore).await
     }
 
-    async fn replace(
+    /// Makes a change that leaves the name with a tenant.
+    async fn make_tenant(
         &self,
         name: &TenantName,
-        verb: &str,
+        method: Method,
+        suffix: &str,
         body: &impl Serialize,
     ) -> Result<TenantState, Error> {
-        let Context { router, backoff, .. } = &self.context;
-        let mut named: Precondition = self.version_of(name).await?.precondition;
-        let mut attempts = 0;
-        loop {
-            let path = format!("/v1/tenants/{name}/{verb}?{}", named.to_query());
-            let call = Call::new(Method::POST, path).with_body(body);
-            let attempt = || {
-                attempts += 1;
-                router.controllers.ask(&call)
-            };
-            let deadline = self.context.deadline_of(&call);
-            let error = match backoff.retry(&router.controllers.name, deadline, attempt).await {
-                Err(why) if why.code.is_retryable() || why.code == ErrorCode::Conflict => why,
-                outcome => return outcome.inspect(|_| router.whereabouts(name).forget_owner()),
-            };
-            let present = match self.version_of(name).await {
-                Ok(present) => present,
-                Err(_) if attempts == 1 || error.code.is_retryable() => return Err(error),
-                Err(unknown) => return Err(unknown),
-            };
-            if present.precondition == named {
-                if !(present.is_changing && error.code.is_retryable()) {
-                    return Err(error);
-                }
-            } else if named.etag.is_some() && present.precondition.etag.is_some() {
-                // A forced change that was interrupted leaves the name corrupt, with another ETag.
-                named = present.precondition;
-            } else if attempts == 1 {
-                return Err(error);
-            } else {
-                // An earlier attempt may have succeeded, so a `conflict` would be misleading.
-                return Err(Error::unavailable(format!(
-                    "the {verb} of {name} was interrupted, and has probably been made, since the \
-                     name has changed; look at the tenant before you repeat it"
-                )));
-            }
+        let call = |named| {
+            Call::new(method, format!("/v1/tenants/{name}{suffix}?{named}")).with_body(body)
+        };
+        let state: TenantState = self.change(name, call, None).await?;
+        let whereabouts = self.context.router.whereabouts(name);
+        // The handles of a tenant that existed already need its route while no controller answers.
+        if whereabouts.owner().is_none_or(|owner| owner.route.incarnation != state.incarnation) {
+            whereabouts.forget_owner();
         }
+        Ok(state)
     }
 
-    async fn version_of(&self, name: &TenantName) -> Result<NameVersion, Error> {
-        self.ask_controller(Call::new(Method::GET, format!("/v1/tenants/{name}/version"))).await
+    /// Reads the name's version, and has the request that `call` makes of its query carried out.
+    /// A change that wants the tenant gone gives its answer for that case as `if_gone`.
+    async fn change<T: DeserializeOwned>(
+        &self,
+        name: &TenantName,
+        call: impl FnOnce(String) -> Call,
+        if_gone: Option<T>,
+    ) -> Result<T, Error> {
+        let Context { router, backoff, work_deadline, .. } = &self.context;
+        let soon = || Instant::now() + self.context.deadline;
+        let mut deadline = Instant::now() + *work_deadline;
+        let named: Precondition = self.version_of(name, deadline).await?.precondition;
+        let (call, attempts) = (call(named.to_query()), Attempts::default());
+        // Only a restore, which may copy a backup, takes as long as the tenant is large.
+        let may_take_long = call.path.contains("/restore?");
+        let is_under_way = |it: NameVersion| it.precondition == named && it.is_changing;
+        let error = loop {
+            let attempt = || attempts.make(router.controllers.ask(&call));
+            match backoff.retry(&router.controllers.name, deadline, attempt).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) if !(may_take_long && error.code.is_retryable()) => break error,
+                Err(error) if !self.version_of(name, soon()).await.is_ok_and(is_under_way) => {
+                    break error;
+                }
+                Err(_) => deadline = Instant::now() + *work_deadline,
+            }
+        };
+        let wanted = if_gone.filter(|_| error.code == ErrorCode::NoSuchTenant);
+        let inquiry = async {
+            let present = self.version_of(name, soon()).await?;
+            Ok(match present.precondition == named && !present.is_changing {
+                true => Target::Unchanged,
+                false => wanted.map_or(Target::Changed, Target::AsWanted),
+            })
+        };
+        attempts.conclude(name, error, inquiry).await
+    }
+
+    async fn version_of(&self, name: &TenantName, deadline: Instant) -> Result<NameVersion, Error> {
+        let Context { router, backoff, .. } = &self.context;
+        let call = Call::new(Method::GET, format!("/v1/tenants/{name}/version"));
+        backoff.retry(&router.controllers.name, deadline, || router.controllers.ask(&call)).await
     }
 }

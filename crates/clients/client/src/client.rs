@@ -6,13 +6,13 @@ use reqwest::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_auth::Credentials;
 use tidewell_protocol::http::{
-    ClusterInfo, Compaction, CreateTenant, Located, Migrate, Route, ServerInfo, ServerStatus,
-    UsageList,
+    ClusterInfo, Compaction, Located, Migrate, Route, ServerInfo, ServerStatus, UsageList,
 };
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
 
+use crate::attempts::{Attempts, Target};
 use crate::http::{Call, Http, network_for, parse_url};
 use crate::options::ClientOptions;
 use crate::pool::Pools;
@@ -81,25 +81,24 @@ impl Client {
         self.context.router.pools().open_connections()
     }
 
-    /// Creates a tenant unless it exists, and returns a handle to it. A tenant that exists with
-    /// other settings is a `conflict`.
-    pub async fn create_tenant(
-        &self,
-        name: &TenantName,
-        create: &CreateTenant,
-    ) -> Result<Tenant, Error> {
-        let call = Call::new(Method::PUT, format!("/v1/tenants/{name}")).with_body(create);
-        self.ask_controller::<IgnoredAny>(call).await?;
-        let tenant = self.tenant(name);
-        tenant.route().await?;
-        Ok(tenant)
-    }
-
-    /// Moves a tenant, and returns its route once the new owner serves it.
+    /// Moves the tenant that has the name now, and returns its route once the new owner serves it.
+    /// It is a `conflict` if that tenant is replaced first.
     pub async fn migrate(&self, name: &TenantName, migrate: &Migrate) -> Result<Route, Error> {
-        let call = Call::new(Method::POST, format!("/v1/tenants/{name}/migrate"));
-        self.ask_controller::<IgnoredAny>(call.with_body(migrate)).await?;
-        self.route(name).await
+        let Context { router, backoff, work_deadline, .. } = &self.context;
+        let deadline = Instant::now() + *work_deadline;
+        let before = self.tenant(name).look_up(deadline).await?.route.clone();
+        let path = format!("/v1/tenants/{name}/migrate?incarnation={}", before.incarnation);
+        let (call, attempts) =
+            (Call::new(Method::POST, path).with_body(migrate), Attempts::default());
+        let attempt = || attempts.make(router.controllers.ask::<IgnoredAny>(&call));
+        let Err(error) = backoff.retry(&router.controllers.name, deadline, attempt).await else {
+            let lost = |why| Error::unavailable(format!("{name} was moved, but then: {why}"));
+            return self.route(name).await.map_err(lost);
+        };
+        let inquiry = async {
+            Ok(if self.route(name).await? == before { Target::Unchanged } else { Target::Changed })
+        };
+        attempts.conclude(name, error, inquiry).await
     }
 
     /// Where the controller has the tenant of that name, even if it has yet to check its records.
@@ -144,18 +143,39 @@ impl Client {
     /// Moves every tenant off a server, and returns once it can be stopped unnoticed. It is given
     /// no tenants until it is filled.
     pub async fn drain(&self, server: ServerId) -> Result<ServerInfo, Error> {
-        self.ask_controller(Call::new(Method::POST, format!("/v1/servers/{server}/drain"))).await
+        self.change_duty(server, Call::new(Method::POST, format!("/v1/servers/{server}/drain")))
+            .await
     }
 
     /// Ends a drain, and returns once the server has its share and the tenants pinned to it.
     pub async fn fill(&self, server: ServerId) -> Result<ServerInfo, Error> {
-        self.ask_controller(Call::new(Method::POST, format!("/v1/servers/{server}/fill"))).await
+        self.change_duty(server, Call::new(Method::POST, format!("/v1/servers/{server}/fill")))
+            .await
     }
 
     /// Drains a server, dead or alive, and has the controller forget it.
     pub async fn remove_server(&self, server: ServerId) -> Result<(), Error> {
         let call = Call::new(Method::DELETE, format!("/v1/servers/{server}"));
-        self.ask_controller::<IgnoredAny>(call).await.map(drop)
+        self.change_duty::<IgnoredAny>(server, call).await.map(drop)
+    }
+
+    /// A server's duty has no version, so nothing can show that an unanswered attempt had no effect.
+    async fn change_duty<T: DeserializeOwned>(
+        &self,
+        server: ServerId,
+        call: Call,
+    ) -> Result<T, Error> {
+        let Context { router, backoff, .. } = &self.context;
+        let (attempts, deadline) = (Attempts::default(), self.context.deadline_of(&call));
+        let attempt = || attempts.make(router.controllers.ask(&call));
+        match backoff.retry(&router.controllers.name, deadline, attempt).await {
+            Err(error) => {
+                attempts
+                    .conclude(format!("server {server}"), error, async { Ok(Target::Changed) })
+                    .await
+            }
+            changed => changed,
+        }
     }
 
     /// A server's status as of now, and not as of its last heartbeat.

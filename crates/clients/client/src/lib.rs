@@ -36,6 +36,7 @@
 //! thread a current-thread runtime and a `Client` of its own: clients share nothing. To serve
 //! many users on few sockets, give each a [session](Client::session) of one client instead.
 
+mod attempts;
 mod backoff;
 mod changed_pages;
 mod changes;

@@ -16,6 +16,7 @@ use tidewell_types::{
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::attempts::{Attempts, Target};
 use crate::http::Call;
 use crate::routes::Owner;
 use crate::tenant::{Retries, SLOW_CALL, Setback, Tenant};
@@ -49,32 +50,59 @@ impl Tenant {
     /// Gives up the history below `lsn`. A lower horizon than the present one changes nothing.
     pub async fn raise_horizon(&self, lsn: Lsn) -> Result<TenantState, Error> {
         let call = self.call(Method::POST, "/horizon").with_body(&RaiseHorizon { lsn });
-        self.ask_for_state(call).await
+        let attempts = Attempts::default();
+        let inquiry = async {
+            let state = self.state().await?;
+            Ok(if state.horizon_lsn < lsn { Target::Unchanged } else { Target::AsWanted(state) })
+        };
+        match self.ask_owner_in(&attempts, call, |it: &TenantState| Some(it.generation)).await {
+            Err(error) => attempts.conclude(self.name(), error, inquiry).await,
+            raised => raised,
+        }
     }
 
-    /// Replaces the tenant's settings. A delayed copy of the request cannot undo a later change.
+    /// Replaces all of the tenant's settings, at most once, so that it cannot undo a later change.
+    /// To change only some of them, use [`Tenant::update_settings`].
     ///
-    /// After a retryable error the settings may or may not have been replaced, so repeat the call.
+    /// After `unavailable` the settings may or may not have been replaced.
     pub async fn set_settings(&self, settings: TenantSettings) -> Result<TenantState, Error> {
+        self.update_settings(|_| Ok(settings)).await
+    }
+
+    /// Replaces the tenant's settings with what `update` makes of them, at most once. If another
+    /// change comes first, `update` is called again with the newer settings. Its error ends the call.
+    ///
+    /// `update` should set fields to fixed values: if an answer is lost, the call succeeds once
+    /// `update` finds nothing left to change. After `unavailable` the outcome is unknown.
+    pub async fn update_settings(
+        &self,
+        update: impl Fn(TenantSettings) -> Result<TenantSettings, Error>,
+    ) -> Result<TenantState, Error> {
         let deadline = Instant::now() + self.context.work_deadline;
-        loop {
-            // The owner redirects this to the present version, which another change may then take.
-            let call = self.call(Method::POST, "/settings").with_body(&settings);
-            let left = deadline.saturating_duration_since(Instant::now());
-            match self.with_deadline(left).ask_for_state(call).await {
-                Err(why) if why.code == ErrorCode::Conflict && Instant::now() < deadline => {}
-                // The caller named no version, so this is no final refusal. The change that took the
-                // version may even be an earlier attempt of this call.
-                Err(why) if why.code == ErrorCode::Conflict => {
-                    return Err(Error::unavailable(format!(
-                        "the change of settings ran out of time, and may or may not have been \
-                         made ({}); repeat the request",
-                        why.message
-                    )));
-                }
+        let in_time = || self.with_deadline(deadline.saturating_duration_since(Instant::now()));
+        while Instant::now() < deadline {
+            let TenantState { version, settings, .. } = in_time().state().await?;
+            let call = self.call(Method::POST, &format!("/settings?version={version}"));
+            let (call, attempts) = (call.with_body(&update(settings)?), Attempts::default());
+            let generation_of = |state: &TenantState| Some(state.generation);
+            let error = match in_time().ask_owner_in(&attempts, call, generation_of).await {
+                Ok(state) => return Ok(state),
+                Err(error) => error,
+            };
+            let inquiry = async {
+                Ok(match in_time().state().await? {
+                    it if it.version == version => Target::Unchanged,
+                    it if update(it.settings)? == it.settings => Target::AsWanted(it),
+                    _ => Target::Changed,
+                })
+            };
+            match attempts.conclude(self.name(), error, inquiry).await {
+                // Another change has taken the version, so no attempt can ever take effect.
+                Err(error) if error.code == ErrorCode::Conflict && !attempts.is_in_doubt() => {}
                 outcome => return outcome,
             }
         }
+        Err(Error::unavailable("other changes of the settings came first until the deadline"))
     }
 
     /// What the tenant has used, for billing.
@@ -168,10 +196,19 @@ impl Tenant {
         call: Call,
         generation_of: fn(&T) -> Option<Generation>,
     ) -> Result<T, Error> {
+        self.ask_owner_in(&Attempts::default(), call, generation_of).await
+    }
+
+    async fn ask_owner_in<T: DeserializeOwned>(
+        &self,
+        attempts: &Attempts,
+        call: Call,
+        generation_of: fn(&T) -> Option<Generation>,
+    ) -> Result<T, Error> {
         let deadline = self.context.deadline_of(&call);
         let call = &call;
         let attempt = |owner: Arc<Owner>, _| async move {
-            let answer = timeout_at(deadline, self.ask_once(call, &owner)).await;
+            let answer = timeout_at(deadline, attempts.make(self.ask_once(call, &owner))).await;
             let answer = answer.map_err(|_| Setback::TimedOut)?;
             let answer = answer.map_err(|refusal| self.setback(refusal))?;
             let generation = generation_of(&answer);

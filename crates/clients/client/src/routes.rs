@@ -273,7 +273,8 @@ impl Whereabouts {
                 false
             }
             Answer::Missing => {
-                self.forget_owner();
+                self.owner.store(None);
+                self.announce_move();
                 true
             }
         };
@@ -328,7 +329,10 @@ impl Whereabouts {
         })
     }
 
+    /// Has the next request look the tenant up. Only the controller can say that it does not exist.
     pub fn forget_owner(&self) {
+        let mut is_confirmed = self.is_confirmed.lock();
+        *is_confirmed = false;
         self.owner.store(None);
         self.announce_move();
     }
@@ -390,5 +394,14 @@ pub(crate) mod tests {
         tenant.store_answer(2, &answer, &pools);
         assert_eq!(*observer.saw_confirmed_route.lock(), Some(false));
         assert!(matches!(tenant.last_answer(), (Some(_), false)));
+    }
+
+    #[tokio::test]
+    async fn a_route_that_is_forgotten_does_not_pass_for_a_denial() {
+        let tenant = Whereabouts::new("t".parse().unwrap(), 0, None);
+        let answer = Answer::At { route: route_to_nowhere(&tenant), is_confirmed: true };
+        tenant.store_answer(1, &answer, &Pools::new(&ClientOptions::default()));
+        tenant.forget_owner();
+        assert!(tenant.lookup_outcome().unwrap_err().code.is_retryable());
     }
 }

@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use tidewell_protocol::control::{
     Admission, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register, STARTING_PATH,
 };
-use tidewell_protocol::http::{ClusterInfo, Leader, Removed, ServerInfo, TenantState};
+use tidewell_protocol::http::{ClusterInfo, Leader, Removed, ServerInfo};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, ServerId};
 use tokio::time::Instant;
@@ -55,9 +55,9 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/tenants", get(routes::tenants))
         .route("/v1/usage", get(usage::list))
         .route("/v1/deleted-tenants", get(changes::deleted_tenants))
-        .route("/v1/tenants/{tenant}", put(create).delete(changes::delete).get(redirect))
+        .route("/v1/tenants/{tenant}", put(changes::create).delete(changes::delete).get(redirect))
         .route("/v1/tenants/{tenant}/route", get(routes::route))
-        .route("/v1/tenants/{tenant}/migrate", post(migrate))
+        .route("/v1/tenants/{tenant}/migrate", post(changes::migrate))
         .route("/v1/tenants/{tenant}/version", get(changes::version))
         .route("/v1/tenants/{tenant}/undelete", post(changes::undelete))
         .route("/v1/tenants/{tenant}/restore", post(changes::restore))
@@ -133,14 +133,6 @@ async fn remove(api: Shared, server: Numbered) -> Answer<Removed> {
 
 fn number(server: Numbered) -> Result<ServerId, Error> {
     server.map(|Path(server)| server).map_err(Error::invalid)
-}
-
-async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
-    Ok(Json(api.lifecycle.create(&name, &parse(body).await?).await?))
-}
-
-async fn migrate(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
-    Ok(Json(api.lifecycle.migrate(&name, &parse(body).await?).await?))
 }
 
 async fn redirect(

@@ -10,10 +10,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_protocol::control::{LEND_PATH, LIST_BRANCHES_PATH, LOCATE_PATH, Lend, Locate};
 use tidewell_protocol::http::{Branch, BranchInfo, BranchSource, Point, Route, TenantState};
-use tidewell_types::{Error, ErrorCode, Generation, Incarnation, Receipt, TenantName};
+use tidewell_types::{Error, Generation, Incarnation, Receipt, TenantName};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Created, Lifecycle};
 use crate::tenant::{Event, JobId, Request};
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -22,12 +22,14 @@ const LISTING_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Lifecycle {
     /// Answers once the branch's index is in the store and its owner serves it. A repeat succeeds if
-    /// the tenant was branched at the same point.
+    /// the tenant was branched at the same point. A request without a point accepts any, since its
+    /// first copy may have been carried out before the parent grew.
     pub(crate) async fn branch(
         self: &Arc<Self>,
         name: &TenantName,
         request: &Branch,
-    ) -> Result<TenantState, Error> {
+        version: Option<u64>,
+    ) -> Result<Created, Error> {
         let Branch { parent, incarnation, lsn, unix_ms, server } = request;
         let deadline = Instant::now() + self.timing.operation;
         let point = Point::of(*lsn, *unix_ms)?;
@@ -38,37 +40,24 @@ impl Lifecycle {
             Ok(source) => source,
             Err(why) if why.code.is_retryable() => return Err(why),
             // An earlier try may have made the branch before the parent changed.
-            Err(why) => return self.find_branch(name, request, deadline).await?.ok_or(why),
+            Err(why) => {
+                return match self.state_once_served(name, deadline).await {
+                    Ok(it) if is_branch(&it, parent, *incarnation, point) => {
+                        Ok(Created::Exists(Box::new(it)))
+                    }
+                    Err(unknown) if unknown.code.is_retryable() => Err(unknown),
+                    _ => Err(why),
+                };
+            }
         };
-        self.ensure_exists(name, Request::Branch(source.clone()), *server, deadline).await?;
-        match self.state_once_served(name, deadline).await {
-            Err(why) if why.code == ErrorCode::NoSuchTenant => Err(Error::conflict(format!(
-                "tenant {name} was deleted while it was being branched"
-            ))),
-            Ok(state) if state.source.as_deref() != Some(&source) => Err(Error::conflict(format!(
-                "tenant {name} exists, and is not a branch of {parent} at {}",
-                source.lsn
-            ))),
-            state => state,
-        }
-    }
-
-    /// The tenant, if it is the very branch that `request` names by its position.
-    async fn find_branch(
-        &self,
-        name: &TenantName,
-        request: &Branch,
-        deadline: Instant,
-    ) -> Result<Option<TenantState>, Error> {
-        let is_meant = |source: &BranchSource| {
-            source.tenant == request.parent
-                && Some(source.lsn) == request.lsn
-                && request.incarnation.is_none_or(|it| it == source.incarnation)
+        let BranchSource { incarnation, lsn, .. } = source;
+        let point = if point == Point::Newest { point } else { Point::Lsn(lsn) };
+        let mismatch = |state: &TenantState| {
+            let is_meant = is_branch(state, parent, Some(incarnation), point);
+            (!is_meant).then(|| format!("and is not a branch of {parent} at {lsn}"))
         };
-        match self.state_once_served(name, deadline).await {
-            Err(why) if why.code.is_retryable() => Err(why),
-            state => Ok(state.ok().filter(|it| it.source.as_deref().is_some_and(is_meant))),
-        }
+        self.ensure_exists(name, Request::Branch(source), *server, version, deadline, mismatch)
+            .await
     }
 
     /// Has a tenant's owner find the position that `point` means, and make it durable.
@@ -197,4 +186,18 @@ impl Lifecycle {
         branches.sort_by(|left, right| left.tenant.cmp(&right.tenant));
         Ok(branches)
     }
+}
+
+/// Whether the tenant is known to be the branch of `parent` at `point`.
+fn is_branch(
+    state: &TenantState,
+    parent: &TenantName,
+    incarnation: Option<Incarnation>,
+    point: Point,
+) -> bool {
+    state.source.as_deref().is_some_and(|source| {
+        source.tenant == *parent
+            && incarnation.is_none_or(|it| it == source.incarnation)
+            && [Point::Newest, Point::Lsn(source.lsn)].contains(&point)
+    })
 }

@@ -68,9 +68,16 @@ impl Lifecycle {
         timeout(self.timing.operation / 2, checking).await.unwrap_or(Ok(()))
     }
 
-    /// What a change must name now.
+    /// What a change must name now. A creation that is under way comes first, unless it is blocked.
     pub(crate) async fn expectation(&self, name: &TenantName) -> Result<Expected, Error> {
-        let reading = self.read_head(name, Instant::now() + self.timing.operation).await?;
+        let deadline = Instant::now() + self.timing.operation;
+        let is_being_made =
+            |it: &Tenant| it.job().is_some_and(Job::is_creation) && it.obstacle().is_none();
+        let made = self.ledger.wait_for(name, deadline, |placement| {
+            Ok((!placement.tenant(name).is_some_and(is_being_made)).then_some(()))
+        });
+        made.await?;
+        let reading = self.read_head(name, deadline).await?;
         match self.ledger.with(|placement| with_known_damage(placement, name, reading)).await? {
             Ok(head) => Ok(Expected::Version(head.map_or(0, |head| head.version))),
             Err(Obstacle::Corrupt { etag, .. }) => Ok(Expected::Corrupt(etag)),
@@ -95,9 +102,10 @@ impl Lifecycle {
         if !placement.is_ready_for_job(name) || is_tombstone && !is_vacant(&reading) {
             return Ok(None);
         }
+        let read_version = reading.iter().flatten().map(|head| head.version).next();
         let present = match with_known_damage(placement, name, reading) {
             Err(Obstacle::Corrupt { etag, .. }) if request.is_forced() => {
-                check_forced(placement.tenant(name), name, request, named, &etag)?;
+                check_forced(placement.tenant(name), name, request, named, read_version, &etag)?;
                 Expected::Corrupt(etag)
             }
             Err(Obstacle::Corrupt { why, .. }) => {
@@ -111,8 +119,7 @@ impl Lifecycle {
             Ok(head) => {
                 let present = Expected::Version(head.as_ref().map_or(0, |head| head.version));
                 let expected = named.unwrap_or(&present);
-                let unix_ms = placement.unix_ms();
-                request.plan(name, expected, head.as_ref(), None, self.timing.grace, unix_ms)?;
+                request.plan(name, expected, head.as_ref(), None, self.timing.grace)?;
                 present
             }
         };
@@ -158,9 +165,14 @@ fn check_forced(
     name: &TenantName,
     request: &Request,
     named: Option<&Expected>,
+    read_version: Option<u64>,
     etag: &str,
 ) -> Result<(), Error> {
-    if matches!(named, Some(Expected::Corrupt(named)) if named != etag) {
+    let is_meant = |named: &Expected| match named {
+        Expected::Corrupt(named) => named == etag,
+        &Expected::Version(named) => Some(named) == read_version,
+    };
+    if !named.is_none_or(is_meant) {
         return Err(Error::conflict(format!("the index of {name} has changed since the request")));
     }
     // A user who names incarnation 0 found no route, and means whichever tenant is corrupt.

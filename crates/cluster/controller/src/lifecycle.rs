@@ -3,6 +3,7 @@
 //! A request begins some work and waits for it. Giving up the wait undoes nothing, and repeating the
 //! request takes the wait up again. A change of leader drops the work, so its caller must repeat it.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +13,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::config::Timing;
 use crate::ledger::Ledger;
-use crate::lookup::Lookups;
+use crate::lookup::{Lookups, is_vacant};
 use crate::metrics::Metrics;
+use crate::placement::Placement;
 use crate::servers::Servers;
-use crate::tenant::{JobId, Request, Retirement};
+use crate::tenant::{Expected, JobId, Request, Retirement};
 
 const STATE_RETRY: Duration = Duration::from_millis(50);
 
@@ -27,55 +29,115 @@ pub(crate) struct Lifecycle {
     pub(crate) timing: Timing,
 }
 
+/// How a creation or a branch has ended, unless it was refused.
+pub(crate) enum Created {
+    Exists(Box<TenantState>),
+    /// It has changed nothing, and must be sent again with this version.
+    MustName(u64),
+}
+
+/// What a creation or a branch does next.
+enum Step {
+    WaitFor(JobId),
+    Exists,
+    /// The name has been deleted while the request waited.
+    ReadAgain,
+}
+
 impl Lifecycle {
     /// Answers once the tenant's index is in the store and its owner serves it.
     pub(crate) async fn create(
         self: &Arc<Self>,
         name: &TenantName,
-        request: &CreateTenant,
-    ) -> Result<TenantState, Error> {
+        &CreateTenant { server, settings }: &CreateTenant,
+        version: Option<u64>,
+    ) -> Result<Created, Error> {
         let deadline = Instant::now() + self.timing.operation;
-        self.ensure_exists(name, Request::Create(request.settings), request.server, deadline)
-            .await?;
-        match self.state_once_served(name, deadline).await {
-            Err(why) if why.code == ErrorCode::NoSuchTenant => Err(Error::conflict(format!(
-                "tenant {name} was deleted while it was being created"
-            ))),
-            Ok(state) if state.settings != request.settings => {
-                let settings = serde_json::to_string(&state.settings).unwrap_or_default();
-                Err(Error::conflict(format!(
-                    "tenant {name} exists with other settings: {settings}"
-                )))
-            }
-            state => state,
-        }
+        let mismatch = |state: &TenantState| {
+            let present = serde_json::to_string(&state.settings).unwrap_or_default();
+            (state.settings != settings).then(|| format!("with other settings: {present}"))
+        };
+        self.ensure_exists(name, Request::Create(settings), server, version, deadline, mismatch)
+            .await
     }
 
-    /// Carries out a creation or a branch, unless the name has a tenant.
+    /// Carries out a creation or a branch at the `named` version, unless the name has a tenant.
+    /// `mismatch` says how a tenant differs from the one that is asked for, if it does.
+    ///
+    /// A request that names no version can act at once only on a name that has never been used.
     pub(crate) async fn ensure_exists(
         self: &Arc<Self>,
         name: &TenantName,
         request: Request,
         server: Option<ServerId>,
+        named: Option<u64>,
         deadline: Instant,
-    ) -> Result<(), Error> {
-        loop {
-            let creation = self.ledger.wait_for(name, deadline, |placement| {
+        mismatch: impl Fn(&TenantState) -> Option<String>,
+    ) -> Result<Created, Error> {
+        let version = named.unwrap_or(0);
+        let may_have_made_it = loop {
+            // The attach decides. This read only spares a tombstone the attach for a stale request.
+            let has_tombstone = |it: &mut Placement| {
+                it.seems_vacant(name) && it.tenant(name).is_some_and(|it| it.generation().0 > 0)
+            };
+            if self.ledger.without_waiting(has_tombstone)? {
+                let reading = self.read_head(name, deadline).await?;
+                if let (true, Ok(head)) = (is_vacant(&reading), reading) {
+                    match head.map_or(0, |head| head.version) {
+                        present @ 1.. if named.is_none() => return Ok(Created::MustName(present)),
+                        present => Expected::Version(version).check(name, present)?,
+                    }
+                }
+            }
+            let mut has_waited = false;
+            let step = self.ledger.wait_for(name, deadline, |placement| {
+                if mem::replace(&mut has_waited, true) && has_tombstone(placement) {
+                    return Ok(Some(Step::ReadAgain));
+                }
                 let was_vacant = placement.seems_vacant(name);
-                let creation = placement.create(name, &request, server, Instant::now())?;
+                let creation = placement.create(name, &request, server, version, Instant::now())?;
                 if let (true, Some(job), Request::Branch(source)) = (was_vacant, creation, &request)
                 {
                     self.arrange_loans(name.clone(), job, source.clone());
                 }
-                let exists = placement.settled_route(name).is_some();
-                Ok((exists || creation.is_some()).then_some(creation))
+                Ok(creation
+                    .map(Step::WaitFor)
+                    .or(placement.settled_route(name).map(|_| Step::Exists)))
             });
-            let Some(job) = creation.await? else { return Ok(()) };
-            match self.wait_for_job(name, job, deadline).await? {
-                // The next attach shows whether the interrupted creation was made.
-                Err(why) if why.code == ErrorCode::Unavailable && Instant::now() < deadline => {}
-                result => return result.map(drop),
+            let job = match step.await? {
+                Step::WaitFor(job) => job,
+                Step::Exists => break false,
+                Step::ReadAgain => continue,
+            };
+            let Err(why) = self.wait_for_job(name, job, deadline).await? else { break true };
+            // The next attach shows whether an interrupted creation was made.
+            if why.code == ErrorCode::Unavailable && Instant::now() < deadline {
+                continue;
             }
+            // The attach may have found a tombstone that the leader's records had lost.
+            if why.code == ErrorCode::Conflict
+                && named.is_none()
+                && let Expected::Version(present @ 1..) = self.expectation(name).await?
+            {
+                return Ok(Created::MustName(present));
+            }
+            return Err(why);
+        };
+        let overtaken = || {
+            Error::unavailable(format!(
+                "tenant {name} was made, and has been changed or deleted since"
+            ))
+        };
+        let state = match self.state_once_served(name, deadline).await {
+            Err(why) if why.code == ErrorCode::NoSuchTenant => return Err(overtaken()),
+            state => state?,
+        };
+        match mismatch(&state) {
+            None => Ok(Created::Exists(Box::new(state))),
+            Some(_) if may_have_made_it && state.version > version.saturating_add(1) => {
+                Err(overtaken())
+            }
+            Some(how) => Err(Error::conflict(format!("tenant {name} exists {how}"))),
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_protocol::control::{Obstacle, WARM_LIMIT};
 use tidewell_protocol::http::{Migrate, Route, TenantState};
-use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
+use tidewell_types::{Error, ErrorCode, Incarnation, ServerId, TenantName};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::health::Probed;
@@ -27,19 +27,18 @@ const ORDER_POLL: Duration = Duration::from_millis(100);
 const REBALANCE_PAUSE: Duration = Duration::from_secs(1);
 
 impl Lifecycle {
-    /// Answers once the target serves the tenant.
+    /// Answers once the target serves the tenant, which must be the incarnation that is `meant`.
     pub(crate) async fn migrate(
         &self,
         name: &TenantName,
+        meant: Incarnation,
         request: &Migrate,
     ) -> Result<TenantState, Error> {
-        let is_movable =
-            |it: &mut Placement| Ok(it.tenant(name).filter(|it| it.is_movable()).map(drop));
-        self.wait_for_tenant(name, Instant::now() + self.timing.hold, is_movable).await?;
         self.prepare_move(name, request).await?;
         let deadline = Instant::now() + self.timing.operation;
         loop {
             let moved = self.ledger.with(|placement| {
+                placement.check_incarnation(name, meant)?;
                 let was_unconfirmed = placement.tenant(name).is_some_and(Tenant::is_unconfirmed);
                 placement.migrate(name, request, Instant::now()).map(|()| was_unconfirmed)
             });

@@ -3,13 +3,16 @@
 //! Each is the first commit of a new attachment. So any later attach either finds the change, or
 //! takes its number and thereby cancels it for ever.
 
+mod salvage;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_layer::Namespace;
-use tidewell_store::ReadError;
+use tidewell_store::{Found, ReadError};
 use tidewell_types::{
     Error, Generation, Incarnation, IndexState, Lsn, Receipt, TenantName, TenantSettings,
+    UsageCounts,
 };
 
 use crate::attach::{AttachError, Attached, reserve};
@@ -19,7 +22,7 @@ use crate::commit::{CommitError, Committer, encode_checked, settle};
 use crate::cut::Rewind;
 use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
 use crate::index::{
-    Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, RetiredFor, Timeline,
+    Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, Retired, RetiredFor, Timeline,
     TooManyRetired,
 };
 
@@ -50,10 +53,12 @@ pub enum TenantChange {
     /// Writes a released tombstone.
     Delete {
         /// For how long the tenant can be undeleted. `None` purges it, together with the retired
-        /// indexes of its namespace. On a tombstone, `None` gives up every retired index.
-        /// A damaged tenant is always purged.
+        /// indexes of its namespace. A damaged tenant is always purged.
         grace: Option<Duration>,
     },
+    /// Has a tombstone give up the retired index of this incarnation, and the earlier ones of the
+    /// same namespace.
+    Purge(Incarnation),
     /// Brings back the retired index of this number, or else the latest deleted tenant, as a new
     /// incarnation. It keeps the namespace and the marks.
     Undelete(Option<u64>),
@@ -139,12 +144,12 @@ impl TenantChange {
         }
         match (self, state) {
             (Self::Delete { grace } | Self::Restore { grace, .. }, IndexState::Live)
-                if grace.is_some() && header.retired.len() >= MOST_RETIRED =>
+                if grace.is_some() && header.kept_states().count() >= MOST_RETIRED =>
             {
                 Err(Error::conflict(TooManyRetired))
             }
             (Self::Rewind { to: Rewind::To(_), grace: Some(_) }, IndexState::Live)
-                if header.retired.len() >= MOST_RETIRED =>
+                if header.kept_states().count() >= MOST_RETIRED =>
             {
                 Err(Error::conflict(TooManyRetired))
             }
@@ -219,6 +224,7 @@ impl Attached {
                 self.rewound(to, grace, budget, &mut names_used).await?
             }
             TenantChange::Delete { grace } => (self.deleted(grace)?, LayerMap::default()),
+            TenantChange::Purge(incarnation) => (self.purged(incarnation), LayerMap::default()),
             TenantChange::Undelete(number) => self.undeleted(number, budget).await?,
             TenantChange::Restore { store, index, grace } => {
                 self.reserve_instead(budget, index.memory_bytes())?;
@@ -234,6 +240,8 @@ impl Attached {
             }
         };
         if self.header().state == IndexState::Damaged {
+            let is_deletion = header.state == IndexState::Tombstone;
+            header.retired = Box::pin(self.salvage_kept_states(is_deletion)).await;
             // The lost indexes may have listed borrowers (rule B7).
             header
                 .add_borrowers(self.store.retry_forever(|| self.indexes().list_borrowers()).await);
@@ -279,8 +287,6 @@ impl Attached {
             next.void_below = previous.generation;
             // The generation is a time, so this is above any version that was lost.
             next.version = next.version.max(previous.generation.0);
-            // The lost indexes may have expired these, and deleted their objects.
-            next.retired.clear();
         }
         next
     }
@@ -325,10 +331,17 @@ impl Attached {
         let mut next = self.changed(IndexState::Tombstone, &self.no_tenant());
         self.retire_in(&mut next, RetiredFor::Deletion, grace)?;
         if grace.is_none() {
-            let had_tenant = previous.state != IndexState::Tombstone;
-            next.retired.retain(|it| had_tenant && it.created != previous.namespace.created);
+            next.retired.retain(|it| it.created != previous.namespace.created);
         }
         Ok(next)
+    }
+
+    fn purged(&self, incarnation: Incarnation) -> Header {
+        let mut next = self.changed(IndexState::Tombstone, &self.no_tenant());
+        if let Some(meant) = self.header().kept_states().find(|it| it.incarnation == incarnation) {
+            next.retired.retain(|it| it.created != meant.created || it.number > meant.number);
+        }
+        next
     }
 
     async fn undeleted(
@@ -341,9 +354,29 @@ impl Attached {
         let deleted = self.load_retired(number, budget).await?;
         let mut next = self.changed(IndexState::Live, deleted.header());
         next.namespace = deleted.namespace().clone();
-        next.usage = deleted.header().usage;
+        next.usage = self.newest_usage(deleted.header()).await;
         next.restored_from = Some(deleted.header().as_restore_source());
         next.retired.retain(|retired| retired.number != number);
         Ok((next, deleted.map().clone()))
+    }
+
+    /// The last usage that was saved for the tenant of `kept`, which may be one of its earlier states.
+    async fn newest_usage(&self, kept: &Header) -> UsageCounts {
+        if self.header().namespace == kept.namespace {
+            return self.header().usage;
+        }
+        let is_later =
+            |it: &&Retired| it.created == kept.namespace.created && it.number > kept.number;
+        let later =
+            Vec::from_iter(self.header().kept_states().filter(is_later).map(|it| it.number));
+        for number in later.into_iter().rev() {
+            // A later state that is damaged must not keep this one from coming back.
+            if let Found::Whole(_, root) =
+                self.store.retry_forever(|| self.indexes().read(number)).await
+            {
+                return root.header.usage;
+            }
+        }
+        kept.usage
     }
 }

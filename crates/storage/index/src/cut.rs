@@ -137,6 +137,9 @@ impl Attached {
         header.retired.retain(|retired| retired.number != source.number());
         self.retire_in(&mut header, RetiredFor::Restore, grace)?;
         header.restored_from = Some(RestoredFrom { lsn, ..source.header().as_restore_source() });
+        if let Some(parent) = &mut header.source {
+            parent.branch_point = parent.branch_point.min(lsn);
+        }
         self.cut(header, &source, lsn, names_used).await
     }
 

@@ -71,7 +71,7 @@ pub async fn check_restorable(
 }
 
 /// It keeps only hashes of the keys, since no memory has been reserved for this index.
-async fn check_objects(indexes: Indexes<'_>, number: u64) -> Result<(), IndexError> {
+pub(crate) async fn check_objects(indexes: Indexes<'_>, number: u64) -> Result<(), IndexError> {
     let Indexes { store, tenant, .. } = indexes;
     let hash = |key: &str| xxhash_rust::xxh3::xxh3_64(key.as_bytes());
     let mut names = BTreeSet::from([tenant.clone()]);

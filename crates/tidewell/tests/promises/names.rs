@@ -1,5 +1,9 @@
 //! A name that is deleted and used again is a new tenant, which nothing old can reach.
 
+mod kept_states;
+mod relay;
+mod repeats;
+
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_types::{ErrorCode, Lsn, Mark, PageNo};

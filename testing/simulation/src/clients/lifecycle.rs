@@ -84,7 +84,7 @@ pub async fn create_tenant(client: &Client, name: &TenantName, mut settings: Ten
         let request = CreateTenant { server: None, settings };
         let Err(error) = client.create_tenant(name, &request).await else { break };
         trace!("creating {name}: {error}");
-        // Another operator has changed the settings, or a delayed request has made the tenant.
+        // Another operator has changed the settings, or an undelete or a branch has made the tenant.
         if error.code == ErrorCode::Conflict
             && model::name(name, |it| it.has_differed(lowest, settings))
         {
@@ -138,7 +138,7 @@ pub async fn delete_tenant(client: &Client, name: &TenantName, how: Deletion, gr
 async fn undelete_tenant(client: &Client, name: &TenantName) -> bool {
     while let Err(error) = client.undelete_tenant(name).await {
         trace!("undeleting {name}: {error}");
-        // A delayed creation, or an earlier try of this undelete, may have given the name a tenant.
+        // An earlier try of this undelete may have given the name a tenant.
         let is_justified = model::name(name, |it| match error.code {
             ErrorCode::Conflict => it.living().is_some(),
             ErrorCode::NoSuchTenant => !it.must_be_undeletable(),

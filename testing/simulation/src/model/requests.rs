@@ -15,9 +15,9 @@ pub struct Requests {
     may_undelete: bool,
     /// The true Unix second until which the latest deletion keeps its tenant. `None` for a purge.
     pub(super) kept_until_seconds: Option<u64>,
-    /// The settings of every request to create that has been sent. Any of them may arrive late.
+    /// The settings of every request to create since the last deletion. No earlier one may act.
     settings_sent: Vec<TenantSettings>,
-    /// The parent and the position, unless that is the newest, of every request to branch.
+    /// The parent and the position, unless that is the newest, of every such request to branch.
     pub branches_sent: Vec<(TenantName, Option<Lsn>)>,
     /// The position, unless it is an undo, and the end of the grace of every request to restore.
     pub(super) restores_sent: Vec<(Option<Lsn>, u64)>,
@@ -91,6 +91,8 @@ impl Requests {
 
     pub(super) fn tombstone_written(&mut self, name: &TenantName) {
         demand!(self.may_delete, "Names", "{name} was deleted by an order that had been dropped");
+        self.settings_sent.clear();
+        self.branches_sent.clear();
         self.may_create = false;
         self.may_undelete = false;
         self.may_delete = false;

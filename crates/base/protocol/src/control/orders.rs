@@ -159,8 +159,13 @@ pub enum Change {
     /// Commits a released tombstone (R1).
     Delete {
         /// For how long the replaced index is retired. With `None` nothing is retired, and the
-        /// retired indexes of the tenant's own namespace are dropped. Over a tombstone all are.
+        /// retired indexes of the tenant's own namespace are dropped.
         grace_ms: Option<u64>,
+    },
+    /// Commits a tombstone again, without one kept state and the earlier ones of the same tenant.
+    Purge {
+        /// The [`RetiredIndex::incarnation`].
+        incarnation: Incarnation,
     },
     /// Replaces a tombstone with the tenant in one of its retired indexes (R3).
     Undelete {
@@ -350,13 +355,16 @@ pub struct Head {
     pub receipt: Receipt,
     /// The live tenant, or `None` for a tombstone and for a damaged attach index.
     pub incarnation: Option<Incarnation>,
+    /// The live tenant, or else the last one that the name is known to have had, or else 0.
+    #[serde(default)]
+    pub last_incarnation: Incarnation,
     /// The name's version (rule 16).
     pub version: u64,
     /// Whether it has the flag `released` (S7).
     pub is_released: bool,
     /// The live tenant's durable position, or else 0.
     pub durable_lsn: Lsn,
-    /// Its retired indexes.
+    /// Its retired indexes, apart from the pins of backups.
     pub retired: Vec<RetiredIndex>,
     /// Whether it lists any borrower.
     pub has_borrowers: bool,

@@ -1,21 +1,31 @@
-//! The requests that reconfigure, delete, undelete and restore a tenant.
+//! The requests that create, move, reconfigure, delete, undelete and restore a tenant.
 //!
 //! Each names the version that it expects, so that a delayed request cannot undo a later one. A
 //! request that names none changes nothing, and is redirected to one that names the present version.
 
 use serde::{Deserialize, Serialize};
-use tidewell_types::{Error, Incarnation, Lsn, TenantName};
+use tidewell_types::{Error, Generation, Incarnation, Lsn, TenantName};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Point;
 use crate::control::{RestoreSource, RetiredIndex};
 
-/// The query of `POST /v1/tenants/T/settings` and `POST /v1/tenants/T/undelete`.
+/// The query of a creation, a branch, an undelete and a change of settings.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 pub struct VersionQuery {
     /// The version that the name must have, or the answer is `conflict`. A request without it is
     /// redirected to one that names the present version.
     pub version: Option<u64>,
+}
+
+/// The query of `POST /v1/tenants/T/migrate`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct MigrateQuery {
+    /// The incarnation that the tenant must have, or the answer is `conflict`.
+    pub incarnation: Option<Incarnation>,
+    /// A request that does not name the incarnation and the present generation is redirected to one
+    /// that does, so that it cannot undo a later move once its sender has gone.
+    pub generation: Option<Generation>,
 }
 
 /// The query of `DELETE /v1/tenants/T`.
@@ -24,9 +34,10 @@ pub struct DeleteQuery {
     /// The version that the name must have, or the answer is `conflict`. A request without it is
     /// redirected to one that names the present version.
     pub version: Option<u64>,
-    /// The incarnation that the tenant must have, or the answer is `conflict`.
+    /// The incarnation that the tenant must have, or the answer is `conflict`. In the purge of a name
+    /// without a tenant, it is the kept state to remove, with the earlier ones of the same tenant.
     pub incarnation: Option<Incarnation>,
-    /// Removes the data now, with no grace period. It also ends the grace of a deleted tenant.
+    /// Removes the data of the name's last tenant now, even if that has been deleted already.
     pub purge: Option<bool>,
     /// Deletes the tenant even if its index is `corrupt`. Such a deletion cannot be undone.
     pub force: Option<bool>,

@@ -11,8 +11,8 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use tidewell_client::{Client, ClientOptions};
 use tidewell_protocol::http::{
-    CreateTenant, Duty, ErrorBody, Health, RaiseHorizon, Route, ServerInfo, ServerStatus,
-    TargetQuery, TenantState,
+    CreateTenant, Duty, ErrorBody, Health, NameVersion, Precondition, RaiseHorizon, ServerInfo,
+    ServerStatus, TargetQuery, TenantState, VersionQuery,
 };
 use tidewell_types::{Digest, Error, ErrorCode, Generation, Incarnation, Lsn, ServerId};
 
@@ -46,6 +46,16 @@ fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
     })
 }
 
+/// The path that tells the name's version, which is `version` of the number of earlier reads.
+fn versions(version: fn(u64) -> u64) -> Router {
+    let reads = Arc::new(AtomicUsize::new(0));
+    let read = async move || {
+        let version = Some(version(reads.fetch_add(1, SeqCst) as u64));
+        Json(NameVersion { precondition: Precondition { version, etag: None }, is_changing: false })
+    };
+    Router::new().route("/v1/tenants/t/version", get(read))
+}
+
 #[tokio::test]
 async fn a_call_keeps_its_body_through_redirects_and_retries() {
     let attempts = Arc::new(AtomicUsize::new(0));
@@ -55,7 +65,7 @@ async fn a_call_keeps_its_body_through_redirects_and_retries() {
         1 => StatusCode::BAD_GATEWAY.into_response(),
         _ => refusal(Error::invalid(format!("no server {}", create.server.unwrap()))),
     };
-    let paths = Router::new()
+    let paths = versions(|_| 0)
         .route("/v1/tenants/t", put(async || Redirect::temporary("/leader")))
         .route("/leader", put(create));
     let controller = Controller::start(paths).await;
@@ -97,11 +107,39 @@ async fn a_delete_whose_answer_was_lost_still_succeeds() {
         0 => StatusCode::GATEWAY_TIMEOUT.into_response(),
         _ => refusal(Error::no_such_tenant("gone")),
     };
-    let controller = Controller::start(Router::new().route("/v1/tenants/t", delete(answer))).await;
+    let controller =
+        Controller::start(versions(|reads| reads).route("/v1/tenants/t", delete(answer))).await;
     controller.set(route("t", "127.0.0.1:1", 1));
     let client = controller.client(ClientOptions::default());
     assert_eq!(client.delete_tenant(&name("t")).await, Ok(()));
     assert_eq!(client.delete_tenant(&name("t")).await, Err(Error::no_such_tenant("gone")));
+}
+
+#[tokio::test]
+async fn a_token_that_expires_before_a_retry_does_not_deny_the_first_attempt() {
+    let expiring = || {
+        let attempts = Arc::new(AtomicUsize::new(0));
+        post(async move || match attempts.fetch_add(1, SeqCst) {
+            0 => StatusCode::GATEWAY_TIMEOUT.into_response(),
+            _ => refusal(Error::unauthorized("the token has expired")),
+        })
+    };
+    let expired = get(async || refusal(Error::unauthorized("the token has expired")));
+    let paths =
+        Router::new().route("/v1/tenants/t/horizon", expiring()).route("/v1/tenants/t", expired);
+    let (owner, _serving) = serve_http(paths).await;
+    let paths = versions(|reads| reads)
+        .route("/v1/tenants/t/restore", expiring())
+        .route("/v1/servers/0/drain", expiring());
+    let controller = Controller::start(paths).await;
+    controller.set(route("t", &owner, 1));
+    let (client, name) = (controller.client(ClientOptions::default()), name("t"));
+    // In the second round every attempt is refused, so the refusal stands.
+    for code in [ErrorCode::Unavailable, ErrorCode::Unauthorized] {
+        assert_eq!(client.undo_restore(&name).await.unwrap_err().code, code);
+        assert_eq!(client.drain(ServerId(0)).await.unwrap_err().code, code);
+        assert_eq!(client.tenant(&name).raise_horizon(Lsn(4)).await.unwrap_err().code, code);
+    }
 }
 
 /// These are the answers of a controller whose restart has dropped a creation. No tombstone has
@@ -113,7 +151,8 @@ async fn a_delete_that_never_saw_the_tenant_does_not_succeed_on_a_retry() {
         0 => refusal(Error::unavailable("starting")),
         _ => refusal(Error::no_such_tenant("unknown")),
     };
-    let controller = Controller::start(Router::new().route("/v1/tenants/t", delete(answer))).await;
+    let controller =
+        Controller::start(versions(|_| 0).route("/v1/tenants/t", delete(answer))).await;
     let client = controller.client(ClientOptions::default());
     let refused = Err(Error::no_such_tenant("unknown"));
     assert_eq!(client.delete_tenant(&name("t")).await, refused);
@@ -121,24 +160,18 @@ async fn a_delete_that_never_saw_the_tenant_does_not_succeed_on_a_retry() {
 }
 
 #[tokio::test]
-async fn every_attempt_at_a_delete_names_the_incarnation_that_the_first_found() {
+async fn every_attempt_at_a_delete_names_the_version_that_the_first_found() {
     let (named, mut heard) = tokio::sync::mpsc::channel(1);
-    let answer = async move |Query(target): Query<TargetQuery>| {
-        named.send(target.incarnation).await.unwrap();
+    let answer = async move |Query(target): Query<VersionQuery>| {
+        named.send(target.version).await.unwrap();
         StatusCode::GATEWAY_TIMEOUT
     };
-    let controller = Controller::start(Router::new().route("/v1/tenants/t", delete(answer))).await;
-    let first = route("t", "127.0.0.1:1", 1);
-    controller.set(first.clone());
+    let controller =
+        Controller::start(versions(|reads| 1 + reads).route("/v1/tenants/t", delete(answer))).await;
     let (client, tenant) = (controller.client(ClientOptions::default()), name("t"));
     let listen = async {
         for _ in 0..4 {
-            assert_eq!(heard.recv().await.unwrap(), Some(first.incarnation));
-            controller.set(Route {
-                incarnation: Incarnation(9),
-                generation: Generation(9),
-                ..first.clone()
-            });
+            assert_eq!(heard.recv().await.unwrap(), Some(1));
         }
     };
     tokio::select! {
@@ -181,7 +214,9 @@ async fn a_change_of_settings_that_loses_its_version_after_the_deadline_can_be_r
         tokio::time::sleep(DEADLINE * 3 / 5).await;
         refusal(Error::conflict("t has version 4, not 3"))
     };
-    let paths = Router::new().route("/v1/tenants/t/settings", post(overtaken));
+    let paths = Router::new()
+        .route("/v1/tenants/t/settings", post(overtaken))
+        .route("/v1/tenants/t", get(state(1, Lsn(0))));
     let (owner, _serving) = serve_http(paths).await;
     let controller = Controller::start(Router::new()).await;
     controller.set(route("t", &owner, 1));
@@ -202,7 +237,9 @@ async fn the_attempts_at_a_change_of_settings_share_one_deadline() {
             _ => state(1, Lsn(0)).into_response(),
         }
     };
-    let paths = Router::new().route("/v1/tenants/t/settings", post(answer));
+    let paths = Router::new()
+        .route("/v1/tenants/t/settings", post(answer))
+        .route("/v1/tenants/t", get(state(1, Lsn(0))));
     let (owner, _serving) = serve_http(paths).await;
     let controller = Controller::start(Router::new()).await;
     controller.set(route("t", &owner, 1));

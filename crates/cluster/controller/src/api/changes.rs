@@ -1,4 +1,4 @@
-//! The paths that branch, delete, undelete and restore a tenant.
+//! The paths that create, branch, move, delete, undelete and restore a tenant.
 //!
 //! A request that names no version may have been delayed past the tenant that its sender meant. It
 //! is redirected to one that names the present version, so it acts only if its sender is still waiting.
@@ -11,24 +11,79 @@ use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use tidewell_protocol::control::RestoreSource;
 use tidewell_protocol::http::{
-    BranchInfo, DeleteQuery, Deleted, DeletedTenant, NameVersion, Precondition, Restore,
-    RestoreTarget, TenantState, Undelete, VersionQuery,
+    BranchInfo, DeleteQuery, Deleted, DeletedTenant, MigrateQuery, NameVersion, Precondition,
+    Restore, RestoreTarget, Undelete, VersionQuery,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
 use tokio::time::Instant;
 
-use super::moved_to;
 use super::state::{Answer, Api, Shared};
+use super::{moved_to, parse};
 use crate::changes::Changed;
+use crate::lifecycle::Created;
 use crate::tenant::{Expected, Request};
 
 pub(super) async fn deleted_tenants(api: Shared) -> Answer<Vec<DeletedTenant>> {
     Ok(Json(api.lifecycle.ledger.with(|placement| placement.deleted_tenants()).await?))
 }
 
-pub(super) async fn branch(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
-    Ok(Json(api.lifecycle.branch(&name, &parse_body(body, SMALL_BODY_BYTES).await?).await?))
+pub(super) async fn create(
+    api: Shared,
+    Named(name): Named,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let request = parse(body).await?;
+    let Query(VersionQuery { version }) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    Ok(answer_creation(api.lifecycle.create(&name, &request, version).await?, &api, &uri, &headers))
+}
+
+pub(super) async fn branch(
+    api: Shared,
+    Named(name): Named,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let request = parse_body(body, SMALL_BODY_BYTES).await?;
+    let Query(VersionQuery { version }) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    Ok(answer_creation(api.lifecycle.branch(&name, &request, version).await?, &api, &uri, &headers))
+}
+
+fn answer_creation(created: Created, api: &Api, uri: &Uri, headers: &HeaderMap) -> Response {
+    match created {
+        Created::Exists(state) => Json(state).into_response(),
+        Created::MustName(it) => moved_to(url_naming(&format!("version={it}"), api, uri, headers)),
+    }
+}
+
+/// A move leaves the version as it is, so it names the incarnation and the generation instead.
+pub(super) async fn migrate(
+    api: Shared,
+    Named(name): Named,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let request = parse(body).await?;
+    let Query(named) = Query::<MigrateQuery>::try_from_uri(&uri).map_err(Error::invalid)?;
+    let deadline = Instant::now() + api.lifecycle.timing.hold;
+    let present = api.lifecycle.wait_for_tenant(&name, deadline, |placement| {
+        let tenant = placement.tenant(&name).filter(|it| it.is_movable());
+        let present = tenant.and_then(|it| Some((it.incarnation()?, it.generation())));
+        if let (Some(_), Some(meant)) = (present, named.incarnation) {
+            placement.check_incarnation(&name, meant)?;
+        }
+        Ok(present)
+    });
+    let (incarnation, generation) = present.await?;
+    if named.incarnation.is_none() || named.generation != Some(generation) {
+        let query = format!("incarnation={incarnation}&generation={generation}");
+        return Ok(moved_to(url_naming(&query, &api, &uri, &headers)));
+    }
+    Ok(Json(api.lifecycle.migrate(&name, incarnation, &request).await?).into_response())
 }
 
 pub(super) async fn branches(api: Shared) -> Answer<Vec<BranchInfo>> {
@@ -37,8 +92,8 @@ pub(super) async fn branches(api: Shared) -> Answer<Vec<BranchInfo>> {
 
 pub(super) async fn version(api: Shared, Named(name): Named) -> Answer<NameVersion> {
     // During a job it is what the job has named, so that a user who has lost that can still wait.
-    let running = api.lifecycle.ledger.with(|it| Some(it.tenant(&name)?.job()?.expected.clone()));
-    let running = running.await?.filter(|expected| *expected != Expected::Any);
+    let running = api.lifecycle.ledger.with(|it| it.tenant(&name)?.job().cloned());
+    let running = running.await?.filter(|job| !job.is_creation()).map(|job| job.expected);
     let is_changing = running.is_some();
     let expected = match running {
         Some(expected) => expected,
@@ -84,16 +139,25 @@ pub(super) async fn restore(
     let restore: Restore = parse_body(body, SMALL_BODY_BYTES).await?;
     let Query(Precondition { version, etag }) =
         Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    let named = expected(version, etag);
     let source = match restore.target()? {
         RestoreTarget::Source(source) => source,
         // The version in the request is older than this answer, so both are of one incarnation.
         RestoreTarget::Point(point) => {
             let deadline = Instant::now() + api.lifecycle.timing.operation;
-            RestoreSource::Position(api.lifecycle.locate(&name, None, point, deadline).await?.lsn)
+            let located = api.lifecycle.locate(&name, None, point, deadline).await;
+            // What another version lacks says nothing of the one that the request names.
+            if let (Err(why), Some(named)) = (&located, &named)
+                && !why.code.is_retryable()
+                && let Expected::Version(present) = api.lifecycle.expectation(&name).await?
+            {
+                named.check(&name, present)?;
+            }
+            RestoreSource::Position(located?.lsn)
         }
     };
     let request = Request::Restore { source, force: restore.force };
-    change(&api, name, &request, expected(version, etag), &uri, &headers).await
+    change(&api, name, &request, named, &uri, &headers).await
 }
 
 async fn change(
@@ -107,7 +171,9 @@ async fn change(
     let lifecycle = &api.lifecycle;
     let deadline = Instant::now() + lifecycle.timing.operation;
     Ok(match lifecycle.change(&name, request, named.as_ref(), deadline).await? {
-        Changed::MustName(present) => moved_to(url_naming(present, api, uri, headers)),
+        Changed::MustName(present) => {
+            moved_to(url_naming(&precondition(present).to_query(), api, uri, headers))
+        }
         Changed::Done(retirement) if matches!(request, Request::Delete { .. }) => {
             let retired_lsn = retirement.map(|it| it.lsn);
             let expires_unix_ms = retirement.map(|it| it.expires_unix_ms);
@@ -115,7 +181,8 @@ async fn change(
                 .into_response()
         }
         Changed::Done(_) => {
-            Json(lifecycle.state_once_served(&name, deadline).await?).into_response()
+            let lost = |why| Error::unavailable(format!("the change was made, but then: {why}"));
+            Json(lifecycle.state_once_served(&name, deadline).await.map_err(lost)?).into_response()
         }
     })
 }
@@ -126,23 +193,25 @@ fn expected(version: Option<u64>, etag: Option<String>) -> Option<Expected> {
 
 fn precondition(expected: Expected) -> Precondition {
     match expected {
-        Expected::Any => Precondition::default(),
         Expected::Version(version) => Precondition { version: Some(version), etag: None },
         Expected::Corrupt(etag) => Precondition { version: None, etag: Some(etag) },
     }
 }
 
-/// The request's own URL, naming `present`. The sender has reached this host, and sends its token
-/// to no other.
-fn url_naming(present: Expected, api: &Api, uri: &Uri, headers: &HeaderMap) -> String {
+/// The request's own URL, with the parameters in `present`. The sender has reached this host, and
+/// sends its token to no other.
+fn url_naming(present: &str, api: &Api, uri: &Uri, headers: &HeaderMap) -> String {
     let host = headers.get(HOST).and_then(|host| host.to_str().ok());
     let mut url = match api.url.split_once("://").zip(host) {
         Some(((scheme, _), host)) => format!("{scheme}://{host}{}?", uri.path()),
         None => format!("{}{}?", api.url, uri.path()),
     };
     let pairs = uri.query().unwrap_or("").split('&');
-    let kept =
-        pairs.filter(|pair| !matches!(pair.split('=').next(), Some("" | "version" | "etag")));
+    let is_replaced = |key: &str| {
+        matches!(key, "" | "version" | "etag")
+            || present.split('&').any(|pair| pair.split('=').next() == Some(key))
+    };
+    let kept = pairs.filter(|pair| !pair.split('=').next().is_some_and(is_replaced));
     url.extend(kept.flat_map(|pair| [pair, "&"]));
-    url + &precondition(present).to_query()
+    url + present
 }

@@ -1,20 +1,21 @@
 //! Begins what users ask for: changes to a name, and moves.
 
 use tidewell_protocol::http::{Migrate, Route};
-use tidewell_types::{Error, ServerId, TenantName};
+use tidewell_types::{Error, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
 use crate::tenant::{Event, Expected, Job, JobId, Request, Retirement, Tenant};
 
 impl Placement {
-    /// Begins a creation or a branch if the name seems vacant. It returns the job that is under way,
-    /// if that does what is asked, or if both create an empty tenant.
+    /// Begins a creation or a branch at `version` if the name seems vacant. It returns the job that is
+    /// under way at that version, if that does what is asked, or if both create an empty tenant.
     pub(crate) fn create(
         &mut self,
         name: &TenantName,
         request: &Request,
         server: Option<ServerId>,
+        version: u64,
         now: Instant,
     ) -> Result<Option<JobId>, Error> {
         server.map(|server| self.roster.check_registered(server)).transpose()?;
@@ -23,13 +24,29 @@ impl Placement {
             server.map(|server| self.roster.check_open(server)).transpose()?;
             self.roster.open_servers().next().ok_or_else(no_open_server)?;
             self.set_pin(name, server);
-            self.begin_job(name, request.clone(), Expected::Any, now)?;
+            self.begin_job(name, request.clone(), Expected::Version(version), now)?;
         }
         let is_shared = |job: &&Job| match (&job.request, request) {
             (Request::Create(_), Request::Create(_)) => true,
             (running, asked) => running == asked,
         };
-        Ok(self.tenants[name].job().filter(is_shared).map(|job| job.id))
+        let job = self.tenants[name].job().filter(|job| job.expected == Expected::Version(version));
+        Ok(job.filter(is_shared).map(|job| job.id))
+    }
+
+    /// Fails unless the name's tenant is known to be the one that a request is meant for.
+    pub(crate) fn check_incarnation(
+        &self,
+        name: &TenantName,
+        meant: Incarnation,
+    ) -> Result<(), Error> {
+        match self.tenant(name).and_then(Tenant::incarnation) {
+            Some(present) if present == meant => Ok(()),
+            Some(present) => {
+                Err(Error::conflict(format!("{name} is incarnation {present}, not {meant}")))
+            }
+            None => Err(self.explain_delay(name)),
+        }
     }
 
     /// Begins a change to a name that is ready for one.

@@ -67,12 +67,11 @@ impl Placement {
         (routes.collect(), page.last().map(|(name, _)| name.clone()))
     }
 
-    /// Every deleted tenant that is within its grace period, in order of name.
+    /// Every deleted tenant that is still kept, in order of name. Only a commit ends a grace period,
+    /// since the leader's clock alone may be wrong.
     pub(crate) fn deleted_tenants(&self) -> Vec<DeletedTenant> {
-        let unix_ms = self.unix_ms();
         let describe = |(name, tenant): (&TenantName, &Tenant)| {
             let mut retired = tenant.tombstone()?.retired.clone();
-            retired.retain(|it| it.expires_unix_ms > unix_ms);
             retired.sort_by_key(|it| it.index);
             (!retired.is_empty()).then(|| DeletedTenant { tenant: name.clone(), retired })
         };

@@ -198,7 +198,8 @@ impl World {
     }
 
     fn create(&mut self, name: &TenantName, server: Option<u32>) -> Option<JobId> {
-        self.placement.create(name, &creation(), server.map(ServerId), self.now).unwrap()
+        let version = self.model.head(name).map_or(0, |head| head.version);
+        self.placement.create(name, &creation(), server.map(ServerId), version, self.now).unwrap()
     }
 
     /// Begins a change to `a` that names its present version.

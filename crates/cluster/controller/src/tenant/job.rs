@@ -33,11 +33,21 @@ pub(crate) enum Request {
 /// The head that a request is meant for (rule 16).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Expected {
-    /// Any head. Only a creation or a branch has this, since it replaces no tenant.
-    Any,
     Version(u64),
     /// A corrupt head with this ETag, which is to be replaced by force (rule 15).
     Corrupt(String),
+}
+
+impl Expected {
+    /// Fails if this is another version than the name's `present` one.
+    pub(crate) fn check(&self, name: &TenantName, present: u64) -> Result<(), Error> {
+        match *self {
+            Expected::Version(named) if named != present => {
+                Err(Error::conflict(format!("{name} has version {present}, not {named}")))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -56,7 +66,7 @@ pub(crate) struct Retirement {
 impl Retirement {
     /// What the commit from `before` to `after` has retired, if anything.
     pub(super) fn between(before: &Head, after: &Head) -> Option<Retirement> {
-        let new = after.retired.iter().find(|it| !before.retired.contains(it))?;
+        let new = after.retired.iter().find(|it| Some(it.incarnation) == before.incarnation)?;
         Some(Retirement { lsn: before.durable_lsn, expires_unix_ms: new.expires_unix_ms })
     }
 }
@@ -73,7 +83,7 @@ impl Job {
     pub(super) fn forced_etag(&self) -> Option<&String> {
         match &self.expected {
             Expected::Corrupt(etag) => Some(etag),
-            Expected::Any | Expected::Version(_) => None,
+            Expected::Version(_) => None,
         }
     }
 
@@ -109,12 +119,16 @@ impl Request {
         head: Option<&Head>,
         loan: Option<Receipt>,
         grace: Duration,
-        unix_ms: u64,
     ) -> Result<Change, Error> {
         let grace_ms = u64::try_from(grace.as_millis()).unwrap_or(u64::MAX);
         let live = head.and_then(|head| head.incarnation);
-        let retired = head.iter().flat_map(|head| &head.retired);
-        let kept = Vec::from_iter(retired.filter(|it| it.expires_unix_ms > unix_ms));
+        let kept = head.map_or(&[][..], |head| &head.retired);
+        let version = head.map_or(0, |head| head.version);
+        let is_current = expected.check(name, version);
+        // A repeated deletion learns below that its tenant is gone.
+        if !matches!(self, Request::Delete { .. }) {
+            is_current.clone()?;
+        }
         let change = match (self, live) {
             (Request::Create(_) | Request::Branch(_) | Request::Undelete { .. }, Some(_)) => {
                 return Err(Error::conflict(format!("tenant {name} exists")));
@@ -138,15 +152,20 @@ impl Request {
             (&Request::Delete { purge, .. }, None) if !purge || kept.is_empty() => {
                 return Err(Error::no_such_tenant(format!("there is no tenant {name}")));
             }
-            (&Request::Delete { incarnation: Some(meant), .. }, Some(live)) if meant != live => {
-                return Err(Error::conflict(format!(
-                    "{name} is incarnation {live}, not {meant}; delete again to remove that"
-                )));
-            }
-            (&Request::Delete { incarnation, purge, .. }, _) => {
-                if let Some(meant) = incarnation.filter(|it| it.0 > 0 && live.is_none()) {
-                    check_keeps_only(name, meant, &kept)?;
+            (&Request::Delete { incarnation, .. }, None) => {
+                // Incarnation 0 says only that the name must have no living tenant.
+                let named = incarnation.filter(|it| it.0 > 0);
+                // After two changes, the name's last tenant may not be the one that was meant.
+                if named.is_none() && expected.check(name, version.saturating_sub(1)).is_err() {
+                    is_current.clone()?;
                 }
+                let last = head.map(|head| head.last_incarnation).unwrap_or_default();
+                plan_purge(name, named.unwrap_or(last), kept)?
+            }
+            (&Request::Delete { incarnation: Some(meant), .. }, Some(live)) if meant != live => {
+                return Err(Error::conflict(format!("{name} is incarnation {live}, not {meant}")));
+            }
+            (&Request::Delete { purge, .. }, Some(_)) => {
                 Change::Delete { grace_ms: (!purge && grace_ms > 0).then_some(grace_ms) }
             }
             (
@@ -161,12 +180,7 @@ impl Request {
                 Change::Restore { source: source.clone(), grace_ms }
             }
         };
-        let version = head.map_or(0, |head| head.version);
-        if let &Expected::Version(expected) = expected
-            && expected != version
-        {
-            return Err(Error::conflict(format!("{name} has version {version}, not {expected}")));
-        }
+        is_current?;
         let retires = live.is_some() && change != Change::Delete { grace_ms: None };
         // An undo takes one state out of the list for the one that it puts in.
         let is_undo = matches!(self, Request::Restore { source: RestoreSource::Undo, .. });
@@ -180,22 +194,23 @@ impl Request {
     }
 }
 
-/// The purge of a tombstone drops all that the name keeps. One that was meant for a live tenant, and
-/// has been repeated or overtaken, must not destroy the earlier tenants of the name.
-fn check_keeps_only(
+/// The purge of a kept state. Its `no_such_tenant` promises that none of that state's data is kept.
+fn plan_purge(
     name: &TenantName,
     meant: Incarnation,
-    kept: &[&RetiredIndex],
-) -> Result<(), Error> {
-    match kept.iter().filter(|it| it.incarnation == meant).count() {
-        0 => {
-            Err(Error::no_such_tenant(format!("nothing is left of incarnation {meant} of {name}")))
-        }
-        count if count < kept.len() => Err(Error::conflict(format!(
-            "{name} has been deleted meanwhile, and keeps earlier states too; \
-             purge it again to remove them all"
-        ))),
-        _ => Ok(()),
+    kept: &[RetiredIndex],
+) -> Result<Change, Error> {
+    if kept.iter().any(|it| it.incarnation == meant) {
+        Ok(Change::Purge { incarnation: meant })
+    } else if kept.iter().any(|it| it.incarnation > meant) {
+        Err(Error::conflict(format!(
+            "{name} does not keep incarnation {meant}, but a later one, which may have its data"
+        )))
+    } else {
+        Err(Error::no_such_tenant(format!(
+            "nothing is left of that tenant {name}; an earlier tenant of the name is purged only \
+             by a request that names its incarnation"
+        )))
     }
 }
 

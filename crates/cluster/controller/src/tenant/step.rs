@@ -424,14 +424,16 @@ impl Tenant {
         }
         let (head, loan) = (head.clone(), takeover.loan);
         if let Some(job) = self.job().cloned() {
-            let Context { name, timing, unix_ms, .. } = *context;
+            let Context { name, timing, .. } = *context;
             let may_serve = job.is_creation() || matches!(job.request, Request::Undelete { .. });
-            match job.request.plan(name, &job.expected, Some(&head), loan, timing.grace, unix_ms) {
+            match job.request.plan(name, &job.expected, Some(&head), loan, timing.grace) {
                 Ok(change) => {
                     self.state = Committing { change, head, job: Some(Box::new(job)) };
                     return;
                 }
-                Err(_) if job.is_creation() => self.finish_job(Ok(None)),
+                Err(_) if job.is_creation() && head.incarnation.is_some() => {
+                    self.finish_job(Ok(None))
+                }
                 Err(why) if head.incarnation.is_some() && !may_serve => {
                     return self.refuse_job(why);
                 }

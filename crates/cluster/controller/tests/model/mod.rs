@@ -121,6 +121,9 @@ impl Model {
         };
         match order.change {
             Change::Delete { grace_ms: None } => head.retired.clear(),
+            Change::Purge { incarnation } => {
+                head.retired.retain(|it| it.incarnation != incarnation)
+            }
             Change::Undelete { index } => head.retired.retain(|it| it.index != index),
             Change::Release => head.retired.retain(|it| it.expires_unix_ms > order.unix_ms),
             _ => {}
@@ -132,8 +135,10 @@ impl Model {
             expires_unix_ms: order.unix_ms + grace_ms,
         };
         head.retired.extend(head.incarnation.zip(grace_ms).map(retire));
-        head.is_released = matches!(order.change, Change::Delete { .. } | Change::Release);
+        head.is_released =
+            matches!(order.change, Change::Delete { .. } | Change::Purge { .. } | Change::Release);
         head.incarnation = (!head.is_released).then_some(Incarnation(order.generation.0));
+        head.last_incarnation = head.incarnation.unwrap_or(head.last_incarnation);
         head.version += u64::from(order.change != Change::Release);
         Outcome::Committed(self.append(server, &order.tenant, head))
     }
@@ -217,5 +222,6 @@ fn unused() -> Head {
         durable_lsn: Lsn(0),
         retired: Vec::new(),
         has_borrowers: false,
+        last_incarnation: Incarnation(0),
     }
 }

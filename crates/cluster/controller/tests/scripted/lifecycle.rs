@@ -115,7 +115,9 @@ async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant(
     let deleting = rig.follow("DELETE", TENANT, Value::Null);
     server.expect(COMMIT_PATH, Some(2)).await.obey();
     assert_eq!(deleting.await.unwrap().status, 200);
-    assert_eq!(first.await.unwrap().body["code"], "conflict");
+    let overtaken = first.await.unwrap().body;
+    assert_eq!(overtaken["code"], "unavailable");
+    assert!(overtaken["message"].as_str().unwrap().contains("was made"), "{overtaken}");
 
     // A deletion waits for a creation that is under way, and the next creation for that deletion.
     let _second = rig.start("PUT", TENANT, Value::Null);

@@ -180,6 +180,10 @@ impl Rig {
 
     /// Starts a request, which runs whether or not it is awaited. A null body is none.
     pub fn start(&self, method: &str, path: &str, body: Value) -> JoinHandle<Reply> {
+        // A creation or a move is what its test is about only once it has named its target.
+        if method == "PUT" || path.ends_with("/migrate") {
+            return self.follow(method, path, body);
+        }
         let url = format!("http://{}{path}", self.address);
         let request = self.http.request(method.parse().unwrap(), url);
         let request = if body.is_null() { request } else { request.body(body.to_string()) };

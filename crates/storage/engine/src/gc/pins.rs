@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_index::{Edit, MOST_RETIRED, TooManyRetired};
+use tidewell_index::{Edit, TooManyRetired};
 use tidewell_types::Error;
 
 use super::sweep::sweep;
@@ -20,7 +20,7 @@ impl Tenant {
     pub async fn pin(&self) -> Result<u64, Error> {
         let pin = async move |attachment: Arc<Attachment>| {
             let mut committer = attachment.writer.committer.lock().await;
-            if committer.index().header().retired.len() >= MOST_RETIRED {
+            if !committer.index().header().has_room_for_pin() {
                 return Err(Error::conflict(TooManyRetired));
             }
             let edit = Edit { retire_for: Some(PIN_LIFE), ..Edit::default() };

@@ -49,6 +49,7 @@ impl Host {
             Change::Delete { grace_ms } => {
                 TenantChange::Delete { grace: grace_ms.map(Duration::from_millis) }
             }
+            Change::Purge { incarnation } => TenantChange::Purge(*incarnation),
             Change::Undelete { index } => TenantChange::Undelete(Some(*index)),
             Change::Restore { source, grace_ms } => {
                 let (store, number) = self.find_restore_source(header.tenant(), source).await?;

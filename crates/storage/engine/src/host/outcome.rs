@@ -10,7 +10,7 @@ pub(super) fn refused(error: Error) -> Outcome {
 
 pub(super) fn head_of(header: &Header) -> Head {
     let is_live = header.state == IndexState::Live;
-    let retired = header.retired.iter().map(|retired| RetiredIndex {
+    let retired = header.kept_states().map(|retired| RetiredIndex {
         index: retired.number,
         incarnation: retired.incarnation,
         expires_unix_ms: retired.expires_seconds.saturating_mul(1000),
@@ -18,6 +18,7 @@ pub(super) fn head_of(header: &Header) -> Head {
     Head {
         receipt: header.receipt(),
         incarnation: is_live.then_some(header.incarnation),
+        last_incarnation: header.incarnation,
         version: header.version,
         is_released: header.is_released,
         durable_lsn: if is_live { header.durable().lsn } else { Default::default() },

@@ -139,7 +139,7 @@ pub struct Source {
     pub namespace: Arc<Namespace>,
     /// The parent's incarnation at the time.
     pub incarnation: Incarnation,
-    /// The last position that the two had in common.
+    /// The last position that the two have in common. A restore of the branch can lower it.
     pub branch_point: Lsn,
     /// The branch's first horizon.
     pub history_from: Lsn,
@@ -258,6 +258,16 @@ impl Header {
             durable: previous.durable().lsn,
         });
         Ok(())
+    }
+
+    /// The retired indexes of deletions and restores, oldest first. The others are pins.
+    pub fn kept_states(&self) -> impl DoubleEndedIterator<Item = &Retired> {
+        self.retired.iter().filter(|it| it.reason != RetiredFor::Backup)
+    }
+
+    /// Whether another pin fits in the list, if need be in place of the oldest.
+    pub fn has_room_for_pin(&self) -> bool {
+        self.retired.len() < MOST_RETIRED || self.kept_states().count() + MOST_PINS <= MOST_RETIRED
     }
 
     /// Whether the index of this number is retired for a backup.

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use tidewell_client::{Client, DeleteOptions};
 use tidewell_protocol::http::{TenantState, Undelete};
-use tidewell_types::{Lsn, TenantName};
+use tidewell_types::{Incarnation, Lsn, TenantName};
 
 use super::branches::point;
 use crate::operator::confirm::Confirm;
@@ -13,9 +13,12 @@ use crate::output::{Format, doing, utc_time};
 pub struct DeleteArgs {
     /// The tenant
     tenant: TenantName,
-    /// Remove its data now, for good; this also ends the grace period of a deleted tenant
+    /// Remove its data now, for good; this also ends the grace period of the name's last tenant
     #[arg(long)]
     purge: bool,
+    /// Purge this incarnation in `tidewell tenant list --deleted`, and its tenant's earlier ones
+    #[arg(long, value_name = "NUMBER", requires = "purge", conflicts_with = "force")]
+    incarnation: Option<Incarnation>,
     // This frees a name that no ordinary deletion can, which is not a gain that can be measured. It
     // is off because it destroys a tenant that a repair might still save. Turn it on once that has
     // been ruled out. See journal/controller-state-machine.md.
@@ -62,15 +65,19 @@ pub struct RestoreArgs {
 }
 
 pub async fn delete(client: &Client, args: DeleteArgs, format: Format) -> Result<()> {
-    let DeleteArgs { tenant, purge, force, confirm } = args;
+    let DeleteArgs { tenant, purge, incarnation, force, confirm } = args;
+    let what = incarnation.map_or(tenant.to_string(), |it| format!("incarnation {it} of {tenant}"));
     let consequence = match purge || force {
-        true => format!("This deletes {tenant} and all of its history, for good."),
-        false => format!("This deletes {tenant}. It can be undeleted until its grace period ends."),
+        true => format!("This deletes {what} and all of its history, for good."),
+        false => format!("This deletes {what}. It can be undeleted until its grace period ends."),
     };
     confirm.ask(&consequence, tenant.as_str())?;
-    let deleting = client.delete_tenant_with(&tenant, DeleteOptions { purge, force });
-    let deleted = doing("deleting", deleting).await?;
-    let mut text = format!("deleted {tenant}");
+    let options = DeleteOptions { purge, force };
+    let deleted = match incarnation {
+        Some(meant) => doing("purging", client.purge_incarnation(&tenant, meant)).await?,
+        None => doing("deleting", client.delete_tenant_with(&tenant, options)).await?,
+    };
+    let mut text = format!("deleted {what}");
     if let Some((lsn, expiry)) = deleted.retired_lsn.zip(deleted.expires_unix_ms.map(utc_time)) {
         text += &format!(
             "\n`tidewell tenant undelete {tenant}` brings it back at {lsn} until {expiry}"

@@ -48,6 +48,10 @@ fn limit(text: &str, number: Option<u64>) -> Option<Limit> {
 }
 
 impl Limits {
+    fn is_any_given(&self) -> bool {
+        self.reads_per_second.or(self.log_bytes_per_second).or(self.stored_bytes).is_some()
+    }
+
     /// Replaces those of the `present` limits that were given.
     pub fn applied_to(&self, present: TenantLimits) -> TenantLimits {
         let choose = |given: Option<Limit>, present| given.map_or(present, |limit| limit.0);
@@ -61,12 +65,13 @@ impl Limits {
 
 pub async fn run(client: &Client, Args { tenant, limits }: Args) -> Result<TenantState> {
     let tenant = client.tenant(&tenant);
-    let state = tenant.state().await?;
-    let limits = limits.applied_to(state.settings.limits);
-    if limits == state.settings.limits {
-        return Ok(state);
+    if !limits.is_any_given() {
+        return Ok(tenant.state().await?);
     }
-    Ok(tenant.set_settings(TenantSettings { limits, ..state.settings }).await?)
+    // Even limits that are in force take a new version, so that no delayed request can undo them.
+    let update =
+        |it: TenantSettings| Ok(TenantSettings { limits: limits.applied_to(it.limits), ..it });
+    Ok(tenant.update_settings(update).await?)
 }
 
 pub fn describe(limits: TenantLimits) -> String {

@@ -39,8 +39,14 @@ async fn list_deleted(client: &Client, text: &str, format: Format) -> Result<()>
     deleted.retain(|it| it.tenant.as_str().contains(text));
     let rows = deleted.iter().flat_map(|name| {
         let states = name.retired.iter();
-        states
-            .map(|it| [name.tenant.to_string(), it.index.to_string(), utc_time(it.expires_unix_ms)])
+        states.map(|it| {
+            [
+                name.tenant.to_string(),
+                it.index.to_string(),
+                utc_time(it.expires_unix_ms),
+                it.incarnation.to_string(),
+            ]
+        })
     });
-    format.print(&deleted, table(["TENANT", "INDEX", "KEPT UNTIL"], rows))
+    format.print(&deleted, table(["TENANT", "INDEX", "KEPT UNTIL", "INCARNATION"], rows))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tidewell_client::Client;
 use tidewell_protocol::http::TenantState;
-use tidewell_types::{Retention, TenantName, TenantSettings};
+use tidewell_types::{Error, Retention, TenantName, TenantSettings};
 
 use crate::operator::confirm::Confirm;
 
@@ -49,7 +49,17 @@ pub async fn run(client: &Client, Args { tenant, keep, confirm }: Args) -> Resul
         let (name, kept) = (&state.tenant, describe(retention));
         confirm.ask(&format!("{name} will lose its history beyond {kept}, for good."), "yes")?;
     }
-    Ok(tenant.set_settings(TenantSettings { retention, ..state.settings }).await?)
+    let update = |present: TenantSettings| {
+        // The user has agreed to give up only the history of the retention that was read.
+        if present.retention != state.settings.retention
+            && !keeps_as_much(retention, present.retention)
+        {
+            let kept = describe(present.retention);
+            return Err(Error::conflict(format!("the retention has just been set to {kept}")));
+        }
+        Ok(TenantSettings { retention, ..present })
+    };
+    Ok(tenant.update_settings(update).await?)
 }
 
 fn keeps_as_much(new: Retention, old: Retention) -> bool {

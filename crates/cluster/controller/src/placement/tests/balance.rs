@@ -125,7 +125,7 @@ fn the_last_open_server_cannot_be_drained_and_its_removal_opens_no_other() {
     assert_eq!(world.placement.drain(ServerId(1)).unwrap_err().code, ErrorCode::Unavailable);
     world.placement.dismiss(ServerId(1)).unwrap();
     assert_eq!(world.placement.remove_if_drained(ServerId(1), world.now), Ok(true));
-    let refusal = world.placement.create(&name("a"), &creation(), None, world.now);
+    let refusal = world.placement.create(&name("a"), &creation(), None, 0, world.now);
     assert_eq!(refusal.unwrap_err().code, ErrorCode::Unavailable);
 }
 

@@ -22,9 +22,8 @@ impl World {
 
     fn plan(&self, request: Request, version: u64) -> Result<Change, ErrorCode> {
         let expected = Expected::Version(version);
-        let unix_ms = self.placement.unix_ms();
         request
-            .plan(&a(), &expected, self.model.head(&a()), None, TIMING.grace, unix_ms)
+            .plan(&a(), &expected, self.model.head(&a()), None, TIMING.grace)
             .map_err(|why| why.code)
     }
 }
@@ -43,8 +42,8 @@ fn a_deleted_tenant_is_kept_for_its_grace_and_then_purged_even_by_a_later_leader
     world.wait(TIMING.grace - 2 * HOUR);
     assert_eq!((world.steps().len(), world.placement.deleted_tenants().len()), (0, 1));
     world.wait(HOUR);
-    assert_eq!(world.plan(UNDELETE, 2), Err(ErrorCode::NoSuchTenant));
     assert_eq!(world.steps(), ["attach", "release", "purge"]);
+    assert_eq!(world.plan(UNDELETE, 2), Err(ErrorCode::NoSuchTenant));
     assert!(world.placement.deleted_tenants().is_empty());
     world.wait(TIMING.second_purge);
     assert_eq!(world.steps(), ["purge", "detach"]);
@@ -92,7 +91,7 @@ fn an_undelete_makes_a_new_incarnation_and_no_late_deletion_hits_that() {
     world.request(DELETE);
     world.converge(&a());
     assert_eq!(world.plan(DELETE, 2), Err(ErrorCode::NoSuchTenant));
-    assert_eq!(world.plan(PURGE, 2), Ok(Change::Delete { grace_ms: None }));
+    assert_eq!(world.plan(PURGE, 2), Ok(Change::Purge { incarnation: Incarnation(1) }));
     assert_eq!(world.plan(Request::Undelete { index: Some(1) }, 2), Err(ErrorCode::NoSuchTenant));
     world.request(UNDELETE);
     assert_eq!(world.steps(), ["attach", "commit"]);
@@ -116,8 +115,11 @@ fn a_purge_that_names_an_incarnation_ends_the_grace_of_no_other() {
     world.converge(&a());
     world.request(DELETE);
     world.converge(&a());
-    assert_eq!(world.plan(purge(3), 4), Err(ErrorCode::Conflict));
-    assert!(world.plan(purge(0), 4).is_ok());
+    for (request, meant) in [(purge(1), 1), (purge(3), 3), (purge(0), 3), (PURGE, 3)] {
+        assert_eq!(world.plan(request, 4), Ok(Change::Purge { incarnation: Incarnation(meant) }));
+    }
+    assert_eq!(world.plan(purge(2), 4), Err(ErrorCode::Conflict));
+    assert_eq!(world.plan(PURGE, 2), Err(ErrorCode::Conflict));
 }
 
 #[test]
@@ -222,11 +224,21 @@ fn a_grace_that_ended_just_before_the_next_deletion_is_purged_within_seconds() {
     let mut world = World::with_a(1);
     world.request(DELETE);
     world.converge(&a());
-    world.placement.create(&a(), &creation(), None, world.now).unwrap();
+    world.create(&a(), None);
     world.converge(&a());
     world.wait(TIMING.grace);
     world.request(DELETE);
     assert_eq!(world.steps(), ["stop", "attach", "commit", "purge"]);
     let purge_unix_ms = world.records().tenants[0].1.next_purge_unix_ms.unwrap();
     assert!(purge_unix_ms < world.placement.unix_ms() + 60_000);
+}
+
+#[test]
+fn a_leader_whose_clock_is_ahead_does_not_deny_what_the_head_still_keeps() {
+    let mut world = World::with_a(1);
+    world.request(DELETE);
+    world.converge(&a());
+    world.unix_ms.fetch_add(2 * TIMING.grace.as_millis() as u64, Relaxed);
+    assert_eq!(world.placement.deleted_tenants().len(), 1);
+    assert!(world.plan(UNDELETE, 2).is_ok() && world.plan(PURGE, 2).is_ok());
 }

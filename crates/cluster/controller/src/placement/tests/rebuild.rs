@@ -337,7 +337,7 @@ fn a_branch_whose_name_turns_out_to_have_a_tenant_asks_for_no_loan() {
     world.reconnect(1);
     let source = BranchSource { tenant: name("parent"), incarnation: Incarnation(1), lsn: Lsn(0) };
     let branch = Request::Branch(source);
-    world.placement.create(&a(), &branch, Some(ServerId(1)), world.now).unwrap();
+    world.placement.create(&a(), &branch, Some(ServerId(1)), 0, world.now).unwrap();
     world.answer(&a(), Some(Outcome::Contended));
     while world.next_call(&a()).is_some() {
         world.obey(&a());
