@@ -248,6 +248,9 @@ async fn server(
     match tidewell_server::serve(config, environment, |_| {}, shutdown.clone()).await {
         _ if life.is_over() => {}
         Ok(()) if shutdown.is_cancelled() => {}
+        Err(StartError::Unsaved { .. }) if !model::planned::is_all_planned() => {
+            count("reached: a server that was told to stop could not flush");
+        }
         Err(StartError::Unfit(_)) if store::with(|store| store.ever_ignored_conditions) => {
             count("reached: a server refused a store that ignores conditions");
         }

@@ -90,6 +90,9 @@ enum Command {
         /// Runs only those of the seeds in which replaced owners go on serving some clients
         #[arg(long)]
         stranding: bool,
+        /// Runs only those of the seeds in which every change of owner is planned, which begin at 2 * 10^10
+        #[arg(long)]
+        orderly: bool,
     },
 }
 
@@ -114,6 +117,7 @@ fn main() -> anyhow::Result<ExitCode> {
             locking,
             zoned,
             stranding,
+            orderly,
         } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
             let seeds = seeds.filter(|&seed| !overload || overload::is_overload_seed(seed));
@@ -124,6 +128,7 @@ fn main() -> anyhow::Result<ExitCode> {
             let seeds = seeds.filter(|&seed| !locking || plan::is_locking_seed(seed));
             let seeds = seeds.filter(|&seed| !zoned || plan::is_zoned_seed(seed));
             let seeds = seeds.filter(|&seed| !stranding || plan::is_stranding_seed(seed));
+            let seeds = seeds.filter(|&seed| !orderly || plan::is_orderly_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }
     }

@@ -128,6 +128,11 @@ pub fn is_locking_seed(seed: u64) -> bool {
     seed >= 10_000_000_000 && seed.is_multiple_of(7)
 }
 
+/// Whether all its changes of owner are planned. Lower seeds keep their workloads likewise.
+pub fn is_orderly_seed(seed: u64) -> bool {
+    seed >= 20_000_000_000 && seed % 200 < 20
+}
+
 impl Plan {
     pub fn draw() -> Plan {
         let mut tenants: Vec<_> =
@@ -190,6 +195,18 @@ impl Plan {
     pub fn draw_churning() -> Plan {
         let mut plans = std::iter::repeat_with(Plan::draw);
         plans.find(|plan| plan.tenants[0].build == Build::Churning).expect("they never end")
+    }
+
+    /// Nothing here makes a server fail, though the store may be slow enough to outlast a hand-over's pause.
+    pub fn draw_orderly() -> Plan {
+        let plan = Plan::draw_branching();
+        Plan {
+            servers: number(2..5) as u8,
+            network: Quality { loss: 0.0, ..plan.network },
+            climate: Weather { longest_delay: one_of(&[10, 50, 200, 600]), ..Weather::default() },
+            ignores_leases: false,
+            ..plan
+        }
     }
 
     pub fn draw_zoned() -> Plan {

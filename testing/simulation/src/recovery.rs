@@ -78,6 +78,7 @@ pub fn demand_recovery(cluster: &mut Cluster) {
 }
 
 fn wipe_servers(cluster: &mut Cluster) {
+    model::planned::set_all_planned(false);
     for host in (0..cluster.plan.servers).map(Host::Server) {
         cluster.crash(host, 0, false);
         cluster.node(host).disk.wipe();

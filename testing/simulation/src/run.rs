@@ -6,10 +6,10 @@ use crate::cluster::Cluster;
 use crate::faults::Nemesis;
 use crate::plan::{
     Plan, is_branching_seed, is_churning_seed, is_cramped_seed, is_dropping_seed, is_locking_seed,
-    is_stranding_seed, is_zoned_seed,
+    is_orderly_seed, is_stranding_seed, is_zoned_seed,
 };
 use crate::tally::{self, fail, trace};
-use crate::{clients, dice, logs, overload, recovery, world};
+use crate::{clients, dice, logs, model, overload, recovery, world};
 
 /// A task that never waits stops the simulated clock, so only this can end its run.
 const MOST_CPU_SECONDS: u64 = 300;
@@ -31,7 +31,9 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
     if overload::is_overload_seed(seed) {
         overload::run(seed);
     } else {
-        let mut plan = if is_cramped_seed(seed) {
+        let mut plan = if is_orderly_seed(seed) {
+            Plan::draw_orderly()
+        } else if is_cramped_seed(seed) {
             Plan::draw_cramped()
         } else if is_branching_seed(seed) {
             Plan::draw_branching()
@@ -51,7 +53,12 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
         let mut cluster = Cluster::new(plan);
         trace!("{:?}", cluster.plan);
         clients::start(&mut cluster);
-        Nemesis::torment(&mut cluster);
+        if is_orderly_seed(seed) {
+            model::planned::set_all_planned(true);
+            Nemesis::restart_in_order(&mut cluster);
+        } else {
+            Nemesis::torment(&mut cluster);
+        }
         recovery::demand_recovery(&mut cluster);
     }
 

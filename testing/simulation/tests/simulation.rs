@@ -141,6 +141,22 @@ fn the_promises_hold_while_writers_take_turns_and_share_flushes() {
     }
 }
 
+/// These are 60 seeds.
+#[test]
+fn planned_changes_lose_no_acknowledged_log() {
+    let counts = simulate("seeds 20000000000..20000000600 --orderly");
+    for change in [
+        "done: moves",
+        "done: drains",
+        "done: undeletes",
+        "done: restores to a position",
+        "server: terminated",
+        "controller: killed",
+    ] {
+        assert!(counts.contains(change), "no seed reached this: {change}\n{counts}");
+    }
+}
+
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.
 #[test]
 fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {

@@ -25,6 +25,12 @@ impl UsageCounts {
         self.combine(earlier, u64::saturating_sub)
     }
 
+    /// Whether these unsaved counts call for a commit. One store request does not, since the commit
+    /// would leave its own request unsaved.
+    pub fn is_worth_saving(self) -> bool {
+        self.reads > 0 || self.log_bytes > 0 || self.store_requests > 1
+    }
+
     fn combine(self, other: UsageCounts, each: fn(u64, u64) -> u64) -> UsageCounts {
         UsageCounts {
             reads: each(self.reads, other.reads),

@@ -2,10 +2,10 @@
 //!
 //! The owner publishes what is hot, the target fetches that, the owner flushes, and the target fetches
 //! that too. The target then attaches, and all the while the owner serves. Only then is the owner told
-//! to end, which opens the target. The writer sends again the little log that came after the flush.
+//! to end, which opens the target. From the start of that flush, the owner acknowledges only what it saves.
 //!
-//! The warming only makes the pause short, so it may fail. But the move is called off if the flush
-//! fails, since the store is probably down, or if the target takes no calls or has no room.
+//! The warming only makes the pause short, so it may fail. But the move is called off unless the flush
+//! is confirmed, or if the target takes no calls or has no room.
 
 use std::time::Duration;
 
@@ -17,11 +17,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::health::Probed;
 use crate::lifecycle::Lifecycle;
-use crate::placement::{Balancer, Move, Placement};
+use crate::placement::{Balancer, Move, Placement, Preparation};
 use crate::roster::Run;
-use crate::tenant::{Tenant, obstacle_error};
+use crate::tenant::{Owner, Tenant, obstacle_error};
 
-/// Log gathers meanwhile, and will have to be sent again.
+/// Writers wait meanwhile.
 const LAST_WARM_LIMIT: Duration = Duration::from_secs(1);
 const ORDER_POLL: Duration = Duration::from_millis(100);
 const REBALANCE_PAUSE: Duration = Duration::from_secs(1);
@@ -34,15 +34,25 @@ impl Lifecycle {
         meant: Incarnation,
         request: &Migrate,
     ) -> Result<TenantState, Error> {
-        self.prepare_move(name, request).await?;
-        let deadline = Instant::now() + self.timing.operation;
+        let mut deadline = None;
         loop {
+            let preparation = self.prepare_move(name, request).await?;
+            let deadline = *deadline.get_or_insert(Instant::now() + self.timing.operation);
             let moved = self.ledger.with(|placement| {
                 placement.check_incarnation(name, meant)?;
+                let now = Instant::now();
+                if !placement.is_prepared(name, request, &preparation, now)? {
+                    return if now < deadline {
+                        Ok(None)
+                    } else {
+                        Err(placement.explain_delay(name))
+                    };
+                }
                 let was_unconfirmed = placement.tenant(name).is_some_and(Tenant::is_unconfirmed);
-                placement.migrate(name, request, Instant::now()).map(|()| was_unconfirmed)
+                placement.migrate(name, request, now).map(|()| Some(was_unconfirmed))
             });
-            let was_unconfirmed = moved.await??;
+            let Some(was_unconfirmed) = moved.await?? else { continue };
+            drop(preparation);
             match self.state_once_served(name, deadline).await? {
                 state if state.server == request.server => return Ok(state),
                 // The record was old, and mending it undid the move.
@@ -56,15 +66,15 @@ impl Lifecycle {
     }
 
     /// Does what comes before the attach.
-    async fn prepare_move(&self, name: &TenantName, to: &Migrate) -> Result<(), Error> {
-        let look = || {
-            self.ledger.with(|placement| {
-                let route = placement.prepare_move(name, to, Instant::now())?;
-                let run = |server| placement.roster().run(server);
-                Ok::<_, Error>(route.and_then(|it| Some((run(it.server)?, run(to.server)?, it))))
-            })
-        };
-        let Some((owner, target, route)) = look().await?? else { return Ok(()) };
+    async fn prepare_move(&self, name: &TenantName, to: &Migrate) -> Result<Preparation, Error> {
+        let look = self.ledger.with(|placement| {
+            let route = placement.prepare_move(name, to, Instant::now())?;
+            let run = |server| placement.roster().run(server);
+            let parties = route.and_then(|it| Some((run(it.server)?, run(to.server)?, it)));
+            Ok::<_, Error>((placement.begin_preparation(name), parties))
+        });
+        let (mut preparation, parties) = look.await??;
+        let Some((owner, target, route)) = parties else { return Ok(preparation) };
         // A run that has just ended still counts as alive, as when a fill follows a restart at once.
         let probed = self.servers.probe(&target, self.timing.silence).await;
         if !matches!(probed, Probed::Answered | Probed::Late) {
@@ -73,23 +83,16 @@ impl Lifecycle {
         _ = timeout(self.timing.handover, self.servers.publish_heat(&route)).await;
         self.warm(&target, &route, WARM_LIMIT + self.timing.handover).await?;
         let flushed = self.while_in_touch(&owner, self.servers.hand_over(&owner, &route)).await;
-        if flushed.is_ok() {
-            // Every page that has changed lately needs the new layer, so nearly every first read does.
-            self.warm(&target, &route, LAST_WARM_LIMIT).await?;
-        }
-        match (flushed, look().await??) {
-            (Ok(()), _) => {}
-            (Err(_), None) => {
-                tracing::warn!(tenant = %name, from = %owner.server, "moving without a flush");
-            }
-            (Err(why), Some(_)) => {
-                let owner = owner.server;
-                return Err(Error::unavailable(format!(
-                    "server {owner} could not flush {name} ({why}); only force moves it without that"
-                )));
-            }
-        }
-        Ok(())
+        let server = owner.server;
+        flushed.map_err(|why| {
+            Error::unavailable(format!(
+                "server {server} could not flush {name} ({why}); only force moves it without that"
+            ))
+        })?;
+        preparation.flushed = Some(Owner { server, generation: route.generation });
+        // Every page that has changed lately needs the new layer, so nearly every first read does.
+        self.warm(&target, &route, LAST_WARM_LIMIT).await?;
+        Ok(preparation)
     }
 
     /// Fails only if the target would refuse the attach too.
@@ -135,8 +138,14 @@ impl Lifecycle {
 
     async fn make_move(&self, planned: &Move) -> Result<(), Error> {
         let Move { tenant, to, .. } = planned;
-        self.prepare_move(tenant, &Migrate { server: *to, force: false }).await?;
-        if self.ledger.with(|placement| placement.make(planned, Instant::now())).await? {
+        let to = Migrate { server: *to, force: false };
+        let preparation = self.prepare_move(tenant, &to).await?;
+        let made = self.ledger.with(move |placement| {
+            let now = Instant::now();
+            let is_prepared = placement.is_prepared(tenant, &to, &preparation, now)?;
+            Ok::<_, Error>(is_prepared && placement.make(planned, now))
+        });
+        if made.await?? {
             self.metrics.balanced.inc();
             let deadline = Instant::now() + self.timing.operation;
             // The next round waits for this one, and an unreadable index may never be attached.

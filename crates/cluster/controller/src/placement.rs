@@ -7,6 +7,7 @@
 mod balance;
 mod duty;
 mod failover;
+mod hand_overs;
 mod leases;
 mod placed;
 mod requests;
@@ -23,12 +24,14 @@ mod weighing;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
 use tidewell_protocol::control::{Load, Obstacle, Outcome};
 use tidewell_types::{Error, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
+pub(crate) use self::hand_overs::Preparation;
 use self::leases::LeaseLists;
 use self::placed::Placed;
 pub(crate) use self::revocations::RELIANCE;
@@ -55,6 +58,8 @@ pub(crate) struct Placement {
     tenants: BTreeMap<TenantName, Tenant>,
     revocations: Revocations,
     unsaved: Unsaved,
+    /// Each [`Preparation`] holds a copy of its tenant's entry.
+    preparations: HashMap<TenantName, Arc<()>>,
 
     // These follow from `tenants`, and `apply` keeps them so.
     /// The tenants that each server is to own, with their weights.
@@ -92,6 +97,7 @@ impl Placement {
             tenants: BTreeMap::new(),
             revocations: Revocations::default(),
             unsaved: Unsaved::default(),
+            preparations: HashMap::new(),
             owned: HashMap::new(),
             displaced: BTreeSet::new(),
             leases: LeaseLists::default(),

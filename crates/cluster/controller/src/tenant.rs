@@ -46,6 +46,7 @@ pub(crate) struct Tenant {
     /// Former owners that have yet to be told to let go, each with the generation that it had.
     former: Vec<(ServerId, Generation)>,
     receipts: Receipts,
+    resend: Resend,
     finished_job: Option<Box<FinishedJob>>,
     /// Why the last call settled nothing, for those who wait in vain.
     last_failure: Option<Error>,
@@ -73,6 +74,16 @@ pub(crate) enum TenantState {
     Purging { tombstone: Tombstone, sweeps_left: u8, rests_until_unix_ms: Option<u64> },
     /// It had a released tombstone or no index when it was last read.
     Deleted(Tombstone),
+}
+
+/// Whether writers may hold acknowledged log that an owner has lost. A deletion or a restore would
+/// end their incarnation, so it gives them time to send that log again.
+#[derive(Clone, Copy, Debug)]
+enum Resend {
+    None,
+    /// They can begin once the next owner serves.
+    Due,
+    Until(Instant),
 }
 
 /// An attach that has been ordered and has not opened.
@@ -169,6 +180,7 @@ impl Tenant {
             ended: None,
             former: record.former,
             receipts: Receipts { latest: record.receipt, untested: record.untested_receipts },
+            resend: Resend::None,
             finished_job: None,
             last_failure: None,
             pin: record.pin,

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::OptionFuture;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit};
 use tidewell_auth::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
@@ -42,12 +42,10 @@ use crate::runtime::threads::Threads;
 use crate::server::Server;
 use crate::wire::connection::accept_connections;
 
-/// A stopping server tries for this long to save its log, which spares the writers a resend.
-const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
 /// Each carries one request at a time, so this also bounds the HTTP requests that wait.
 const MOST_HTTP_CONNECTIONS: u64 = 4096;
 
-/// Why a server could not start.
+/// Why a server could not start, or could not stop cleanly.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     /// Its keys are wrong, or too few.
@@ -80,6 +78,12 @@ pub enum StartError {
     /// The controller is of another cluster.
     #[error(transparent)]
     NotAdmitted(#[from] NotAdmitted),
+    /// The store did not confirm every last flush.
+    #[error("stopped without saving the WAL or the usage of {tenants} of its tenants")]
+    Unsaved {
+        /// How many. The log names them.
+        tenants: usize,
+    },
 }
 
 /// All that a server takes from the world around it. A simulation supplies its own.
@@ -275,11 +279,13 @@ pub async fn serve(
     // The last flushes need their leases, so the heartbeats go on meanwhile.
     let stopping = async {
         shutdown.cancelled().await;
-        let tenants = server.host.tenants();
-        join_all(tenants.iter().map(|tenant| tenant.flush(None, LAST_FLUSH_LIMIT))).await;
-        join_all(tenants.iter().map(|tenant| tenant.save_last_usage())).await;
+        match server.host.shut_down().await {
+            0 => Ok(()),
+            tenants => Err(StartError::Unsaved { tenants }),
+        }
     };
-    let served = tokio::select! { biased; () = stopping => Ok(()), served = serving => served };
+    let served =
+        tokio::select! { biased; stopped = stopping => stopped, served = serving => served };
     server.host.stop();
     link.report_last_receipts().await;
     served

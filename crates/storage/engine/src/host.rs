@@ -6,6 +6,7 @@
 //! | [`orders`], [`outcome`] | Carry out the leader's calls, and word the answers. |
 //! | [`slot`] | Takes one attachment from its attach to its end. |
 //! | [`attach`], [`change`] | Write the attach index, and the commit that creates or deletes a tenant. |
+//! | [`departures`] | Ends attachments as planned, after a last flush. |
 //! | [`leases`] | Renews and checks the leases of all attachments. |
 //! | [`standby`] | Keeps the hot data of other servers' tenants on the disk. |
 //! | [`memory`] | Balances memory between the cache and the log. |
@@ -13,6 +14,7 @@
 mod alone;
 mod attach;
 mod change;
+mod departures;
 mod images;
 mod leases;
 mod leftovers;
@@ -26,14 +28,14 @@ mod usage;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossbeam_utils::sync::ShardedLock;
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
-use tidewell_protocol::control::Obstacle;
+use tidewell_protocol::control::{Ended, Obstacle};
 use tidewell_store::Store;
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
 use tokio::runtime::Handle;
@@ -67,8 +69,11 @@ pub struct Host {
     shared_lease: Arc<SharedLease>,
     /// How many live tenants have just been attached, and wait for their first lease.
     awaiting_lease: watch::Sender<usize>,
-    /// The attachments whose end the leader has yet to hear of, and whether each had opened.
-    unreported_ends: Mutex<BTreeMap<(TenantName, Generation), bool>>,
+    /// The attachments whose end the leader has yet to hear of.
+    unreported_ends: Mutex<BTreeMap<(TenantName, Generation), Ended>>,
+    hand_overs: Mutex<BTreeMap<TenantName, departures::HandOver>>,
+    /// Whether the last flushes have begun, after which no attachment may open.
+    is_shutting_down: AtomicBool,
     /// The last generation of each name that has opened and ended, until a call's answer takes it.
     last_opened: Mutex<HashMap<TenantName, Generation>>,
     memory_split: Mutex<MemorySplit>,
@@ -121,6 +126,8 @@ impl Host {
             shared_lease: SharedLease::lapsed(),
             awaiting_lease: watch::Sender::new(0),
             unreported_ends: Mutex::default(),
+            hand_overs: Mutex::default(),
+            is_shutting_down: AtomicBool::new(false),
             last_opened: Mutex::default(),
             standbys: Mutex::default(),
             stopped: CancellationToken::new(),

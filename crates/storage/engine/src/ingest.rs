@@ -8,7 +8,7 @@
 //! A longer append is [parsed twice](parse), and only a few batches are kept at a time. The first pass
 //! works out what the records will take, which is [admitted](crate::write::admission) before the second
 //! pass begins. An append that no memtable can take, or that has a drop, is
-//! [written through](write_through).
+//! [written through](write_through). So is every append after a [last flush](crate::write::last_flush).
 
 mod parse;
 
@@ -21,7 +21,6 @@ use futures::StreamExt;
 use parking_lot::MutexGuard;
 use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{Digest, Error, Lsn, Mark, PageNo, Part, ThrottleCause};
-use tokio::sync::OwnedMutexGuard;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -33,6 +32,7 @@ use crate::state::attachment::Attachment;
 use crate::state::log::{ActiveMemtable, Log, MARK_BYTES, MEMTABLE_BYTES};
 use crate::state::pending_append::CheckedPart;
 use crate::state::reader::Progress;
+use crate::state::writer::AppendTurn;
 use crate::write::admission::{Admission, Need, is_very_large, try_admit};
 use crate::write::backpressure::{Decision, WritePressure, decide};
 use crate::write::limits::{charge_log, check_size, limits_of, wait_for_rate};
@@ -98,6 +98,7 @@ pub async fn append(
                 &entries,
                 need,
                 last_dropped,
+                last_dropped.is_some(),
                 wait,
             ))
             .await?
@@ -115,7 +116,11 @@ pub async fn append(
     };
     let Admission { undurable, mut memory } = admission;
 
-    let turn = take_turn(attachment, wait).await?;
+    let turn = take_turn(attachment, &mut wait).await?;
+    if turn.strong_count() > 0 {
+        drop((turn, undurable, memory, only_batch));
+        return Box::pin(save_first(attachment, [previous, reached], entries, need, wait)).await;
+    }
     if let Some((batch, times)) = only_batch {
         let open = attachment.writer.log.lock().open.as_ref().map(|open| open.layer.clone());
         if let Some(layer) = open {
@@ -148,16 +153,33 @@ pub async fn append(
     joined(insertion.await)?
 }
 
-/// Waits up to `wait` for the right to extend the log. An owner that is stopping for a deletion or a
-/// restore keeps that right throughout its last flush.
-async fn take_turn(attachment: &Attachment, wait: Duration) -> Result<OwnedMutexGuard<()>, Error> {
+/// Waits for the right to extend the log, and takes that time out of `wait`.
+async fn take_turn(attachment: &Attachment, wait: &mut Duration) -> Result<AppendTurn, Error> {
     let appending = &attachment.writer.appending;
     // The runtime's own budget must not turn an append that can be answered at once into a task.
     if let Ok(turn) = appending.clone().try_lock_owned() {
         return Ok(turn);
     }
-    let busy = |_| Error::unavailable("another append, a deletion or a restore holds up this log");
-    Box::pin(timeout(wait, appending.clone().lock_owned())).await.map_err(busy)
+    let busy = |_| Error::unavailable("another append, or a change of owner, holds up this log");
+    let deadline = Instant::now() + *wait;
+    let turn = Box::pin(timeout(*wait, appending.clone().lock_owned())).await.map_err(busy)?;
+    *wait = deadline - Instant::now();
+    Ok(turn)
+}
+
+/// Writes an append through that a memtable could have taken.
+async fn save_first(
+    attachment: &Arc<Attachment>,
+    marks: [Mark; 2],
+    entries: Bytes,
+    need: Need,
+    wait: Duration,
+) -> Result<Progress, Error> {
+    let deadline = Instant::now() + wait;
+    let route = wait_for_admission(attachment, marks, &entries, need, None, true, wait).await?;
+    let Route::Store(waiter) = route else { unreachable!("it must be written through") };
+    drop(entries);
+    waiter.wait(attachment, deadline).await
 }
 
 /// Where an append goes that has been admitted.
@@ -326,6 +348,7 @@ async fn wait_for_admission(
     entries: &Bytes,
     need @ Need { log_bytes, .. }: Need,
     last_dropped: Option<PageNo>,
+    must_write_through: bool,
     wait: Duration,
 ) -> Result<Route, Error> {
     let (began, mut is_counted) = (Instant::now(), false);
@@ -333,12 +356,12 @@ async fn wait_for_admission(
     let part = Part { number: 0, after: previous.digest, is_last: true };
     let only_part =
         CheckedPart { part, end, pages: [PageNo(0); 2], last_dropped, unix_ms: None, log_bytes };
-    let may_write_through = || last_dropped.is_some() || is_very_large(&attachment.context, need);
+    let may_write_through = || must_write_through || is_very_large(&attachment.context, need);
     loop {
         check_continues(attachment, previous, attachment.progress().ingested)?;
         let admitted = match decide(&WritePressure::on(attachment), log_bytes) {
             Decision::Hold(cause) => Err(cause),
-            _ if last_dropped.is_some() => Err(ThrottleCause::UndurableLog),
+            _ if must_write_through => Err(ThrottleCause::UndurableLog),
             _ => try_admit(&attachment.context, need),
         };
         let cause = match admitted {

@@ -15,7 +15,7 @@ use crate::state::attachment::Attachment;
 use crate::tenant::Tenant;
 use crate::write::write_through::stored_pages::StoredPages;
 
-/// Nothing waits longer for a count of pages, and no move or stop waits longer for usage to be saved.
+/// Nothing waits longer for a count of pages.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Tenant {
@@ -44,25 +44,24 @@ impl Tenant {
         })
     }
 
-    /// Commits its counts, if it has been read since its last commit. Store requests alone are no
-    /// reason to, since each commit makes one more.
+    pub(crate) fn unsaved_usage(&self) -> UsageCounts {
+        let requests = self.0.requests_since(self.index().header().usage);
+        UsageCounts { log_bytes: self.undurable_bytes(), ..requests }
+    }
+
+    /// Commits its counts of reads and requests, if they are [worth that](UsageCounts::is_worth_saving).
     pub async fn save_usage(&self) -> Result<(), Error> {
-        if self.0.requests_since(self.index().header().usage).reads == 0 {
+        if !self.0.requests_since(self.index().header().usage).is_worth_saving() {
             return Ok(());
         }
         let save = async |attachment: Arc<Attachment>| {
             let mut committer = attachment.writer.committer.lock().await;
-            match attachment.requests_since(committer.index().header().usage).reads {
-                0 => Ok(()),
-                _ => attachment.commit_with(&mut committer, Edit::default(), || ()).await,
+            if !attachment.requests_since(committer.index().header().usage).is_worth_saving() {
+                return Ok(());
             }
+            attachment.commit_with(&mut committer, Edit::default(), || ()).await
         };
         self.0.spawn(save).await
-    }
-
-    /// Tries to save its counts before the attachment ends. False if that commit is still running.
-    pub async fn save_last_usage(&self) -> bool {
-        timeout(PATIENCE, self.save_usage()).await.is_ok()
     }
 }
 

@@ -10,9 +10,9 @@ use tokio::time::Instant;
 use crate::rig::{Pattern, Rig, SERVER, eventually, read_request};
 use crate::wire::Wire;
 
-async fn assert_stops_when_asked(rig: &Rig) {
+async fn assert_stops_when_asked(rig: &Rig, status: u8) {
     rig.cluster.stop(SERVER).await;
-    assert_eq!(rig.cluster.ended(SERVER).await, "exit status 0");
+    assert_eq!(rig.cluster.ended(SERVER).await, format!("exit status {status}"));
 }
 
 #[tokio::test]
@@ -31,7 +31,8 @@ async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
         rig.store.wait_until_held(download, 1).await.unwrap();
         rig.store.wait_until_held(upload, 1).await.unwrap();
         pattern.save(&rig.create("new", None).await, 0..10).await;
-        assert_stops_when_asked(&rig).await;
+        // It must say that it has left acknowledged log unsaved.
+        assert_stops_when_asked(&rig, 1).await;
     };
     tokio::select! {
         () = meanwhile => {}
@@ -43,7 +44,7 @@ async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
     rig.start().await;
     rig.store.wait_until_held(attach, 1).await.unwrap();
     pattern.check(&other, 0..10).await;
-    assert_stops_when_asked(&rig).await;
+    assert_stops_when_asked(&rig, 0).await;
 
     for hold in [download, upload, attach] {
         rig.store.release(hold).await.unwrap();

@@ -94,6 +94,7 @@ pub async fn move_tenants(User { client, .. }: User, plan: Plan) {
             1..3 => ("fills", client.fill(server).await.map(drop)),
             _ => {
                 let (name, force) = (one_of(&plan.tenants).name, chance(0.5));
+                let force = force && !model::planned::is_all_planned();
                 let moved = move_tenant(&client, &name, Migrate { server, force }).await;
                 (if force { "moves by force" } else { "moves" }, moved)
             }

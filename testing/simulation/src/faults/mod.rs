@@ -266,6 +266,21 @@ impl Nemesis {
         nemesis.undoings.into_values().for_each(|undo| undo(cluster));
     }
 
+    /// Stops servers in order and kills controllers, neither of which may lose acknowledged log.
+    pub fn restart_in_order(cluster: &mut Cluster) {
+        let end = world::now() + cluster.plan.duration;
+        while world::now() < end {
+            cluster.run_for(number(2000..16_000));
+            if chance(0.6) {
+                count("fault: server: terminated");
+                cluster.node(cluster.plan.any_server()).shutdown.cancel();
+            } else {
+                count("fault: controller: killed");
+                cluster.crash(cluster.leader(), a_while(), false);
+            }
+        }
+    }
+
     fn strike(&mut self, cluster: &mut Cluster, (name, fault): (&str, Fault)) {
         trace!("FAULT {name}");
         count(&format!("fault: {name}"));

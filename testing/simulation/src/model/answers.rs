@@ -56,6 +56,7 @@ impl Id {
                 tenant.durable()
             );
             tenant.holds(generation, head);
+            tenant.check_inheritance();
             tenant.reported_durable = tenant.reported_durable.max(durable.lsn);
             if tenant.owners.keys().next_back() > Some(&generation) {
                 count("reached: a replaced owner reported its marks");

@@ -185,6 +185,7 @@ impl Tenant {
             reported_horizon: horizon,
         };
         self.owners.insert(root.generation, owner);
+        self.check_inheritance();
     }
 
     fn committed(&mut self, root: &RootSummary) {

@@ -9,6 +9,7 @@ mod branches;
 pub mod clocks;
 mod history;
 mod indexes;
+pub mod planned;
 mod requests;
 
 use std::cell::{Cell, RefCell};

@@ -134,6 +134,10 @@ pub struct Heartbeat {
     /// Attachments that have ended, for any reason.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ended: Vec<Ended>,
+    /// Attachments that have confirmed a [`HandOver`](super::HandOver). Every heartbeat lists them,
+    /// until they end or are [called off](Renewal::called_off).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handing_over: Vec<(TenantName, Generation)>,
     /// The latest receipt of each attachment that has committed since its last was reported.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub receipts: Vec<(TenantName, Receipt)>,
@@ -153,6 +157,9 @@ pub struct Ended {
     pub generation: Generation,
     /// Whether it had opened. Only then may the next generation open without a revocation (S6).
     pub had_opened: bool,
+    /// Whether a [`Stop`](super::Stop) ended it, so that all of its acknowledged log is durable.
+    #[serde(default)]
+    pub was_stopped: bool,
 }
 
 /// How a server is doing.
@@ -233,6 +240,9 @@ pub struct Renewal {
     /// The present entry of each name whose entry has changed since [`Heartbeat::serial`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<(TenantName, Option<Generation>)>,
+    /// Those of [`Heartbeat::handing_over`] that no move will replace without another hand-over.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub called_off: Vec<(TenantName, Generation)>,
     /// Whether to try the store before the next [`HealthReport`], because another server has lost it.
     pub try_store: bool,
     /// The leader's clock. An owner expires a retired index only when both clocks agree (R4).

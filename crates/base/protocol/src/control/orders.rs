@@ -56,7 +56,7 @@ pub const WARM_LIMIT: Duration = Duration::from_secs(20);
 /// A [`Stop`] whose flush takes longer than this is refused, and a [`Commit`] is answered with
 /// [`Outcome::Running`].
 pub const ORDER_LIMIT: Duration = Duration::from_secs(10);
-/// For how long an owner begins no commit after a [`HandOver`].
+/// For how long an owner takes no log and begins no commit after a [`HandOver`].
 pub const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
 
 /// Tells a server to attach a name (rule 5), whatever its head holds. On an unused name the attach
@@ -109,7 +109,8 @@ pub struct Detach {
 }
 
 /// Tells an owner to stop taking log, to flush, and to end only if that worked (rule 11).
-/// Otherwise it takes log again, and answers [`Outcome::Refused`].
+/// Otherwise it takes log again, and answers [`Outcome::Refused`]. That is also the answer if the
+/// attachment has ended in any other way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stop {
     /// The tenant.
@@ -268,8 +269,10 @@ pub struct Warm {
     pub incarnation: Incarnation,
 }
 
-/// Tells an owner to flush, and then to begin no commit for [`HAND_OVER_PAUSE`], so that its
-/// successor's attach has no race to lose (rule 6). It goes on serving.
+/// Tells an owner to stop taking log, to flush, and then to begin no commit for [`HAND_OVER_PAUSE`],
+/// so that its successor's attach has no race to lose (rule 6). It goes on serving reads. After the
+/// pause it saves each append before it acknowledges it, until the hand-over is
+/// [called off](super::Renewal::called_off).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HandOver {
     /// The tenant.

@@ -55,7 +55,7 @@ impl Balancer {
     /// The moves that an operator is waiting for. The last ones must have ended.
     pub(crate) fn ordered_moves(placement: &mut Placement, now: Instant) -> Vec<Move> {
         let mut plan = Plan::new(placement, placement.roster.takers(now));
-        placement.roster.with_duty(Duty::Draining).into_iter().for_each(|id| plan.drain(id));
+        placement.roster.with_duty(Duty::Draining).into_iter().for_each(|id| plan.drain(id, now));
         let mut filled = placement.roster.with_duty(Duty::Filling);
         filled.retain(|&id| plan.scheduler.has(id) && !plan.fill(id));
         let moves = plan.moves;
@@ -126,9 +126,13 @@ impl<'a> Plan<'a> {
         Plan { placement, scheduler, moves: Vec::new(), chosen: BTreeSet::new() }
     }
 
-    fn drain(&mut self, id: ServerId) {
+    fn drain(&mut self, id: ServerId, now: Instant) {
         let placement = self.placement;
         let mut tenants = Vec::from_iter(placement.owned_by(id));
+        // Moves that wait for a flush in vain must not take the places of other servers' moves.
+        if !placement.roster.is_in_touch(id, now) && !placement.is_written_off(id, now) {
+            tenants.retain(|&(name, _)| placement.tenants[name].is_between_owners());
+        }
         tenants.sort_by_key(|(_, it)| Reverse(it.weight.rank()));
         for (name, _) in tenants {
             if self.has_room()

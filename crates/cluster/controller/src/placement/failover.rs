@@ -67,8 +67,8 @@ impl Placement {
                 (*left, *at) = (*left + 1, now);
             }
             // An owner that still takes calls can report its end, which spares the revocation.
-            let is_planned = self.roster.is_in_touch(from, now);
-            self.apply(&name, Event::Moved { to: survivor, is_planned }, now);
+            let is_in_touch = self.roster.is_in_touch(from, now);
+            self.apply(&name, Event::FailedOver { to: survivor, is_in_touch }, now);
             moved += 1;
         }
         if moved > 0 {

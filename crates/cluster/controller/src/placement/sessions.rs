@@ -127,6 +127,9 @@ impl Placement {
         }
         for ended in &heartbeat.ended {
             let owner = Owner { server, generation: ended.generation };
+            if ended.was_stopped {
+                self.apply(&ended.tenant, Event::Stopped(owner), now);
+            }
             self.apply(&ended.tenant, Event::Ended { owner, had_opened: ended.had_opened }, now);
         }
         for &(ref name, generation) in &heartbeat.checked {
@@ -142,6 +145,7 @@ impl Placement {
         HeartbeatReply::Renewed(Renewal {
             serial,
             changes,
+            called_off: self.called_off(server, &heartbeat.handing_over),
             try_store,
             unix_ms: self.unix_ms(),
             standbys,

@@ -7,6 +7,7 @@ mod late_calls;
 mod leases;
 #[path = "../../tests/model/mod.rs"]
 mod model;
+mod planned;
 mod rebuild;
 mod receipts;
 mod room;
@@ -142,6 +143,7 @@ impl World {
             serial,
             checked: Vec::new(),
             ended: Vec::new(),
+            handing_over: Vec::new(),
             receipts: Vec::new(),
             health: None,
         }
@@ -169,7 +171,12 @@ impl World {
     fn lose(&mut self, server: u32, name: &TenantName) {
         let lost = self.model.attachments.remove(&(ServerId(server), name.clone())).unwrap();
         let generation = lost.head.receipt.generation;
-        let ended = vec![Ended { tenant: name.clone(), generation, had_opened: lost.has_opened }];
+        let ended = vec![Ended {
+            tenant: name.clone(),
+            generation,
+            had_opened: lost.has_opened,
+            was_stopped: false,
+        }];
         self.send(Heartbeat { ended, ..self.plain_heartbeat(server) });
     }
 

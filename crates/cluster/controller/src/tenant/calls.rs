@@ -6,7 +6,7 @@ use tidewell_protocol::control::{Change, Purpose, Session};
 use tidewell_types::{Generation, Receipt};
 use tokio::time::Instant;
 
-use super::{Goal, Job, Tenant, TenantState};
+use super::{Goal, Job, Resend, Tenant, TenantState};
 use crate::roster::{Roster, Run};
 
 /// How long a replaced owner has to report its end before it is revoked as well.
@@ -47,6 +47,7 @@ impl Tenant {
             let force = self.job().and_then(Job::forced_etag).cloned();
             of_owner(Action::Attach { session: session?, purpose, force })
         };
+        let awaits_resend = matches!(self.resend, Resend::Until(end) if now < end);
         let has_untested = self.has_receipts_to_test();
         match &self.state {
             // No attach of such a name may ever succeed, and a drain waits for the detach.
@@ -55,6 +56,9 @@ impl Tenant {
             TenantState::Unknown { .. } => inspect(),
             TenantState::Attaching(_) => attach(),
             TenantState::Fencing { .. } | TenantState::Serving { .. } if has_untested => attach(),
+            TenantState::Stopping { job, .. } if awaits_resend && !job.request.is_forced() => {
+                detach()
+            }
             TenantState::Stopping { .. } => of_owner(Action::Stop { session: session? }),
             TenantState::Committing { change, .. } => {
                 of_owner(Action::Commit { session: session?, change: change.clone() })

@@ -1,6 +1,7 @@
 //! The transitions of a name's state. Nothing here does I/O, reads a clock or chooses a server.
 
 use std::mem;
+use std::time::Duration;
 
 use tidewell_protocol::control::{Change, Head, Obstacle, Outcome};
 use tidewell_types::{Error, Generation, Incarnation, Receipt, ServerId, TenantName};
@@ -10,8 +11,8 @@ use super::TenantState::{
     Attaching, Committing, Deleted, Fencing, Purging, Serving, Stopping, Unchecked, Unknown,
 };
 use super::{
-    Action, Call, FinishedJob, Goal, Job, Owner, Predecessor, Request, Retirement, Takeover,
-    Tenant, Tombstone, obstacle_error,
+    Action, Call, FinishedJob, Goal, Job, Owner, Predecessor, Request, Resend, Retirement,
+    Takeover, Tenant, Tombstone, obstacle_error,
 };
 use crate::config::Timing;
 
@@ -20,6 +21,8 @@ const SWEEPS: u8 = 2;
 const HOUR_MS: u64 = 3_600_000;
 /// A tombstone that has borrowers is purged this often (B6).
 const BORROWED_PURGE_PERIOD_MS: u64 = 7 * 24 * HOUR_MS;
+/// Writers look for a new owner every second. They get this long to resend what the old one has lost.
+const RESEND_TIME: Duration = Duration::from_secs(3);
 
 /// Something that has happened to a name.
 #[derive(Clone, Debug)]
@@ -30,6 +33,10 @@ pub(crate) enum Event<'a> {
     CalledOff(Error),
     /// It is to be attached to this server. Its owner hands it over if that `is_planned`.
     Moved { to: ServerId, is_planned: bool },
+    /// It is to be attached to this server with no flush. An owner that `is_in_touch` is asked to end.
+    FailedOver { to: ServerId, is_in_touch: bool },
+    /// This attachment has made its last flush for a job, and has ended.
+    Stopped(Owner),
     /// A server that registers says that it has this attachment.
     Held { owner: Owner, incarnation: Incarnation },
     /// A server has checked this attachment (S2).
@@ -73,6 +80,11 @@ impl Tenant {
             Event::Requested(job) => self.begin(job, context),
             Event::CalledOff(why) => self.forget_state(why),
             Event::Moved { to, is_planned } => self.attach_again(to, is_planned, context),
+            Event::FailedOver { to, is_in_touch } => {
+                self.note_unflushed_end();
+                self.attach_again(to, is_in_touch, context);
+            }
+            Event::Stopped(owner) => self.stopped(owner),
             Event::Held { owner, incarnation } => self.held(owner, incarnation, context),
             Event::Checked(owner) => {
                 if let Unchecked { incarnation } = self.state
@@ -112,6 +124,11 @@ impl Tenant {
             }
         }
         self.open_if_fenced(context);
+        match (self.resend, &self.state) {
+            (Resend::Due, Serving { .. }) => self.resend = Resend::Until(context.now + RESEND_TIME),
+            (_, Committing { .. }) => self.resend = Resend::None,
+            _ => {}
+        }
     }
 
     fn begin(&mut self, job: Job, context: &Context<'_>) {
@@ -152,6 +169,15 @@ impl Tenant {
 
     /// Replaces the newest attachment with one on `to` that has the same goal.
     fn attach_again(&mut self, to: ServerId, is_planned: bool, context: &Context<'_>) {
+        if !is_planned {
+            self.note_unflushed_end();
+        }
+        if let Stopping { incarnation, ref job } = self.state
+            && !job.request.is_forced()
+        {
+            self.finish_job(Err(unflushed(context.name)));
+            self.state = Serving { incarnation };
+        }
         let is_forced = self.job().and_then(Job::forced_etag).is_some();
         let mut takeover = match &self.state {
             &Unchecked { incarnation } | &Serving { incarnation } => {
@@ -188,6 +214,22 @@ impl Tenant {
         let has_failed = |it: &Predecessor| !is_planned && it.owner == self.newest();
         takeover.predecessor.take_if(|it| it.owner.server == to || has_failed(it));
         self.attach(to, takeover);
+    }
+
+    /// Notes that the owner, if there is one, may take acknowledged log with it.
+    fn note_unflushed_end(&mut self) {
+        if matches!(self.state, Unchecked { .. } | Serving { .. } | Stopping { .. }) {
+            self.resend = Resend::Due;
+        }
+    }
+
+    /// Unless it is forced, a job gets past `Stopping` only here.
+    fn stopped(&mut self, owner: Owner) {
+        if let Stopping { job, .. } = &self.state
+            && owner == self.newest()
+        {
+            self.attach(self.server, Takeover::new(Goal::Change(Job::clone(job))));
+        }
     }
 
     /// Notes that the newest attachment, if there is one, must be told to let go.
@@ -284,6 +326,9 @@ impl Tenant {
                 if *action == Action::Detach {
                     self.former.retain(|&former| former != (asked.server, asked.generation));
                 }
+                if matches!(action, Action::Stop { .. }) {
+                    self.stopped(asked);
+                }
                 self.note_end(asked, opened, context);
             }
             _ if call.generation != self.generation => {}
@@ -367,6 +412,10 @@ impl Tenant {
                 self.finish_job(Err(interrupted(context.name)));
                 self.state = Unknown { obstacle: None };
                 self.pin = None;
+            }
+            // The record is old, and the same holds.
+            Outcome::Superseded { .. } if self.is_unconfirmed() => {
+                self.state = Unknown { obstacle: None };
             }
             &Outcome::Superseded { stored } => {
                 self.generation = self.generation.max(stored);
@@ -521,6 +570,12 @@ fn next_expiry_ms(expires_ms: u64, now_ms: u64) -> u64 {
         None => expires_ms,
         Some(overdue_ms) => now_ms + overdue_ms.saturating_mul(4).clamp(5000, HOUR_MS),
     }
+}
+
+fn unflushed(name: &TenantName) -> Error {
+    Error::unavailable(format!(
+        "the owner of {name} failed before it had flushed, so nothing was changed; repeat the request"
+    ))
 }
 
 fn interrupted(name: &TenantName) -> Error {

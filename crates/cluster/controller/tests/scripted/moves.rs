@@ -62,17 +62,24 @@ async fn a_forced_move_asks_nothing_of_the_old_owner_until_it_has_been_replaced(
 }
 
 #[tokio::test]
-async fn a_frozen_owner_does_not_hold_up_a_move() {
+async fn a_frozen_owner_fails_an_unforced_move_but_not_its_own_removal() {
     let rig = Rig::new(Timing { handover: BRIEF, silence: 60 * BRIEF, ..TIMELESS }).await;
     let [frozen, new] = rig.add_servers().await;
     rig.create(&frozen).await;
     frozen.script(STEPS);
     rig.leases(&new).await;
-    let moving = rig.start("POST", MIGRATE, json!({"server": 1}));
-    while !moving.is_finished() {
-        rig.leases(&new).await;
+    // The owner falls silent during the first move, and is known to be silent before the second.
+    let migration = ("POST", MIGRATE, json!({"server": 1}), 0);
+    let removal = ("DELETE", "/v1/servers/0", Value::Null, 1);
+    for (method, path, body, owner) in [migration.clone(), migration, removal] {
+        let request = rig.start(method, path, body);
+        while !request.is_finished() {
+            rig.leases(&new).await;
+        }
+        let answer = request.await.unwrap();
+        assert_eq!(answer.body["code"].as_str(), (owner == 0).then_some("unavailable"));
+        assert_eq!(rig.get("/v1/tenants/a/route").await.body["server"], owner);
     }
-    assert_eq!(moving.await.unwrap().status, 200);
 }
 
 #[tokio::test]

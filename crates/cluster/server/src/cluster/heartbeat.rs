@@ -118,6 +118,7 @@ impl<'a> Heartbeats<'a> {
             serial: self.serial,
             checked: self.unreported_checks.iter().take(MOST_NEWS).cloned().collect(),
             ended: self.link.server.host.unreported_ends(MOST_NEWS),
+            handing_over: self.link.server.host.handing_over(MOST_NEWS),
             health: health.has_changed().then(|| Box::new(health.clone())),
             ..heartbeat_with_receipts(&self.link.server, self.session)
         }
@@ -136,6 +137,7 @@ impl<'a> Heartbeats<'a> {
         for checked in &heartbeat.checked {
             self.unreported_checks.remove(checked);
         }
+        host.call_off_hand_overs(sent, &renewal.called_off);
         host.mark_ends_reported(&heartbeat.ended);
         host.receipts().mark_reported(&heartbeat.receipts);
     }
@@ -156,6 +158,7 @@ fn heartbeat_with_receipts(server: &Server, session: Session) -> Heartbeat {
         serial: 0,
         checked: Vec::new(),
         ended: Vec::new(),
+        handing_over: Vec::new(),
         receipts: server.host.receipts().unreported(MOST_NEWS),
         health: None,
     }

@@ -1,6 +1,7 @@
 //! Renews, extends and checks the leases of all of a host's attachments (S2 to S4).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, future};
@@ -62,6 +63,7 @@ impl Host {
             }
         }
         self.shared_lease.renew(sent);
+        added.retain(|slot| slot.lease.has_opened() || !self.is_shutting_down.load(SeqCst));
         added.iter().for_each(|slot| slot.lease.list());
     }
 

@@ -5,10 +5,9 @@
 use std::sync::Arc;
 
 use tidewell_index::{Ownership, SweepError};
-use tidewell_protocol::control::{Attach, Commit, HAND_OVER_PAUSE, ORDER_LIMIT, Outcome};
-use tidewell_types::{Error, ErrorCode, Generation, Receipt, TenantName};
-use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tidewell_protocol::control::{Attach, Commit, ORDER_LIMIT, Outcome};
+use tidewell_types::{Error, Generation, Receipt, TenantName};
+use tokio::time::timeout;
 
 use super::Host;
 use super::outcome::{head_of, refused};
@@ -133,53 +132,6 @@ impl Host {
         Outcome::Ended { opened: self.last_opened.lock().remove(name) }
     }
 
-    /// Stops taking log, flushes, and ends the attachment only if that worked (rule 11).
-    pub fn stop_tenant(
-        self: &Arc<Self>,
-        name: TenantName,
-        generation: Generation,
-    ) -> impl Future<Output = Result<Outcome, Error>> + use<> {
-        let tenant = self.slot_of(&name, generation).and_then(|slot| slot.tenant().cloned());
-        let host = self.clone();
-        let stop = async move {
-            if let Some(tenant) = tenant {
-                let _no_appends = tenant.0.writer.appending.lock().await;
-                match tenant.flush(None, ORDER_LIMIT).await {
-                    Err(error) if error.code != ErrorCode::Moved => return refused(error),
-                    _ => _ = tenant.save_last_usage().await,
-                }
-            }
-            drop(host.detach(&name, generation));
-            host.take_ended(&name)
-        };
-        let stopping = self.context.background.spawn(async { timeout(ORDER_LIMIT, stop).await });
-        let too_slow =
-            |_| refused(Error::unavailable("the tenant's log could not be saved in time"));
-        async move { Ok(stopping.await.map_err(Error::unavailable)?.unwrap_or_else(too_slow)) }
-    }
-
-    /// Flushes, and then begins no commit for [`HAND_OVER_PAUSE`] (rule 6).
-    pub async fn hand_over(&self, name: &TenantName, generation: Generation) -> Result<(), Error> {
-        let tenant = self.slot_of(name, generation).and_then(|slot| slot.tenant().cloned());
-        let gone = || Error::unavailable(format!("generation {generation} of {name} is not here"));
-        let tenant = tenant.ok_or_else(gone)?;
-        let has_log = tenant.undurable_bytes() > 0;
-        tenant.flush(None, ORDER_LIMIT).await.map_err(Error::unavailable)?;
-        // A flush has taken the usage along. An owner that cannot save only that must still let go.
-        if !has_log && !tenant.save_last_usage().await {
-            return Ok(());
-        }
-        let (paused, is_paused) = oneshot::channel();
-        drop(tenant.0.spawn(|attachment| async move {
-            let _no_commits = attachment.writer.committer.lock().await;
-            if paused.send(()).is_ok() {
-                sleep(HAND_OVER_PAUSE).await;
-            }
-            Ok(())
-        }));
-        is_paused.await.map_err(|_| gone())
-    }
-
     /// Sweeps a tombstone once.
     pub async fn purge(&self, name: &TenantName, generation: Generation) -> Result<Outcome, Error> {
         let ended = Outcome::Ended { opened: None };
@@ -203,7 +155,7 @@ impl Host {
         sweeping.await.map_err(Error::unavailable)?
     }
 
-    fn slot_of(&self, name: &TenantName, generation: Generation) -> Option<Arc<Slot>> {
+    pub(super) fn slot_of(&self, name: &TenantName, generation: Generation) -> Option<Arc<Slot>> {
         self.slot(name).filter(|slot| slot.generation == generation)
     }
 }

@@ -4,6 +4,7 @@
 //! before it.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
@@ -98,13 +99,12 @@ impl Host {
 
     /// At most `most` of the attachments whose end has not been [reported](Host::mark_ends_reported).
     pub fn unreported_ends(&self, most: usize) -> Vec<Ended> {
+        self.unreported_ends.lock().values().take(most).cloned().collect()
+    }
+
+    pub(super) fn has_unreported_stop(&self, name: &TenantName, generation: Generation) -> bool {
         let ends = self.unreported_ends.lock();
-        let ends = ends.iter().take(most).map(|((tenant, generation), &had_opened)| Ended {
-            tenant: tenant.clone(),
-            generation: *generation,
-            had_opened,
-        });
-        ends.collect()
+        ends.get(&(name.clone(), generation)).is_some_and(|it| it.was_stopped)
     }
 
     /// Notes that the leader has heard of these ends.
@@ -144,7 +144,10 @@ impl Host {
             if had_opened {
                 last_opened.insert(slot.name.clone(), slot.generation);
             }
-            self.unreported_ends.lock().insert((slot.name.clone(), slot.generation), had_opened);
+            let (tenant, generation) = (slot.name.clone(), slot.generation);
+            let was_stopped = slot.was_stopped.load(SeqCst);
+            let ended = Ended { tenant: tenant.clone(), generation, had_opened, was_stopped };
+            self.unreported_ends.lock().insert((tenant, generation), ended);
         }
         drop(last_opened);
         slot.ended.cancel();
@@ -155,6 +158,11 @@ impl Host {
         let mut slots = self.slots_mut();
         if slots.get(&slot.name).is_some_and(|current| Arc::ptr_eq(current, slot)) {
             slots.remove(&slot.name);
+        }
+        drop(slots);
+        let mut hand_overs = self.hand_overs.lock();
+        if hand_overs.get(&slot.name).is_some_and(|it| it.generation == slot.generation) {
+            hand_overs.remove(&slot.name);
         }
     }
 

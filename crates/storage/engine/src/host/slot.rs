@@ -11,6 +11,7 @@
 //! No [`Tenant`] exists until a change is confirmed. So until then the attachment can take no log,
 //! answer no request and pass no check (rule 11).
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ pub(super) struct Slot {
     pub tombstone: OnceLock<(Sweeper, HeadChecker)>,
     /// Held during a sweep of the tombstone.
     pub purging: tokio::sync::Mutex<()>,
+    /// Whether it is being ended by a stop whose last flush is confirmed.
+    pub was_stopped: AtomicBool,
     pub ended: CancellationToken,
 }
 
@@ -77,6 +80,7 @@ impl Slot {
             tenant: SetOnce::new_with((order.purpose == Purpose::Remove).then_some(None)),
             tombstone: OnceLock::new(),
             purging: tokio::sync::Mutex::default(),
+            was_stopped: AtomicBool::new(false),
             ended: host.stopped.child_token(),
         })
     }

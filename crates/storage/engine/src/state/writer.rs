@@ -1,7 +1,7 @@
 //! What only a tenant's owner has: the log that is not durable, the committer and the lease.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidewell_index::{Committer, Edit, HeadChecker, Names, Sweeper};
@@ -15,11 +15,20 @@ use crate::state::log::Log;
 use crate::state::size_limit::SizeLimit;
 use crate::state::write_lock::WriteLock;
 
+/// Exists while the leader may replace the attachment on the strength of its
+/// [last flush](crate::write::last_flush).
+#[derive(Default)]
+pub struct Departure;
+
+/// The right to extend the log.
+pub type AppendTurn = tokio::sync::OwnedMutexGuard<Weak<Departure>>;
+
 pub struct Writer {
     /// Readers' threads take this lock, so it is never held for work that grows with an append.
     pub log: Mutex<Log>,
-    /// Held by the one append that is adding records to the memtable.
-    pub appending: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the one append that is adding records to the memtable, or by a last flush. No append
+    /// may use the memtable while the departure exists.
+    pub appending: Arc<tokio::sync::Mutex<Weak<Departure>>>,
     /// This tenant's share of the server's undurable log.
     pub undurable: Meter,
     /// This tenant's share of the server's bookkeeping for that log.

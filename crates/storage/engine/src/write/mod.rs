@@ -6,6 +6,7 @@ pub mod commit;
 pub mod flush;
 mod flush_memory;
 pub mod inline_image;
+pub mod last_flush;
 pub mod limits;
 pub mod prefetch;
 pub mod retire;

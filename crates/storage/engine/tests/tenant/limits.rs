@@ -365,27 +365,3 @@ fn large_appends_in_an_outage_keep_undurable_log_within_its_limit() {
         assert!(bytes <= LIMIT_BYTES, "undurable log passed its limit: {bytes} bytes");
     });
 }
-
-#[test]
-fn unsaved_usage_holds_up_a_move_or_a_stop_in_an_outage_for_only_a_second() {
-    simulate(async {
-        let server = Server::new(patient());
-        let mut checked = Checked::create(&server, "a").await;
-        checked.fill(0..4).await;
-        checked.flush().await;
-        checked.check_history().await;
-        assert!(checked.tenant.usage().await.unwrap().unsaved.reads > 0);
-        let (name, generation) = (&checked.tenant.namespace().tenant, checked.tenant.generation());
-        server.bucket.set_down(true);
-        let began = Instant::now();
-        for _ in 0..2 {
-            server.host.hand_over(name, generation).await.unwrap();
-        }
-        server.host.stop_tenant(name.clone(), generation).await.unwrap();
-        assert!(began.elapsed() < 3 * SECOND + SECOND / 10, "{:?}", began.elapsed());
-        assert!(server.host.tenants().is_empty());
-        server.bucket.set_down(false);
-        checked.reattach(&server).await;
-        checked.check_history().await;
-    });
-}

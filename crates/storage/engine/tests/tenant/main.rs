@@ -9,6 +9,7 @@ mod churn;
 mod compaction;
 mod crash;
 mod damage;
+mod departures;
 mod depth;
 mod drops;
 mod durability;

@@ -26,7 +26,7 @@ pub async fn run(client: &Client, Args { tenant, save }: Args, format: Format) -
         return format.print(&usage, describe(std::slice::from_ref(&usage)));
     }
     let mut all = client.usage().await?;
-    let is_due = |it: &&mut TenantUsage| save && (it.unsaved.reads > 0 || it.unsaved.log_bytes > 0);
+    let is_due = |it: &&mut TenantUsage| save && it.unsaved.is_worth_saving();
     let saves = all.tenants.iter_mut().filter(is_due).map(async |usage| {
         client.tenant(&usage.tenant).save_usage().await.map(|saved| *usage = saved)
     });

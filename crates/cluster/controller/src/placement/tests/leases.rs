@@ -31,7 +31,12 @@ fn a_renewal_lists_only_what_its_server_has_not_acknowledged() {
     assert_eq!(world.placement.take_changed(), Records::default());
     assert!(world.placement.take_touched().is_empty());
 
-    let ended = vec![Ended { tenant: name("0-7"), generation: Generation(1), had_opened: true }];
+    let ended = vec![Ended {
+        tenant: name("0-7"),
+        generation: Generation(1),
+        had_opened: true,
+        was_stopped: false,
+    }];
     let renewal = world.send(Heartbeat { ended, ..world.plain_heartbeat(0) }).unwrap();
     assert_eq!(renewal.changes, [(name("0-7"), None)]);
 }
@@ -142,9 +147,9 @@ fn only_the_end_of_the_generation_just_before_spares_the_wait_and_only_if_that_h
 }
 
 #[test]
-fn a_deletion_waits_for_the_lease_of_an_owner_that_did_not_stop() {
+fn a_forced_deletion_waits_for_the_lease_of_an_owner_that_did_not_stop() {
     let mut world = World::with_a(2);
-    let deletion = world.request(DELETE);
+    let deletion = world.request(Request::Delete { incarnation: None, purge: false, force: true });
     world.pass(10, &[Dead, Well]);
     world.obey(&a());
     assert_eq!((world.next_call(&a()), world.result(deletion)), (None, None));

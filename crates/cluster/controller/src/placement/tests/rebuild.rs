@@ -133,6 +133,10 @@ fn an_old_record_vouches_for_nobody_until_its_server_has_seen_the_index() {
     assert!(!world.is_confirmed());
     world.check(0);
     assert!(!world.is_confirmed());
+    // The later owner is first given time to claim it.
+    world.converge(&a());
+    assert!(!world.is_confirmed());
+    world.wait(SILENCE);
     assert_eq!(world.attach(&a()).generation, Generation(3));
     assert!(world.is_confirmed());
 }

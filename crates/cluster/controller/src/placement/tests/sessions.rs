@@ -61,7 +61,12 @@ fn a_replaced_run_cannot_disturb_its_living_replacement() {
     let before = world.placement.routes(None);
 
     assert_eq!(world.register(0, 100).unwrap_err().code, ErrorCode::Unavailable);
-    let ended = vec![Ended { tenant: a(), generation: Generation(2), had_opened: true }];
+    let ended = vec![Ended {
+        tenant: a(),
+        generation: Generation(2),
+        had_opened: true,
+        was_stopped: false,
+    }];
     assert_eq!(world.send(Heartbeat { ended, ..of_old_run }), None);
     assert_eq!(world.placement.routes(None), before);
     assert!(world.heartbeat(0));
@@ -97,7 +102,12 @@ fn a_lost_attachment_is_made_again_above_the_index_and_only_once() {
     assert!(world.placement.served_route(&a()).is_none());
     world.answer(&a(), Some(Outcome::Superseded { stored: Generation(40) }));
     assert_eq!(world.attach(&a()).generation, Generation(41));
-    let ended = vec![Ended { tenant: a(), generation: Generation(1), had_opened: true }];
+    let ended = vec![Ended {
+        tenant: a(),
+        generation: Generation(1),
+        had_opened: true,
+        was_stopped: false,
+    }];
     world.send(Heartbeat { ended, ..world.plain_heartbeat(0) });
     assert_eq!(world.next_call(&a()), None);
 }

@@ -1,0 +1,161 @@
+//! Ends attachments as planned: for a move, for a deletion or a restore, and when the server stops.
+//!
+//! Each begins with a [last flush](crate::write::last_flush), and keeps the proof of that until the
+//! attachment has ended or the leader has called the change off. No timer lets unsaved log in again.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tidewell_protocol::control::{HAND_OVER_PAUSE, ORDER_LIMIT, Outcome};
+use tidewell_types::{Error, Generation, TenantName};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::Host;
+use super::outcome::refused;
+use super::slot::Slot;
+use crate::state::writer::Departure;
+use crate::tenant::Tenant;
+
+/// A server that stops waits no longer than this, even for a store that keeps confirming flushes.
+const SHUTDOWN_LIMIT: Duration = Duration::from_secs(60);
+
+/// A confirmed hand-over that the leader has not called off.
+pub(super) struct HandOver {
+    pub generation: Generation,
+    confirmed_at: Instant,
+    _departure: Arc<Departure>,
+    _pause: DropGuard,
+}
+
+impl Host {
+    /// Makes a last flush, and ends the attachment only if that worked (rule 11).
+    pub fn stop_tenant(
+        self: &Arc<Self>,
+        name: TenantName,
+        generation: Generation,
+    ) -> impl Future<Output = Result<Outcome, Error>> + use<> {
+        let (host, slot) = (self.clone(), self.slot_of(&name, generation));
+        let stopping = self.context.background.spawn(async move {
+            let stop = async {
+                let slot = slot.ok_or_else(|| gone(&name, generation))?;
+                let _flushed = tenant_of(&slot).await?.last_flush(ORDER_LIMIT).await?;
+                slot.was_stopped.store(true, SeqCst);
+                drop(host.detach(&name, generation));
+                Ok::<_, Error>(())
+            };
+            match stop.await {
+                // An earlier copy of the call may have done the work.
+                Err(why) if !host.has_unreported_stop(&name, generation) => {
+                    refused(Error::unavailable(why.message))
+                }
+                _ => host.take_ended(&name),
+            }
+        });
+        async move { stopping.await.map_err(Error::unavailable) }
+    }
+
+    /// Makes a last flush, and then takes no log and begins no commit for [`HAND_OVER_PAUSE`] (rule
+    /// 6). After that it writes appends through, until the leader calls the hand-over off.
+    pub async fn hand_over(&self, name: &TenantName, generation: Generation) -> Result<(), Error> {
+        let slot = self.slot_of(name, generation).ok_or_else(|| gone(name, generation))?;
+        let tenant = tenant_of(&slot).await?;
+        // Writers need not wait for the bulk of the log, nor for a store that is down.
+        tenant.flush(None, ORDER_LIMIT).await.map_err(Error::unavailable)?;
+        let mut flushed = tenant.last_flush(ORDER_LIMIT).await.map_err(Error::unavailable)?;
+        let called_off = CancellationToken::new();
+        let hand_over = HandOver {
+            generation,
+            confirmed_at: Instant::now(),
+            _departure: flushed.departure(),
+            _pause: called_off.clone().drop_guard(),
+        };
+        {
+            let mut hand_overs = self.hand_overs.lock();
+            if slot.has_ended() {
+                return Err(gone(name, generation));
+            }
+            hand_overs.insert(name.clone(), hand_over);
+        }
+        let (paused, is_paused) = oneshot::channel();
+        drop(tenant.0.spawn(|attachment| async move {
+            let _no_appends = flushed;
+            let pause = async {
+                let _no_commits = attachment.writer.committer.lock().await;
+                _ = paused.send(());
+                std::future::pending::<()>().await
+            };
+            _ = timeout(HAND_OVER_PAUSE, called_off.run_until_cancelled(pause)).await;
+            Ok(())
+        }));
+        // The pause only spares the successor a race, so the hand-over stands without it.
+        _ = is_paused.await;
+        Ok(())
+    }
+
+    /// At most `most` of the attachments that have been handed over, and have not ended.
+    pub fn handing_over(&self, most: usize) -> Vec<(TenantName, Generation)> {
+        let hand_overs = self.hand_overs.lock();
+        hand_overs.iter().take(most).map(|(name, it)| (name.clone(), it.generation)).collect()
+    }
+
+    /// Lets these attachments take log as usual, in answer to a heartbeat that was not composed
+    /// before `sent`. That answer says nothing of a hand-over that has been confirmed since.
+    pub fn call_off_hand_overs(&self, sent: Instant, called_off: &[(TenantName, Generation)]) {
+        for (name, generation) in called_off {
+            let mut hand_overs = self.hand_overs.lock();
+            let is_meant = |it: &HandOver| it.generation == *generation && it.confirmed_at < sent;
+            if hand_overs.get(name).is_some_and(is_meant) {
+                hand_overs.remove(name);
+            }
+        }
+    }
+
+    /// Makes every tenant's last flush, and [stops](Host::stop). It gives up once no flush has
+    /// ended for [`ORDER_LIMIT`], and returns how many tenants it has left unsaved.
+    ///
+    /// The flushes need their leases, so renewals must go on meanwhile, on the same thread.
+    pub async fn shut_down(&self) -> usize {
+        self.is_shutting_down.store(true, SeqCst);
+        let mut slots = self.all_slots();
+        slots.retain(|slot| slot.lease.has_opened() && !slot.has_ended());
+        let mut flushed = Vec::from_iter(slots.iter().map(|_| None));
+        let mut flushes =
+            FuturesUnordered::from_iter(slots.iter().enumerate().map(|(at, slot)| async move {
+                Ok::<_, Error>((at, tenant_of(slot).await?.last_flush(SHUTDOWN_LIMIT).await?))
+            }));
+        while let Ok(Some(outcome)) = timeout(ORDER_LIMIT, flushes.next()).await {
+            if let Ok((at, proof)) = outcome {
+                flushed[at] = Some(proof);
+            }
+        }
+        let mut unsaved = 0;
+        for (slot, _) in slots.iter().zip(&flushed).filter(|(_, proof)| proof.is_none()) {
+            // The log of an attachment that has been replaced is no longer this server's to save.
+            let Some(tenant) = slot.tenant().filter(|_| !slot.has_ended()) else { continue };
+            let lost = tenant.unsaved_usage();
+            tracing::warn!(tenant = %slot.name, ?lost, "the last flush failed");
+            unsaved += 1;
+        }
+        if unsaved == 0 {
+            // Reads have gone on while the tenants waited for each other.
+            let saves = slots.iter().filter_map(|slot| Some(slot.tenant()?.save_usage()));
+            _ = timeout(ORDER_LIMIT, join_all(saves)).await;
+        }
+        self.stop();
+        unsaved
+    }
+}
+
+async fn tenant_of(slot: &Slot) -> Result<&Tenant, Error> {
+    slot.tenant.wait().await.as_ref().ok_or_else(|| gone(&slot.name, slot.generation))
+}
+
+fn gone(name: &TenantName, generation: Generation) -> Error {
+    Error::unavailable(format!("generation {generation} of {name} is not here"))
+}

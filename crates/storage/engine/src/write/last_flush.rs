@@ -1,0 +1,40 @@
+//! The last flush, with which every planned end of an attachment begins (rule 11).
+//!
+//! From the start of that flush, the owner acknowledges nothing that it will not save. At first
+//! appends wait. If they are let in again while a [`Departure`] lasts, each one is
+//! [written through](super::write_through), so no client hears of it before it is durable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_types::Error;
+use tokio::time::timeout;
+
+use crate::state::writer::{AppendTurn, Departure};
+use crate::tenant::Tenant;
+
+/// Proves that all acknowledged log is durable. Appends wait for as long as this is kept.
+pub struct LastFlush(AppendTurn);
+
+impl LastFlush {
+    /// Keeps the proof true after this is dropped, for as long as the result is kept.
+    pub fn departure(&mut self) -> Arc<Departure> {
+        let departure = self.0.upgrade().unwrap_or_default();
+        *self.0 = Arc::downgrade(&departure);
+        departure
+    }
+}
+
+impl Tenant {
+    /// Stops taking log, and saves the log and the usage. If that fails, it takes log again.
+    pub(crate) async fn last_flush(&self, limit: Duration) -> Result<LastFlush, Error> {
+        let save = async {
+            let turn = self.0.writer.appending.clone().lock_owned().await;
+            self.flush(None, limit).await?;
+            self.save_usage().await?;
+            Ok(LastFlush(turn))
+        };
+        let late = |_| Error::unavailable("the tenant's log and usage could not be saved in time");
+        timeout(limit, save).await.map_err(late)?
+    }
+}

@@ -1,0 +1,186 @@
+//! A planned end of an attachment loses nothing that was acknowledged, and no usage.
+
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Wake};
+
+use tidewell_engine::Tenant;
+use tidewell_index::testing::Logged;
+use tidewell_protocol::control::Outcome;
+use tidewell_types::{ErrorCode, Generation};
+use tokio::time::{Instant, sleep};
+
+use crate::checked::{Checked, WAIT, refusal};
+use crate::leader::name;
+use crate::server::{MINUTE, SECOND, Server, Setup, simulate};
+
+const FIRST: Generation = Generation(1);
+
+/// A tenant `a` whose log is durable, and the count of its reads, which is not.
+async fn with_unsaved_reads(server: &Server) -> (Checked, u64) {
+    let mut owner = Checked::create(server, "a").await;
+    owner.fill(0..4).await;
+    owner.flush().await;
+    owner.check_history().await;
+    let reads = owner.tenant.usage().await.unwrap().unsaved.reads;
+    assert!(reads > 0);
+    (owner, reads)
+}
+
+#[test]
+fn however_late_the_successor_attaches_it_inherits_every_acknowledged_append() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = Checked::create(&server, "a").await;
+        owner.fill(0..4).await;
+        server.host.hand_over(&name("a"), FIRST).await.unwrap();
+        for _ in 0..3 {
+            owner.touch(0..4).await;
+            assert_eq!(owner.tenant.progress().durable, owner.end());
+            owner.check_history().await;
+            sleep(MINUTE).await;
+        }
+        // The marks must not show an append either, until it is durable.
+        let commit = server.bucket.hold(Logged::is_index_put);
+        let entries = owner.images(0..1);
+        assert!(refusal(owner.try_append(entries, SECOND).await).is_retryable());
+        assert_eq!(owner.tenant.progress().ingested, owner.end());
+        commit.release();
+    });
+}
+
+#[test]
+fn a_call_off_lets_writers_go_on_at_once_but_spares_a_later_hand_over() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = Checked::create(&server, "a").await;
+        server.host.hand_over(&name("a"), FIRST).await.unwrap();
+        sleep(SECOND).await;
+        let (sent, reported) = (Instant::now(), server.host.handing_over(10));
+        server.host.hand_over(&name("a"), FIRST).await.unwrap();
+        server.host.call_off_hand_overs(sent, &reported);
+        assert_eq!(server.host.handing_over(10), [(name("a"), FIRST)]);
+
+        sleep(SECOND / 10).await;
+        let sent = Instant::now();
+        server.host.call_off_hand_overs(sent, &reported);
+        owner.fill(0..4).await;
+        assert!(sent.elapsed() < SECOND / 10 && owner.tenant.undurable_bytes() > 0);
+    });
+}
+
+#[test]
+fn a_stop_ends_the_attachment_before_a_waiting_append_gets_its_turn() {
+    /// Looks at the tenant at the moment of the wake-up, as an append on another thread might.
+    struct Witness(Tenant, OnceLock<bool>);
+    impl Wake for Witness {
+        fn wake(self: Arc<Self>) {
+            self.1.get_or_init(|| self.0.may_answer(Instant::now()).is_err());
+        }
+    }
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = Checked::create(&server, "a").await;
+        owner.fill(0..4).await;
+        let flush = server.bucket.hold_replies(Logged::is_index_put);
+        let stopping = server.host.stop_tenant(name("a"), FIRST);
+        flush.caught(1).await;
+        let witness = Arc::new(Witness(owner.tenant.clone(), OnceLock::new()));
+        let entries = owner.deltas(0..1);
+        let append = pin!(owner.try_append(entries, WAIT));
+        assert!(append.poll(&mut Context::from_waker(&witness.clone().into())).is_pending());
+        flush.release();
+        stopping.await.unwrap();
+        assert_eq!(witness.1.get(), Some(&true));
+    });
+}
+
+#[test]
+fn a_stop_is_confirmed_again_but_never_for_an_attachment_that_ended_otherwise() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        for tenant in ["a", "b"] {
+            server.create_leased(tenant).await.fill(0..4).await;
+        }
+        server.host.detach(&name("b"), FIRST).await;
+        for (tenant, is_confirmed) in [("a", true), ("a", true), ("b", false)] {
+            let outcome = server.host.stop_tenant(name(tenant), FIRST).await.unwrap();
+            assert_eq!(matches!(outcome, Outcome::Ended { .. }), is_confirmed, "{outcome:?}");
+        }
+    });
+}
+
+#[test]
+fn a_server_that_shuts_down_acknowledges_nothing_after_its_last_flush() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut early = Checked::create(&server, "early").await;
+        Checked::create(&server, "slow").await.fill(0..4).await;
+        Checked::create(&server, "new").await;
+        let new = server.take_over("new", 2).await;
+        let flush = server.bucket.hold_replies(Logged::is_index_put);
+        let meanwhile = async {
+            flush.caught(1).await;
+            let entries = early.images(0..1);
+            assert_eq!(refusal(early.try_append(entries, SECOND).await), ErrorCode::Unavailable);
+            server.list("new", Some(2));
+            assert!(!new.has_opened());
+            flush.release();
+        };
+        assert_eq!(tokio::join!(server.host.shut_down(), meanwhile).0, 0);
+    });
+}
+
+#[test]
+fn a_shutdown_saves_usage_through_a_short_outage_and_reports_a_long_one() {
+    for (outage, unsaved) in [(3 * SECOND, 0), (MINUTE, 1)] {
+        simulate(async move {
+            let server = Server::new(Setup::manual());
+            let (owner, reads) = with_unsaved_reads(&server).await;
+            server.bucket.set_down(true);
+            let mend = async {
+                sleep(outage).await;
+                server.bucket.set_down(false);
+            };
+            assert_eq!(tokio::join!(server.host.shut_down(), mend).0, unsaved);
+            assert_eq!(owner.tenant.index().header().usage.reads == reads, unsaved == 0);
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_cannot_save_its_usage_neither_hands_over_nor_stops() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (mut owner, reads) = with_unsaved_reads(&server).await;
+        server.bucket.set_down(true);
+        assert_eq!(refusal(server.host.hand_over(&name("a"), FIRST).await), ErrorCode::Unavailable);
+        let stopped = server.host.stop_tenant(name("a"), FIRST).await.unwrap();
+        assert!(matches!(stopped, Outcome::Refused { code: ErrorCode::Unavailable, .. }));
+        owner.touch(0..4).await;
+        server.bucket.set_down(false);
+        sleep(MINUTE).await;
+        server.host.stop_tenant(name("a"), FIRST).await.unwrap();
+        owner.reattach(&server).await;
+        assert_eq!(owner.tenant.index().header().usage.reads, reads);
+        owner.check_history().await;
+    });
+}
+
+#[test]
+fn store_requests_are_saved_without_any_read_but_a_save_does_not_call_for_another() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let tenant = Checked::create(&server, "a").await.tenant;
+        for _ in 0..5 {
+            tenant.sweep().await.unwrap();
+        }
+        let unsaved = tenant.usage().await.unwrap().unsaved;
+        assert!(unsaved.reads == 0 && unsaved.store_requests >= 5, "{unsaved:?}");
+        tenant.save_usage().await.unwrap();
+        let saved = tenant.index().header().usage;
+        assert!(saved.store_requests >= unsaved.store_requests);
+        tenant.save_usage().await.unwrap();
+        assert_eq!(tenant.index().header().usage, saved);
+    });
+}
