@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use futures::StreamExt;
 use serde::Serialize;
 use tidewell_layer::{Layer, Stratum};
-use tidewell_store::{Priority, ReadError, Store, Tries, UnfinishedUpload};
+use tidewell_store::{Found, Priority, ReadError, Store, Tries, UnfinishedUpload};
 use tidewell_types::{Generation, IndexState, TenantName};
 
 use crate::backup::BackupError;
@@ -326,7 +326,17 @@ impl Audit<'_> {
         let verify = |file: &Bytes| tidewell_layer::verify(layer, file);
         let checked =
             self.store.read_checked(layer, Priority::Background, download, verify, |error| error);
-        Ok(checked.await?.err().map(|why| finding(layer.key(), why)))
+        if let Err(why) = checked.await? {
+            return Ok(Some(finding(layer.key(), why)));
+        }
+        // A backup copies an inline layer's whole object, and needs the root behind it to be sound.
+        let Some(number) = layer.place.index_number() else { return Ok(None) };
+        let holder = Indexes { tenant: &layer.object.namespace.tenant, ..self.indexes() };
+        match holder.read(number).await? {
+            Found::Whole(..) => Ok(None),
+            Found::Unreadable(_, why) => Ok(Some(finding(layer.key(), why))),
+            Found::Missing => Err(ReadError::Missing { key: layer.key() }),
+        }
     }
 
     /// Withdraws the findings about objects that a commit has dropped since the head was read.

@@ -106,8 +106,22 @@ impl Table {
 
     /// Those of them that lie in `range`.
     pub fn pages_in(&self, range: RangeInclusive<PageNo>) -> impl Iterator<Item = PageNo> {
+        self.pages_of(self.runs.of_pages(*range.start(), *range.end()))
+    }
+
+    /// Those of them that lie in `range`, and have a version at or below `lsn`.
+    pub fn pages_at(
+        &self,
+        range: RangeInclusive<PageNo>,
+        lsn: Lsn,
+    ) -> impl Iterator<Item = PageNo> {
+        let runs = self.runs.of_pages(*range.start(), *range.end());
+        self.pages_of(runs.filter(move |&run| self.runs.first_lsn(run) <= lsn))
+    }
+
+    fn pages_of(&self, runs: impl Iterator<Item = usize>) -> impl Iterator<Item = PageNo> {
         let mut previous = None;
-        let pages = self.runs.of_pages(*range.start(), *range.end()).map(|run| self.runs.page(run));
+        let pages = runs.map(|run| self.runs.page(run));
         pages.filter(move |&page| previous.replace(page) != Some(page))
     }
 

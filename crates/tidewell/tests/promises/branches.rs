@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tidewell_check::Author;
+use tidewell_client::WriterOptions;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::{Point, TenantState};
-use tidewell_types::{ErrorCode, Lsn, ServerId, TenantName};
+use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo, ServerId, TenantName};
 
 use crate::rig::{A_MOMENT, Rig, Subject, delete_indexes_soon, durable, eventually, refusal};
 
@@ -245,4 +246,21 @@ async fn the_time_of_a_listed_commit_leads_a_branch_and_a_restore_to_that_commit
         assert_eq!(subject.tenant.lsn_at_ms(commits[0].unix_ms).await.unwrap().lsn, ends[1]);
         subject.assert_exact().await;
     }
+}
+
+#[tokio::test]
+async fn the_logical_size_of_a_branch_leaves_out_the_pages_above_its_cut() {
+    let rig = Rig::start(1).await;
+    let shop = rig.create("shop", 0).await;
+    let entry = |lsn, pages| {
+        let add = |page| (PageNo(page), Change::<Vec<u8>>::Add { offset: 0, value: 1 });
+        Entry { lsn: Lsn(lsn), changes: (0..pages).map(add).collect() }
+    };
+    let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
+    writer.append_all(&[entry(10, 1), entry(20, 100)]).await.unwrap();
+    writer.flush().await.unwrap();
+    let child = branch(&rig, &shop, "child", Point::Lsn(Lsn(10)), 0).await;
+    let logical_bytes = async || child.tenant.usage().await.unwrap().logical_bytes;
+    eventually("the pages were counted", async || logical_bytes().await.is_some()).await;
+    assert_eq!(logical_bytes().await, Some(8192));
 }

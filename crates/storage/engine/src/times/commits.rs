@@ -9,10 +9,15 @@ use crate::tenant::Tenant;
 
 /// Gathers runs from stretches of the log. The stretches come newest first, and the runs of each
 /// oldest first.
+#[derive(Default)]
 struct Newest {
     /// Newest first.
     found: Vec<TimeRun>,
     stretch: VecDeque<TimeRun>,
+    /// The first and the latest run of this stretch. A run is listed once the next has another time.
+    ends: Option<[TimeRun; 2]>,
+    /// The time of the first entry above this stretch.
+    next_unix_ms: Option<u64>,
     horizon: Lsn,
     highest: Lsn,
     limit: usize,
@@ -20,7 +25,23 @@ struct Newest {
 
 impl Newest {
     fn visit(&mut self, run: TimeRun) {
-        let is_new = self.stretch.back().is_none_or(|last| last.end < run.end)
+        let [first, latest] = *self.ends.get_or_insert([run, run]);
+        if latest.end < run.end {
+            self.list(latest, Some(run.unix_ms));
+            self.ends = Some([first, run]);
+        }
+    }
+
+    fn end_stretch(&mut self) {
+        if let Some([first, latest]) = self.ends.take() {
+            self.list(latest, self.next_unix_ms);
+            self.next_unix_ms = Some(first.unix_ms);
+        }
+        self.found.extend(self.stretch.drain(..).rev());
+    }
+
+    fn list(&mut self, run: TimeRun, next_unix_ms: Option<u64>) {
+        let is_new = next_unix_ms != Some(run.unix_ms)
             && self.found.last().is_none_or(|later| run.end < later.end);
         if is_new && run.end > Lsn(0) && (self.horizon..=self.highest).contains(&run.end) {
             self.stretch.push_back(run);
@@ -29,28 +50,27 @@ impl Newest {
             }
         }
     }
-
-    fn end_stretch(&mut self) {
-        self.found.extend(self.stretch.drain(..).rev());
-    }
 }
 
 impl Tenant {
     /// Up to `limit` entries from the horizon to below `before`, newest first. Consecutive entries of
-    /// one millisecond may count as the last of them.
+    /// one millisecond count as the last of them.
     pub async fn commits(&self, before: Option<Lsn>, limit: usize) -> Result<Vec<TimeRun>, Error> {
         let attachment = &*self.0;
         let view = attachment.reader.view.load_full();
         let ingested = attachment.progress().ingested.lsn;
         let highest = before.map_or(ingested, |before| Lsn(before.0.saturating_sub(1)));
         let horizon = view.horizon;
-        let mut newest =
-            Newest { found: Vec::new(), stretch: VecDeque::new(), horizon, highest, limit };
+        let mut newest = Newest { horizon, highest, limit, ..Newest::default() };
         for unsaved in view.unsaved.iter().rev() {
+            // A memtable whose first append is still being inserted has times, but no entry yet.
+            if unsaved.start() >= ingested {
+                continue;
+            }
             visit_unsaved(attachment, unsaved, ingested, |run| newest.visit(run)).await?;
             newest.end_stretch();
         }
-        for stratum in view.index.map().downward_from(highest) {
+        for stratum in view.index.map().downward_from(before.unwrap_or(ingested)) {
             if newest.found.len() >= limit || stratum.end() < horizon {
                 break;
             }

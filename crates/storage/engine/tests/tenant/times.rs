@@ -439,3 +439,47 @@ fn commits_are_listed_newest_first_from_memory_and_layers_down_to_the_horizon() 
         }
     });
 }
+
+#[test]
+fn a_commit_keeps_its_time_while_a_later_append_is_being_inserted() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut dated = Dated::create(&server).await;
+        dated.append(&server, &[Some(1000)], 0).await;
+        dated.checked.flush().await;
+        let (tenant, first) = (dated.checked.tenant.clone(), dated.entries[0]);
+        let keep_listing = async {
+            loop {
+                let oldest = tenant.commits(None, 10).await.unwrap().pop().unwrap();
+                assert_eq!((oldest.end, oldest.unix_ms), first);
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = dated.append(&server, &[Some(2000)], 1000) => {}
+            () = keep_listing => {}
+        }
+    });
+}
+
+#[test]
+fn only_the_last_commit_of_a_millisecond_is_listed_although_flushes_lie_between_them() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut dated = Dated::create(&server).await;
+        for unix_ms in [1000, 2000, 2000, 2000] {
+            dated.checked.flush().await;
+            dated.append(&server, &[Some(unix_ms)], 0).await;
+        }
+        let lsns = Vec::from_iter(dated.entries.iter().map(|it| it.0));
+        let list = async |before| {
+            let listed = dated.checked.tenant.commits(before, 2).await.unwrap();
+            Vec::from_iter(listed.iter().map(|run| run.end))
+        };
+        assert_eq!(list(None).await, [lsns[3], lsns[0]]);
+        for &before in &lsns[1..] {
+            assert_eq!(list(Some(before)).await, [lsns[0]]);
+        }
+    });
+}

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use tidewell_index::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_index::{
-    DEFAULT_GRACE, Edit, Finding, ScrubOptions, ScrubReport, TenantChange, Upload, scrub,
+    DEFAULT_GRACE, Edit, Finding, ScrubOptions, ScrubReport, TenantChange, Upload, Uploaded, scrub,
 };
 use tidewell_layer::{LayerWriter, Version};
 use tidewell_types::{Lsn, PageNo, Record};
@@ -169,4 +169,26 @@ async fn it_checks_inline_layers_and_retired_indexes_and_calls_neither_orphans()
     bucket.lose(&inline);
     bucket.lose("objects/t/1/1-0");
     assert_eq!(keys(&audit(&bucket, false).await.damaged), [&inline, "objects/t/1/1-0"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deep_scrub_checks_the_root_behind_an_inline_layer() {
+    let bucket = TestBucket::new(1);
+    let mut owner = real_tenant(&bucket).await;
+    let object = owner.committer.names().next();
+    let mut writer = LayerWriter::new(object.name().clone(), object.id());
+    writer.add(Version { page: PageNo(1), lsn: Lsn(50), record: Record::Plain(b"inline") }, false);
+    let finished = writer.finish();
+    let layer = Arc::new(finished.layer);
+    let uploaded = vec![Uploaded::inline(object, layer.clone(), vec![finished.rest]).unwrap()];
+    let (add, marks) = (vec![stratum(40, 50, [layer])], vec![mark(50)]);
+    owner.commit(Edit { uploaded, add, marks, ..Edit::default() }).await.unwrap();
+    let key = bucket.head_key(&tenant());
+    owner.commit(Edit::default()).await.unwrap();
+    assert!(audit(&bucket, true).await.is_sound());
+
+    let mut damaged = bucket.object(&key).unwrap().to_vec();
+    *damaged.iter_mut().nth_back(30).unwrap() ^= 1;
+    bucket.plant(&key, damaged);
+    assert_eq!(keys(&audit(&bucket, true).await.damaged), [&key]);
 }

@@ -113,7 +113,7 @@ impl Runs {
         self.group(run / GROUP_SIZE).block(run % GROUP_SIZE)
     }
 
-    fn first_lsn(&self, run: usize) -> Lsn {
+    pub fn first_lsn(&self, run: usize) -> Lsn {
         self.group(run / GROUP_SIZE).first_lsn(run % GROUP_SIZE)
     }
 

@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use tidewell_cache::Error;
 use tidewell_layer::{StratumKind, Tile};
-use tidewell_types::PageNo;
+use tidewell_types::{Lsn, PageNo};
 
 use crate::state::attachment::Attachment;
 
@@ -53,15 +53,15 @@ impl<'a> StoredPages<'a> {
     /// A window ends with a stored page, or else with `last_page`.
     async fn load_window(&mut self, from: PageNo) -> Result<(), Error> {
         let (context, tiles) = (&self.attachment.context, self.tiles_from(from));
-        let load = |at: usize| context.cache.table_for_scan(&tiles[at].layer).boxed();
+        let load = |at: usize| context.cache.table_for_scan(&tiles[at].0.layer).boxed();
         let mut tables = stream::iter(0..tiles.len()).map(load).buffered(CONCURRENT_TABLES);
         let (mut window, mut end) = (Vec::new(), self.last_page);
-        for tile in &tiles {
+        for (tile, stratum_end) in &tiles {
             if tile.first_page > end {
                 break;
             }
             let table = tables.next().await.expect("each tile has a table")?;
-            let pages = window.into_iter().merge(table.pages_in(from..=end));
+            let pages = window.into_iter().merge(table.pages_at(from..=end, *stratum_end));
             window = pages.dedup().take(WINDOW_PAGES).collect();
             end = window.get(WINDOW_PAGES - 1).copied().unwrap_or(end);
             context.give_way().await;
@@ -70,17 +70,19 @@ impl<'a> StoredPages<'a> {
         Ok(())
     }
 
-    /// The tiles that may have pages from `from` on, by their first page.
-    fn tiles_from(&self, from: PageNo) -> Vec<Tile> {
+    /// The tiles that may have pages from `from` on, by their first page. Each comes with the end of
+    /// its stratum, since a branch or a restore may have cut its layer's later versions off.
+    fn tiles_from(&self, from: PageNo) -> Vec<(Tile, Lsn)> {
         let mut found = Vec::new();
         for stratum in self.attachment.reader.view.load().index.map().iter().rev() {
             let covering = |page| stratum.tiles().partition_point(|it| it.first_page <= page) - 1;
-            found.extend_from_slice(&stratum.tiles()[covering(from)..=covering(self.last_page)]);
+            let tiles = &stratum.tiles()[covering(from)..=covering(self.last_page)];
+            found.extend(tiles.iter().map(|tile| (tile.clone(), stratum.end())));
             if stratum.kind() == StratumKind::Image {
                 break;
             }
         }
-        found.sort_by_key(|tile| tile.first_page);
+        found.sort_by_key(|(tile, _)| tile.first_page);
         found
     }
 }
