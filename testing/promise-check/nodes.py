@@ -114,9 +114,11 @@ class Node:
             return
         process.terminate()
         try:
-            if process.wait(40) != 0 and not self.may_end():
+            status = process.wait(40)
+            expected = int("stopped without saving the WAL or the usage" in self.output())
+            if status != expected and not self.may_end():
                 self.run.violate(
-                    "a process did not exit with 0 on SIGTERM",
+                    f"a process did not exit with {expected} on SIGTERM",
                     {"node": self.name, "status": process.returncode},
                 )
         except subprocess.TimeoutExpired:

@@ -136,8 +136,10 @@ impl Host {
         }
         let mut unsaved = 0;
         for (slot, _) in slots.iter().zip(&flushed).filter(|(_, proof)| proof.is_none()) {
-            // The log of an attachment that has been replaced is no longer this server's to save.
-            let Some(tenant) = slot.tenant().filter(|_| !slot.has_ended()) else { continue };
+            // A tenant may have moved away meanwhile, with all of its log.
+            let has_lost =
+                |it: &&Tenant| !slot.has_ended() || !it.is_durable(it.progress().ingested.lsn);
+            let Some(tenant) = slot.tenant().filter(has_lost) else { continue };
             let lost = tenant.unsaved_usage();
             tracing::warn!(tenant = %slot.name, ?lost, "the last flush failed");
             unsaved += 1;
