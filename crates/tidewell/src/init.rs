@@ -5,7 +5,8 @@ mod leader_lock;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tidewell_index::{
-    Label, LabelError, UpgradeReport, Upgraded, adopt_giving_up, init_label, read_label, upgrade,
+    AdoptOptions, Label, LabelError, UpgradeReport, Upgraded, adopt_with, init_label, read_label,
+    upgrade,
 };
 use tidewell_store::{Store, StoreOptions};
 use tidewell_types::TenantName;
@@ -66,7 +67,9 @@ pub async fn run(args: Args) -> Result<()> {
     let answer = match found {
         Err(error @ LabelError::Unavailable(_)) => return Err(error.into()),
         _ if args.adopt => {
-            let adopt = async { Ok(adopt_giving_up(&store, url, name, &args.give_up).await?) };
+            let holds_leader_lock = args.lock.is_given();
+            let options = AdoptOptions { name, given_up: &args.give_up, holds_leader_lock };
+            let adopt = async { Ok(adopt_with(&store, url, options).await?) };
             Answer { label: args.lock.hold_during(adopt).await?, is_new: true, upgraded: None }
         }
         // A mistyped prefix must not pass for an upgraded bucket that has no tenants.

@@ -22,7 +22,7 @@ use tidewell_types::{ClusterId, Error, Lsn, TenantName};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::adopt::has_been_served;
-pub use self::adopt::{adopt, adopt_giving_up};
+pub use self::adopt::{AdoptOptions, adopt, adopt_with};
 use self::announcement::check_writable;
 pub use self::error::BackupError;
 use self::manifest::{Entry, Manifest};

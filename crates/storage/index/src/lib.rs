@@ -45,8 +45,8 @@ mod upload;
 
 pub use attach::{AttachError, AttachOptions, Attached, Force, attach};
 pub use backup::{
-    Backup, BackupError, BackupProgress, BackupReport, Pinner, ReplacedTenant, adopt,
-    adopt_giving_up, backup_url, find_in_backup,
+    AdoptOptions, Backup, BackupError, BackupProgress, BackupReport, Pinner, ReplacedTenant, adopt,
+    adopt_with, backup_url, find_in_backup,
 };
 pub use borrowers::write_borrower_key;
 pub use change::{ChangeError, DEFAULT_GRACE, TenantChange};
@@ -76,5 +76,5 @@ pub use revocations::{
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub, scrub_backup};
 pub use stored::{read_head, read_index, read_index_at, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept};
-pub use upgrade::{UpgradeReport, Upgraded, upgrade};
+pub use upgrade::{UpgradeReport, Upgraded, upgrade, upgrade_with_floors};
 pub use upload::{MOST_INLINE_BYTES, Upload, UploadError, Uploaded};

@@ -27,7 +27,7 @@ use tidewell_types::{Generation, IndexState, Malformed, Nonce, TenantName};
 use tokio::time::sleep;
 
 use self::frozen_root::{Frozen, freeze};
-use self::markers::{FLOORS, Marker, list_markers, write_stop_marker};
+use self::markers::{FLOORS, Marker, list_markers, restore_markers, write_stop_marker};
 use self::old_root::OldRoot;
 use crate::backup::has_been_served;
 use crate::errors::MISSING;
@@ -80,6 +80,19 @@ pub async fn upgrade(
     cluster_name: Option<&str>,
     progress: impl Fn(usize, usize),
 ) -> Result<Upgraded, LabelError> {
+    upgrade_with_floors(store, url, cluster_name, &BTreeMap::new(), progress).await
+}
+
+/// As [`upgrade`], but also tests each root against the `floors` in the old controller's records. They
+/// show a rollback that has taken the markers with it. A floor is a generation, a sequence number, and
+/// perhaps an origin.
+pub async fn upgrade_with_floors(
+    store: &Store,
+    url: &str,
+    cluster_name: Option<&str>,
+    floors: &BTreeMap<TenantName, Vec<Vec<u64>>>,
+    progress: impl Fn(usize, usize),
+) -> Result<Upgraded, LabelError> {
     let is_relabelled = Box::pin(replace_lost_label(store, url)).await?;
     let old_cluster_name = match read_label(store, url).await {
         Ok(label) => label.check_url(url).map(|()| None)?,
@@ -88,11 +101,12 @@ pub async fn upgrade(
         }
         Err(error) => return Err(error),
     };
-    let names = list_all_names(store).await?;
+    let names = list_all_names(store, floors).await?;
     let total = names.len();
     let upgrade_one = |(tenant, has_index)| async move {
         let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
-        Box::pin(upgrade_name(indexes, has_index)).await.map(|outcome| (tenant, outcome))
+        let floors = floors.get(&tenant).map_or(&[][..], Vec::as_slice);
+        Box::pin(upgrade_name(indexes, has_index, floors)).await.map(|outcome| (tenant, outcome))
     };
     let mut outcomes = stream::iter(names).map(upgrade_one).buffer_unordered(NAMES_IN_FLIGHT);
 
@@ -131,8 +145,11 @@ async fn replace_lost_label(store: &Store, url: &str) -> Result<bool, LabelError
     succession.finish(None).await.map(|_| true)
 }
 
-/// Every name, and whether it has an index. A name whose root is lost shows by its other keys.
-async fn list_all_names(store: &Store) -> Result<Vec<(TenantName, bool)>, ReadError> {
+/// Every name, and whether it has an index. A name whose root is lost shows by its other keys or floors.
+async fn list_all_names(
+    store: &Store,
+    floors: &BTreeMap<TenantName, Vec<Vec<u64>>>,
+) -> Result<Vec<(TenantName, bool)>, ReadError> {
     let names_under = async |prefix: &'static str| {
         let folders = store.list_folders(prefix, Tries::Many).await;
         let folders = folders.map_err(|why| ReadError::unavailable(prefix, why))?;
@@ -146,6 +163,9 @@ async fn list_all_names(store: &Store) -> Result<Vec<(TenantName, bool)>, ReadEr
         names_under(keys::INDEXES),
     )?;
     names.extend(with_key.into_iter().chain(with_markers));
+    let recorded =
+        floors.iter().filter(|(_, floors)| floors.iter().any(|it| it.first() > Some(&0)));
+    names.extend(recorded.map(|(name, _)| name.clone()));
     Ok(names.iter().map(|name| (name.clone(), with_index.contains(name))).collect())
 }
 
@@ -156,7 +176,11 @@ enum Outcome {
     Damaged(Malformed),
 }
 
-async fn upgrade_name(indexes: Indexes<'_>, has_index: bool) -> Result<Outcome, LabelError> {
+async fn upgrade_name(
+    indexes: Indexes<'_>,
+    has_index: bool,
+    floors: &[Vec<u64>],
+) -> Result<Outcome, LabelError> {
     let Some(previous) = root_to_follow(indexes, has_index).await? else {
         return Ok(Outcome::UpToDate);
     };
@@ -166,6 +190,7 @@ async fn upgrade_name(indexes: Indexes<'_>, has_index: bool) -> Result<Outcome, 
         Frozen::LaterFormat => return Ok(Outcome::Damaged(Malformed::LATER_FORMAT)),
     };
     write_stop_marker(indexes).await?;
+    restore_markers(indexes, floors).await?;
     sleep(OLD_LEASE_WAIT).await;
 
     let (markers, newest_object) =

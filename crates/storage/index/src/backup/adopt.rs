@@ -31,21 +31,39 @@ use crate::stored::Indexes;
 
 const NAMES_IN_FLIGHT: usize = 128;
 
-/// Gives the bucket at `url` to a new cluster. If the bucket is a backup, that cluster has the
-/// tenants of its newest manifest. No cluster may be running on the bucket.
-pub async fn adopt(store: &Store, url: &str, name: Option<&str>) -> Result<Label, BackupError> {
-    adopt_giving_up(store, url, name, &[]).await
+/// What an operator has told an adoption.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AdoptOptions<'a> {
+    /// The new cluster's name, if it is not to be the former one's.
+    pub name: Option<&'a str>,
+    /// The adoption goes ahead although the indexes of these tenants are damaged. The new cluster may
+    /// delete the layers that they have borrowed.
+    pub given_up: &'a [TenantName],
+    /// Whether the caller keeps the controllers of the bucket's cluster from leading.
+    pub holds_leader_lock: bool,
 }
 
-/// As [`adopt`], but goes ahead although the indexes of the tenants in `given_up` are damaged. The
-/// new cluster may delete the layers that those tenants have borrowed.
-pub async fn adopt_giving_up(
+/// Gives the bucket at `url` to a new cluster. If the bucket is a backup, that cluster has the
+/// tenants of its newest manifest.
+pub async fn adopt(store: &Store, url: &str, name: Option<&str>) -> Result<Label, BackupError> {
+    adopt_with(store, url, AdoptOptions { name, ..AdoptOptions::default() }).await
+}
+
+/// As [`adopt`], with all options.
+pub async fn adopt_with(
     store: &Store,
     url: &str,
-    name: Option<&str>,
-    given_up: &[TenantName],
+    AdoptOptions { name, given_up, holds_leader_lock }: AdoptOptions<'_>,
 ) -> Result<Label, BackupError> {
     let mut succession = Succession::begin(store, url).await?;
+    // An idle cluster writes nothing, so only the lock can show that this bucket's has stopped.
+    if let Ok(label) = &succession.former
+        && label.check_url(url).and(label.check_endpoint(store)).is_ok()
+        && !holds_leader_lock
+        && has_been_served(store, url).await?
+    {
+        return Err(BackupError::MayBeRunning { url: url.to_owned(), owner: label.id });
+    }
     let may_be_backup = match &succession.former {
         Ok(label) => label.is_backup,
         Err(LabelError::UnlabelledBackup { .. }) => true,

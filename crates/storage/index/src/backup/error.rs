@@ -20,6 +20,11 @@ pub enum BackupError {
     Overtaken { url: String },
     #[error("{url} is now a cluster's bucket, and no longer a backup")]
     Adopted { url: String },
+    #[error(
+        "{url} is the bucket of the cluster {owner}, which may be running; to use the bucket, give \
+         the roles that id, and for a new id, stop them and add the controller's --dir or --etcd"
+    )]
+    MayBeRunning { url: String, owner: ClusterId },
     #[error("an adoption of {url} has begun; give --to an empty bucket or prefix")]
     Claimed { url: String },
     #[error(

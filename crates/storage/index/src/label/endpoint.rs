@@ -3,16 +3,29 @@
 //! Fencing rests on conditional writes, and those bind only within one store. A replica has the same
 //! name, objects and label, so nothing that is merely read can tell it from the original. A race can:
 //! of two conditional writes to one key, one store lets exactly one win, and two stores let both.
+//!
+//! That holds only if the writes *arrive* together, since the winner's object is otherwise replicated
+//! in time to refuse the other write. So the loser of each race gets a head start in the next, and the
+//! proof needs many races whose winner changes with a millisecond of head start.
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tidewell_store::{Failure, Operation, ReadError, Store};
+use tokio::time::sleep;
 
 use super::{Label, LabelError, Membership, create, read_label, request, revise};
 
-const RACES: usize = 100;
-/// With few in flight, the two writes of a race leave at nearly the same moment.
-const RACES_IN_FLIGHT: usize = 4;
+/// How many series of races run side by side.
+const SERIES: usize = 4;
+/// A series ends once the smallest change of the head start has changed the winner this often.
+const CLOSE_RACES: u32 = 8;
+const MOST_RACES: u32 = 250;
+/// The resolution of the timer.
+const SMALLEST_STEP_MS: i64 = 1;
+const LONGEST_HEAD_START_MS: i64 = 10_000;
 
 /// Permits the endpoint of `new`, once it has proved to lead to the same store as `permitted`.
 pub async fn add_endpoint(
@@ -81,29 +94,68 @@ async fn change_endpoints(
 }
 
 async fn prove_same_store(permitted: &Store, new: &Store) -> Result<(), LabelError> {
-    let nonce = permitted.nonce();
-    let keys: Vec<_> = (0..RACES).map(|race| format!("probes/race-{nonce:032x}-{race}")).collect();
-    let race = async |key: String| {
-        let (first, second) =
-            tokio::try_join!(wins(permitted, &key, b"permitted\n"), wins(new, &key, b"new\n"))?;
-        if first == second {
-            let permitted = name_of(permitted);
-            return Err(LabelError::Replica { endpoint: name_of(new), permitted });
-        }
-        Ok(())
+    let (nonce, keys) = (permitted.nonce(), Mutex::new(Vec::new()));
+    let next_key = || {
+        let mut keys = keys.lock();
+        let key = format!("probes/race-{nonce:032x}-{}", keys.len());
+        keys.push(key.clone());
+        key
     };
-    let races = stream::iter(keys.clone()).map(race).buffer_unordered(RACES_IN_FLIGHT);
-    let verdict: Result<(), LabelError> = races.try_collect().await;
+    let verdict = try_join_all((0..SERIES).map(|_| run_series(permitted, new, next_key))).await;
 
     // Keys that are left behind do no harm.
+    let keys = keys.into_inner();
     let tidy = async |store: &Store| {
         _ = store.send(request(Operation::Delete, &keys[0]), || store.bucket().delete(&keys)).await;
     };
     tidy(permitted).await;
-    if matches!(verdict, Err(LabelError::Replica { .. })) {
+    if matches!(verdict, Err(LabelError::Replica { .. } | LabelError::NoCloseRace { .. })) {
         tidy(new).await;
     }
-    verdict
+    verdict.map(drop)
+}
+
+/// Looks for the head start at which the two writes arrive together, and races there.
+async fn run_series(
+    permitted: &Store,
+    new: &Store,
+    next_key: impl Fn() -> String,
+) -> Result<(), LabelError> {
+    // The head start is the new endpoint's. A negative one is the permitted endpoint's.
+    let (mut head_start_ms, mut step_ms) = (0, SMALLEST_STEP_MS);
+    let (mut last_winner, mut has_winner_changed, mut close_races) = (None, false, 0);
+    for _ in 0..MOST_RACES {
+        let key = next_key();
+        let write_after = async |delay_ms: i64, store, body| {
+            sleep(Duration::from_millis(delay_ms.max(0).unsigned_abs())).await;
+            wins(store, &key, body).await
+        };
+        let (permitted_wins, new_wins) = tokio::try_join!(
+            write_after(head_start_ms, permitted, b"permitted\n".as_slice()),
+            write_after(-head_start_ms, new, b"new\n".as_slice()),
+        )?;
+        if permitted_wins == new_wins {
+            return Err(LabelError::Replica {
+                endpoint: name_of(new),
+                permitted: name_of(permitted),
+            });
+        }
+        if last_winner.replace(new_wins) == Some(permitted_wins) {
+            close_races += u32::from(step_ms == SMALLEST_STEP_MS);
+            (step_ms, has_winner_changed) = ((step_ms / 2).max(SMALLEST_STEP_MS), true);
+        } else {
+            // The step still grows after the first change, in case jitter has misled the search.
+            step_ms += if has_winner_changed { step_ms / 4 + 1 } else { step_ms };
+        }
+        if close_races == CLOSE_RACES {
+            return Ok(());
+        }
+        head_start_ms += if new_wins { -step_ms } else { step_ms };
+        if head_start_ms.abs() > LONGEST_HEAD_START_MS {
+            break;
+        }
+    }
+    Err(LabelError::NoCloseRace { endpoint: name_of(new), permitted: name_of(permitted) })
 }
 
 /// Whether a write through `store` counts as committed, by the same test as an index does.

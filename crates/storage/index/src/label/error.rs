@@ -65,6 +65,11 @@ pub enum LabelError {
          conditional writes won, as a replica would"
     )]
     Replica { endpoint: String, permitted: String },
+    #[error(
+        "conditional writes through {endpoint} and {permitted} could not be made to arrive together, \
+         so they may lead to two stores; try again from a machine with steadier paths to both"
+    )]
+    NoCloseRace { endpoint: String, permitted: String },
     #[error("the label has no endpoint {endpoint}; see `tidewell endpoint list`")]
     NoSuchEndpoint { endpoint: String },
     #[error("{endpoint} can be removed only through another endpoint that the label permits")]

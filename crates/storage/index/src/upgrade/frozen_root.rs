@@ -1,11 +1,13 @@
 //! Replaces an old root by a name key that holds it, so that no old server can change it any more.
 //!
 //! The name key's fields are the Unix second in which the store wrote the root, and the root's bytes.
-//! There are no bytes if the root was missing. A damaged root is kept as it was found.
+//! There are no bytes if the root was missing. A damaged root is kept as it was found. It is left
+//! in place if the store has no checksum to show that the damage did not happen in transit.
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewell_store::{Condition, Found, MOST_INDEX_BYTES, Operation};
+use tidewell_layer::checksum;
+use tidewell_store::{Found, MOST_INDEX_BYTES, Operation, ReadError};
 use tidewell_types::{Malformed, TenantName};
 
 use super::old_root::OldRoot;
@@ -42,14 +44,19 @@ pub(super) async fn freeze(indexes: Indexes<'_>) -> Result<Frozen, LabelError> {
             decode_name_key(body, tenant)
         };
         let request = indexes.request(Operation::Get, &key, 0);
-        let condition = match store.get_dated(request, MOST_INDEX_BYTES, decode).await? {
+        let found = store.get_dated(request, MOST_INDEX_BYTES, decode).await?;
+        let ((body, modified_seconds), condition) = (last_reply.into_inner(), found.condition());
+        match found {
             Found::Whole(_, Some(frozen)) => return Ok(frozen),
-            Found::Whole(version, None) | Found::Unreadable(version, _) => {
-                Condition::Matches(version)
+            Found::Unreadable(_, why) if why != Malformed::LATER_FORMAT => {
+                let stored = store.head(request).await;
+                let stored = stored.map_err(|why| ReadError::unavailable(&key, why))?;
+                if stored.checksum != Some(checksum(&body)) {
+                    return Ok(Frozen::Root(Err(why)));
+                }
             }
-            Found::Missing => Condition::Absent,
-        };
-        let (body, modified_seconds) = last_reply.into_inner();
+            _ => {}
+        }
         let modified_seconds = modified_seconds.unwrap_or_else(|| store.latest_wall_seconds());
         let old = decode_root(&body, tenant, modified_seconds);
         if old.as_ref().is_err_and(|why| *why == Malformed::LATER_FORMAT) {

@@ -4,7 +4,7 @@
 //! from which the root does not descend therefore proves that an older root has been put back.
 
 use bytes::Bytes;
-use tidewell_store::{Condition, Operation, ReadError};
+use tidewell_store::{Condition, Failure, Operation, ReadError};
 use tidewell_types::{Generation, IndexState, TenantName};
 
 use super::old_root::OldRoot;
@@ -52,6 +52,35 @@ impl Marker {
 
 pub(super) async fn write_stop_marker(indexes: Indexes<'_>) -> Result<(), LabelError> {
     put(indexes, &STOP.key(indexes.tenant), BODY, Condition::None).await.map(drop)
+}
+
+/// Writes the markers of recorded floors, so that they outlive the old records.
+pub(super) async fn restore_markers(
+    indexes: Indexes<'_>,
+    floors: &[Vec<u64>],
+) -> Result<(), LabelError> {
+    for floor in floors {
+        let (generation, sequence) = match floor[..] {
+            [generation @ (1..), sequence] => (generation, sequence),
+            // Such a floor says nothing of a name that has been begun again under another origin.
+            [generation @ (1..), sequence, origin] if has_origin(indexes, origin).await? => {
+                (generation, sequence)
+            }
+            _ => continue,
+        };
+        let marker = Marker { generation: Generation(generation), sequence };
+        put(indexes, &marker.key(indexes.tenant), BODY, Condition::Absent).await?;
+    }
+    Ok(())
+}
+
+async fn has_origin(indexes: Indexes<'_>, origin: u64) -> Result<bool, ReadError> {
+    let key = format!("{FLOORS}{}/0-origin-{origin}", indexes.tenant);
+    match indexes.store.get(indexes.request(Operation::Get, &key, 0), 0).await {
+        Ok(_) => Ok(true),
+        Err(Failure::Missing) => Ok(false),
+        Err(why) => Err(ReadError::unavailable(&key, why)),
+    }
 }
 
 /// The markers that old versions have written for the name.

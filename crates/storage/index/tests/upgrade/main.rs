@@ -1,5 +1,6 @@
 //! How a bucket becomes a cluster's: the probe, the label, and the upgrade of an old bucket.
 
+mod endpoints;
 mod fixture;
 mod label;
 mod listings;

@@ -311,3 +311,20 @@ async fn the_clusters_name_is_carried_over() {
     let label = run(&bucket).await.unwrap().label;
     assert_eq!((label.name.as_deref(), &*label.url), (Some("production"), URL));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_root_that_keeps_arriving_garbled_is_not_replaced_by_what_arrived() {
+    let fixture = Fixture::load("floor-markers");
+    let bucket = fixture.bucket(0);
+    let garbling = bucket.client();
+    let (corrupt_first_bit, ignore_checksums) = (true, true);
+    garbling.set_faults(Faults {
+        corrupt: 1.0,
+        corrupt_first_bit,
+        ignore_checksums,
+        ..Faults::default()
+    });
+    _ = run(&garbling).await;
+    let damaged = run(&bucket).await.unwrap().report.damaged;
+    assert_eq!(Vec::from_iter(damaged.into_keys()), fixture.names("damaged"));
+}

@@ -1,6 +1,6 @@
 //! No backup or adoption overwrites the only copy of something, or sets live data back.
 
-use tidewell_index::{Membership, check_label, read_label, upgrade};
+use tidewell_index::{AdoptOptions, Membership, adopt_with, check_label, read_label, upgrade};
 
 use super::*;
 use crate::branches::branch;
@@ -181,7 +181,8 @@ async fn an_adoption_changes_nothing_while_the_index_of_a_branch_is_damaged() {
     assert!(refusal.to_string().contains(&key), "{refusal}");
     assert!(!process.take_log().iter().any(Logged::is_write));
 
-    tidewell_index::adopt_giving_up(&process.store(), VAULT, None, &[twig]).await.unwrap();
+    let options = AdoptOptions { given_up: &[twig], ..AdoptOptions::default() };
+    adopt_with(&process.store(), VAULT, options).await.unwrap();
     assert_eq!(contents_of(&site.vault).await, site.live_contents().await);
 }
 
@@ -229,6 +230,17 @@ async fn a_paused_init_does_not_label_the_backup_that_has_taken_its_prefix() {
     pause.release();
     assert!(matches!(init.await, Err(LabelError::Backup { .. })));
     assert_eq!(site.backed_up_contents().await, site.live_contents().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clusters_own_bucket_is_adopted_only_while_its_controllers_cannot_lead() {
+    let site = Site::new(1, 1).await;
+    let store = site.live.store();
+    let label = read_label(&store, LIVE).await.unwrap();
+    assert!(adopt(&store, LIVE, None).await.unwrap_err().to_string().contains("may be running"));
+    assert_eq!(read_label(&store, LIVE).await.unwrap(), label);
+    let options = AdoptOptions { holds_leader_lock: true, ..AdoptOptions::default() };
+    assert_ne!(adopt_with(&store, LIVE, options).await.unwrap().id, label.id);
 }
 
 #[test]
