@@ -32,6 +32,7 @@ DATED = 1 << 31  # In the count of an entry that has a time.
 LATEST_UNIX_MS = 253_402_300_799_999
 GREETING = b"TIDEWELL" + struct.pack("<I", 2)
 READ, APPEND, FLUSH, WATCH, TOKEN, REFUSED = 0x02, 0x03, 0x04, 0x05, 0x06, 0xFF
+CLUSTER = 0x0A
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 SILENCE_SECONDS = WAIT_MS / 1000 + 10
@@ -140,6 +141,8 @@ class Tenant:
         def attempt():
             generation = max(self.answered_in, self.route["generation"])  # Rule 1.
             target = f"incarnation={self.route['incarnation']}&generation={generation}"
+            if "cluster" in self.route:
+                target += f"&cluster={self.route['cluster']}"
             found = self._http("GET", f"{self.url}/lsn-at?unix_ms={int(unix_ms)}&{target}")
             return Found(found["lsn"], found["generation"], found["exact"])
 
@@ -194,6 +197,8 @@ class Tenant:
         # Buffers on a slow path may have held that request for longer than the timeout.
         grace = min(self.unanswered_bytes / SLOWEST_BYTES_PER_SECOND, self.patience)
         stream.settimeout(SILENCE_SECONDS + grace)
+        if "cluster" in self.route:  # A server of another cluster closes the connection.
+            self._exchange(CLUSTER, int(self.route["cluster"], 16).to_bytes(16, "little"))
 
     def _exchange(self, kind, body):
         try:
@@ -223,6 +228,9 @@ class Tenant:
 
     def _look_up(self):
         route = self._http("GET", f"{self.url}/route")
+        cluster = self.route and self.route.get("cluster")
+        if cluster and route.get("cluster", cluster) != cluster:  # Rule 3.
+            raise Refused("no_such_tenant", "the controller is now another cluster's")
         ours = self.route["incarnation"] if self.route else 0
         if route["incarnation"] != ours:  # Rule 3.
             if route.get("unconfirmed") or route["incarnation"] < ours:

@@ -3,10 +3,12 @@
 mod leader_lock;
 
 use anyhow::{Result, ensure};
+use futures::future::OptionFuture;
 use serde::Serialize;
+use tidewell_controller::Storage;
 use tidewell_index::{
     AdoptOptions, Label, LabelError, UpgradeReport, Upgraded, adopt_with, init_label, read_label,
-    upgrade,
+    upgrade_with_floors,
 };
 use tidewell_store::{Store, StoreOptions};
 use tidewell_types::TenantName;
@@ -69,7 +71,8 @@ pub async fn run(args: Args) -> Result<()> {
         _ if args.adopt => {
             let holds_leader_lock = args.lock.is_given();
             let options = AdoptOptions { name, given_up: &args.give_up, holds_leader_lock };
-            let adopt = async { Ok(adopt_with(&store, url, options).await?) };
+            let adopt =
+                async |_: Option<&mut dyn Storage>| Ok(adopt_with(&store, url, options).await?);
             Answer { label: args.lock.hold_during(adopt).await?, is_new: true, upgraded: None }
         }
         // A mistyped prefix must not pass for an upgraded bucket that has no tenants.
@@ -100,7 +103,13 @@ async fn upgrade_bucket(
         bar.set_length(total as u64);
         bar.set_position(done as u64);
     };
-    let upgrade = async { Ok(upgrade(store, url, name, progress).await?) };
+    let upgrade = async |storage: Option<&mut dyn Storage>| {
+        let records = OptionFuture::from(storage.map(Storage::load)).await.transpose()?;
+        let floors = records.unwrap_or_default().tenants.into_iter().map(|(name, record)| {
+            (name, Vec::from_iter(record.floor.into_iter().chain(record.other_floors)))
+        });
+        Ok(upgrade_with_floors(store, url, name, &floors.collect(), progress).await?)
+    };
     let Upgraded { label, is_new, report } = lock.hold_during(upgrade).await?;
 
     let UpgradeReport { tenants, tombstones, damaged } = &report;

@@ -1,7 +1,9 @@
 //! `tidewell scrub`: audits a bucket. It only reads, and needs no cluster.
 
-use anyhow::{Context, Result, ensure};
-use tidewell_index::{LabelError, ScrubOptions, ScrubReport, read_label, scrub, scrub_backup};
+use anyhow::{Context, Result, bail, ensure};
+use tidewell_index::{
+    BackupError, IndexError, LabelError, ScrubOptions, ScrubReport, scrub_with_label,
+};
 use tidewell_store::{Store, StoreOptions};
 use tidewell_types::TenantName;
 
@@ -36,16 +38,16 @@ pub async fn run(Args { store, deep, tenant, format }: Args) -> Result<()> {
         bar.set_position(done as u64);
     };
     let options = ScrubOptions { deep, tenant };
-    let label = read_label(&bucket, &store).await;
-    let cannot_list = || format!("cannot list {store}");
-    let report = match &label {
-        Ok(label) if label.is_backup => scrub_backup(&bucket, &store, &options, progress).await?,
-        Err(LabelError::Unavailable(error)) => return Err(error.clone()).with_context(cannot_list),
-        _ => scrub(&bucket, &options, progress).await.with_context(cannot_list)?,
+    let report = match Box::pin(scrub_with_label(&bucket, &store, &options, progress)).await {
+        Err(BackupError::Label(LabelError::Empty { .. })) => {
+            bail!("no cluster has used {store}; check the bucket and the prefix")
+        }
+        Err(
+            BackupError::Label(LabelError::Unavailable(error))
+            | BackupError::Index(IndexError::Unavailable(error)),
+        ) => return Err(error).with_context(|| format!("cannot list {store}")),
+        report => report?,
     };
-    let is_unused =
-        report == ScrubReport::default() && matches!(label, Err(LabelError::Empty { .. }));
-    ensure!(!is_unused, "no cluster has used {store}; check the bucket and the prefix");
 
     // Whether anyone reads the report to its end must not change the verdict.
     let printed = format.print(&report, describe(&report));

@@ -12,8 +12,8 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
-    Change, DatedEntry, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, PageNo,
-    ServerId, TenantName, TenantSettings, ThrottleCause,
+    Change, ClusterId, DatedEntry, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn,
+    PageNo, ServerId, TenantName, TenantSettings, ThrottleCause,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -442,6 +442,28 @@ pub struct Route {
     pub address: String,
     /// The owner's base URL for HTTP.
     pub url: String,
+    /// The owner's cluster. A client names it, since a server of another may have the address by now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<ClusterId>,
+}
+
+/// The query by which any request to a server may name the cluster that it is for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClusterQuery {
+    /// The route's.
+    pub cluster: Option<ClusterId>,
+}
+
+impl ClusterQuery {
+    /// Fails, so that the sender looks its route up again, if it names another cluster than `own`.
+    pub fn check(self, own: ClusterId) -> Result<(), Error> {
+        match self.cluster {
+            Some(named) if named != own => Err(Error::unavailable(format!(
+                "this address does not lead to the cluster {named}"
+            ))),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// A route as the controller gives it when it is asked for certain tenants.

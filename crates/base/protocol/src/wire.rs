@@ -5,8 +5,8 @@
 
 use bytes::{BufMut, Bytes, BytesMut};
 use tidewell_types::{
-    ChangedPages, Cursor, Digest, Error, ErrorCode, Generation, Incarnation, LogStretch, Lsn,
-    Malformed, Mark, PageNo, Part, TenantName, scan_log,
+    ChangedPages, ClusterId, Cursor, Digest, Error, ErrorCode, Generation, Incarnation, LogStretch,
+    Lsn, Malformed, Mark, PageNo, Part, TenantName, scan_log,
 };
 
 use crate::changed_pages;
@@ -37,6 +37,7 @@ pub(crate) mod kind {
     pub const APPEND_PART: u8 = 7;
     pub const CHANGED_PAGES: u8 = 8;
     pub const LOCK: u8 = 9;
+    pub const CLUSTER: u8 = 10;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -48,6 +49,12 @@ impl Frame {
     /// Whether it asks for pages.
     pub fn is_read(&self) -> bool {
         self.kind == kind::READ
+    }
+
+    /// The id in a [`Request::Cluster`]. `None` for any other frame.
+    pub fn named_cluster(&self) -> Option<ClusterId> {
+        let id = Some(&self.body[..]).filter(|_| self.kind == kind::CLUSTER)?;
+        Some(ClusterId(u128::from_le_bytes(id.try_into().ok()?)))
     }
 
     /// Whether it is a read whose answer may hold packed pages.
@@ -86,6 +93,9 @@ pub enum Request {
     Ping,
     /// Adds what a token allows to the rights of this connection, before any later request.
     Token(Token),
+    /// Says which cluster this connection is for. A server of another closes the connection, and
+    /// carries out no later request.
+    Cluster(ClusterId),
     /// Asks something of one tenant.
     Tenant {
         /// Which tenant.
@@ -209,6 +219,9 @@ impl Request {
         let (target, wait_ms, operation) = match self {
             Request::Tenant { target, wait_ms, operation } => (target, wait_ms, operation),
             Request::Ping => return put_frame(out, kind::PING, 0, id, |_| {}),
+            Request::Cluster(cluster) => {
+                return put_frame(out, kind::CLUSTER, 0, id, |out| out.put_u128_le(cluster.0));
+            }
             Request::Token(token) => {
                 let text = token.expose().as_bytes();
                 return put_frame(out, kind::TOKEN, 0, id, |out| out.put_slice(text));
@@ -276,6 +289,10 @@ impl Request {
         }
         if frame.kind == kind::PING {
             return fields.finish().map(|()| Request::Ping);
+        }
+        if frame.kind == kind::CLUSTER {
+            let cluster = frame.named_cluster().ok_or(Malformed("its body is not a cluster id"));
+            return cluster.map(Request::Cluster);
         }
         if frame.kind == kind::TOKEN {
             let token = str::from_utf8(&frame.body).ok().and_then(|text| text.parse().ok());

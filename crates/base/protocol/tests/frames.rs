@@ -9,8 +9,8 @@ use tidewell_protocol::wire::{
     Pages, Request, Response, Target,
 };
 use tidewell_types::{
-    ChangedPages, Digest, Error, ErrorCode, Generation, Incarnation, LogStretch, Lsn, Mark,
-    PAGE_BYTES, PackedPageWriter, PageNo, Part, Record, Redo, SyntheticRedo, Unlisted, pack,
+    ChangedPages, ClusterId, Digest, Error, ErrorCode, Generation, Incarnation, LogStretch, Lsn,
+    Mark, PAGE_BYTES, PackedPageWriter, PageNo, Part, Record, Redo, SyntheticRedo, Unlisted, pack,
     packed_page_bytes, scan_log,
 };
 
@@ -69,7 +69,8 @@ fn request() -> impl Strategy<Value = Request> {
     let of_tenant = ("[a-z0-9][a-z0-9_-]{0,62}", any::<(u64, u64, u32)>(), operation)
         .prop_map(|(tenant, numbers, operation)| ask(&tenant, numbers, operation));
     let token = "[A-Za-z0-9._-]{1,300}".prop_map(|text| Request::Token(text.parse().unwrap()));
-    prop_oneof![1 => Just(Request::Ping), 1 => token, 8 => of_tenant]
+    let cluster = any::<u128>().prop_map(|id| Request::Cluster(ClusterId(id)));
+    prop_oneof![1 => Just(Request::Ping), 1 => token, 1 => cluster, 8 => of_tenant]
 }
 
 /// A page of bytes that are all `fill`, which is also its flags.

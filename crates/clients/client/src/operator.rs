@@ -223,7 +223,8 @@ impl Tenant {
         let mut url = call.url(&owner.route.url)?;
         url.query_pairs_mut()
             .append_pair("incarnation", &owner.route.incarnation.to_string())
-            .append_pair("generation", &generation.to_string());
+            .append_pair("generation", &generation.to_string())
+            .extend_pairs(owner.route.cluster.map(|cluster| ("cluster", cluster.to_string())));
         // HTTP has no pings, so only the tenant's move shows that its server has frozen.
         let moved = async {
             _ = timeout(SLOW_CALL, self.whereabouts.superseded(generation)).await;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tidewell_net::Network;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::Operation;
+use tidewell_types::ClusterId;
 use tokio::time::sleep;
 
 use crate::connection::{Connection, ConnectionError, Health};
@@ -59,7 +60,7 @@ impl Lane {
 }
 
 /// A token group, unless the pool is the client's own, and what the pool carries to which server.
-type PoolKey = (Option<u64>, String);
+type PoolKey = (Option<u64>, Option<ClusterId>, String);
 
 /// Every pool and retry budget of a client and its sessions. Only a change of route takes their locks.
 #[derive(Debug)]
@@ -110,7 +111,7 @@ impl Pools {
                 (format!("read {address} {tenant}"), 1)
             }
         };
-        let key = (group, key);
+        let key = (group, route.cluster, key);
         let mut pools = self.pools.lock();
         if let Some(pool) = pools.get(&key).and_then(Weak::upgrade) {
             return pool;
@@ -122,7 +123,15 @@ impl Pools {
         let (network, address) = (self.network.clone(), address.clone());
         let packed_pages = self.packed_pages && matches!(lane, Lane::Read | Lane::Flood);
         let (is_opened, turn) = Default::default();
-        let pool = Arc::new(Pool { network, address, packed_pages, slots, is_opened, turn });
+        let pool = Arc::new(Pool {
+            network,
+            address,
+            cluster: route.cluster,
+            packed_pages,
+            slots,
+            is_opened,
+            turn,
+        });
         pools.insert(key, Arc::downgrade(&pool));
         pool
     }
@@ -144,6 +153,7 @@ impl Pools {
 pub(crate) struct Pool {
     network: Network,
     address: String,
+    cluster: Option<ClusterId>,
     packed_pages: bool,
     slots: Box<[Mutex<Slot>]>,
     is_opened: AtomicBool,
@@ -193,7 +203,7 @@ impl Pool {
     }
 
     fn open(&self, was_silent: bool) -> Connection {
-        let connection = Connection::start(&self.network, &self.address, was_silent);
+        let connection = Connection::start(&self.network, &self.address, self.cluster, was_silent);
         if self.packed_pages {
             connection.accept_packed_pages();
         }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidewell_auth::{Credentials, Token};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::Operation;
-use tidewell_types::{Error, Generation, TenantName};
+use tidewell_types::{ClusterId, Error, Generation, TenantName};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -110,6 +110,8 @@ pub(crate) struct Whereabouts {
     last_lookup: Mutex<u64>,
     owner: ArcSwapOption<Owner>,
     generation: AtomicU64,
+    /// The cluster that has given the last route.
+    cluster: Mutex<Option<ClusterId>>,
     /// Whether the controller, when last asked, could rule out a higher generation than it gave,
     /// or that the tenant exists if it gave none. It is locked while an answer is stored.
     is_confirmed: Mutex<bool>,
@@ -137,6 +139,7 @@ impl Whereabouts {
             last_lookup: Mutex::new(0),
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
+            cluster: Mutex::new(None),
             is_confirmed: Mutex::new(false),
             damage: Mutex::new(None),
             missed: AtomicBool::new(false),
@@ -286,7 +289,14 @@ impl Whereabouts {
     /// A route that was just confirmed replaces even a newer one that no server has borne out.
     /// A controller that lost its records may have forgotten a generation that never attached.
     /// It may also go on raising the generation of a deleted tenant, so incarnations count first.
+    /// The numbers of two clusters cannot be compared, so another cluster's route starts afresh.
     fn learn(&self, route: &Route, is_confirmed: bool, pools: &Pools) {
+        let former = route.cluster.and_then(|cluster| self.cluster.lock().replace(cluster));
+        if former.is_some() && former != route.cluster {
+            self.owner.store(Some(self.new_owner(route, pools)));
+            self.generation.store(0, SeqCst);
+            return self.announce_move();
+        }
         let prevails = is_confirmed && route.generation >= self.proved_generation();
         let is_news = |cached: &Option<Arc<Owner>>| {
             cached.as_ref().is_none_or(|owner| {
@@ -369,6 +379,7 @@ pub(crate) mod tests {
     pub fn route_to_nowhere(tenant: &Whereabouts) -> Route {
         Route {
             tenant: tenant.name.clone(),
+            cluster: None,
             incarnation: Incarnation(1),
             generation: Generation(1),
             server: ServerId(0),

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
-use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
+use tidewell_types::{ClusterId, Error, ErrorCode, Generation, Incarnation, TenantName};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::backoff::Backoff;
@@ -86,6 +86,8 @@ pub struct Tenant {
 #[derive(Debug, Default)]
 struct Binding {
     incarnation: OnceLock<Incarnation>,
+    /// Every cluster counts incarnations for itself.
+    cluster: OnceLock<ClusterId>,
     /// Whether the controller has confirmed that incarnation since the handle was made.
     is_confirmed: AtomicBool,
 }
@@ -217,10 +219,21 @@ impl Tenant {
 
     fn bind(&self, owner: &Owner) -> Result<(), Error> {
         self.binding.incarnation.get_or_init(|| owner.route.incarnation);
+        if let Some(cluster) = owner.route.cluster {
+            self.binding.cluster.get_or_init(|| cluster);
+        }
         self.check(owner)
     }
 
     fn check(&self, owner: &Owner) -> Result<(), Error> {
+        if let Some((&bound, found)) = self.binding.cluster.get().zip(owner.route.cluster)
+            && bound != found
+        {
+            return Err(Error::no_such_tenant(format!(
+                "{} was opened in the cluster {bound}, and the controller is now that of {found}",
+                self.name()
+            )));
+        }
         match self.binding.incarnation.get().map(|bound| owner.route.incarnation.cmp(bound)) {
             None | Some(Ordering::Equal) => Ok(()),
             Some(Ordering::Greater) => Err(self.replaced()),

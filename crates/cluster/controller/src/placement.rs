@@ -27,7 +27,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use tidewell_protocol::control::{Load, Obstacle, Outcome};
-use tidewell_types::{Error, Receipt, ServerId, TenantName};
+use tidewell_types::{Error, Generation, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
@@ -55,6 +55,8 @@ pub(crate) struct Placement {
     /// Until then no unknown name is read or attached, so that its owner has time to claim it.
     claims_end: Instant,
     roster: Roster,
+    /// That of the bucket's label, which servers report as they register.
+    generation_floor: Generation,
     tenants: BTreeMap<TenantName, Tenant>,
     revocations: Revocations,
     unsaved: Unsaved,
@@ -94,6 +96,7 @@ impl Placement {
             claims_end: now + policy.timing.silence,
             roster: Roster::new(saved.servers, policy.timing, now),
             policy,
+            generation_floor: Generation(0),
             tenants: BTreeMap::new(),
             revocations: Revocations::default(),
             unsaved: Unsaved::default(),
@@ -134,6 +137,7 @@ impl Placement {
             now,
             unix_ms: self.unix_ms(),
             revoked: self.revocations.effective_for(name, now),
+            generation_floor: self.generation_floor,
             first_server: &|| self.first_server(pin, now),
         };
         tenant.step(event, &context);

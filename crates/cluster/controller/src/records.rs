@@ -65,6 +65,12 @@ pub struct TenantRecord {
     /// When the next purge is due.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_purge_unix_ms: Option<u64>,
+    /// What versions without numbered indexes kept in place of `receipt`. Only the upgrade reads it.
+    #[serde(default, skip_serializing)]
+    pub floor: Option<Vec<u64>>,
+    /// The same for `untested_receipts`.
+    #[serde(default, skip_serializing)]
+    pub other_floors: Vec<Vec<u64>>,
 }
 
 /// Whether a name had a tenant when its record was saved.

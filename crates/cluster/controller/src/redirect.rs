@@ -7,7 +7,7 @@
 use axum::extract::Query;
 use axum::http::Uri;
 use serde::Deserialize;
-use tidewell_protocol::http::{Route, RouteAnswer};
+use tidewell_protocol::http::{ClusterQuery, Route, RouteAnswer};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::Instant;
 
@@ -21,7 +21,7 @@ struct Routing {
     routed: Option<Generation>,
 }
 
-const ROUTING_KEYS: [&str; 3] = ["incarnation", "generation", "routed"];
+const ROUTING_KEYS: [&str; 4] = ["cluster", "incarnation", "generation", "routed"];
 
 /// The URL at the owner for a request to `uri`.
 pub(crate) async fn locate(
@@ -44,6 +44,8 @@ pub(crate) async fn locate(
         Ok(answer.map(|it| it.route).filter(|route| Some(route.generation) != asked.routed))
     });
     let route = route.await?;
+    let Query(named) = Query::<ClusterQuery>::try_from_uri(uri).map_err(Error::invalid)?;
+    route.cluster.map_or(Ok(()), |own| named.check(own))?;
     if let Some(other) = asked.incarnation.filter(|&asked| asked != route.incarnation) {
         return Err(Error::no_such_tenant(format!("tenant {name} has no incarnation {other}")));
     }
@@ -54,6 +56,7 @@ pub(crate) async fn locate(
             location.extend([pair, "&"]);
         }
     }
+    location.extend(route.cluster.map(|cluster| format!("cluster={cluster}&")));
     let Route { incarnation, generation: routed, .. } = route;
     let generation = routed.max(asked.generation.unwrap_or_default());
     Ok(format!("{location}incarnation={incarnation}&generation={generation}&routed={routed}"))

@@ -20,7 +20,7 @@ use tidewell_protocol::control::{
     WRITE_REVOCATION_PATH, Warm,
 };
 use tidewell_protocol::http::{
-    ErrorBody, LayersQuery, Route, TargetQuery, TenantState, TenantUsage,
+    ClusterQuery, ErrorBody, LayersQuery, Route, TargetQuery, TenantState, TenantUsage,
 };
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
 use tidewell_protocol::wire::{Frame, GREETING, Request};
@@ -219,12 +219,20 @@ impl Servers {
 
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
         let url = format!("{}/v1/tenants/{}", route.url, route.tenant);
-        self.send(route.server, self.http.get(url).timeout(CALL_LIMIT).query(&target(route))).await
+        self.send(
+            route.server,
+            self.http.get(url).query(&cluster_of(route)).timeout(CALL_LIMIT).query(&target(route)),
+        )
+        .await
     }
 
     pub(crate) async fn usage(&self, route: &Route) -> Result<TenantUsage, Error> {
         let url = format!("{}/v1/tenants/{}/usage", route.url, route.tenant);
-        self.send(route.server, self.http.get(url).timeout(CALL_LIMIT).query(&target(route))).await
+        self.send(
+            route.server,
+            self.http.get(url).query(&cluster_of(route)).timeout(CALL_LIMIT).query(&target(route)),
+        )
+        .await
     }
 
     pub(crate) async fn ask_owner<T: DeserializeOwned>(
@@ -233,7 +241,8 @@ impl Servers {
         path: &str,
         order: &impl serde::Serialize,
     ) -> Result<T, Error> {
-        let request = self.post(format!("{}{path}", owner.url)).json(order);
+        let request =
+            self.post(format!("{}{path}", owner.url)).query(&cluster_of(owner)).json(order);
         self.send(owner.server, request).await.map_err(|why| match why.code {
             // It is the controller's token that was refused, and not the user's.
             tidewell_types::ErrorCode::Unauthorized => Error::unavailable(why),
@@ -252,7 +261,11 @@ impl Servers {
     pub(crate) async fn portrait(&self, route: &Route) -> Result<Portrait, Error> {
         let list = |path| {
             let url = format!("{}/v1/tenants/{}/{path}", route.url, route.tenant);
-            let request = self.http.get(url).query(&LayersQuery { newest: Some(MOST_LAYERS) });
+            let request = self
+                .http
+                .get(url)
+                .query(&cluster_of(route))
+                .query(&LayersQuery { newest: Some(MOST_LAYERS) });
             self.send(route.server, request.timeout(CALL_LIMIT).query(&target(route)))
         };
         // The state comes last, so that no layer reaches above its marks.
@@ -261,7 +274,8 @@ impl Servers {
     }
 
     pub(crate) async fn publish_heat(&self, owner: &Route) -> Result<(), Error> {
-        let request = self.post(format!("{}{PUBLISH_HEAT_PATH}", owner.url));
+        let request =
+            self.post(format!("{}{PUBLISH_HEAT_PATH}", owner.url)).query(&cluster_of(owner));
         self.send(owner.server, request.json(&PublishHeat { tenant: owner.tenant.clone() })).await
     }
 
@@ -308,6 +322,10 @@ impl Servers {
 
 fn target(route: &Route) -> TargetQuery {
     TargetQuery { incarnation: Some(route.incarnation), generation: Some(route.generation) }
+}
+
+fn cluster_of(route: &Route) -> ClusterQuery {
+    ClusterQuery { cluster: route.cluster }
 }
 
 #[cfg(test)]

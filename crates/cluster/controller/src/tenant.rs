@@ -210,6 +210,7 @@ impl Tenant {
                 _ => 0,
             },
             next_purge_unix_ms: tombstone.next_purge_unix_ms,
+            ..TenantRecord::default()
         }
     }
 

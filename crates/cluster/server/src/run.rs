@@ -20,6 +20,7 @@ use tidewell_net::{HttpError, HttpOptions, Listener, Network};
 use tidewell_protocol::control::Starting;
 use tidewell_protocol::serving::{VERSION, register_version};
 use tidewell_store::{OpenError, ProbeError, Store, StoreOptions};
+use tidewell_types::Generation;
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, SetOnce};
@@ -261,7 +262,8 @@ pub async fn serve(
         let note = environment.note_path.clone();
         let note = note.map(|(path, lock)| keep_note(server.clone(), path, lock));
         let _keeping_note = OptionFuture::from(note).await;
-        let permissions = proof.await.map_err(|why| StartError::Threads(why.into()))??;
+        let (generation_floor, permissions) =
+            proof.await.map_err(|why| StartError::Threads(why.into()))??;
         let store = store.clone();
         background.spawn(async move { store.abort_abandoned_probes().await });
         // This check is shorter than the label's, so it has ended by now unless requests under some
@@ -274,7 +276,7 @@ pub async fn serve(
             announcing.abort();
             Ok(())
         };
-        tokio::try_join!(biased; permitted, announced, async { Ok(link.run().await?) }).map(drop)
+        tokio::try_join!(biased; permitted, announced, async { Ok(link.run(generation_floor).await?) }).map(drop)
     };
     // The last flushes need their leases, so the heartbeats go on meanwhile.
     let stopping = async {
@@ -291,20 +293,20 @@ pub async fn serve(
     served
 }
 
-/// Tests the store (rule 18), and that the bucket is this cluster's (rule 17). Returns the check of
-/// the permissions, which may still be running.
+/// Tests the store (rule 18), and that the bucket is this cluster's (rule 17). Returns the label's
+/// generation floor, and the check of the permissions, which may still be running.
 async fn check_store(
     store: Store,
     config: Config,
-) -> Result<JoinHandle<Result<(), ProbeError>>, StartError> {
+) -> Result<(Generation, JoinHandle<Result<(), ProbeError>>), StartError> {
     store.probe().await?;
     let probed = store.clone();
     let permissions =
         tokio::spawn(async move { probed.check_permissions(&WRITTEN_AND_DELETED, NAMES).await });
     let name = config.cluster.as_deref();
     let membership = Membership { cluster_id: config.cluster_id, url: &config.store, name };
-    check_label(&store, &membership).await?;
-    Ok(permissions)
+    let floor = check_label(&store, &membership).await?.generation_floor;
+    Ok((floor, permissions))
 }
 
 pub(crate) fn assemble(

@@ -36,6 +36,7 @@ mod ownership;
 mod restore;
 mod revocations;
 mod scrub;
+mod scrub_label;
 mod stored;
 mod sweep;
 #[cfg(feature = "testing")]
@@ -74,6 +75,7 @@ pub use revocations::{
     StoredRevocation, list_revocations, read_revocation, remove_revocation, write_revocation,
 };
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub, scrub_backup};
+pub use scrub_label::scrub_with_label;
 pub use stored::{read_head, read_index, read_index_at, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept};
 pub use upgrade::{UpgradeReport, Upgraded, upgrade, upgrade_with_floors};

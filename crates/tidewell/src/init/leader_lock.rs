@@ -42,14 +42,17 @@ impl LeaderLock {
     }
 
     /// Runs `work` while no controller can lead, if a lock was given. `work` is cancelled if the lock
-    /// is lost, so it must be safe to run again.
-    pub async fn hold_during<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let Some(mut storage) = self.open().await? else { return work.await };
+    /// is lost, so it must be safe to run again. It is given the controllers' storage.
+    pub async fn hold_during<T>(
+        &self,
+        work: impl AsyncFnOnce(Option<&mut dyn Storage>) -> Result<T>,
+    ) -> Result<T> {
+        let Some(mut storage) = self.open().await? else { return work(None).await };
         let lease = self.campaign(&mut *storage).await?;
         let outcome = tokio::select! {
             biased;
             () = lease.ended() => bail!("lost the leader's key in etcd; run this command again"),
-            outcome = work => outcome,
+            outcome = work(Some(&mut *storage)) => outcome,
         };
         storage.resign().await;
         outcome

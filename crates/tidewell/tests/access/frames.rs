@@ -17,7 +17,7 @@ enum Right {
 /// A new kind of request does not compile until it is named here. Add it to `samples` as well.
 fn needed_for(request: &Request) -> Right {
     match request {
-        Request::Ping | Request::Token(_) => Right::None,
+        Request::Ping | Request::Token(_) | Request::Cluster(_) => Right::None,
         Request::Tenant { operation, .. } => match operation {
             Operation::Read { .. } | Operation::ChangedPages(_) | Operation::Watch { .. } => {
                 Right::Read
@@ -43,7 +43,8 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     let (part, end_digest) =
         (Some(Part { number: 0, after: end.digest, is_last: true }), end.digest.then(&last));
     let token = Request::Token(rig.token(Scope::Write(name("other"))));
-    let mut samples = vec![Request::Ping, token];
+    let mut samples =
+        vec![Request::Ping, token, Request::Cluster(shop.route().await.unwrap().cluster.unwrap())];
     for operation in [
         Operation::Read { lsn: tip.lsn, pages: vec![PageNo(0)] },
         Operation::Watch { durable_above: Lsn(0) },

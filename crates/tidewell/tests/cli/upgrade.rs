@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::aws_variables;
 use tidewell_local::Etcd;
+use tidewell_store::{Bucket, S3Bucket};
 use tidewell_types::{ClusterId, Lsn, PageNo, TenantName, TenantSettings};
 use tokio::process::{Child, Command};
 
@@ -343,4 +344,19 @@ async fn an_earlier_versions_backup_is_adopted() {
     let flags = format!("--servers 2 --store s3://vault --cluster-id {}", id.trim());
     let up = Up::start(&shell, &fixture.scratch.path().join("new"), &flags, &[]).await;
     fixture.assert_same_history(&up).await;
+}
+
+#[tokio::test]
+async fn a_rollback_that_only_the_old_controller_knows_of_outlasts_the_upgrade() {
+    const NAME: &str = "rolled-back-in-place";
+    let fixture = Fixture::unpack("floor-markers").await;
+    let (_store, shell) = fixture.start_store().await;
+    let markers = ["1-2", "1-3", "2-3"].map(|marker| format!("floors/{NAME}/{marker}"));
+    let bucket = S3Bucket::open("s3://tidewell", shell.0.clone(), 1).unwrap();
+    bucket.delete(&markers).await.unwrap();
+    // The second run has no records, as after a new controller has rewritten them.
+    for dir in [&fixture.data().join("controller"), fixture.scratch.path()] {
+        let answer = shell.json(&format!("init --upgrade {STORE} --dir {}", dir.display())).await;
+        assert!(answer["upgraded"]["damaged"].get(NAME).is_some(), "{answer}");
+    }
 }

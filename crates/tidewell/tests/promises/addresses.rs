@@ -1,7 +1,9 @@
 //! The process at a server's URL need not be that server: a URL can be mistyped, and an address reused.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use tidewell_client::{Client, ClientOptions, Tenant};
 use tidewell_local::Node;
 use tidewell_protocol::http::{CreateTenant, Health};
 use tidewell_types::{ErrorCode, Lsn, PageNo, ServerId};
@@ -21,9 +23,15 @@ const URL: &str = "--advertise-url=http://";
 
 /// A cluster whose server 0 advertises a relay by `flag`, and where that leads. It begins with nowhere.
 async fn start_behind_a_relay(servers: u32, flag: &str) -> (Rig, watch::Sender<String>) {
+    let (address, behind) = start_relay().await;
+    let advertised = format!("{flag}{address}");
+    (Rig::start_with(servers, |options| options.servers[0].args.push(advertised)).await, behind)
+}
+
+async fn start_relay() -> (SocketAddr, watch::Sender<String>) {
     let (door, behind) =
         (TcpListener::bind("127.0.0.1:0").await.unwrap(), watch::Sender::default());
-    let advertised = format!("{flag}{}", door.local_addr().unwrap());
+    let address = door.local_addr().unwrap();
     let relay = async |mut outer: TcpStream, mut behind: watch::Receiver<String>| {
         let address = behind.borrow_and_update().replace("http://", "");
         let mut inner = TcpStream::connect(address).await?;
@@ -38,7 +46,7 @@ async fn start_behind_a_relay(servers: u32, flag: &str) -> (Rig, watch::Sender<S
             tokio::spawn(relay(outer, watching.clone()));
         }
     });
-    (Rig::start_with(servers, |options| options.servers[0].args.push(advertised)).await, behind)
+    (address, behind)
 }
 
 #[tokio::test]
@@ -114,4 +122,45 @@ async fn a_server_whose_address_for_clients_is_right_stays_well_however_often_it
         assert_ne!(rig.client.servers().await.unwrap()[0].health, Health::Clientless);
         sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// Both tenants have the same name, incarnation and generation.
+#[tokio::test]
+async fn a_server_of_another_cluster_that_has_taken_an_owners_address_answers_no_client() {
+    for flag in ["--advertise=", URL] {
+        let (other, (rig, behind)) = (Rig::start(1).await, start_behind_a_relay(1, flag).await);
+        let lead_to = |rig: &Rig| match flag {
+            URL => behind.send_replace(rig.cluster.url_of(Node::Server(0))),
+            _ => behind.send_replace(rig.cluster.address_of(Node::Server(0)).unwrap()),
+        };
+        lead_to(&rig);
+        other.create("shop", 0).await;
+        let shop = rig.create("shop", 0).await.tenant;
+        let ask = async |shop: &Tenant| match flag {
+            URL => shop.state().await.map(drop),
+            _ => shop.read_page(Lsn(0), PageNo(0)).await.map(drop).map_err(Into::into),
+        };
+        ask(&shop).await.unwrap();
+        rig.cluster.kill(Node::Controller).await;
+        lead_to(&other);
+        assert_eq!(refusal(ask(&shop.with_deadline(REBUILD / 2)).await), ErrorCode::Unavailable);
+    }
+}
+
+#[tokio::test]
+async fn a_handle_stays_with_its_cluster_when_another_takes_the_controllers_address() {
+    let (ours, other) = (Rig::start(1).await, Rig::start(1).await);
+    let (address, behind) = start_relay().await;
+    let client = Client::new(&format!("http://{address}"), ClientOptions::default()).unwrap();
+    let name = ours.create("shop", 0).await.tenant.name().clone();
+    let theirs = other.create("shop", 0).await.save(10).await;
+    behind.send_replace(ours.cluster.url_of(Node::Controller));
+    let shop = client.tenant(&name);
+    shop.state().await.unwrap();
+
+    ours.cluster.shut_down().await;
+    behind.send_replace(other.cluster.url_of(Node::Controller));
+    assert_eq!(refusal(shop.state().await), ErrorCode::NoSuchTenant);
+    assert_eq!(refusal(shop.read_page(theirs.lsn, PageNo(0)).await), ErrorCode::NoSuchTenant);
+    assert_eq!(client.tenant(&name).state().await.unwrap().durable_lsn, theirs.lsn);
 }

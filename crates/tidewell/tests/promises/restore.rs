@@ -454,3 +454,27 @@ async fn a_backup_has_drops_and_what_they_hide_and_passes_a_scrub() {
         assert_eq!(Vec::from_iter(read.pages.iter().map(|page| page.bytes[0])), expected);
     }
 }
+
+#[tokio::test]
+async fn a_restored_cluster_uses_no_incarnation_again_that_came_after_the_backup() {
+    let rig = Rig::start(1).await;
+    back_up(&rig).await;
+    let former = rig.create("shop", 0).await.state().await;
+    let new = adopt(&rig).await.create("shop", 0).await.state().await;
+    assert!(new.incarnation.0 > former.generation.0, "{new:?}");
+    assert!(new.version > former.version, "{new:?}");
+}
+
+#[tokio::test]
+async fn a_scrub_reports_a_backups_lost_label_and_the_next_backup_repairs_it() {
+    let rig = Rig::start(1).await;
+    backed_up(&rig).await;
+    let scrub = async || run(&rig, &format!("scrub --store {VAULT}")).await;
+    let label = rig.store().list("vault/label/").await.unwrap().remove(0).key;
+    rig.store().put(&label, b"rotten".to_vec()).await.unwrap();
+    assert!(scrub().await.unwrap_err().contains("is damaged"));
+    rig.store().delete(&label).await.unwrap();
+    assert!(scrub().await.unwrap_err().contains("has lost its label"));
+    back_up(&rig).await;
+    scrub().await.unwrap();
+}

@@ -55,6 +55,9 @@ pub struct Register {
     pub cluster: ClusterId,
     /// Its `--store`.
     pub store: String,
+    /// The label's: a former cluster may have used the generations up to this one.
+    #[serde(default)]
+    pub generation_floor: Generation,
     /// The server.
     pub server: ServerId,
     /// Tells this run of the server from every other.

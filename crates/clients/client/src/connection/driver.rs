@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 use bytes::{Buf, BytesMut};
 use tidewell_net::{Network, Stream};
 use tidewell_protocol::wire::{CONNECTION_ID, Frame, FrameError, GREETING, Request, Response};
-use tidewell_types::Malformed;
+use tidewell_types::{ClusterId, Malformed};
 use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::io::poll_read_buf;
@@ -62,10 +62,13 @@ impl Drop for Driver {
 }
 
 impl Driver {
-    pub fn new(link: Arc<Link>, is_patient: bool) -> Self {
+    pub fn new(link: Arc<Link>, cluster: Option<ClusterId>, is_patient: bool) -> Self {
+        let mut sending = BytesMut::from(&GREETING[..]);
+        // Its answer is a pong, which no call waits for.
+        cluster.inspect(|&cluster| Request::Cluster(cluster).encode(PING_ID, &mut sending));
         Driver {
             link,
-            sending: BytesMut::from(&GREETING[..]),
+            sending,
             send_is_blocked: false,
             received: BytesMut::new(),
             buffer_bytes: FIRST_BUFFER_BYTES,

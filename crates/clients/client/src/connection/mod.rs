@@ -17,6 +17,7 @@ use std::sync::Arc;
 use tidewell_net::Network;
 use tidewell_protocol::token::Token;
 use tidewell_protocol::wire::{Request, Response};
+use tidewell_types::ClusterId;
 use tokio::time::{Instant, timeout_at};
 
 use driver::Driver;
@@ -64,13 +65,19 @@ impl Connection {
 
     /// As [`Connection::open`], over any network.
     pub fn open_on(network: &Network, address: &str) -> Self {
-        Connection::start(network, address, false)
+        Connection::start(network, address, None, false)
     }
 
     /// One that `is_patient` takes its server for silent only once its appends have had time to arrive.
-    pub(crate) fn start(network: &Network, address: &str, is_patient: bool) -> Self {
+    /// If a `cluster` is given, the server of any other refuses the connection.
+    pub(crate) fn start(
+        network: &Network,
+        address: &str,
+        cluster: Option<ClusterId>,
+        is_patient: bool,
+    ) -> Self {
         let link = Arc::new(Link::new(address));
-        tokio::spawn(Driver::new(link.clone(), is_patient).run(network.clone()));
+        tokio::spawn(Driver::new(link.clone(), cluster, is_patient).run(network.clone()));
         Connection(Arc::new(CloseOnDrop(link)))
     }
 

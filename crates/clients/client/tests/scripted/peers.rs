@@ -178,7 +178,7 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
                     let asked = Asked { target, wait_ms, operation, connection, id, socket };
                     wiring.asked.send(asked).ok()?;
                 }
-                Request::Ping | Request::Token(_) => {
+                Request::Ping | Request::Token(_) | Request::Cluster(_) => {
                     socket.send(frame(id, Response::Pong).freeze()).ok()?;
                     wiring.pings.send_modify(|count| *count += 1);
                 }
@@ -249,6 +249,7 @@ impl Controller {
 
 pub fn route(tenant: &str, address: &str, generation: u64) -> Route {
     Route {
+        cluster: None,
         tenant: name(tenant),
         incarnation: Incarnation(1),
         generation: Generation(generation),

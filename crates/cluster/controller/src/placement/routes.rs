@@ -55,6 +55,7 @@ impl Placement {
             server: owner.server,
             address: run.address.clone(),
             url: run.url.clone(),
+            cluster: Some(self.policy.cluster_id),
         };
         Some(RouteAnswer { route, unconfirmed: tenant.is_unconfirmed() })
     }

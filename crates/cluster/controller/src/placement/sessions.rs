@@ -21,6 +21,7 @@ impl Placement {
         if let Some(why) = self.objection_to(run) {
             return Ok(Admission::Refused { why });
         }
+        self.generation_floor = self.generation_floor.max(run.generation_floor);
         let offered = Session(self.random.u64(..));
         let session = self.roster.register(run, offered, now, self.unix_ms())?;
         if run.holding.is_empty() {

@@ -102,6 +102,7 @@ impl World {
         Register {
             cluster: self.placement.policy.cluster_id,
             store: "s3://bucket".into(),
+            generation_floor: Generation(0),
             server: ServerId(server),
             boot,
             attempt: self.registrations,

@@ -69,6 +69,8 @@ pub(crate) struct Context<'a> {
     pub(crate) unix_ms: u64,
     /// The highest generation of the name that an effective revocation covers (S5).
     pub(crate) revoked: Option<Generation>,
+    /// A former cluster may have used the generations up to this one (rule 17).
+    pub(crate) generation_floor: Generation,
     /// Gives the server for a name that has none.
     pub(crate) first_server: &'a dyn Fn() -> Option<ServerId>,
 }
@@ -106,7 +108,7 @@ impl Tenant {
                 match (loan, &mut self.state) {
                     (Ok(loan), Fencing { takeover, .. }) => takeover.loan = Some(loan),
                     (Ok(_), _) => {}
-                    (Err(why), _) => self.refuse_job(why),
+                    (Err(why), _) => self.refuse_job(why, context),
                 }
             }
             Event::Lent { .. } => {}
@@ -151,16 +153,16 @@ impl Tenant {
         let server = self.placed_on().or_else(context.first_server).unwrap_or(self.server);
         let mut takeover = Takeover::new(goal);
         takeover.expects_no_owner = expects_no_owner;
-        self.attach(server, takeover);
+        self.attach(server, takeover, context);
     }
 
     /// Orders an attach in a new generation.
-    fn attach(&mut self, server: ServerId, takeover: Box<Takeover>) {
+    fn attach(&mut self, server: ServerId, takeover: Box<Takeover>, context: &Context<'_>) {
         if server != self.server {
             self.dismiss_owner();
         }
         let proven = self.receipts.all().iter().map(|it| it.generation).max();
-        let highest = self.generation.max(proven.unwrap_or_default());
+        let highest = self.generation.max(proven.unwrap_or_default()).max(context.generation_floor);
         self.generation = Generation(highest.0.saturating_add(1));
         self.server = server;
         self.state = Attaching(takeover);
@@ -213,7 +215,7 @@ impl Tenant {
         // An owner that was already handing over goes on, whatever has happened to its successor.
         let has_failed = |it: &Predecessor| !is_planned && it.owner == self.newest();
         takeover.predecessor.take_if(|it| it.owner.server == to || has_failed(it));
-        self.attach(to, takeover);
+        self.attach(to, takeover, context);
     }
 
     /// Notes that the owner, if there is one, may take acknowledged log with it.
@@ -346,7 +348,7 @@ impl Tenant {
             (Action::Commit { .. }, Outcome::Refused { code, message })
                 if matches!(self.state, Committing { job: Some(_), .. }) =>
             {
-                self.refuse_job(Error { code: *code, message: message.clone() });
+                self.refuse_job(Error { code: *code, message: message.clone() }, context);
             }
             (Action::Purge, &Outcome::Purged { is_complete }) => self.swept(is_complete, context),
             _ => {}
@@ -439,7 +441,7 @@ impl Tenant {
                 self.set_obstacle(Some(obstacle.clone()));
             }
             Outcome::Refused { code, message } if self.job().is_some() => {
-                self.refuse_job(Error { code: *code, message: message.clone() });
+                self.refuse_job(Error { code: *code, message: message.clone() }, context);
             }
             _ => {}
         }
@@ -484,7 +486,7 @@ impl Tenant {
                     self.finish_job(Ok(None))
                 }
                 Err(why) if head.incarnation.is_some() && !may_serve => {
-                    return self.refuse_job(why);
+                    return self.refuse_job(why, context);
                 }
                 Err(why) => self.finish_job(Err(why)),
             }
@@ -496,9 +498,9 @@ impl Tenant {
     }
 
     /// Ends a job whose attachment can serve nothing, and attaches the name as it is.
-    fn refuse_job(&mut self, why: Error) {
+    fn refuse_job(&mut self, why: Error, context: &Context<'_>) {
         self.finish_job(Err(why));
-        self.attach(self.server, Takeover::new(Goal::Settle));
+        self.attach(self.server, Takeover::new(Goal::Settle), context);
     }
 
     fn stop_refused(&mut self, why: Error, context: &Context<'_>) {

@@ -12,6 +12,7 @@ use tidewell_net::HttpError;
 use tidewell_protocol::control::{
     Admission, Attach, HEARTBEAT_PERIOD, REGISTER_PATH, Register, Session,
 };
+use tidewell_types::Generation;
 use tokio::time::{Instant, sleep_until};
 
 use super::controllers::Controllers;
@@ -61,18 +62,18 @@ impl ClusterLink {
         ClusterLink { server, controllers, address, url, renewed_from, logged }
     }
 
-    /// Ends only if the server is refused before it has ever been admitted.
-    pub async fn run(&self) -> Result<(), NotAdmitted> {
-        tokio::try_join!(biased; self.run_sessions(), self.keep_extending_leases().map(Ok))
+    /// Ends only if the server is refused before it has ever been admitted. The floor is its label's.
+    pub async fn run(&self, generation_floor: Generation) -> Result<(), NotAdmitted> {
+        tokio::try_join!(biased; self.run_sessions(generation_floor), self.keep_extending_leases().map(Ok))
             .map(drop)
     }
 
-    async fn run_sessions(&self) -> Result<(), NotAdmitted> {
+    async fn run_sessions(&self, generation_floor: Generation) -> Result<(), NotAdmitted> {
         let health = HealthReporter::start(&self.server);
         let (mut attempt, mut refusals_in_a_row) = (1, 0);
         loop {
             let began = Instant::now();
-            let answer = self.register(attempt).await;
+            let answer = self.register(attempt, generation_floor).await;
             let is_refused = answer.as_ref().is_err_and(HttpError::is_final);
             refusals_in_a_row = if is_refused { refusals_in_a_row + 1 } else { 0 };
             // After each failure the next controller is asked.
@@ -102,7 +103,11 @@ impl ClusterLink {
         }
     }
 
-    async fn register(&self, attempt: u64) -> Result<Admission, HttpError> {
+    async fn register(
+        &self,
+        attempt: u64,
+        generation_floor: Generation,
+    ) -> Result<Admission, HttpError> {
         let Server { config, host, .. } = &*self.server;
         // Every order of the last session has begun by now, or will be refused.
         *self.server.session.lock() = None;
@@ -110,6 +115,7 @@ impl ClusterLink {
         let request = Register {
             cluster: config.cluster_id,
             store: config.store.clone(),
+            generation_floor,
             server: config.id,
             boot: self.server.boot,
             attempt,

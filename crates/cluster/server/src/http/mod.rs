@@ -27,13 +27,14 @@ use tidewell_protocol::control::{
     LOCATE_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
     STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
-use tidewell_protocol::http::{Compaction, ServerStatus};
+use tidewell_protocol::http::{ClusterQuery, Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
-use tidewell_types::Error;
+use tidewell_types::{ClusterId, Error};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::offload::joined;
+use self::tenants::query;
 use crate::server::Server;
 
 type Shared = State<Arc<Server>>;
@@ -87,9 +88,12 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/metrics", get(metrics))
-        .route_layer(from_fn_with_state(server.boot, refuse_calls_for_others))
         .route_layer(from_fn_with_state(server.threads.background.clone(), run_in_background))
         .merge(reads)
+        .route_layer(from_fn_with_state(
+            (server.boot, server.config.cluster_id),
+            refuse_calls_for_others,
+        ))
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
         .with_state(server)
@@ -104,16 +108,17 @@ async fn run_in_background(
     Ok(joined(AbortOnDropHandle::new(background.spawn(next.run(request))).await)?)
 }
 
-/// The controller may mean a server that had this address before, or one that advertises it by mistake.
+/// The sender may mean a server that had this address before, or one that advertises it by mistake.
 /// That one may even have another bucket.
 async fn refuse_calls_for_others(
-    State(boot): State<u64>,
+    State((boot, cluster)): State<(u64, ClusterId)>,
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
     if request.headers().get(BOOT_HEADER).is_some_and(|named| *named != HeaderValue::from(boot)) {
         return Err(Error::unavailable("that call is for another server, or another run").into());
     }
+    query::<ClusterQuery>(request.uri())?.check(cluster)?;
     Ok(next.run(request).await)
 }
 

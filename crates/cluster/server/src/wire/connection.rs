@@ -24,6 +24,7 @@ use futures::future::OptionFuture;
 use tidewell_auth::serving::{ConnectionLimiter, STALL_LIMIT, patience};
 use tidewell_cache::drive_disk_reads;
 use tidewell_net::{Listener, Stream, WriteTimeout};
+use tidewell_protocol::http::ClusterQuery;
 use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING, Request};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::Error;
@@ -87,8 +88,9 @@ enum Turn {
     Progressed,
     /// This read, and the connection with it, belongs on another thread.
     MoveWith(Frame, ReadThread),
-    /// A frame is garbled or too long, so the start of the next one cannot be found.
-    Malformed(Error),
+    /// A frame is garbled or too long, so the start of the next one cannot be found. Or the client
+    /// means another cluster.
+    Refused(Error),
     /// The client has closed its side, and has been sent every answer.
     Finished,
 }
@@ -138,7 +140,7 @@ impl Connection {
                 Turn::Progressed if self.inbox.is_midway() => self.give_way().await?,
                 Turn::Progressed => {}
                 Turn::MoveWith(read, thread) => return self.move_to(thread, read).map(Some),
-                Turn::Malformed(error) => return self.refuse(error).await.map(|()| None),
+                Turn::Refused(error) => return self.refuse(error).await.map(|()| None),
                 Turn::Finished => return Ok(None),
             }
             if self.inbox.is_midway() || self.requests.has_log_in_progress() {
@@ -245,6 +247,12 @@ impl Connection {
             let Requests { server, caller, outbox, .. } = &mut self.requests;
             match self.inbox.next(|| caller.lease(&server.admission)) {
                 Ok(Arrival::Frame(frame, lease)) => {
+                    let named = ClusterQuery { cluster: frame.named_cluster() };
+                    if named.cluster.is_some()
+                        && let Err(error) = named.check(server.config.cluster_id)
+                    {
+                        return Some(Turn::Refused(error));
+                    }
                     is_read = frame.is_read();
                     // A large read is malformed, and its frame must not outlive its lease.
                     if is_read
@@ -259,7 +267,7 @@ impl Connection {
                 }
                 Ok(Arrival::Refused(id, error)) => outbox.push(id, refusal(error)),
                 Ok(Arrival::Nothing) => return None,
-                Err(why) => return Some(Turn::Malformed(why.into())),
+                Err(why) => return Some(Turn::Refused(why.into())),
             }
             if was_over && (!is_read || self.requests.outbox.bytes() > unsent) {
                 return Some(Turn::UsedUp);

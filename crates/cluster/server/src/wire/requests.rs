@@ -188,6 +188,8 @@ impl Requests {
                 self.admit_operation(frame, target, wait, operation, lease, now)
             }
             Ok(Request::Ping) => return self.outbox.push_pong(id, self.server.boot),
+            // The connection has checked the id.
+            Ok(Request::Cluster(_)) => return self.outbox.push(id, Response::Pong),
             Ok(Request::Token(token)) => (self.caller.present(&self.server.admission, &token))
                 .map(|()| self.outbox.push(id, Response::Pong)),
             Err(why) => Err(Error::invalid(format!("the request is malformed: {why}"))),

@@ -6,7 +6,7 @@
 //!
 //! That holds only if the writes *arrive* together, since the winner's object is otherwise replicated
 //! in time to refuse the other write. So the loser of each race gets a head start in the next, and the
-//! proof needs many races whose winner changes with a millisecond of head start.
+//! proof needs many races whose winner changes with 2 ms of head start.
 
 use std::time::Duration;
 
@@ -20,8 +20,9 @@ use super::{Label, LabelError, Membership, create, read_label, request, revise};
 
 /// How many series of races run side by side.
 const SERIES: usize = 4;
-/// A series ends once the smallest change of the head start has changed the winner this often.
+/// A series ends once a step of at most `CLOSE_STEP_MS` has changed the winner this often.
 const CLOSE_RACES: u32 = 8;
+const CLOSE_STEP_MS: i64 = 2;
 const MOST_RACES: u32 = 250;
 /// The resolution of the timer.
 const SMALLEST_STEP_MS: i64 = 1;
@@ -141,7 +142,7 @@ async fn run_series(
             });
         }
         if last_winner.replace(new_wins) == Some(permitted_wins) {
-            close_races += u32::from(step_ms == SMALLEST_STEP_MS);
+            close_races += u32::from(step_ms <= CLOSE_STEP_MS);
             (step_ms, has_winner_changed) = ((step_ms / 2).max(SMALLEST_STEP_MS), true);
         } else {
             // The step still grows after the first change, in case jitter has misled the search.

@@ -30,8 +30,9 @@ pub enum LabelError {
     #[error("{url} was labelled by a later version of Tidewell; run that version")]
     LaterFormat { url: String },
     #[error(
-        "the label {key} of {url} is damaged: {why}; stop every server and controller, and \
-         replace it with `tidewell init --adopt --store {url}`"
+        "the label {key} of {url} is damaged: {why}; in a backup, delete that key and run the \
+         backup again; in a cluster's bucket, stop every role and replace it with \
+         `tidewell init --adopt --store {url}`"
     )]
     Damaged { url: String, key: String, why: Malformed },
     #[error(

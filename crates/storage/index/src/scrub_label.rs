@@ -1,0 +1,45 @@
+//! Audits a bucket together with its label, which need not be there to say what kind of bucket it is.
+
+use tidewell_store::Store;
+
+use crate::backup::{BackupError, has_been_served};
+use crate::keys;
+use crate::label::{LABELS, LabelError, has_keys, read_label};
+use crate::scrub::{Finding, ScrubOptions, ScrubReport, scrub, scrub_backup};
+
+/// Audits the label at `url`, and the rest as a backup if an adoption would take it for one.
+pub async fn scrub_with_label(
+    store: &Store,
+    url: &str,
+    options: &ScrubOptions,
+    progress: impl FnMut(usize, usize),
+) -> Result<ScrubReport, BackupError> {
+    let label = read_label(store, url).await;
+    let may_be_backup = match &label {
+        Ok(label) => label.is_backup,
+        Err(error @ (LabelError::Unavailable(_) | LabelError::Empty { .. })) => {
+            return Err(error.clone().into());
+        }
+        Err(_) => has_keys(store, keys::MANIFESTS).await?,
+    };
+    let is_backup = may_be_backup && !has_been_served(store, url).await?;
+    let mut report = match is_backup {
+        true => scrub_backup(store, url, options, progress).await?,
+        false => scrub(store, options, progress).await?,
+    };
+    let (findings, why) = match label {
+        Ok(label) if label.is_backup == is_backup => return Ok(report),
+        Ok(_) => (
+            &mut report.damaged,
+            "the cluster's label is missing; replace it with `tidewell init --upgrade`".to_owned(),
+        ),
+        // The bucket may be sound in another version's format.
+        Err(why @ (LabelError::LaterFormat { .. } | LabelError::Unlabelled { .. })) => {
+            (&mut report.unchecked, why.to_string())
+        }
+        Err(why) => (&mut report.damaged, why.to_string()),
+    };
+    findings.push(Finding { key: LABELS.to_owned(), why });
+    findings.sort();
+    Ok(report)
+}
