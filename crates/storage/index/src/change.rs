@@ -280,6 +280,10 @@ impl Attached {
         next.is_released = state == IndexState::Tombstone;
         if state != IndexState::Tombstone {
             next.incarnation = Incarnation(previous.generation.0);
+            if previous.version == 0 {
+                // After an adoption, this is above the versions that the former cluster has used.
+                next.version = previous.generation.0;
+            }
         }
         // A pin that outlasted the grace would otherwise pass for the deleted tenant.
         next.retired.retain(|retired| retired.reason != RetiredFor::Backup);

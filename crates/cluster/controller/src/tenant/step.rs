@@ -86,7 +86,7 @@ impl Tenant {
                 self.note_unflushed_end();
                 self.attach_again(to, is_in_touch, context);
             }
-            Event::Stopped(owner) => self.stopped(owner),
+            Event::Stopped(owner) => self.stopped(owner, context),
             Event::Held { owner, incarnation } => self.held(owner, incarnation, context),
             Event::Checked(owner) => {
                 if let Unchecked { incarnation } = self.state
@@ -226,11 +226,11 @@ impl Tenant {
     }
 
     /// Unless it is forced, a job gets past `Stopping` only here.
-    fn stopped(&mut self, owner: Owner) {
+    fn stopped(&mut self, owner: Owner, context: &Context<'_>) {
         if let Stopping { job, .. } = &self.state
             && owner == self.newest()
         {
-            self.attach(self.server, Takeover::new(Goal::Change(Job::clone(job))));
+            self.attach(self.server, Takeover::new(Goal::Change(Job::clone(job))), context);
         }
     }
 
@@ -329,7 +329,7 @@ impl Tenant {
                     self.former.retain(|&former| former != (asked.server, asked.generation));
                 }
                 if matches!(action, Action::Stop { .. }) {
-                    self.stopped(asked);
+                    self.stopped(asked, context);
                 }
                 self.note_end(asked, opened, context);
             }
