@@ -24,6 +24,14 @@ same time. The note is a key of its own, so that it outlasts the leader's key, a
 versions still find a plain URL in `leader`. The model `election` checks the rules, and finds two
 leaders when any of five is left out.
 
+Two controllers on three members of etcd 3.4.23 gave these times from the signal to the next leader's
+first answer. Both builds ran side by side on a busy machine.
+
+| The leader gets | Runs | Before | After |
+|---|---|---|---|
+| `SIGKILL` | 10 | 2.34 s (2.17 to 2.48) | 2.30 s (1.98 to 2.45) |
+| `SIGTERM` | 4 | 0.10 s (0.05 to 0.11) | 0.06 s (0.05 to 0.11) |
+
 A renewal now needs etcd's disks, and a write is lost if etcd holds an election meanwhile. Renewals
 therefore overlap, where one used to wait for the timeout of the last.
 
@@ -42,3 +50,15 @@ and a high `--lease-seconds` no longer lets a term outlast a long outage of etcd
 A controller must be able to notice a wipe or a restore, by a revision that has fallen, a note that
 has gone, or a gap of one lease between two reads. A restore that is over within one lease, and that
 brings back exactly the state which the controller last read, is invisible to it.
+
+## Options for a suspended machine
+
+| Option | Verdict |
+|---|---|
+| A task that watches the clocks | After a resume, a request can run before that task does. |
+| Three timestamps in every lease and every request for one | It is exact, but changes every interface that passes a time. |
+| Compare the clocks at each check, and void all that was asked for before a jump | Chosen. One type, `SuspendDetector`, serves servers and controllers. |
+
+The simulation gives the detector clocks that never jump, so a seed still replays. Its suspended
+servers therefore stand for machines on which [every clock stops](bugs/a-machine-whose-clocks-all-stop-answers.md),
+which remains open. So does [a lone controller that is replaced while it runs](bugs/two-lone-controllers-both-lead.md).

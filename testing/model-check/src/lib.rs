@@ -11,4 +11,5 @@ pub mod index;
 pub mod race;
 pub mod renumbering;
 pub mod revocation;
+pub mod suspension;
 pub mod upgrade;

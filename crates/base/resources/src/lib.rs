@@ -3,6 +3,7 @@
 //! Memtables and the cache draw fixed-size chunks from one [`ChunkPool`], so that memory moves
 //! between them without fragmentation. A [`Meter`] counts the bytes that some kind of work holds.
 //! A [`Pool`] shares a budget fairly, and the [`MemoryAccount`] keeps the whole process within its budget.
+//! A [`SuspendDetector`] tells when the machine itself has stood still.
 
 mod account;
 mod chunk_pool;
@@ -10,6 +11,7 @@ mod core_yield;
 mod cpu_prefetch;
 mod meter;
 mod pool;
+mod suspend;
 pub mod sync;
 mod token_bucket;
 
@@ -19,4 +21,5 @@ pub use core_yield::{set_background_behind, yield_core, yield_core_unless_behind
 pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};
 pub use pool::{Holder, Pool, Reservation};
+pub use suspend::{Clock, Clocks, SuspendDetector};
 pub use token_bucket::TokenBucket;

@@ -24,7 +24,14 @@ use crate::tenant::{Retries, SLOW_CALL, Setback, Tenant};
 impl Tenant {
     /// The tenant's state as its owner sees it.
     pub async fn state(&self) -> Result<TenantState, Error> {
-        self.ask_for_state(self.call(Method::GET, "")).await
+        let undurable =
+            |it: &TenantState| Some(it.ingested_lsn).filter(|&lsn| lsn > it.durable_lsn);
+        self.ask_about_wal(
+            self.call(Method::GET, ""),
+            |it: &TenantState| Some(it.generation),
+            undurable,
+        )
+        .await
     }
 
     /// Saves whatever the server holds. The answer's `durable_lsn` tells how much that was.
@@ -55,7 +62,10 @@ impl Tenant {
             let state = self.state().await?;
             Ok(if state.horizon_lsn < lsn { Target::Unchanged } else { Target::AsWanted(state) })
         };
-        match self.ask_owner_in(&attempts, call, |it: &TenantState| Some(it.generation)).await {
+        match self
+            .ask_owner_in(&attempts, call, |it: &TenantState| Some(it.generation), |_| None)
+            .await
+        {
             Err(error) => attempts.conclude(self.name(), error, inquiry).await,
             raised => raised,
         }
@@ -85,7 +95,8 @@ impl Tenant {
             let call = self.call(Method::POST, &format!("/settings?version={version}"));
             let (call, attempts) = (call.with_body(&update(settings)?), Attempts::default());
             let generation_of = |state: &TenantState| Some(state.generation);
-            let error = match in_time().ask_owner_in(&attempts, call, generation_of).await {
+            let error = match in_time().ask_owner_in(&attempts, call, generation_of, |_| None).await
+            {
                 Ok(state) => return Ok(state),
                 Err(error) => error,
             };
@@ -157,7 +168,7 @@ impl Tenant {
     /// durable yet. If an earlier entry is dated later, this is a `conflict` that names both positions.
     pub async fn lsn_at_ms(&self, unix_ms: u64) -> Result<LsnAt, Error> {
         let call = self.call(Method::GET, &format!("/lsn-at?unix_ms={unix_ms}"));
-        self.ask_owner(call, |answer: &LsnAt| Some(answer.generation)).await
+        self.ask_about_wal(call, |it: &LsnAt| Some(it.generation), |it| Some(it.lsn)).await
     }
 
     /// The position that [`Tenant::lsn_at_ms`] finds for the end of a Unix second.
@@ -173,13 +184,15 @@ impl Tenant {
     ) -> Result<Vec<CommitInfo>, Error> {
         let before = before.map_or(String::new(), |lsn| format!("&before={lsn}"));
         let call = self.call(Method::GET, &format!("/commits?limit={limit}{before}"));
-        self.ask_owner(call, |_| None).await
+        self.ask_about_wal(call, |_| None, |all: &Vec<CommitInfo>| all.first().map(|it| it.lsn))
+            .await
     }
 
     /// The last end of an append below `lsn` that the owner remembers, or else the empty log.
     pub async fn mark_before(&self, lsn: Lsn) -> Result<Mark, Error> {
         let call = self.call(Method::GET, &format!("/mark-before?lsn={lsn}"));
-        let MarkBefore { lsn, digest } = self.ask_owner(call, |_| None).await?;
+        let MarkBefore { lsn, digest } =
+            self.ask_about_wal(call, |_| None, |it: &MarkBefore| Some(it.lsn)).await?;
         Ok(Mark { lsn, digest })
     }
 
@@ -196,7 +209,17 @@ impl Tenant {
         call: Call,
         generation_of: fn(&T) -> Option<Generation>,
     ) -> Result<T, Error> {
-        self.ask_owner_in(&Attempts::default(), call, generation_of).await
+        self.ask_about_wal(call, generation_of, |_| None).await
+    }
+
+    /// `undurable_of` gives the highest position in an answer, unless that is known to be durable.
+    async fn ask_about_wal<T: DeserializeOwned>(
+        &self,
+        call: Call,
+        generation_of: fn(&T) -> Option<Generation>,
+        undurable_of: fn(&T) -> Option<Lsn>,
+    ) -> Result<T, Error> {
+        self.ask_owner_in(&Attempts::default(), call, generation_of, undurable_of).await
     }
 
     async fn ask_owner_in<T: DeserializeOwned>(
@@ -204,6 +227,7 @@ impl Tenant {
         attempts: &Attempts,
         call: Call,
         generation_of: fn(&T) -> Option<Generation>,
+        undurable_of: fn(&T) -> Option<Lsn>,
     ) -> Result<T, Error> {
         let deadline = self.context.deadline_of(&call);
         let call = &call;
@@ -211,8 +235,12 @@ impl Tenant {
             let answer = timeout_at(deadline, attempts.make(self.ask_once(call, &owner))).await;
             let answer = answer.map_err(|_| Setback::TimedOut)?;
             let answer = answer.map_err(|refusal| self.setback(refusal))?;
-            let generation = generation_of(&answer);
-            self.accept(&owner, generation.unwrap_or_else(|| self.whereabouts.generation()))?;
+            let generation =
+                generation_of(&answer).unwrap_or_else(|| self.whereabouts.generation());
+            self.accept(&owner, generation)?;
+            if let Some(lsn) = undurable_of(&answer) {
+                self.check_undurable(&owner, generation, lsn, deadline).await?;
+            }
             Ok(answer)
         };
         self.persist(Retries::Unbudgeted, deadline, attempt).await.0

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_types::Error;
-use tokio::time::{sleep, timeout};
+use tidewell_protocol::wire::Marks;
+use tidewell_types::{Error, Generation, Lsn};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::router::Router;
-use crate::routes::Whereabouts;
+use crate::routes::{Owner, Whereabouts};
 use crate::tenant::Tenant;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -70,7 +71,7 @@ async fn ask_promptly(router: &Router, tenant: &Arc<Whereabouts>) -> Result<(), 
 impl Tenant {
     /// Asks the controller where the tenant is, unless the controller is down and a route is known.
     ///
-    /// The serving lease stops a replaced owner, unless its clock has stood still. A reader of the
+    /// The serving lease stops a replaced owner, unless all its clocks stood still. A reader of the
     /// newest position can call this now and then, to bound how stale it can be even in that case.
     /// In an outage of the controllers, the client's first check takes up to a second, and the
     /// others take no time. With no route known at all, this waits as [`Tenant::route`] does.
@@ -97,5 +98,45 @@ impl Tenant {
         }
         router.recall(&self.whereabouts);
         Ok(RouteCheck::Skipped)
+    }
+
+    /// To be called before the caller is told of WAL up to `lsn` that may not be durable. It fails
+    /// if the controller knows of a later owner, because a replaced one may have taken that WAL.
+    /// Like [`Tenant::check_route`], it does not depend on the controller.
+    pub(crate) async fn check_undurable(
+        &self,
+        owner: &Owner,
+        generation: Generation,
+        lsn: Lsn,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        if *self.whereabouts.checked_wal.lock() >= (generation, lsn) {
+            return self.accept(owner, generation);
+        }
+        let check = timeout_at(deadline, Box::pin(self.check_route())).await;
+        let check = check.unwrap_or(Ok(RouteCheck::Skipped))?;
+        self.accept(owner, generation)?;
+        if check == RouteCheck::Made && self.whereabouts.is_confirmed() {
+            self.note_checked(generation, lsn);
+        }
+        Ok(())
+    }
+
+    /// The same for marks.
+    pub(crate) async fn check_marks(
+        &self,
+        owner: &Owner,
+        marks: Marks,
+        deadline: Instant,
+    ) -> Result<Marks, Error> {
+        if marks.ingested != marks.durable {
+            self.check_undurable(owner, marks.generation, marks.ingested.lsn, deadline).await?;
+        }
+        Ok(marks)
+    }
+
+    pub(crate) fn note_checked(&self, generation: Generation, lsn: Lsn) {
+        let mut checked = self.whereabouts.checked_wal.lock();
+        *checked = (generation, lsn).max(*checked);
     }
 }

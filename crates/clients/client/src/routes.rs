@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidewell_auth::{Credentials, Token};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::Operation;
-use tidewell_types::{ClusterId, Error, Generation, TenantName};
+use tidewell_types::{ClusterId, Error, Generation, Lsn, TenantName};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -115,6 +115,8 @@ pub(crate) struct Whereabouts {
     /// Whether the controller, when last asked, could rule out a higher generation than it gave,
     /// or that the tenant exists if it gave none. It is locked while an answer is stored.
     is_confirmed: Mutex<bool>,
+    /// The WAL up to here was taken before its owner was replaced, or was written by this client.
+    pub checked_wal: Mutex<(Generation, Lsn)>,
     /// What is wrong with its index, if that kept the controller from a route when last asked.
     damage: Mutex<Option<String>>,
     /// Whether some request is pausing until the tenant answers again.
@@ -141,6 +143,7 @@ impl Whereabouts {
             generation: AtomicU64::new(0),
             cluster: Mutex::new(None),
             is_confirmed: Mutex::new(false),
+            checked_wal: Mutex::default(),
             damage: Mutex::new(None),
             missed: AtomicBool::new(false),
             moved: Notify::new(),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_resources::SuspendDetector;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -21,6 +22,7 @@ struct Timed {
     /// When the last confirmed renewal was sent.
     renewed: Mutex<Instant>,
     given_up: CancellationToken,
+    suspensions: SuspendDetector,
 }
 
 impl Timed {
@@ -33,9 +35,14 @@ impl Lease {
     /// That of the only controller.
     pub const ENDLESS: Lease = Lease(None);
 
-    pub(crate) fn starting(start: Instant, length: Duration) -> Lease {
-        let given_up = CancellationToken::new();
-        Lease(Some(Arc::new(Timed { length, renewed: Mutex::new(start), given_up })))
+    /// `suspensions` must have been watching since before `start`.
+    pub(crate) fn starting(
+        start: Instant,
+        length: Duration,
+        suspensions: SuspendDetector,
+    ) -> Lease {
+        let (renewed, given_up) = (Mutex::new(start), CancellationToken::new());
+        Lease(Some(Arc::new(Timed { length, renewed, given_up, suspensions })))
     }
 
     /// Lets the lease run from `sent`, unless it has run out: work that found it so was given up.
@@ -52,16 +59,22 @@ impl Lease {
         self.0.iter().for_each(|timed| timed.given_up.cancel());
     }
 
-    /// Whether its time has passed, so that another controller may have begun to lead.
+    /// Whether its time has passed on the monotonic clock.
     pub(crate) fn has_run_out(&self) -> bool {
         self.0.as_ref().is_some_and(|timed| !timed.is_running(*timed.renewed.lock()))
     }
 
-    pub(crate) fn holds(&self) -> bool {
-        !self.has_run_out() && self.0.as_ref().is_none_or(|timed| !timed.given_up.is_cancelled())
+    /// Whether another clock shows that the monotonic clock may have stood still during the lease.
+    pub(crate) fn was_suspended(&self) -> bool {
+        self.0.as_ref().is_some_and(|timed| timed.suspensions.last_resume().is_some())
     }
 
-    /// Waits until the lease has run out or been given up.
+    pub(crate) fn holds(&self) -> bool {
+        let is_given_up = self.0.as_ref().is_some_and(|timed| timed.given_up.is_cancelled());
+        !(is_given_up || self.has_run_out() || self.was_suspended())
+    }
+
+    /// Waits until the lease has ended.
     pub async fn ended(&self) {
         let Some(timed) = &self.0 else { return std::future::pending().await };
         while self.holds() {

@@ -71,7 +71,7 @@ pub async fn run(
             // Its certificates, if it has any, are not the cluster's.
             let etcd =
                 Etcd::new(&Network::default(), members, &config.etcd_prefix, config.lease_seconds);
-            Box::new(etcd.map_err(RunError::Http)?)
+            Box::new(etcd.map_err(RunError::Http)?.with_clocks(tidewell_resources::Clocks::SYSTEM))
         }
         (None, Some(dir)) => {
             let is_in_use = |why: &_| matches!(why, StorageError::InUse(_));

@@ -185,6 +185,7 @@ fn this_machine(
     // The cache may have whatever the reclaimer finds to be free.
     let mut tenants = config.tenants(threads.background.metrics().num_workers(), boot);
     tenants.cache_memory_bytes = budget_bytes;
+    tenants.clocks = tidewell_resources::Clocks::SYSTEM;
     Ok(Environment {
         boot,
         network,

@@ -116,6 +116,7 @@ impl Host {
         urgent: &Handle,
     ) -> Arc<Host> {
         let host = Arc::new(Host {
+            shared_lease: SharedLease::lapsed(config.clocks),
             memory_split: Mutex::new(MemorySplit::new(&config)),
             attach_turns: Semaphore::new(config.concurrent_attaches),
             turns_per_attach: AtomicU32::new(1),
@@ -123,7 +124,6 @@ impl Host {
             context: Arc::new(Context::new(config, store, cache, redo, background.clone())),
             slots: ShardedLock::default(),
             setbacks: Mutex::default(),
-            shared_lease: SharedLease::lapsed(),
             awaiting_lease: watch::Sender::new(0),
             unreported_ends: Mutex::default(),
             hand_overs: Mutex::default(),

@@ -2,6 +2,7 @@
 
 mod controllers;
 mod load;
+mod lone_controllers;
 mod recovery;
 #[expect(dead_code, reason = "the tests of the promises use the rest")]
 #[path = "../promises/rig.rs"]

@@ -7,6 +7,7 @@ mod index;
 mod race;
 mod renumbering;
 mod revocation;
+mod suspension;
 mod upgrade;
 
 use std::collections::HashSet;

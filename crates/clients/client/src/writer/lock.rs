@@ -95,13 +95,14 @@ impl Shared {
     ) -> Result<Option<Marks>, Error> {
         let [hold_ms, patience_ms] =
             [hold, patience].map(|time| u32::try_from(time.as_millis()).unwrap_or(u32::MAX));
+        let deadline = Instant::now() + timeout;
         let attempt = |owner: Arc<Owner>, timing| async move {
             let lock = Operation::Lock { writer: self.writer, hold_ms, patience_ms };
             match ask_for_marks(&self.tenant, &owner, lock, timing).await {
                 Err(Setback::Refused(Error { code: ErrorCode::Conflict, .. }, _)) => Ok(None),
-                marks => marks.map(Some),
+                marks => Ok(Some(self.tenant.check_marks(&owner, marks?, deadline).await?)),
             }
         };
-        self.tenant.persist(Retries::Unbudgeted, Instant::now() + timeout, attempt).await.0
+        self.tenant.persist(Retries::Unbudgeted, deadline, attempt).await.0
     }
 }

@@ -76,11 +76,14 @@ impl fmt::Debug for LogWriter {
 }
 
 impl Tenant {
-    /// The tenant's marks, in one round trip of the binary protocol.
+    /// The tenant's marks, in one round trip of the binary protocol. If they show another client's
+    /// undurable WAL for the first time, the route is [checked](Tenant::check_route) too.
     pub async fn marks(&self) -> Result<Marks, Error> {
         let deadline = Instant::now() + self.context.deadline;
         let read_marks = |owner: Arc<Owner>, timing| async move {
-            ask_for_marks(self, &owner, READ_MARKS, Timing { wait: Duration::ZERO, ..timing }).await
+            let timing = Timing { wait: Duration::ZERO, ..timing };
+            let marks = ask_for_marks(self, &owner, READ_MARKS, timing).await?;
+            Ok(self.check_marks(&owner, marks, deadline).await?)
         };
         self.persist(Retries::Unbudgeted, deadline, read_marks).await.0
     }
@@ -90,7 +93,8 @@ impl Tenant {
     pub async fn save(&self, through: Mark) -> Result<Marks, Error> {
         let deadline = Instant::now() + self.context.deadline;
         let flush = |owner: Arc<Owner>, timing| async move {
-            ask_for_marks(self, &owner, Operation::Flush { through }, timing).await
+            let marks = ask_for_marks(self, &owner, Operation::Flush { through }, timing).await?;
+            Ok(self.check_marks(&owner, marks, deadline).await?)
         };
         self.persist(Retries::Unbudgeted, deadline, flush).await.0
     }

@@ -42,8 +42,14 @@ pub(super) async fn ask_for_marks(
     operation: Operation,
     timing: Timing,
 ) -> Result<Marks, Setback> {
+    let is_append = matches!(operation, Operation::Append { .. });
     match tenant.send(owner, operation, timing).await? {
-        Response::Marks(marks) => Ok(marks),
+        Response::Marks(marks) => {
+            if is_append {
+                tenant.note_checked(marks.generation, marks.ingested.lsn);
+            }
+            Ok(marks)
+        }
         _ => Err(misfit(owner)),
     }
 }

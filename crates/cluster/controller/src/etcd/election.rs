@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use tidewell_resources::{Clocks, SuspendDetector};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,6 +32,7 @@ pub(super) struct Election {
     note_key: String,
     pub(super) lease_time: Duration,
     pub(super) vacancy: Vacancy,
+    pub(super) clocks: Clocks,
     term: Option<Term>,
 }
 
@@ -38,6 +40,13 @@ struct Term {
     lease_id: i64,
     lease: Lease,
     _renewing: AbortOnDropHandle<()>,
+}
+
+struct Look {
+    /// The URL in the leader's key.
+    leader: Option<String>,
+    note_revision: i64,
+    is_clear: bool,
 }
 
 impl Election {
@@ -54,6 +63,7 @@ impl Election {
             note_key: format!("{prefix}/{NOTE}"),
             lease_time,
             vacancy: Vacancy::new(lease_time, longest_lease),
+            clocks: Clocks::NEVER_SUSPENDED,
             term: None,
         }
     }
@@ -65,9 +75,8 @@ impl Election {
 
     pub(super) async fn try_to_lead(&mut self, url: &str) -> Result<Standing, StorageError> {
         loop {
-            let asked = Instant::now();
-            let (leader, seen) = self.look().await?;
-            let is_clear = self.vacancy.observe(asked..Instant::now(), seen);
+            let (suspensions, asked) = (SuspendDetector::new(self.clocks), Instant::now());
+            let Look { leader, note_revision, is_clear } = self.look().await?;
             if let Some(leader) = leader {
                 return Ok(Standing::FollowerOf(leader));
             }
@@ -78,20 +87,23 @@ impl Election {
             let lease_id = self.gateway.grant(self.lease_time).await?;
             let unchanged = [
                 Condition::written_in(&self.leader_key, 0),
-                Condition::written_in(&self.note_key, seen.note_revision),
+                Condition::written_in(&self.note_key, note_revision),
             ];
             let claim = [
                 Write::put_with_lease(&self.leader_key, url, lease_id),
                 Write::put(&self.note_key, note(lease_id, self.lease_time)),
             ];
             if self.gateway.transact(&unchanged, &claim, QUICK_LIMIT).await? {
-                return Ok(Standing::Leader(self.begin_term(lease_id, asked)));
+                let lease = Lease::starting(asked, self.lease_time, suspensions);
+                self.begin_term(lease_id, lease.clone());
+                return Ok(Standing::Leader(lease));
             }
         }
     }
 
-    /// Reads both keys at one moment. The string is the leader's URL.
-    async fn look(&self) -> Result<(Option<String>, Observation), StorageError> {
+    /// Reads both keys at one moment, and shows them to the [`Vacancy`].
+    async fn look(&mut self) -> Result<Look, StorageError> {
+        let asked = Instant::now();
         let (entries, revision) = self.gateway.span(&self.leader_key, &self.note_key).await?;
         let find = |key: &str| entries.iter().find(|entry| entry.key == key.as_bytes());
         let (leader, note) = (find(&self.leader_key), find(&self.note_key));
@@ -101,11 +113,14 @@ impl Election {
             note: note.and_then(|entry| decode(NOTE, &entry.value)),
             note_revision: note.map_or(0, |entry| entry.mod_revision),
         };
-        Ok((leader.map(|entry| String::from_utf8_lossy(&entry.value).into()), seen))
+        Ok(Look {
+            leader: leader.map(|entry| String::from_utf8_lossy(&entry.value).into()),
+            note_revision: seen.note_revision,
+            is_clear: self.vacancy.observe(asked..Instant::now(), seen),
+        })
     }
 
-    pub(super) fn begin_term(&mut self, lease_id: i64, asked: Instant) -> Lease {
-        let lease = Lease::starting(asked, self.lease_time);
+    pub(super) fn begin_term(&mut self, lease_id: i64, lease: Lease) {
         let renewal = Renewal {
             gateway: self.gateway.clone(),
             lease_id,
@@ -113,8 +128,7 @@ impl Election {
             note: [Write::put(&self.note_key, note(lease_id, self.lease_time))],
         };
         let _renewing = AbortOnDropHandle::new(tokio::spawn(renewal.repeat(lease.clone())));
-        self.term = Some(Term { lease_id, lease: lease.clone(), _renewing });
-        lease
+        self.term = Some(Term { lease_id, lease, _renewing });
     }
 
     /// If a call fails, the others wait for the lease to run out.
@@ -123,6 +137,11 @@ impl Election {
         lease.give_up();
         // The key goes first, so that no late renewal can overwrite the resignation.
         _ = self.gateway.revoke(lease_id).await;
+        // A stepped wall clock looks like a suspension. By watching its own resignation, even the
+        // only controller leads again at once.
+        if lease.was_suspended() {
+            _ = self.look().await;
+        }
         // A resignation says that nobody leads. After the lease, there may be a successor that a
         // restored etcd has forgotten.
         if !lease.has_run_out() {
@@ -153,10 +172,11 @@ impl Renewal {
         while let Some(answer) = answers.next().await.filter(|_| lease.holds()) {
             match answer {
                 Ok(Some(sent)) => lease.renew(sent),
-                Ok(None) => lease.give_up(),
+                Ok(None) => break,
                 Err(_) => {}
             }
         }
+        lease.give_up();
     }
 
     /// Returns when the renewal was sent, or `None` if etcd has ended the term.

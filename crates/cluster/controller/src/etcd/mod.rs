@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 use tidewell_net::{HttpError, HttpOptions, Network};
 use tidewell_protocol::control::Revocations;
 use tidewell_protocol::peers::Peers;
+use tidewell_resources::Clocks;
 use tidewell_types::{Revocation, RevocationId};
 
 use self::election::Election;
@@ -87,6 +88,13 @@ impl Etcd {
     #[must_use]
     pub fn without_earlier_leader(mut self) -> Etcd {
         self.election.vacancy.assume_clear();
+        self
+    }
+
+    /// Ends each term as soon as these clocks show that the machine was suspended.
+    #[must_use]
+    pub fn with_clocks(mut self, clocks: Clocks) -> Etcd {
+        self.election.clocks = clocks;
         self
     }
 
@@ -227,9 +235,11 @@ fn name_in<'a>(folder: &str, key: &'a [u8]) -> &'a str {
 mod tests {
     use std::net::TcpListener;
 
+    use tidewell_resources::SuspendDetector;
     use tokio::time::Instant;
 
     use super::*;
+    use crate::lease::Lease;
     use crate::records::TenantRecord;
 
     /// The other members go on renewing its lease, so nothing else would end its term.
@@ -238,7 +248,9 @@ mod tests {
         let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
         let members = format!("http://{}", frozen.local_addr().unwrap()).parse().unwrap();
         let mut etcd = Etcd::new(&Network::default(), members, "/test", 2).unwrap();
-        etcd.election.begin_term(1, Instant::now());
+        let suspensions = SuspendDetector::new(Clocks::NEVER_SUSPENDED);
+        etcd.election
+            .begin_term(1, Lease::starting(Instant::now(), etcd.configured_lease, suspensions));
         let tenants = vec![("a".parse().unwrap(), TenantRecord::default())];
         let began = Instant::now();
         let saved = etcd.save(Records { tenants, ..Records::default() }).await;

@@ -81,8 +81,9 @@ impl<'a> Heartbeats<'a> {
                 let answer = link.send_heartbeat(&heartbeat, HEARTBEAT_LIMIT).await;
                 (last_sent, heartbeat, answer)
             });
-            // These are the times until the next heartbeat: as a rule, and when clients are waiting.
-            let mut periods = [OVERLAP_AFTER; 2];
+            // These are the times until the next heartbeat: as a rule, when clients wait for a first
+            // lease, and when a commit waits for its receipt to be reported.
+            let mut periods = [OVERLAP_AFTER; 3];
             loop {
                 let (sent, heartbeat, answer) = tokio::select! {
                     biased;
@@ -93,8 +94,7 @@ impl<'a> Heartbeats<'a> {
                     Ok(HeartbeatReply::Unregistered) => return,
                     Ok(HeartbeatReply::Renewed(renewal)) => {
                         self.apply(sent, &heartbeat, &renewal);
-                        (sent.elapsed() * ROUND_TRIPS_PER_EAGER_PERIOD)
-                            .clamp(EAGER_HEARTBEAT_PERIOD, HEARTBEAT_PERIOD)
+                        HEARTBEAT_PERIOD.min(sent.elapsed() * ROUND_TRIPS_PER_EAGER_PERIOD)
                     }
                     Err(error) => {
                         link.note_failure(&error);
@@ -103,7 +103,8 @@ impl<'a> Heartbeats<'a> {
                     }
                 };
                 if sent == last_sent {
-                    periods = [HEARTBEAT_PERIOD, eager_period];
+                    periods =
+                        [HEARTBEAT_PERIOD, eager_period.max(EAGER_HEARTBEAT_PERIOD), eager_period];
                 }
             }
         }
@@ -143,12 +144,25 @@ impl<'a> Heartbeats<'a> {
     }
 }
 
-async fn next_is_due(server: &Server, last_sent: Instant, [period, eager_period]: [Duration; 2]) {
+async fn next_is_due(server: &Server, last_sent: Instant, periods: [Duration; 3]) {
+    let [period, eager_period, receipt_period] = periods;
     let eager = async {
         server.host.wants_first_lease().await;
         sleep_until(last_sent + eager_period).await;
     };
-    tokio::select! { biased; () = sleep_until(last_sent + period) => {}, () = eager => {} }
+    let receipt = async {
+        server.host.receipts().awaited().await;
+        // Even a timer that is due waits for the next millisecond.
+        if last_sent.elapsed() <= receipt_period {
+            sleep_until(last_sent + receipt_period).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = sleep_until(last_sent + period) => {}
+        () = eager => {}
+        () = receipt => {}
+    }
 }
 
 fn heartbeat_with_receipts(server: &Server, session: Session) -> Heartbeat {

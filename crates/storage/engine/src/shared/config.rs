@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_index::MOST_INLINE_BYTES;
+use tidewell_resources::Clocks;
 
 use crate::compact::buffers::{FULL_JOB_BYTES, LEAST_JOB_BYTES};
 
@@ -57,6 +58,8 @@ pub struct Config {
     pub standby_bytes_per_second: u64,
     /// Seeds the jitter of timers.
     pub seed: u64,
+    /// The clocks by which it notices that its machine was suspended.
+    pub clocks: Clocks,
 }
 
 impl Config {
@@ -94,6 +97,7 @@ impl Config {
             concurrent_attaches: 512,
             standby_bytes_per_second: 150_000_000,
             seed,
+            clocks: Clocks::NEVER_SUSPENDED,
         }
     }
 

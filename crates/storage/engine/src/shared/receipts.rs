@@ -3,18 +3,30 @@
 //! A receipt is dropped for a later one of the same attachment, or for that of an index which
 //! descends from it. A name that has left this server gets no such receipt here, so only the latest
 //! [`MOST_DEPARTED`] of those are remembered. Their new owners and the leader have later receipts.
+//!
+//! A receipt that only this process has would die with it, and the loss of that index would then go
+//! unnoticed. So a commit waits for the leader to have its receipt, but only while a leader answers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_index::Header;
 use tidewell_types::{Generation, Receipt, TenantName};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 const MOST_DEPARTED: usize = 10_000;
+/// No commit waits for a leader that has answered no heartbeat for this long.
+const LEADER_SILENCE: Duration = Duration::from_millis(250);
 
 /// See the module's description.
 #[derive(Default)]
-pub struct Receipts(Mutex<State>);
+pub struct Receipts {
+    state: Mutex<State>,
+    awaited: Notify,
+    reported: Notify,
+}
 
 #[derive(Default)]
 struct State {
@@ -23,12 +35,16 @@ struct State {
     /// The attachments that have ended, oldest first.
     departed: VecDeque<(TenantName, Generation)>,
     revision: u64,
+    /// The unreported receipts that a commit has begun to wait for.
+    awaited: BTreeSet<(TenantName, Receipt)>,
+    /// When the leader counts as silent, unless it answers again.
+    silent_from: Option<Instant>,
 }
 
 impl Receipts {
     /// Keeps the receipt of a confirmed index, which descends from all of `ancestors`.
     pub(crate) fn record(&self, header: &Header, ancestors: &[Receipt]) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.remove(header.tenant(), |old| {
             ancestors.contains(old) || old.generation < header.void_below
         });
@@ -37,14 +53,14 @@ impl Receipts {
 
     /// Keeps a receipt that an earlier run of this server has left in its directory.
     pub fn recall(&self, name: &TenantName, receipt: Receipt) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.insert(name, receipt);
         state.departed.push_back((name.clone(), receipt.generation));
     }
 
     /// Notes that an attachment has ended.
     pub(crate) fn note_departure(&self, name: &TenantName, generation: Generation) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.departed.push_back((name.clone(), generation));
         // An excess of recalled receipts goes slowly, since their tenants are yet to be attached.
         for _ in 0..2 {
@@ -57,40 +73,80 @@ impl Receipts {
     }
 
     pub(crate) fn of(&self, name: &TenantName) -> Vec<Receipt> {
-        self.0.lock().by_name.get(name).cloned().unwrap_or_default()
+        self.state.lock().by_name.get(name).cloned().unwrap_or_default()
     }
 
     /// All of them, by name.
     pub fn all(&self) -> Vec<(TenantName, Receipt)> {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let names = state.by_name.iter();
         names.flat_map(|(name, all)| all.iter().map(|receipt| (name.clone(), *receipt))).collect()
     }
 
     /// A number that rises whenever [`Receipts::all`] gains a receipt.
     pub fn revision(&self) -> u64 {
-        self.0.lock().revision
+        self.state.lock().revision
     }
 
     /// At most `most` of those that have not been [reported](Receipts::mark_reported).
     pub fn unreported(&self, most: usize) -> Vec<(TenantName, Receipt)> {
-        self.0.lock().unreported.iter().take(most).cloned().collect()
+        self.state.lock().unreported.iter().take(most).cloned().collect()
     }
 
     /// How many have not been reported.
     pub fn unreported_count(&self) -> usize {
-        self.0.lock().unreported.len()
+        self.state.lock().unreported.len()
     }
 
-    /// Notes that the leader has these.
+    /// Notes that the leader has answered a heartbeat, which carried these.
     pub fn mark_reported(&self, reported: &[(TenantName, Receipt)]) {
+        let mut state = self.state.lock();
+        state.silent_from = Some(Instant::now() + LEADER_SILENCE);
         for receipt in reported {
-            self.0.lock().unreported.remove(receipt);
+            state.unreported.remove(receipt);
+            state.awaited.remove(receipt);
+        }
+        drop(state);
+        self.reported.notify_waiters();
+    }
+
+    /// Waits until the leader has the [recorded](Receipts::record) receipt of an index, or is silent.
+    pub(crate) async fn wait_until_reported(&self, header: &Header) {
+        let receipt = (header.tenant().clone(), header.receipt());
+        let deadline = {
+            let mut state = self.state.lock();
+            let is_needed = state.unreported.contains(&receipt);
+            let Some(deadline) = state.leader_heard_until().filter(|_| is_needed) else { return };
+            state.awaited.insert(receipt.clone());
+            deadline
+        };
+        self.awaited.notify_waiters();
+        let reported = self.wait_for(&self.reported, |state| !state.awaited.contains(&receipt));
+        _ = timeout_at(deadline, reported).await;
+    }
+
+    /// Resolves once a commit is waiting for a heartbeat.
+    pub async fn awaited(&self) {
+        let is_awaited = |it: &State| !it.awaited.is_empty() && it.leader_heard_until().is_some();
+        self.wait_for(&self.awaited, is_awaited).await;
+    }
+
+    async fn wait_for(&self, change: &Notify, holds: impl Fn(&State) -> bool) {
+        loop {
+            let changed = change.notified();
+            if holds(&self.state.lock()) {
+                return;
+            }
+            changed.await;
         }
     }
 }
 
 impl State {
+    fn leader_heard_until(&self) -> Option<Instant> {
+        self.silent_from.filter(|&silent_from| Instant::now() < silent_from)
+    }
+
     fn insert(&mut self, name: &TenantName, receipt: Receipt) {
         if self.by_name.get(name).is_some_and(|all| all.iter().any(|it| it.replaces(&receipt))) {
             return;
@@ -104,7 +160,9 @@ impl State {
     fn remove(&mut self, name: &TenantName, is_dropped: impl Fn(&Receipt) -> bool) {
         let Some(all) = self.by_name.get_mut(name) else { return };
         for dropped in all.extract_if(.., |receipt| is_dropped(receipt)) {
-            self.unreported.remove(&(name.clone(), dropped));
+            let dropped = (name.clone(), dropped);
+            self.unreported.remove(&dropped);
+            self.awaited.remove(&dropped);
         }
         if all.is_empty() {
             self.by_name.remove(name);

@@ -6,11 +6,14 @@
 //!
 //! A lease ends at the later of two times. One belongs to the attachment. The other, the
 //! [`SharedLease`], counts for every attachment that the leader lists, so that a renewal writes one
-//! number however many tenants there are. Requests only load atomics.
+//! number however many tenants there are. Requests only load atomics and read clocks.
+//!
+//! A suspension of the machine voids every lease that was asked for before it ended.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
 
+use tidewell_resources::{Clocks, SuspendDetector};
 use tidewell_types::SERVING_LEASE;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -26,22 +29,33 @@ pub struct SharedLease {
     /// The ends of all leases are in nanoseconds since this.
     origin: Instant,
     end_nanos: AtomicU64,
+    suspensions: SuspendDetector,
     restarted: Notify,
 }
 
 impl SharedLease {
-    pub fn lapsed() -> Arc<SharedLease> {
-        let origin = Instant::now();
-        Arc::new(SharedLease { origin, end_nanos: AtomicU64::new(0), restarted: Notify::new() })
+    pub fn lapsed(clocks: Clocks) -> Arc<SharedLease> {
+        Arc::new(SharedLease {
+            origin: Instant::now(),
+            end_nanos: AtomicU64::new(0),
+            suspensions: SuspendDetector::new(clocks),
+            restarted: Notify::new(),
+        })
     }
 
     /// Renews the listed leases, in answer to a heartbeat that was not sent before `sent`. The
     /// attachments that the answer drops from the list must have been [unlisted](Lease::unlist).
     pub fn renew(&self, sent: Instant) {
         let former_end = self.end_nanos.fetch_max(self.nanos(sent + SERVING_LEASE), SeqCst);
-        if former_end <= self.nanos(Instant::now()) {
+        if former_end <= self.lapsed_until(Instant::now()) {
             self.restarted.notify_waiters();
         }
+    }
+
+    /// The latest end of a lease that does not cover `time`, because it is too early or void.
+    fn lapsed_until(&self, time: Instant) -> u64 {
+        let void_until = self.suspensions.last_resume().map(|resumed| resumed + SERVING_LEASE);
+        self.nanos(void_until.map_or(time, |until| until.max(time)))
     }
 
     fn nanos(&self, time: Instant) -> u64 {
@@ -73,10 +87,16 @@ impl Lease {
         // So an attachment never sees the end of a renewal that has dropped it.
         let shared_end = self.shared.end_nanos.load(SeqCst);
         let flags = self.flags.load(SeqCst);
-        let nanos = self.shared.nanos(time);
+        let nanos = self.shared.lapsed_until(time);
         flags & (OPENED | CLOSED) == OPENED
             && (flags & LISTED != 0 && nanos < shared_end
                 || nanos < self.own_end_nanos.load(SeqCst))
+    }
+
+    /// `time`, or the end of the last suspension if that is later. Only a request that is sent after
+    /// it can earn a lease.
+    pub fn awake_since(&self, time: Instant) -> Instant {
+        self.shared.suspensions.last_resume().map_or(time, |resumed| resumed.max(time))
     }
 
     pub fn has_opened(&self) -> bool {

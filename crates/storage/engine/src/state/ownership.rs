@@ -143,6 +143,7 @@ impl Attachment {
         let context = &self.context;
         let permit = context.check_window.enter(urgency).await;
         let mut checks = self.writer.head_checks.lock().await;
+        let since = self.writer.lease.awake_since(since);
         if checks.lease_from.is_some_and(|sent| sent > since) {
             return Ok(());
         }

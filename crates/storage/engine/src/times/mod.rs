@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewell_layer::Stratum;
 use tidewell_types::{Error, Lsn, TimeRun};
 use tokio::task::yield_now;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub use self::list::TimeList;
 use self::search::Search;
@@ -23,6 +23,8 @@ use crate::state::view::{Unsaved, View};
 
 /// How long the reading of one time list may take.
 const LIST_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a search waits for the commit of an append that is written through.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The position that a time means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +36,7 @@ pub struct FoundByTime {
 }
 
 pub async fn lsn_at(attachment: &Attachment, unix_ms: u64) -> Result<FoundByTime, Error> {
+    settle_written_through(attachment).await?;
     let view = attachment.reader.view.load_full();
     let has_candidate = |it: &&Stratum| it.times().is_some_and(|times| times.lowest_ms <= unix_ms);
     let last_candidate = view.strata().filter(has_candidate).last();
@@ -46,6 +49,19 @@ pub async fn lsn_at(attachment: &Attachment, unix_ms: u64) -> Result<FoundByTime
     let lsn = found.finish()?;
     let is_early = view.index.early_times().last().is_some_and(|last| lsn <= last.end);
     Ok(FoundByTime { lsn, is_exact: !(is_early && view.index.has_old_stamps()) })
+}
+
+/// Waits for the outcome of an append that is being written through. It is the only WAL that the
+/// store, and so a successor, can have before this attachment shows it.
+async fn settle_written_through(attachment: &Attachment) -> Result<(), Error> {
+    let pending =
+        attachment.writer.log.lock().written_through.as_ref().and_then(|it| it.committing());
+    let Some(end) = pending else { return Ok(()) };
+    let deadline = Instant::now() + COMMIT_TIMEOUT;
+    if attachment.wait_for_commit(deadline, Lsn(end.lsn.0 - 1)).await?.durable.lsn < end.lsn {
+        return Err(Error::unavailable("the store has yet to say whether it has the last append"));
+    }
+    Ok(())
 }
 
 /// `last_candidate` is the end of a stratum that has an entry dated at or before the time.

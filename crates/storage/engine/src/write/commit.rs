@@ -3,6 +3,7 @@
 //! - The durable position and the horizon come only from an index whose commit is confirmed.
 //! - A commit begins, and is reported, only under a valid lease (rule 6 of `docs/index-protocol.md`).
 //!   An owner that never paused would otherwise win every race against its successor's attach.
+//! - A leader that answers has the commit's receipt before the commit is reported (rule 13).
 
 use std::time::Duration;
 
@@ -76,6 +77,8 @@ impl Attachment {
         self.confirm_lease().await?;
         let index = committed.index().clone();
         self.context.receipts.record(index.header(), &[]);
+        Box::pin(self.context.receipts.wait_until_reported(index.header())).await;
+        self.confirm_lease().await?;
         saved();
         if is_backlog(self) {
             *self.backlog_end.lock() = index.durable().lsn;

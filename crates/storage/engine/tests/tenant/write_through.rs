@@ -517,3 +517,23 @@ fn slow_uploads_do_not_end_each_other_for_ever() {
         }
     });
 }
+
+#[test]
+fn a_search_by_time_does_not_leave_out_an_append_that_the_store_may_have() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..10).await;
+        checked.flush().await;
+        let (entries, tenant) = (oversize(&mut checked), checked.tenant.clone());
+        let replies = server.bucket.hold_replies(is_commit);
+        let search = async {
+            replies.caught(1).await;
+            assert_eq!(refusal(tenant.lsn_at(u64::MAX).await), ErrorCode::Unavailable);
+            replies.release();
+            tenant.lsn_at(u64::MAX).await.unwrap().lsn
+        };
+        let (appended, found) = tokio::join!(checked.try_append_at(entries, MINUTE), search);
+        assert_eq!((appended, found), (Ok(()), checked.tip()));
+    });
+}

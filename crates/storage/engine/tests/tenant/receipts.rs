@@ -1,0 +1,43 @@
+//! The leader has a commit's receipt before anybody is told of the commit, unless it is silent.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::server::{SECOND, Server, Setup, simulate};
+
+const MOMENT: Duration = Duration::from_millis(50);
+
+#[test]
+fn a_commit_is_reported_only_once_the_leader_has_its_receipt() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = server.create_leased("a").await;
+        let receipts = server.host.receipts();
+        receipts.mark_reported(&receipts.unreported(9));
+        checked.touch(0..4).await;
+        let heartbeat = async {
+            sleep(MOMENT).await;
+            assert_ne!(checked.tenant.progress().durable, checked.end());
+            timeout(MOMENT, receipts.awaited()).await.expect("a heartbeat is due");
+            receipts.mark_reported(&receipts.unreported(9));
+            Instant::now()
+        };
+        let ((), answered) = tokio::join!(checked.flush(), heartbeat);
+        assert_eq!(answered.elapsed(), Duration::ZERO);
+        timeout(MOMENT, receipts.awaited()).await.expect_err("no heartbeat is due");
+    });
+}
+
+#[test]
+fn a_leader_that_falls_silent_delays_commits_once_and_briefly() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = server.create_leased("a").await;
+        server.host.receipts().mark_reported(&[]);
+        for limit in [SECOND / 3, MOMENT] {
+            checked.touch(0..4).await;
+            timeout(limit, checked.flush()).await.unwrap();
+        }
+    });
+}
