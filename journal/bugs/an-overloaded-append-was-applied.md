@@ -27,6 +27,12 @@ The budget is looked at once, before the first poll. Without room, a request for
 
 ## What it cost
 
-A caller that has spent its share of that budget now has small appends and lock requests refused
+A caller that has spent its share of that budget now has small appends refused
 too. They used to be answered if they did not have to wait. Each small append loads two more shared
 counters.
+
+## Attempts to break it
+
+An independent test, by a model, found no refusal that had changed anything. It pointed out that the
+first form of the fix also kept such a caller from renewing or releasing its write lock. A lock is
+granted only in the poll that answers it, so those requests are tried without room again.

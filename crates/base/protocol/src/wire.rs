@@ -162,12 +162,13 @@ impl Operation {
         Ok(Operation::Append { previous, end_digest, part: None, entries })
     }
 
-    /// Whether it changes something that its sender must not be misled about. A flush only hurries
-    /// what the server would do unasked.
+    /// Whether it can take effect before it is answered. A lock is granted only with its answer, and
+    /// a flush only hurries what the server would do unasked.
     pub fn takes_effect(&self) -> bool {
         match self {
-            Operation::Append { .. } | Operation::Lock { .. } => true,
+            Operation::Append { .. } => true,
             Operation::Read { .. }
+            | Operation::Lock { .. }
             | Operation::ChangedPages(_)
             | Operation::Flush { .. }
             | Operation::Watch { .. } => false,

@@ -228,7 +228,10 @@ fn a_replaced_owner_writes_nothing_through() {
         );
         let mut successor = checked.successor(&other).await;
         uploads.release();
-        assert_eq!(refusal(checked.try_append_at(entries, WAIT).await), ErrorCode::Moved);
+        // The first copy is waiting for its commit when the owner learns that it was replaced.
+        for code in [ErrorCode::Unavailable, ErrorCode::Moved] {
+            assert_eq!(refusal(checked.try_append_at(entries.clone(), WAIT).await), code);
+        }
         sleep(MINUTE).await;
         assert_eq!(checked.tenant.progress().ingested.lsn, Lsn(0));
         successor.reattach(&server).await;

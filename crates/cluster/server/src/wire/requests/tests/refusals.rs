@@ -36,4 +36,5 @@ async fn an_append_that_is_refused_for_want_of_room_is_not_applied() {
     sleep(2 * SECOND).await;
     assert_eq!(scene.tenant.progress().ingested, previous);
     assert!(scene.has_room_for(Operation::Watch { durable_above: Lsn(0) }), "it need not wait");
+    assert!(scene.has_room_for(Operation::Lock { writer: 1, hold_ms: 1000, patience_ms: 0 }));
 }
