@@ -1,0 +1,19 @@
+"""A controller restarts while the store is down, and cached reads stay refused although it is back."""
+
+import time
+
+from common import CONTROL, started, verdict
+from directed_rig import Tenant, content, until
+
+with started(18500) as run:
+    tenant = Tenant(run, "t")
+    tenant.fill(10)
+    assert tenant.read(1) == content(1)
+    run.set_faults("faults", {"down": True})
+    if not CONTROL:
+        with run.controllers[0].busy:
+            run.controllers[0].kill(), time.sleep(1.5), run.controllers[0].start()
+    time.sleep(2)
+    took = until(30, lambda: tenant.read(1) == content(1))
+    last = tenant.read(1)
+verdict(not took, f"a cached page was read again after {took} s" if took else f"30 s after the controller's return, a cached page gets `{last}`")
