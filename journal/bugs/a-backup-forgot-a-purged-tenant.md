@@ -13,8 +13,11 @@ The manifest had one entry for each name.
 ## The fix
 
 The manifest keeps a `replaced` line for each earlier tenant of a name. `backup` lists those copies,
-`scrub` audits them, and `--from URL#index:NUMBER` restores one. A plain URL names the newest copy
-that has any WAL.
+`scrub` audits them, and `--from URL#index:NUMBER` restores one. A plain URL names the newest copy.
+It is refused, with the choices, if that copy is empty and an earlier one is not.
+
+The first fix chose the earlier copy unasked. An independent test of that fix, by a model, showed
+that a new customer's restore then gets the pages of the name's former owner.
 
 Refusing a plain URL whenever a name has several copies was considered. It would have broken the
 documented restore of every name that had ever been used again.

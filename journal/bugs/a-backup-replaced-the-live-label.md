@@ -16,9 +16,10 @@ applied the manifest over newer heads.
 A backup's label has the number 0, below every label of a cluster. An adoption applies a manifest
 only if no server has written to the bucket, which it tells from the name keys and heads.
 
-A backup that an earlier version began keeps its label 1, and can still replace a live label.
-Servers then refuse to start until `init --adopt` or `init --upgrade` has written a new one, and
-both keep all data.
+A backup that an earlier version began has its label moved to 0 by the next run, which an
+independent test of this fix, by a model, showed to be needed. Until then, or if its adoption was
+interrupted, it can still replace a live label. Servers then refuse to start until `init --adopt` or
+`init --upgrade` has written a new one, and both keep all data.
 
 ## The test
 

@@ -96,11 +96,13 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Whether the variables that an earlier run has left in `file` name the bucket `url`.
+/// Whether the variables that an earlier run has left in `file` name the real bucket `url`. Only a run
+/// on its own emulator leaves an endpoint there, and every emulator's bucket has the same name.
 fn has_run_on(url: &str, file: &Path) -> bool {
     let words = fs::read_to_string(file).ok().and_then(|text| shlex::split(&text));
     let mut stores = words.iter().flatten().filter_map(|word| word.strip_prefix("TIDEWELL_STORE="));
-    stores.any(|store| store.trim_end_matches('/') == url.trim_end_matches('/'))
+    !words.iter().flatten().any(|word| word.starts_with("AWS_ENDPOINT"))
+        && stores.any(|store| store.trim_end_matches('/') == url.trim_end_matches('/'))
 }
 
 /// Leaves a file that points a shell at this cluster and its store.

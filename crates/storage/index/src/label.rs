@@ -189,8 +189,15 @@ pub(crate) async fn label_as_backup(
     source: &Label,
 ) -> Result<Label, LabelError> {
     let new = Label { is_backup: true, endpoints: Vec::new(), ..source.clone() };
-    if read_newest(store).await?.is_none() {
+    let newest = read_newest(store).await?;
+    // Earlier versions gave a backup's label the key of a cluster's first.
+    let must_move = matches!(&newest, Some(Newest { number: 1, label: Ok(label) })
+        if label.is_backup && label.claim.is_none() && label.id == source.id);
+    if newest.is_none() || must_move {
         create(store, &key_of(BACKUP_NUMBER), format::encode(&new, BACKUP_NUMBER).into()).await?;
+    }
+    if must_move {
+        store.delete(None, &[key_of(1)]).await;
     }
     read_label(store, url).await
 }

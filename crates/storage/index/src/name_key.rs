@@ -14,6 +14,7 @@ use crate::errors::{ALL_INDEXES_MISSING, Corruption, NEEDS_UPGRADE};
 use crate::index::fields::{begin, seal, unseal};
 use crate::keys;
 use crate::stored::Indexes;
+use crate::upgrade::was_converted;
 
 pub(crate) const NAME_KEY_VERSION: u8 = 3;
 /// A name key of this kind has no fields.
@@ -54,11 +55,16 @@ impl Indexes<'_> {
     pub(crate) async fn check_name_key(self) -> Result<Option<Corruption>, ReadError> {
         let why = match self.read_name_key().await? {
             Found::Missing | Found::Whole(_, (NAME_KEY_VERSION, PLAIN)) => return Ok(None),
-            Found::Whole(_, (..NAME_KEY_VERSION, _) | (NAME_KEY_VERSION, FROZEN_ROOT)) => {
+            Found::Whole(_, (..NAME_KEY_VERSION, _) | (NAME_KEY_VERSION, FROZEN_ROOT))
+                if !Box::pin(was_converted(self)).await? =>
+            {
                 NEEDS_UPGRADE
             }
             // The name may have got its first index since the caller found none.
-            Found::Whole(_, (NAME_KEY_VERSION, INDEXED)) => match self.list_head().await? {
+            Found::Whole(
+                _,
+                (..NAME_KEY_VERSION, _) | (NAME_KEY_VERSION, FROZEN_ROOT | INDEXED),
+            ) => match self.list_head().await? {
                 Some(_) => return Ok(None),
                 None => ALL_INDEXES_MISSING,
             },

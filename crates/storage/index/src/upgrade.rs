@@ -13,11 +13,13 @@
 //! no new server starts without it. Old servers may still be running, but the caller must make sure
 //! that no old controller leads, because a leader renews leases without the store.
 
+mod earlier_run;
 mod frozen_root;
 mod markers;
 mod old_root;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,11 +28,13 @@ use tidewell_store::{Condition, Failure, Operation, Payload, ReadError, Request,
 use tidewell_types::{Generation, IndexState, Malformed, Nonce, TenantName};
 use tokio::time::sleep;
 
+pub(crate) use self::earlier_run::was_converted;
+use self::earlier_run::{ChangedBy, Step, find_changes};
 use self::frozen_root::{Frozen, freeze};
 use self::markers::{FLOORS, Marker, list_markers, restore_markers, write_stop_marker};
 use self::old_root::OldRoot;
 use crate::backup::has_been_served;
-use crate::errors::MISSING;
+use crate::errors::{ALL_INDEXES_MISSING, MISSING};
 use crate::index::{Header, Root};
 use crate::keys;
 use crate::label::{
@@ -47,6 +51,10 @@ const NAMES_IN_FLIGHT: usize = 4096;
 const BEHIND_A_MARKER: Malformed = Malformed("a floor marker shows that it has been rolled back");
 const BEHIND_AN_OBJECT: Malformed =
     Malformed("an object of a later generation shows that it has been rolled back");
+const DIVERGED: Malformed = Malformed(
+    "both versions have changed it since it was converted; its head now holds the old version's \
+     history, and index:newest names the new version's",
+);
 
 /// What one run of the upgrade did.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -181,27 +189,35 @@ async fn upgrade_name(
     has_index: bool,
     floors: &[Vec<u64>],
 ) -> Result<Outcome, LabelError> {
-    let Some(previous) = root_to_follow(indexes, has_index).await? else {
-        return Ok(Outcome::UpToDate);
+    let (previous, has_diverged) = match Box::pin(root_to_follow(indexes, has_index)).await? {
+        ControlFlow::Continue(found) => found,
+        ControlFlow::Break(outcome) => return Ok(outcome),
     };
     let old = match freeze(indexes).await? {
         Frozen::Root(old) => old,
         Frozen::NeverHadRoot => return Ok(Outcome::UpToDate),
         Frozen::LaterFormat => return Ok(Outcome::Damaged(Malformed::LATER_FORMAT)),
     };
+    Step::Begun.record(indexes).await?;
     write_stop_marker(indexes).await?;
     restore_markers(indexes, floors).await?;
+    if let (true, Ok(old)) = (has_diverged, &old) {
+        // No root explains this marker, so a later run does not choose a history either.
+        let generation = old.root.header.generation.max(previous.header.generation);
+        restore_markers(indexes, &[vec![generation.0.saturating_add(1), 0]]).await?;
+    }
     sleep(OLD_LEASE_WAIT).await;
 
     let (markers, newest_object) =
         tokio::try_join!(biased; list_markers(indexes), indexes.newest_object())?;
     let evidence = Evidence { markers, newest_object };
     let (root, outcome) = convert(&previous.header, old, &evidence, Nonce(indexes.store.nonce()));
-    if previous.header.number == 0 || improves_on(&root, &previous) {
+    if previous.header.number == 0 || has_diverged || improves_on(&root, &previous) {
         // If the key is taken, an earlier attempt or another run has created the index.
         put(indexes, &root.header.key(), root.encode(), Condition::Absent).await?;
     }
-    Ok(outcome)
+    Step::Done.record(indexes).await?;
+    Ok(if has_diverged { Outcome::Damaged(DIVERGED) } else { outcome })
 }
 
 /// Whether `root` repairs a damaged name, or at least gives a forced restore other layers to go by.
@@ -210,16 +226,34 @@ fn improves_on(root: &Root, damaged: &Root) -> bool {
     root.header.state != IndexState::Damaged || has_other_layers && root.header.durable().lsn.0 > 0
 }
 
-/// The index that the converted root is to follow, or `None` if the name needs no upgrade.
+/// The index that the converted root is to follow, and whether both versions have changed the name.
+/// It breaks if the name is not to be converted.
 ///
 /// A name that an upgrade has marked as damaged, and that nobody has attached since, is judged again.
 /// So an operator can still put a root back: the right one, or an older one to restore by force.
-async fn root_to_follow(indexes: Indexes<'_>, has_index: bool) -> Result<Option<Root>, ReadError> {
-    if !has_index {
-        return Ok(Some(Root::empty(Header::unused(indexes.tenant.clone()))));
+async fn root_to_follow(
+    indexes: Indexes<'_>,
+    has_index: bool,
+) -> Result<ControlFlow<Outcome, (Root, bool)>, LabelError> {
+    use ControlFlow::{Break, Continue};
+    if !has_index && !was_converted(indexes).await? {
+        return Ok(Continue((Root::empty(Header::unused(indexes.tenant.clone())), false)));
     }
-    let head = indexes.read_head(None).await?.and_then(|head| head.root.ok());
-    Ok(head.filter(|it| it.header.is_released && it.header.state == IndexState::Damaged))
+    let head = match indexes.read_head(None).await?.map(|head| head.root) {
+        None => return Ok(Break(Outcome::Damaged(ALL_INDEXES_MISSING))),
+        Some(Err(_)) => return Ok(Break(Outcome::UpToDate)),
+        Some(Ok(head)) => head,
+    };
+    if head.header.is_released && head.header.state == IndexState::Damaged {
+        return Ok(Continue((head, false)));
+    }
+    match find_changes(indexes, &head.header).await? {
+        Some(ChangedBy::Old) => return Ok(Continue((head, false))),
+        Some(ChangedBy::Both) => return Ok(Continue((head, true))),
+        Some(ChangedBy::NewAtMost) => Step::Done.record(indexes).await?,
+        None => {}
+    }
+    Ok(Break(Outcome::UpToDate))
 }
 
 /// What shows how far a name had got. Each marker and object was written after a root that explains it.

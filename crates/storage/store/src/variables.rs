@@ -42,7 +42,13 @@ pub(crate) fn check_virtual_host(
     // These are the spellings that `object_store` takes for true.
     let is_on = ["1", "true", "on", "yes", "y"].iter().any(|it| style.eq_ignore_ascii_case(it));
     let names_bucket = |url: reqwest::Url| match url.path().trim_matches('/') {
-        "" => url.domain().is_some_and(|host| host.starts_with(&format!("{bucket}."))),
+        "" => url.domain().is_some_and(|host| {
+            // A bucket's name may have dots, so only a host like those of S3 shows where it ends.
+            match host.rfind(".s3.").max(host.rfind(".s3-")) {
+                Some(end) => host[..end] == *bucket,
+                None => host == bucket || host.starts_with(&format!("{bucket}.")),
+            }
+        }),
         path => path.rsplit('/').next() == Some(bucket),
     };
     if !is_on || endpoint.parse().is_ok_and(names_bucket) {

@@ -203,9 +203,15 @@ async fn up_upgrades_a_directory_with_floor_markers() {
 async fn up_upgrades_a_real_bucket_only_from_the_directory_that_has_used_it() {
     let fixture = Fixture::unpack("plain-roots").await;
     let (_store, shell) = fixture.start_store().await;
-    let elsewhere = format!("up --port 0 {STORE} --dir {}/new", fixture.scratch.path().display());
-    let complaint = String::from_utf8(shell.run(&elsewhere, b"").await.stderr).unwrap();
-    assert!(complaint.contains("tidewell init --upgrade --store s3://tidewell"), "{complaint}");
+    // The fixture's directory has used only its own emulator, whose bucket has the same name.
+    for dir in [fixture.scratch.path().join("new"), fixture.data()] {
+        let mut up = shell.spawn(&format!("up --port 0 {STORE} --dir {}", dir.display()));
+        let mut log = lines(up.stderr.take());
+        let complaint = next_line(&mut log, "tidewell: ").await;
+        assert!(complaint.contains("tidewell init --upgrade --store s3://tidewell"), "{complaint}");
+        up.wait().await.unwrap();
+    }
+    fs::write(fixture.data().join("env"), "export TIDEWELL_STORE=s3://tidewell\n").unwrap();
     fixture.assert_same_answers(&Up::start(&shell, &fixture.data(), STORE, &[]).await).await;
 }
 

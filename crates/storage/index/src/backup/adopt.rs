@@ -11,7 +11,7 @@
 //!
 //! No server starts before step 5, so a run may be paused or killed at any step, and repeated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer::Layer;
@@ -64,15 +64,19 @@ pub async fn adopt_with(
     {
         return Err(BackupError::MayBeRunning { url: url.to_owned(), owner: label.id });
     }
+    let has_manifests = has_keys(store, keys::MANIFESTS).await?;
     let may_be_backup = match &succession.former {
-        Ok(label) => label.is_backup,
+        // A backup may have been copied to a prefix that was labelled, and has never had a tenant.
+        Ok(label) => label.is_backup || has_manifests && !has_keys(store, keys::NAMES).await?,
         Err(LabelError::UnlabelledBackup { .. }) => true,
-        Err(LabelError::Damaged { .. }) => has_keys(store, keys::MANIFESTS).await?,
-        Err(LabelError::Unlabelled { .. }) if has_keys(store, keys::MANIFESTS).await? => true,
+        Err(LabelError::Damaged { .. }) => has_manifests,
+        Err(LabelError::Unlabelled { .. }) if has_manifests => true,
         Err(error) => return Err(error.clone().into()),
     };
     if may_be_backup && !has_been_served(store, url).await? {
         Box::pin(Adoption { store, url, given_up }.apply_manifest(&mut succession)).await?;
+    } else if has_manifests {
+        check_heads_are_own(store, url).await?;
     }
     Ok(succession.finish(name).await?)
 }
@@ -102,6 +106,25 @@ pub(crate) async fn has_been_served(store: &Store, url: &str) -> Result<bool, Re
     };
     let checks = stream::iter(Vec::from_iter(names.iter().map(check)));
     checks.buffered(NAMES_IN_FLIGHT).try_any(std::future::ready).await
+}
+
+/// Fails if a head has come from a backup, where it may be incomplete or a deleted tenant's. A cluster
+/// keeps each name's key and attach indexes, and a backup does not copy them.
+async fn check_heads_are_own(store: &Store, url: &str) -> Result<(), BackupError> {
+    let with_key = &BTreeSet::from_iter(list_names(store).await?);
+    let check = |tenant: TenantName| async move {
+        let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
+        let Some(Ok(root)) = indexes.read_head(None).await?.map(|head| head.root) else {
+            return Ok(());
+        };
+        let mut is_own = with_key.contains(&tenant);
+        for ancestor in root.header.ancestry.iter().rev().take(2) {
+            is_own &= !matches!(indexes.read(ancestor.attach_number).await?, Found::Missing);
+        }
+        if is_own { Ok(()) } else { Err(BackupError::Mixed { url: url.to_owned(), tenant }) }
+    };
+    let names = stream::iter(list_names_by_any_key(store).await?);
+    names.map(Ok).try_for_each_concurrent(NAMES_IN_FLIGHT, check).await
 }
 
 fn is_by_adoption(header: &Header) -> bool {
@@ -152,6 +175,10 @@ impl<'a> Adoption<'a> {
         };
         let choices = stream::iter(Vec::from_iter(names.iter().map(choose)));
         let places: Vec<_> = choices.buffered(NAMES_IN_FLIGHT).try_collect().await?;
+        // Servers check the label only as they start, so an empty cluster may have been running.
+        if has_been_served(store, url).await? {
+            return Err(succession.overtaken().into());
+        }
         succession.check_claim().await?;
 
         let create = |(tenant, &place)| {

@@ -25,6 +25,17 @@ pub enum BackupError {
          the roles that id, and for a new id, stop them and add the controller's --dir or --etcd"
     )]
     MayBeRunning { url: String, owner: ClusterId },
+    #[error(
+        "{url} mixes a cluster's keys with a backup's copy of {tenant}; copy the backup to an empty \
+         prefix, and adopt it there"
+    )]
+    Mixed { url: String, tenant: TenantName },
+    #[error(
+        "the newest {tenant} in the backup is empty, and an earlier tenant of that name is not; \
+         restore from {}",
+        kept.join(" or ")
+    )]
+    WhichCopy { tenant: TenantName, kept: Vec<String> },
     #[error("an adoption of {url} has begun; give --to an empty bucket or prefix")]
     Claimed { url: String },
     #[error(

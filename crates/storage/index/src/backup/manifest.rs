@@ -50,9 +50,9 @@ pub fn backup_url(source: &str) -> &str {
     source.rsplit_once(COPY_SELECTOR).map_or(source, |(url, _)| url)
 }
 
-/// The number of the index of `tenant` that `source` names. A plain URL names the newest copy, but
-/// a tenant that was never written does not hide an earlier one: opening a database creates such a
-/// tenant, and it has nothing to restore.
+/// The number of the index of `tenant` that `source` names. A plain URL names the newest copy. It is
+/// refused if that is empty and an earlier one is not, since merely opening a purged database creates
+/// an empty tenant.
 pub async fn find_in_backup(
     store: &Store,
     source: &str,
@@ -64,14 +64,16 @@ pub async fn find_in_backup(
     let copies = Vec::from_iter(manifest.copies().filter(|it| it.0 == tenant).map(|it| it.1));
     let absent = || BackupError::NoSuchTenant { url: url.to_owned(), tenant: tenant.clone() };
     let newest = copies.last().ok_or_else(absent)?;
-    let entry = if source == url {
-        copies.iter().rfind(|entry| entry.durable > Lsn(0)).unwrap_or(newest)
+    let is_written = |entry: &&Entry| entry.durable > Lsn(0);
+    let kept =
+        copies.iter().map(|it| format!("{} (LSN {})", it.source_in(url), it.durable)).collect();
+    let entry = if source != url {
+        let named = copies.iter().find(|entry| entry.source_in(url) == source);
+        named.ok_or(BackupError::NoSuchCopy { tenant: tenant.clone(), kept })?
+    } else if !is_written(newest) && copies.iter().any(is_written) {
+        return Err(BackupError::WhichCopy { tenant: tenant.clone(), kept });
     } else {
-        copies.iter().find(|entry| entry.source_in(url) == source).ok_or_else(|| {
-            let kept =
-                copies.iter().map(|it| format!("{} (LSN {})", it.source_in(url), it.durable));
-            BackupError::NoSuchCopy { tenant: tenant.clone(), kept: kept.collect() }
-        })?
+        newest
     };
     Ok(entry.read_root(Indexes { store, tenant, tries: Tries::Many }).await?.header.number)
 }

@@ -2,9 +2,10 @@
 //!
 //! Each takes the number that directly follows the label which the adoption has last read or written.
 //! If that number is taken, the adoption fails. So one that was paused never replaces a newer label.
+//! Numbers come again if an operator deletes the labels, so it also compares their contents.
 
 use tidewell_store::Store;
-use tidewell_types::{Generation, Nonce};
+use tidewell_types::{Generation, Malformed, Nonce};
 
 use super::{Label, LabelError, create, format, key_of, read_newest, read_number, why_unlabelled};
 
@@ -14,6 +15,8 @@ pub(crate) struct Succession<'a> {
     url: &'a str,
     /// The number of the label that it has last read or written, or else 0.
     number: u64,
+    /// What that number held.
+    last: Option<Result<Label, Malformed>>,
     /// The label that was in force when it began, or why there was none.
     pub(crate) former: Result<Label, LabelError>,
     /// The time at which it began, which is above every generation of the former cluster (rule 15).
@@ -37,14 +40,16 @@ pub async fn adopt_label(
 impl<'a> Succession<'a> {
     /// Reads the label in force.
     pub(crate) async fn begin(store: &'a Store, url: &'a str) -> Result<Self, LabelError> {
-        let (number, former) = match read_newest(store).await? {
+        let newest = read_newest(store).await?;
+        let last = newest.as_ref().map(|it| it.label.clone());
+        let (number, former) = match newest {
             Some(newest) => (newest.number, newest.into_label(url)),
             None => (0, Err(why_unlabelled(store, url).await?)),
         };
         let former_floor = former.as_ref().map_or(0, |label| label.generation_floor.0);
         let now_ms = store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
         let generation_floor = Generation(now_ms.max(former_floor.saturating_add(1)));
-        Ok(Succession { store, url, number, former, generation_floor })
+        Ok(Succession { store, url, number, last, former, generation_floor })
     }
 
     /// Writes a label that admits no server, and that stops backups and earlier adoptions.
@@ -54,10 +59,10 @@ impl<'a> Succession<'a> {
         self.append(Label { is_backup: true, claim, ..former }).await.map(drop)
     }
 
-    /// Fails if another label has followed the claim.
+    /// Fails unless the label that it has last read or written is still in force.
     pub(crate) async fn check_claim(&self) -> Result<(), LabelError> {
         let newest = read_newest(self.store).await?;
-        newest.filter(|it| it.number == self.number).map(drop).ok_or_else(|| self.overtaken())
+        if newest.map(|it| it.label) == self.last { Ok(()) } else { Err(self.overtaken()) }
     }
 
     /// Writes the new cluster's label.
@@ -68,14 +73,18 @@ impl<'a> Succession<'a> {
     }
 
     async fn append(&mut self, label: Label) -> Result<Label, LabelError> {
+        self.check_claim().await?;
         let label = Label { generation_floor: self.generation_floor, ..label };
         let (store, number) = (self.store, self.number + 1);
         // An earlier attempt of this request may have taken the key.
         let is_stored = create(store, &key_of(number), format::encode(&label, number).into())
             .await?
             || read_number(store, number).await?.is_some_and(|it| it.label.as_ref() == Ok(&label));
-        self.number = number;
-        if is_stored { Ok(label) } else { Err(self.overtaken()) }
+        if !is_stored {
+            return Err(self.overtaken());
+        }
+        (self.number, self.last) = (number, Some(Ok(label.clone())));
+        Ok(label)
     }
 
     pub(crate) fn overtaken(&self) -> LabelError {

@@ -70,6 +70,23 @@ pub(super) async fn freeze(indexes: Indexes<'_>) -> Result<Frozen, LabelError> {
     }
 }
 
+/// The name's old root, frozen or not, if it has one that can be read.
+pub(super) async fn read_old_root(indexes: Indexes<'_>) -> Result<Option<Box<OldRoot>>, ReadError> {
+    let Indexes { store, tenant, .. } = indexes;
+    let decode = |body: &[u8]| {
+        Ok(decode_name_key(body, tenant)?
+            .unwrap_or_else(|| Frozen::Root(decode_root(body, tenant, 0))))
+    };
+    let key = keys::name(tenant);
+    match store
+        .get_decoded(indexes.request(Operation::Get, &key, 0), MOST_INDEX_BYTES, decode)
+        .await?
+    {
+        Found::Whole(_, Frozen::Root(root)) => Ok(root.ok()),
+        _ => Ok(None),
+    }
+}
+
 fn encode_name_key(root: &[u8], modified_seconds: u64) -> Bytes {
     let mut out = begin(NAME_KEY_VERSION, FROZEN_ROOT);
     out.extend_from_slice(&modified_seconds.to_le_bytes());

@@ -4,9 +4,10 @@
 //! from which the root does not descend therefore proves that an older root has been put back.
 
 use bytes::Bytes;
-use tidewell_store::{Condition, Failure, Operation, ReadError};
+use tidewell_store::{Condition, Operation, ReadError};
 use tidewell_types::{Generation, IndexState, TenantName};
 
+use super::earlier_run::exists;
 use super::old_root::OldRoot;
 use super::put;
 use crate::label::LabelError;
@@ -50,6 +51,10 @@ impl Marker {
     }
 }
 
+pub(super) fn stop_marker_key(tenant: &TenantName) -> String {
+    STOP.key(tenant)
+}
+
 pub(super) async fn write_stop_marker(indexes: Indexes<'_>) -> Result<(), LabelError> {
     put(indexes, &STOP.key(indexes.tenant), BODY, Condition::None).await.map(drop)
 }
@@ -75,12 +80,7 @@ pub(super) async fn restore_markers(
 }
 
 async fn has_origin(indexes: Indexes<'_>, origin: u64) -> Result<bool, ReadError> {
-    let key = format!("{FLOORS}{}/0-origin-{origin}", indexes.tenant);
-    match indexes.store.get(indexes.request(Operation::Get, &key, 0), 0).await {
-        Ok(_) => Ok(true),
-        Err(Failure::Missing) => Ok(false),
-        Err(why) => Err(ReadError::unavailable(&key, why)),
-    }
+    exists(indexes, &format!("{FLOORS}{}/0-origin-{origin}", indexes.tenant)).await
 }
 
 /// The markers that old versions have written for the name.

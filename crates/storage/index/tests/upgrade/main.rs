@@ -4,6 +4,7 @@ mod endpoints;
 mod fixture;
 mod label;
 mod listings;
+mod repeats;
 mod roots;
 
 const URL: &str = "s3://bucket/prefix";

@@ -139,14 +139,17 @@ async fn a_purged_tenant_can_be_restored_although_its_name_has_been_used_again()
     delete(&site.live.store(), 2, None).await;
     Owner::attach(site.live.store(), 3).await;
     site.back_up().await;
-    assert_eq!(site.backed_up_contents().await, purged);
+    let find = async |from: &str| find_in_backup(&site.vault.store(), from, &tenant()).await;
+    // Either tenant may be meant, and the wrong one would be empty or another customer's.
+    assert!(find(VAULT).await.unwrap_err().to_string().contains(&format!("#index:{number} ")));
 
     let newer = serve(&site.live).await;
     let report = serde_json::to_value(site.back_up().await).unwrap();
     assert_eq!(site.backed_up_contents().await, newer);
-    let find = async |from: &str| find_in_backup(&site.vault.store(), from, &tenant()).await;
     let from = report["replaced"][0]["from"].as_str().unwrap();
     assert_eq!(find(from).await.unwrap(), number);
+    let copy = read_index_at(&site.vault.store(), &tenant(), number).await.unwrap();
+    assert_eq!(contents(&site.vault, &copy).await, purged);
     assert!(find("s3://vault#index:99").await.unwrap_err().to_string().contains(from));
 
     site.vault.lose("objects/t/1/1-0");
@@ -243,9 +246,79 @@ async fn a_clusters_own_bucket_is_adopted_only_while_its_controllers_cannot_lead
     assert_ne!(adopt_with(&store, LIVE, options).await.unwrap().id, label.id);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_paused_adoption_stops_although_the_numbers_of_its_labels_have_been_used_again() {
+    for killed_runs in 0..3 {
+        for request in 2.. {
+            let site = Site::new(1, 1).await;
+            site.back_up().await;
+            let pristine = owner::Backup::of(&site.vault);
+            for _ in 0..killed_runs {
+                let killed = site.vault.client();
+                let stop = killed.hold(|it| it.key == keys::ANNOUNCED);
+                until_caught(&stop, adopt(&killed.store(), VAULT, None)).await;
+            }
+            let process = site.vault.client();
+            let (store, pause) = (process.store(), pause_at(&process, request));
+            let mut slow = pin!(adopt(&store, VAULT, None));
+            tokio::select! { biased; () = pause.caught(1) => {}, _ = &mut slow => break }
+            pristine.set_back(&site.vault);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            let label = adopt(&site.vault.store(), VAULT, None).await.unwrap();
+            let newer = serve(&site.vault).await;
+            let is_label_put = |it: &Logged| it.is_write() && it.key.starts_with("label/");
+            let is_sending_label = process.take_log().last().is_some_and(is_label_put);
+            pause.release();
+            let outcome = slow.await;
+            // Nothing can stop a label that is already on its way. It changes no tenant.
+            if !is_sending_label {
+                assert!(outcome.is_err(), "paused at request {request}");
+                assert_eq!(read_label(&store, VAULT).await, Ok(label));
+            }
+            assert_eq!(contents_of(&site.vault).await, newer, "paused at request {request}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_adopted_by_its_manifest_in_a_prefix_that_was_labelled_and_never_used() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    delete(&site.live.store(), 2, None).await;
+    site.back_up().await;
+    let copy = TestBucket::new(2);
+    init_label(&copy.store(), "s3://copy", None).await.unwrap();
+    owner::Backup::of(&site.vault).copy_over(&copy);
+    adopt(&copy.store(), "s3://copy", None).await.unwrap();
+    assert_eq!(head(&copy, &[]).await.unwrap().state, IndexState::Tombstone);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_has_lost_its_indexes_and_was_refilled_from_a_backup_is_not_adopted() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    let keys = site.live.keys().into_iter();
+    keys.filter(|key| key.starts_with(keys::INDEXES)).for_each(|key| site.live.lose(&key));
+    owner::Backup::of(&site.vault).copy_over(&site.live);
+    let options = AdoptOptions { holds_leader_lock: true, ..AdoptOptions::default() };
+    let refusal = adopt_with(&site.live.store(), LIVE, options).await.unwrap_err();
+    assert!(refusal.to_string().contains("an empty prefix"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_versions_backup_no_longer_replaces_the_label_once_it_has_been_continued() {
+    let site = Site::new(1, 1).await;
+    let label = read_label(&site.live.store(), LIVE).await;
+    site.back_up().await;
+    label_as_earlier_version(&site).await;
+    site.back_up().await;
+    owner::Backup::of(&site.vault).copy_over(&site.live);
+    assert_eq!(read_label(&site.live.store(), LIVE).await, label);
+}
+
 #[test]
 fn a_virtual_hosted_endpoint_is_used_only_for_the_bucket_that_it_names() {
-    for endpoint in ["http://live.localhost:1", "http://127.0.0.1:1/live"] {
+    for endpoint in ["http://live.copy.s3.localhost:1", "http://127.0.0.1:1/live.copy"] {
         let variables = [
             ("AWS_ENDPOINT_URL", endpoint),
             ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "True"),
@@ -254,7 +327,9 @@ fn a_virtual_hosted_endpoint_is_used_only_for_the_bucket_that_it_names() {
         ];
         let variables = variables.map(|(name, value)| (name.to_owned(), value.to_owned()));
         let open = |url| tidewell_store::S3Bucket::open(url, variables.clone(), 1);
-        open("s3://live/prefix").unwrap();
-        assert!(open(VAULT).is_err_and(|why| why.to_string().contains("VIRTUAL_HOSTED")));
+        open("s3://live.copy/prefix").unwrap();
+        for other in [VAULT, "s3://live"] {
+            assert!(open(other).is_err_and(|why| why.to_string().contains("VIRTUAL_HOSTED")));
+        }
     }
 }
