@@ -12,11 +12,12 @@ async fn a_redirect_keeps_the_query_and_never_lowers_its_generation() {
     let server = rig.add_server(0).await;
     rig.create(&server).await;
     for (query, expected) in [
-        ("lsn=5", "lsn=5&incarnation=1&generation=1&routed=1"),
-        ("generation=8&lsn=5", "lsn=5&incarnation=1&generation=8&routed=1"),
+        ("lsn=5", "incarnation=1&generation=1&routed=1"),
+        ("generation=8&lsn=5", "incarnation=1&generation=8&routed=1"),
     ] {
         let reply = rig.get(&format!("/v1/tenants/a/pages/7?{query}")).await;
         assert_eq!((reply.status, &reply.body["code"]), (307, &json!("moved")));
+        let expected = format!("lsn=5&cluster={CLUSTER}&{expected}");
         assert_eq!(reply.location, Some(format!("{}/v1/tenants/a/pages/7?{expected}", server.url)));
     }
     let large = rig.ask("POST", "/v1/tenants/a/log", "x".repeat(20 << 20).into()).await;
@@ -48,7 +49,7 @@ async fn routes_are_given_for_the_tenants_that_exist() {
     rig.create(&server).await;
     let expected = json!([{
         "tenant": "a", "incarnation": 1, "generation": 1,
-        "server": 3, "address": "wire:1", "url": server.url,
+        "server": 3, "address": "wire:1", "url": server.url, "cluster": CLUSTER,
     }]);
     assert_eq!(rig.ask("POST", "/v1/routes", json!(["b", "a"])).await.body, expected);
     assert_eq!(rig.get("/v1/tenants").await.body, expected);
