@@ -45,7 +45,7 @@ The mode kept nobody out. It only saved a reader one round trip, about 0.1 ms on
 
 A program that sets the mode for all databases inside a transaction, and commits no write to the
 tenant, keeps its locks. SQLite makes no call to the tenant in that case.
-[A later fix](bugs/sqlite-exclusive-mode-amid-a-transaction.md) hears of the pragma elsewhere.
+[A hook on the connection](sqlite-statement-hook.md) hears of the pragma elsewhere.
 
 ## The tests
 

@@ -34,13 +34,10 @@ Other attached files no longer inherit the mode in those cases. The hook replace
 `sqlite3_profile` and `sqlite3_trace` hooks, but not `sqlite3_trace_v2`. Each transaction on an attached
 tenant allocates one method table.
 
-## What remains
+## What became of it
 
-SQLite can be built without `sqlite3_profile`, and setting a trace hook removes that hook until the tenant's
-next lock. With a main database in memory, a pragma within a transaction then still keeps the snapshot.
-`a_trace_hook_that_is_set_amid_such_a_transaction_keeps_no_snapshot` shows it, and is expected to fail. By
-reading, a statement that is prepared with a reread of the schema and run only later can also see an old
-header.
+The wrapper of the main file [crashed programs](sqlite-shared-main-file-crashed-the-program.md), and
+[the hook has replaced it](../sqlite-statement-hook.md). That page lists what remains.
 
 Two other hooks were rejected without being built. The authorizer hears every pragma, but taking it would
 remove a program's defence against untrusted SQL. Giving a database in memory a method table makes SQLite

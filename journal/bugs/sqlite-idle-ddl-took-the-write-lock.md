@@ -22,3 +22,6 @@ A read-only database never takes the lock early, nor does `CREATE … IF NOT EXI
 
 If such a statement does have work to do, it begins as a reader, and so needs a `busy_timeout` beside other
 writers.
+
+After a `BEGIN` [that did not help](sqlite-idle-ddl-defeated-the-busy-timeout.md), so there a connection that
+may write takes the lock early again.

@@ -11,6 +11,12 @@ pub fn may_only_read(mut sql: &[u8]) -> bool {
     next_is(&["create", "drop"]) && (0..3).any(|_| next_is(&["if"]))
 }
 
+/// Whether this can be a `PRAGMA locking_mode`. A wrong "yes" only costs time.
+pub fn mentions_locking_mode(sql: &[u8]) -> bool {
+    const NAME: &[u8] = b"locking_mode";
+    sql.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME))
+}
+
 /// Skips spaces and comments. The word is empty if anything else comes first.
 fn take_word<'a>(sql: &mut &'a [u8]) -> &'a [u8] {
     loop {

@@ -194,6 +194,20 @@ async fn what_such_a_transaction_rolls_back_without_a_journal_is_never_committed
 }
 
 #[tokio::test]
+async fn nor_is_it_committed_if_sqlite_keeps_the_lock() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut other = create(&rig, "shop").await;
+    let mut shell = rig.attach_to_file("shop").await;
+    shell.ok("PRAGMA shop.cache_size=5; PRAGMA journal_mode=OFF;").await;
+    // Setting a trace hook removes the extension's, so the draft outlasts the rollback.
+    shell.ok(&format!("BEGIN; {LARGE}\n.trace off\n{EXCLUSIVE} ROLLBACK;")).await;
+    shell.fails(ROWS, "disk I/O error").await;
+    shell.ok("PRAGMA journal_mode=MEMORY; INSERT INTO t VALUES (2);").await;
+    other.checked_contents().await;
+    assert_eq!(other.ok(&format!("SELECT count(*) FROM u; {ROWS}")).await, "0\n1 2");
+}
+
+#[tokio::test]
 async fn an_exclusive_connection_goes_on_after_a_transaction_that_was_too_large() {
     let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;

@@ -1,5 +1,6 @@
 //! The ways in which exclusive mode on a plain main database could leave a tenant locked for good.
 
+use crate::python;
 use crate::rig::Rig;
 use crate::shell::Shell;
 
@@ -72,7 +73,99 @@ async fn a_schema_that_is_read_again_in_exclusive_mode_keeps_no_snapshot() {
     assert_sees_new_commits(&mut shell, &mut other).await;
 }
 
-/// An open bug: see `journal/bugs/sqlite-exclusive-mode-amid-a-transaction.md`.
+/// Runs a program that has `other`, a connection to the tenant, and the statements above.
+async fn run_python(program: &str) -> String {
+    let (rig, _) = start().await;
+    let names = format!("ATTACH, BALANCE, EXCLUSIVE = {ATTACH:?}, {BALANCE:?}, {EXCLUSIVE:?}");
+    python::run(&rig, &format!("{names}\nother = connect('file:shop?vfs=tidewell'){program}")).await
+}
+
+#[tokio::test]
+async fn connections_that_share_a_main_file_do_not_use_each_others_memory() {
+    const PROGRAM: &str = r#"
+first, second = (connect("file:main.db?cache=shared") for _ in range(2))
+for db in first, second:
+    db.executescript(f"{ATTACH} BEGIN; {BALANCE}")
+first.close()
+second.execute(EXCLUSIVE).fetchall()
+print(*second.execute("PRAGMA main.locking_mode").fetchone())
+"#;
+    assert_eq!(run_python(PROGRAM).await, "exclusive");
+}
+
+#[tokio::test]
+async fn a_mode_that_is_set_amid_a_transaction_is_reported() {
+    let (rig, _) = start().await;
+    let mut shell = rig.attach_to_file("shop").await;
+    assert_eq!(shell.ok(&format!("BEGIN; {BALANCE} {EXCLUSIVE}")).await, "0\nexclusive");
+}
+
+#[tokio::test]
+async fn a_tenant_keeps_no_snapshot_after_the_main_tenant_is_replaced() {
+    const PROGRAM: &str = r#"
+db = connect("file:rates?vfs=tidewell")
+db.executescript(f"CREATE TABLE rates(x); {ATTACH} {BALANCE}")
+db.deserialize(db.serialize())
+db.executescript(f"{BALANCE} {EXCLUSIVE} {BALANCE}")
+other.execute("UPDATE account SET balance = 1")
+print(*db.execute(BALANCE).fetchone())
+"#;
+    assert_eq!(run_python(PROGRAM).await, "1");
+}
+
+/// Runs `request` while a cursor is open, closes that early, and reads another's commit.
+async fn assert_closed_cursor_keeps_no_snapshot(request: &str) {
+    let program = format!(
+        r#"
+other.execute("INSERT INTO account VALUES (0), (0)")
+db = connect(":memory:")
+db.execute(ATTACH)
+cursor = db.execute(BALANCE)
+{request}
+cursor.close()
+other.execute("UPDATE account SET balance = 1")
+print(*db.execute(BALANCE).fetchone())
+"#
+    );
+    assert_eq!(run_python(&program).await, "1", "an old snapshot");
+}
+
+#[tokio::test]
+async fn a_cursor_that_is_closed_early_keeps_no_snapshot() {
+    assert_closed_cursor_keeps_no_snapshot("db.execute(EXCLUSIVE).fetchall()").await;
+    assert_closed_cursor_keeps_no_snapshot("db.execute(EXCLUSIVE).close()").await;
+}
+
+/// Runs `setup` and the pragma, and then looks for a table before and after another makes it.
+async fn assert_failed_prepare_keeps_no_snapshot(setup: &str) {
+    let (rig, mut other) = start().await;
+    let mut shell = rig.attach_to_file("shop").await;
+    shell.ok(&format!("VACUUM;\n{setup}\n{EXCLUSIVE}")).await;
+    shell.fails("SELECT * FROM shop.jobs;", "no such table").await;
+    other.ok("CREATE TABLE jobs(name);").await;
+    shell.run("SELECT * FROM shop.jobs;").await.expect("an old snapshot");
+}
+
+#[tokio::test]
+async fn a_statement_that_fails_to_prepare_keeps_no_snapshot() {
+    assert_failed_prepare_keeps_no_snapshot("").await;
+}
+
+/// An open bug: see `journal/sqlite-statement-hook.md`.
+#[tokio::test]
+#[should_panic(expected = "an old snapshot")]
+async fn nor_does_it_if_a_trace_hook_was_set_just_before_the_pragma() {
+    assert_failed_prepare_keeps_no_snapshot(".trace off").await;
+}
+
+/// An open bug: see `journal/sqlite-statement-hook.md`.
+#[tokio::test]
+#[should_panic(expected = "an old snapshot")]
+async fn a_pragma_that_is_left_unfinished_keeps_no_snapshot() {
+    assert_closed_cursor_keeps_no_snapshot("unfinished = db.execute(EXCLUSIVE)").await;
+}
+
+/// An open bug: see `journal/sqlite-statement-hook.md`.
 #[tokio::test]
 #[should_panic(expected = "an old snapshot")]
 async fn a_trace_hook_that_is_set_amid_such_a_transaction_keeps_no_snapshot() {

@@ -16,6 +16,7 @@ mod many;
 mod names;
 mod past;
 mod pragmas;
+mod python;
 mod recipes;
 #[expect(dead_code, reason = "the tests of the promises use the rest")]
 #[path = "../promises/rig.rs"]

@@ -1,5 +1,6 @@
 //! Names that SQLite could take for another database than the one that was meant.
 
+use crate::python;
 use crate::rig::Rig;
 use crate::shell::{Shell, extension};
 
@@ -18,10 +19,7 @@ async fn a_tenants_name_is_not_attached_or_written_as_a_local_file() {
 #[tokio::test]
 async fn the_shared_cache_does_not_take_a_tenants_past_for_its_present() {
     const PROGRAM: &str = r#"
-import ctypes, sqlite3, sys
-loader = sqlite3.connect(":memory:")
-loader.enable_load_extension(True)
-loader.load_extension(sys.argv[1])
+import ctypes
 assert ctypes.CDLL("libsqlite3.so.0").sqlite3_enable_shared_cache(1) == 0
 now = sqlite3.connect("file:shop?vfs=tidewell", uri=True)
 now.executescript("CREATE TABLE t AS SELECT 'old' AS v; UPDATE t SET v = 'new'")
@@ -29,8 +27,32 @@ past = sqlite3.connect("file:shop?vfs=tidewell&lsn=100", uri=True)
 print(*(db.execute("SELECT v FROM t").fetchone()[0] for db in (past, now)))
 "#;
     let rig = Rig::for_sqlite(1).await;
-    let mut python = tokio::process::Command::new("/usr/bin/python3");
-    python.args(["-c", PROGRAM]).arg(extension()).env("TIDEWELL_URL", rig.cluster.url());
-    let output = python.output().await.unwrap();
-    assert_eq!(output.stdout, b"old new\n", "{output:?}");
+    assert_eq!(python::run(&rig, PROGRAM).await, "old new");
+}
+
+#[tokio::test]
+async fn a_relative_path_in_a_tenants_name_does_not_lead_to_a_local_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("file:shop?vfs=tidewell&token_file=../../shop.token");
+    let mut shell = Shell::local_with_extension("", ":memory:".as_ref()).await;
+    shell.fails(&format!("ATTACH '{}' AS shop;", path.display()), "unable to open").await;
+    shell.fails(&format!(".open '{}'", path.display()), "turn URIs on").await;
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_name_that_leads_to_no_tenant_is_not_opened() {
+    let mut shell = Shell::local_with_extension("", ":memory:".as_ref()).await;
+    for name in ["?", ":memory:?", "shop?mode=memory&"] {
+        shell.fails(&format!(".open 'file:{name}vfs=tidewell'"), "needs a tenant's name").await;
+    }
+}
+
+/// An open bug: see `journal/bugs/sqlite-empty-name-had-no-tenant.md`.
+#[tokio::test]
+#[should_panic(expected = "no tenant")]
+async fn a_name_that_leads_to_no_tenant_is_not_attached() {
+    let mut shell = Shell::local_with_extension("", ":memory:".as_ref()).await;
+    let commit = "ATTACH 'file:?vfs=tidewell' AS shop; CREATE TABLE shop.t(x);";
+    shell.run(commit).await.expect_err("a commit went to no tenant");
 }

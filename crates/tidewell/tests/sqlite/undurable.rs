@@ -75,6 +75,32 @@ async fn a_write_transaction_reads_no_row_and_no_header_that_can_be_lost() {
     assert_eq!(run_beside_a_commit_that_is_lost(&commit, &look).await, "1\nann");
 }
 
+#[tokio::test]
+async fn a_connection_that_waited_for_a_lost_commit_keeps_none_of_its_schema() {
+    let (rig, mut first) = start().await;
+    let mut survivor = rig.open("inn").await;
+    survivor.ok(&format!("{WAIT_FOR_THE_LOCK}\n{NAMES}")).await;
+    let hold = Hold { limit: Some(1), ..Hold::before(Method::Put, "index/") };
+    let hold = rig.store().hold(hold).await.unwrap();
+    first.send("CREATE TABLE lost AS SELECT zeroblob(50000);").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    // This keeps a second attempt at the PUT from saving the commit.
+    rig.store().set_faults(&outage()).await.unwrap();
+    wait_until_lock_is_held(&rig, false).await;
+    survivor.send("BEGIN IMMEDIATE; PRAGMA integrity_check; ROLLBACK;").await;
+    wait_until_lock_is_held(&rig, true).await;
+    first.kill().await;
+    rig.cluster.kill(SERVER).await;
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    rig.restart(SERVER).await;
+    assert_eq!(survivor.answer().await.unwrap(), "ok");
+    // This has the pages, the change counter and the schema cookie of the commit that was lost.
+    let mut third = rig.open("inn").await;
+    third.ok(&format!("{WAIT_FOR_THE_LOCK}\nCREATE TABLE kept AS SELECT randomblob(50000);")).await;
+    survivor.fails("SELECT count(*) FROM lost;", "no such table").await;
+    assert_eq!(survivor.checked_contents().await, third.checked_contents().await);
+}
+
 async fn wait_until_ingested(rig: &Rig, lsn: u64) {
     let has_it = async || rig.tenant("inn").marks().await.unwrap().ingested.lsn >= Lsn(lsn);
     eventually("the commit is ingested", has_it).await;

@@ -228,12 +228,20 @@ async fn reads_and_commits_go_on_while_the_controller_is_frozen() {
 async fn a_change_of_the_schema_that_has_nothing_to_do_is_a_read() {
     let (rig, mut writer) = start().await;
     let idle = "CREATE TABLE IF NOT EXISTS guests(name); DROP TABLE IF EXISTS ghosts;";
-    for name in ["inn", "inn?mode=ro"] {
+    for (name, begin) in [("inn", ""), ("inn?mode=ro", ""), ("inn?mode=ro", "BEGIN;")] {
         let mut reader = rig.open(name).await;
         writer.ok("BEGIN IMMEDIATE;").await;
-        reader.ok(&format!("{NAMES} BEGIN; {idle} {NAMES}")).await;
+        reader.ok(&format!("{NAMES} {begin} {idle} {NAMES}")).await;
         writer.ok(&format!("COMMIT; {}", admit("bo"))).await;
     }
+}
+
+#[tokio::test]
+async fn a_transaction_that_begins_with_such_a_change_is_not_overtaken() {
+    let (rig, mut first) = start().await;
+    first.ok("BEGIN; CREATE TABLE IF NOT EXISTS guests(name);").await;
+    rig.open("inn").await.fails(&admit("never"), BUSY).await;
+    assert_eq!(first.ok(&format!("{} COMMIT; {NAMES}", admit("bo"))).await, "ann bo");
 }
 
 #[tokio::test]

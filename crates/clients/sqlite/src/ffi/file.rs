@@ -5,19 +5,17 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null;
-use std::rc::Rc;
 use std::slice;
 
 use libsqlite3_sys::*;
 use tidewell_types::PAGE_BYTES;
 
 use super::guard::{Guarded, shield};
-use super::lock_watch::{self, LockWatch};
 use super::locking_mode::{self, LockingMode};
 use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
 use super::schema::Schema;
-use super::{host, pragma, super_journal};
+use super::{host, pragma, statement_hook, super_journal};
 use crate::connection::{Connection, Lock, Turn};
 use crate::database::Intent;
 use crate::failure::Failure;
@@ -33,7 +31,6 @@ pub struct File {
     handle: *const *mut sqlite3,
     locking_mode: LockingMode,
     is_locked: bool,
-    lock_watch: Option<Rc<LockWatch>>,
 }
 
 static METHODS: sqlite3_io_methods = method_table!();
@@ -50,7 +47,6 @@ impl File {
             handle: null(),
             locking_mode: LockingMode::Unknown,
             is_locked: false,
-            lock_watch: None,
         };
         // SAFETY: as above; SQLite aligns it to eight bytes.
         unsafe { at.cast::<File>().write(file) }
@@ -114,10 +110,8 @@ unsafe fn watch_lock(file: *mut sqlite3_file) {
     // SAFETY: see the top. Nothing here has SQLite call the file.
     let (schema, file) = unsafe { (schema(file), &mut *file.cast::<File>()) };
     file.is_locked = true;
-    let is_exposed =
-        |it: &Schema| file.locking_mode != LockingMode::StaysNormal && !it.is_main_a_tenant();
+    let is_exposed = |it: &Schema| file.locking_mode != LockingMode::StaysNormal && !it.is_main();
     let Some(schema) = schema.filter(is_exposed) else { return };
-    file.lock_watch = LockWatch::start(&schema);
     let is_reset_due = file.locking_mode == LockingMode::ResetDue;
     if is_reset_due {
         // Without its cache, the next query has to call the file, which then resets the mode.
@@ -126,17 +120,15 @@ unsafe fn watch_lock(file: *mut sqlite3_file) {
             Ok(())
         });
     }
-    if is_reset_due || file.lock_watch.is_none() {
-        lock_watch::release_kept_locks_after_statements(&schema);
-    }
+    statement_hook::install(&schema, is_reset_due);
 }
 
 /// # Safety
 ///
-/// `file` is a pager's own, of any VFS, and is not borrowed.
-pub unsafe fn is_locked_tenant(file: *mut sqlite3_file) -> bool {
+/// `file` is a tenant's that is open, and is not borrowed.
+pub unsafe fn is_locked(file: *mut sqlite3_file) -> bool {
     // SAFETY: as above.
-    unsafe { is_tenant(&*file) && (*file.cast::<File>()).is_locked }
+    unsafe { (*file.cast::<File>()).is_locked }
 }
 
 /// `None` until SQLite has told the file of its connection, which is before any statement.
@@ -284,7 +276,7 @@ unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
             own.locking_mode = LockingMode::Unknown;
         }
         if level == SQLITE_LOCK_NONE {
-            (own.is_locked, own.lock_watch) = (false, None);
+            own.is_locked = false;
         }
         with(file, SQLITE_IOERR_UNLOCK, |connection| {
             connection.unlock(lock_of(level));

@@ -8,8 +8,9 @@
 //! | That pragma comes | The tenant |
 //! |---|---|
 //! | before the `ATTACH` | does not inherit the mode: [`end_exclusive_default`] |
-//! | while the tenant is unlocked | grants no lock until [`reset`] has succeeded |
-//! | while the tenant is locked | hears of it through `lock_watch` |
+//! | later | is reset as the pragma ends, by `statement_hook` |
+//!
+//! A program can remove that hook, so a tenant also grants no lock until [`reset`] has succeeded.
 
 use std::ffi::c_int;
 
@@ -22,23 +23,23 @@ pub enum LockingMode {
     Unknown,
     /// The mode may be exclusive, and SQLite was reading a schema, when it cannot be changed.
     ResetDue,
-    /// The mode is normal. The main database is a tenant, and declines every pragma that names none.
+    /// The mode is normal. This is the main database, which declines every pragma that names none.
+    /// An attached tenant cannot rely on that, since `sqlite3_deserialize` can replace the main one.
     StaysNormal,
 }
 
 /// Sets the mode to normal if it may be exclusive. This runs statements, so nothing of the file may
 /// be borrowed. They fail if the program cancels its own statement, or if an authorizer forbids them.
 pub fn reset(schema: &Schema) -> Result<LockingMode, c_int> {
-    let is_main_a_tenant = schema.is_main_a_tenant();
     // Whatever changes a tenant's mode unseen also sets the connection's default.
     match schema.is_exclusive_by_default() {
         Ok(true) if schema.is_reading_a_schema()? => return Ok(LockingMode::ResetDue),
         Ok(true) => schema.set_normal_mode()?,
         Ok(false) => {}
-        Err(_) if is_main_a_tenant => return Ok(LockingMode::Unknown),
+        Err(_) if schema.is_main_a_tenant() => return Ok(LockingMode::Unknown),
         Err(code) => return Err(code),
     }
-    Ok(if is_main_a_tenant { LockingMode::StaysNormal } else { LockingMode::Unknown })
+    Ok(if schema.is_main() { LockingMode::StaysNormal } else { LockingMode::Unknown })
 }
 
 /// For a tenant that is being attached, and is about to get the connection's default mode. This makes

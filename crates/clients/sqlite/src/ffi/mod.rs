@@ -12,12 +12,12 @@ mod guard;
 mod host;
 mod kept_journal;
 mod large_journal;
-mod lock_watch;
 mod locking_mode;
 mod methods;
 mod pragma;
 mod process;
 mod schema;
+mod statement_hook;
 mod super_journal;
 mod unparsed_uri;
 

@@ -4,7 +4,7 @@
 //! is assumed if the file is not in that list.
 
 use std::cell::Cell;
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::{io, iter};
@@ -18,6 +18,7 @@ use crate::statement::may_only_read;
 
 type Text = *const c_char;
 type Profiler = unsafe extern "C" fn(*mut c_void, Text, sqlite3_uint64);
+type Tracer = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
 
 struct Routines {
     get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
@@ -39,6 +40,7 @@ struct Routines {
     stmt_readonly: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     db_readonly: unsafe extern "C" fn(*mut sqlite3, Text) -> c_int,
+    trace: unsafe extern "C" fn(*mut sqlite3, c_uint, Option<Tracer>, *mut c_void) -> c_int,
     /// A SQLite that was built without its deprecated calls lacks this one.
     profile:
         Option<unsafe extern "C" fn(*mut sqlite3, Option<Profiler>, *mut c_void) -> *mut c_void>,
@@ -74,6 +76,7 @@ pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
             stmt_readonly: (*api).stmt_readonly?,
             finalize: (*api).finalize?,
             db_readonly: (*api).db_readonly?,
+            trace: (*api).trace_v2?,
             profile: (*api).profile,
         }
     });
@@ -96,10 +99,6 @@ impl Schema {
         Some(Schema { routines: ROUTINES.get()?, handle, file })
     }
 
-    pub fn handle(&self) -> *mut sqlite3 {
-        self.handle
-    }
-
     pub fn file(&self) -> *mut sqlite3_file {
         self.file
     }
@@ -118,13 +117,19 @@ impl Schema {
         })
     }
 
-    /// Has SQLite pass the connection to `call` after each statement. Of SQLite's hooks, this is the
-    /// one that drivers leave unused.
-    pub fn call_after_statements(&self, call: Profiler) {
-        if let Some(profile) = self.routines.profile {
-            // SAFETY: see `new`.
-            unsafe { profile(self.handle, Some(call), self.handle.cast()) };
-        }
+    /// Has SQLite pass the connection to `call` after each statement, and tells whether it can.
+    pub fn set_profile_hook(&self, call: Profiler) -> bool {
+        let Some(profile) = self.routines.profile else { return false };
+        // SAFETY: see `new`.
+        unsafe { profile(self.handle, Some(call), self.handle.cast()) };
+        true
+    }
+
+    /// Has SQLite pass the connection to `call` after each statement.
+    pub fn set_trace_hook(&self, call: Tracer) {
+        let trace = self.routines.trace;
+        // SAFETY: see `new`.
+        unsafe { trace(self.handle, SQLITE_TRACE_PROFILE, Some(call), self.handle.cast()) };
     }
 
     pub fn is_between_transactions(&self) -> bool {
@@ -133,7 +138,9 @@ impl Schema {
     }
 
     /// Whether the statement that is locking this database is sure to write to it: every running
-    /// statement writes, and the connection has only this database open, for writing.
+    /// statement writes, and the connection has only this database open, for writing. A change of
+    /// the schema that may have nothing to do counts only after a `BEGIN`. A transaction that began
+    /// with it as a reader could not wait for the write lock at its next statement.
     pub fn is_about_to_be_written(&self) -> bool {
         let Routines { next_stmt, stmt_busy, stmt_readonly, db_readonly, sql, .. } = self.routines;
         // SAFETY: see `new`. No statement is finalized while SQLite is calling the file.
@@ -141,8 +148,11 @@ impl Schema {
             let after = |&last: &_| Some(next_stmt(self.handle, last)).filter(|it| !it.is_null());
             let statements = iter::successors(after(&null_mut()), after);
             let mut running = statements.filter(|&it| stmt_busy(it) != 0).peekable();
-            let is_in_doubt =
-                |text: Text| !text.is_null() && may_only_read(CStr::from_ptr(text).to_bytes());
+            let is_in_doubt = |text: Text| {
+                self.is_between_transactions()
+                    && !text.is_null()
+                    && may_only_read(CStr::from_ptr(text).to_bytes())
+            };
             running.peek().is_some()
                 && running.all(|it| stmt_readonly(it) == 0 && !is_in_doubt(sql(it)))
                 && db_readonly(self.handle, c"main".as_ptr()) == 0
@@ -150,8 +160,12 @@ impl Schema {
         all_write && self.all().all(|database| database.file == self.file)
     }
 
-    pub fn main_file(&self) -> *mut sqlite3_file {
+    fn main_file(&self) -> *mut sqlite3_file {
         self.file_of(c"main".as_ptr(), SQLITE_FCNTL_FILE_POINTER)
+    }
+
+    pub fn is_main(&self) -> bool {
+        self.main_file() == self.file
     }
 
     pub fn is_main_a_tenant(&self) -> bool {

@@ -1,22 +1,28 @@
-//! Refuses a local file that is named like a tenant.
+//! Refuses a local file that is named like a tenant, and a connection to our VFS that has no tenant.
 //!
 //! Where URIs are off, SQLite takes `file:shop?vfs=tidewell` for a file's name, and the program would
 //! write to the local disk without noticing. So the `xOpen` of the VFSs for local files is wrapped,
 //! and gives such a name a file that cannot be locked. That fails an `ATTACH` or a `VACUUM INTO`.
 //! A new connection takes no lock, and is refused by [`check`], which unlike `xOpen` can say why.
+//! `xFullPathname` is wrapped too, since it removes the start of a name that has `/../` in a parameter.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem;
-use std::ptr::{fn_addr_eq, null};
+use std::ptr::{fn_addr_eq, null, null_mut};
 use std::sync::OnceLock;
 
 use libsqlite3_sys::*;
 
 use super::methods::{method_table, sync, zeroed};
-use super::{guard, host};
+use super::schema::Schema;
+use super::{VFS_NAME, guard, host};
 
 const COMPLAINT: &str = "this name asks for vfs=tidewell, but SQLite took it for a local file; \
     turn URIs on, with uri=True in Python or SQLITE_USE_URI=1 for better-sqlite3";
+const NO_TENANT: &str = "vfs=tidewell needs a tenant's name; \
+    with an empty name, :memory: or mode=memory, SQLite would keep the database in this process";
+/// The full path of every name that should have been a tenant's URI.
+const REFUSED_PATH: &CStr = c"/file:?vfs=tidewell";
 
 type Open = unsafe extern "C" fn(
     *mut sqlite3_vfs,
@@ -25,9 +31,11 @@ type Open = unsafe extern "C" fn(
     c_int,
     *mut c_int,
 ) -> c_int;
+type FullPathname =
+    unsafe extern "C" fn(*mut sqlite3_vfs, *const c_char, c_int, *mut c_char) -> c_int;
 
-/// The `xOpen` of the default VFS. All of SQLite's own VFSs for files share it.
-static WRAPPED: OnceLock<Open> = OnceLock::new();
+/// The methods of the default VFS. All of SQLite's own VFSs for files share them.
+static WRAPPED: OnceLock<(Open, FullPathname)> = OnceLock::new();
 static REFUSING_METHODS: sqlite3_io_methods = method_table!();
 
 /// # Safety
@@ -35,15 +43,18 @@ static REFUSING_METHODS: sqlite3_io_methods = method_table!();
 /// `api` is the table of SQLite 3.39 or later.
 pub unsafe fn refuse_from_now_on(api: *const sqlite3_api_routines) -> Option<()> {
     // SAFETY: the table has these fields. A registered VFS is writable, since SQLite links it into a
-    // list that begins with the default. The store is of one aligned word, and a thread that reads
+    // list that begins with the default. Each store is of one aligned word, and a thread that reads
     // either value opens its file. SQLite calls `check` as an extension's entry point.
     let code = unsafe {
         let mut vfs = (*api).vfs_find?(null());
-        let default = vfs.as_ref()?.xOpen?;
-        let wrapped = *WRAPPED.get_or_init(|| default);
+        let default = (vfs.as_ref()?.xOpen?, vfs.as_ref()?.xFullPathname?);
+        let (own_open, own_full_pathname) = *WRAPPED.get_or_init(|| default);
         while !vfs.is_null() {
-            if (*vfs).xOpen.is_some_and(|own| fn_addr_eq(own, wrapped)) {
+            if (*vfs).xOpen.is_some_and(|it| fn_addr_eq(it, own_open)) {
                 (&raw mut (*vfs).xOpen).write_volatile(Some(open));
+                if (*vfs).xFullPathname.is_some_and(|it| fn_addr_eq(it, own_full_pathname)) {
+                    (&raw mut (*vfs).xFullPathname).write_volatile(Some(full_pathname));
+                }
             }
             vfs = (*vfs).pNext;
         }
@@ -56,6 +67,20 @@ pub unsafe fn refuse_from_now_on(api: *const sqlite3_api_routines) -> Option<()>
 
 fn is_named_like_a_tenant(path: Option<String>) -> bool {
     path.is_some_and(|path| path.contains("/file:") && path.contains("vfs=tidewell"))
+}
+
+unsafe extern "C" fn full_pathname(
+    vfs: *mut sqlite3_vfs,
+    name: *const c_char,
+    room: c_int,
+    out: *mut c_char,
+) -> c_int {
+    // SAFETY: the arguments are those of an `xFullPathname`.
+    guard::shield(SQLITE_CANTOPEN, || unsafe {
+        let is_refused = is_named_like_a_tenant(host::text(name).map(|name| format!("/{name}")));
+        let name = if is_refused { REFUSED_PATH.as_ptr() } else { name };
+        WRAPPED.get().map_or(SQLITE_CANTOPEN, |(_, own)| own(vfs, name, room, out))
+    })
 }
 
 unsafe extern "C" fn open(
@@ -73,7 +98,7 @@ unsafe extern "C" fn open(
             out_flags.as_mut().into_iter().for_each(|out| *out = flags);
             return SQLITE_OK;
         }
-        WRAPPED.get().map_or(SQLITE_CANTOPEN, |own| own(vfs, name, file, flags, out_flags))
+        WRAPPED.get().map_or(SQLITE_CANTOPEN, |(own, _)| own(vfs, name, file, flags, out_flags))
     })
 }
 
@@ -86,10 +111,19 @@ unsafe extern "C" fn check(
     guard::shield(SQLITE_OK, || unsafe {
         let path =
             (*api).db_filename.and_then(|name| host::text(name(connection, c"main".as_ptr())));
-        if !is_named_like_a_tenant(path) {
+        // SQLite opens a temporary database, or one in memory, without calling its VFS.
+        let lacks_its_tenant = |it: Schema| {
+            it.main_vfs().as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == VFS_NAME)
+                && !it.is_main_a_tenant()
+        };
+        let complaint = if is_named_like_a_tenant(path) {
+            COMPLAINT
+        } else if Schema::new(connection, null_mut()).is_some_and(lacks_its_tenant) {
+            NO_TENANT
+        } else {
             return SQLITE_OK;
-        }
-        *message = host::string(COMPLAINT);
+        };
+        *message = host::string(complaint);
         SQLITE_CANTOPEN
     })
 }
