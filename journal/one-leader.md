@@ -17,23 +17,24 @@ and never by what etcd says of it. `etcd/vacancy.rs` decides this for terms.
 | Require a newer etcd | Unchanged | The manual installs 3.4, and a deleted key would still make two leaders. |
 | Wait a whole lease after the key has vanished | Two leases, by calculation | It is safe, and twice as slow. |
 | Ask etcd for the lease's remaining time | Unchanged | The answer needs no quorum, so the stalled member can give it. |
-| Write a note with each renewal, and count from the last write seen | Unchanged | Chosen. |
+| Write a note with each renewal, and count from the last write seen | Unchanged | It was built first, and [a slow disk left no leader](bugs/a-slow-etcd-disk-left-no-leader.md). |
+| Renew by reading the note, which a follower challenges if the leader does not answer it | Unchanged | Chosen. |
 
-Only the last was built. The follower's count runs beside etcd's own timer, and ends at about the
-same time. The note is a key of its own, so that it outlasts the leader's key, and so that earlier
+The follower's count runs beside etcd's own timer, and ends at about the same time. A leader that has
+lost only etcd is not challenged, so that takeover needs two leases.
+The note is a key of its own, so that it outlasts the leader's key, and so that earlier
 versions still find a plain URL in `leader`. The model `election` checks the rules, and finds two
 leaders when any of five is left out.
 
 Two controllers on three members of etcd 3.4.23 gave these times from the signal to the next leader's
-first answer. Both builds ran side by side on a busy machine.
+first answer. The machine was busy with other work.
 
 | The leader gets | Runs | Before | After |
 |---|---|---|---|
-| `SIGKILL` | 10 | 2.34 s (2.17 to 2.48) | 2.30 s (1.98 to 2.45) |
-| `SIGTERM` | 4 | 0.10 s (0.05 to 0.11) | 0.06 s (0.05 to 0.11) |
+| `SIGKILL` | 10 | 2.34 s (2.17 to 2.48) | 2.32 s (2.20 to 2.44) |
+| `SIGTERM` | 4 | 0.10 s (0.05 to 0.11) | 0.07 s (0.06 to 0.10) |
 
-A renewal now needs etcd's disks, and a write is lost if etcd holds an election meanwhile. Renewals
-therefore overlap, where one used to wait for the timeout of the last.
+Renewals overlap, so that one which is lost in etcd's own election does not delay the next.
 
 ### Leases of different lengths
 

@@ -17,10 +17,10 @@ vanished key as proof that the term was over, while the leader still relied on i
 
 ## The fix
 
-Each renewal writes a note. A follower stands only after a resignation, or one lease after the last
-write that it saw. [The design](../one-leader.md) has the options.
+A follower stands only after a resignation, or one lease after it has seen that the leader can no
+longer renew. [The design](../one-leader.md) has the options.
 
 The test is `a_vanished_key_lets_nobody_lead_until_its_leader_has_resigned`.
 
-The cost is four small writes a second to etcd, and a term now ends if a majority of etcd's disks
-stall for a lease.
+Each follower now probes the leader ten times a second. A takeover after a crash is as quick as
+before, but one from a leader that has lost only etcd takes a lease longer.

@@ -14,8 +14,8 @@ const LONGEST_LEASE_TICKS: u8 = 3;
 pub enum Flaw {
     /// A controller that watched the key vanish stands at once.
     TrustsAMissingKey,
-    /// A renewal does not write the note.
-    RenewsUnseen,
+    /// A leader renews its lease without answering a challenge.
+    IgnoresAChallenge,
     /// A controller that may have missed a renewal waits only for its own lease.
     WaitsForItsOwnLease,
     /// A claim demands only that the key is missing, and not that the note is unchanged.
@@ -45,6 +45,7 @@ struct Controller {
     lease_ticks: u8,
     wait_ticks: u8,
     news: News,
+    saw_key: bool,
     may_claim: bool,
 }
 
@@ -52,8 +53,9 @@ struct Controller {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
     holder: Option<usize>,
-    /// The note's writer, and the lease that it states.
+    /// The note's leader, and the lease that it states.
     note: Option<(usize, u8)>,
+    is_challenged: bool,
     controllers: [Controller; 3],
 }
 
@@ -62,6 +64,7 @@ pub struct World {
 #[expect(missing_docs, reason = "the names describe them")]
 pub enum Step {
     Tick,
+    Challenge,
     DropKey,
     Wipe,
     Look(usize),
@@ -77,6 +80,7 @@ impl World {
     }
 
     fn write_note(&mut self, writer: usize, lease_ticks: u8) {
+        self.is_challenged = false;
         self.note = Some((writer, lease_ticks));
         self.tell_all(News::NoteWritten);
     }
@@ -92,12 +96,16 @@ impl Election {
         it.wait_ticks = match (it.news, world.note) {
             (News::HistoryUnknown, _) if self.has(Flaw::WaitsForItsOwnLease) => LEASE_TICKS[id],
             (News::None, Some(_)) if self.has(Flaw::TrustsAMissingKey) => 0,
+            (News::None, Some((_, ticks))) if it.saw_key && !world.is_challenged => {
+                it.wait_ticks.max(ticks)
+            }
             (News::None, _) => it.wait_ticks,
             (News::NoteWritten, Some((_, 0))) => 0,
             (News::NoteWritten, Some((_, ticks))) => it.wait_ticks.max(ticks),
             _ => LONGEST_LEASE_TICKS,
         };
         it.news = News::None;
+        it.saw_key = world.holder.is_some();
         it.may_claim = world.holder.is_none() && it.wait_ticks == 0;
     }
 }
@@ -112,6 +120,9 @@ impl Model for Election {
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend([Step::Tick, Step::DropKey, Step::Wipe]);
+        if world.holder.is_some() && !world.is_challenged {
+            steps.push(Step::Challenge);
+        }
         for (id, it) in world.controllers.iter().enumerate() {
             steps.extend([Step::Look(id), Step::Restart(id)]);
             let is_unchanged = it.news == News::None || self.has(Flaw::ClaimsDespiteANewNote);
@@ -134,13 +145,17 @@ impl Model for Election {
                 it.lease_ticks = it.lease_ticks.saturating_sub(1);
                 it.wait_ticks = it.wait_ticks.saturating_sub(1);
             }),
+            Step::Challenge => {
+                world.is_challenged = true;
+                world.tell_all(News::NoteWritten);
+            }
             Step::DropKey => world.holder = None,
             Step::Wipe => {
                 (world.holder, world.note) = (None, None);
                 world.tell_all(News::HistoryUnknown);
             }
             Step::Look(id) => self.look(&mut world, id),
-            Step::Renew(id) if self.has(Flaw::RenewsUnseen) => {
+            Step::Renew(id) if !world.is_challenged || self.has(Flaw::IgnoresAChallenge) => {
                 world.controllers[id].lease_ticks = LEASE_TICKS[id];
             }
             Step::Claim(id) | Step::Renew(id) => {

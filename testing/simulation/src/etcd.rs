@@ -152,7 +152,6 @@ impl Data {
             succeeded &= match test["target"].as_str()? {
                 "MOD" => stored.map_or(0, |&(.., at)| at) == number(&test["mod_revision"]),
                 "LEASE" => stored.is_some_and(|(_, lease, _)| *lease == number(&test["lease"])),
-                "VALUE" => stored.is_some_and(|(value, ..)| *value == test["value"]),
                 _ => return None,
             };
         }
@@ -170,8 +169,8 @@ impl Data {
         }
         self.revision += u64::from(succeeded);
         let first_put = bytes(&body["success"][0]["request_put"]["key"]);
-        let is_renewal = first_put.is_some_and(|key| key.ends_with(b"/leader.term"));
-        if succeeded && !is_renewal && IS_BACKUP_DUE.take() {
+        let is_note = first_put.is_some_and(|key| key.ends_with(b"/leader.term"));
+        if succeeded && !is_note && IS_BACKUP_DUE.take() {
             TIMELY_BACKUPS.with_borrow_mut(|backups| backups.push(self.clone()));
         }
         Some(json!({"succeeded": succeeded}))

@@ -298,6 +298,7 @@ impl Whereabouts {
         if former.is_some() && former != route.cluster {
             self.owner.store(Some(self.new_owner(route, pools)));
             self.generation.store(0, SeqCst);
+            *self.checked_wal.lock() = Default::default();
             return self.announce_move();
         }
         let prevails = is_confirmed && route.generation >= self.proved_generation();

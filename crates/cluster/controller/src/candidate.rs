@@ -28,6 +28,7 @@ use crate::servers::Servers;
 use crate::storage::{Standing, Storage, StorageError};
 
 const CAMPAIGN_PAUSE: Duration = Duration::from_millis(100);
+const LEADER_PROBE_LIMIT: Duration = Duration::from_millis(250);
 /// Each reason why nobody leads is logged once in an outage, up to this many of them.
 const MOST_LOGGED_REASONS: usize = 32;
 
@@ -86,7 +87,12 @@ impl Candidate {
                 let why = "this one's last lease has yet to run out";
                 return Err(StorageError::Interrupted(why.into()));
             }
-            Standing::FollowerOf(leader) => _ = self.role.send_replace(Role::Following(leader)),
+            Standing::FollowerOf(leader) => {
+                self.role.send_replace(Role::Following(leader.clone()));
+                if !self.servers.answers(&leader, LEADER_PROBE_LIMIT).await {
+                    storage.suspect_leader().await;
+                }
+            }
         }
         Ok(())
     }

@@ -208,8 +208,10 @@ fn load(database: &Database) -> Result<Records, Cause> {
     }
     for row in transaction.open_table(REVOCATIONS)?.iter()? {
         let (id, record) = row?;
-        let key = RevocationId(id.value()).to_string();
-        records.revocations.extend(decode_or_log::<Revocation>(&key, record.value()));
+        // The leader removes those that it loads, and needs only their ids for that.
+        let id = RevocationId(id.value());
+        let revocation = decode_or_log(&id.to_string(), record.value());
+        records.revocations.push(revocation.unwrap_or(Revocation { id, names: [].into() }));
     }
     Ok(records)
 }

@@ -98,6 +98,13 @@ impl Servers {
         self.send(call.run.server, request).await
     }
 
+    /// Whether the process at a base URL, which may be a controller, answers within `limit`.
+    pub(crate) async fn answers(&self, url: &str, limit: Duration) -> bool {
+        let request = self.prober.get(format!("{url}/healthz")).timeout(limit);
+        let Ok(response) = self.prober.send(request).await else { return false };
+        response.text().await.is_ok()
+    }
+
     pub(crate) async fn attach_batch(
         &self,
         run: &Run,

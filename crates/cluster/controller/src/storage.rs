@@ -16,6 +16,10 @@ pub trait Storage: Send + 'static {
     /// Tries once to make the controller at `url` the leader.
     async fn campaign(&mut self, url: &str) -> Result<Standing, StorageError>;
 
+    /// Notes that the leader which the last campaign found does not answer. That hastens a takeover
+    /// if the leader is dead, and does not end its term if it is alive.
+    async fn suspect_leader(&mut self) {}
+
     /// Lets another lead at once, as far as that is possible.
     async fn resign(&mut self);
 

@@ -78,3 +78,19 @@ async fn a_second_controller_on_one_directory_is_refused() {
     let rig = Rig::new(TIMELESS).await;
     assert!(matches!(Embedded::open(rig.backend.0.path()), Err(StorageError::InUse(_))));
 }
+
+#[tokio::test]
+async fn a_damaged_revocation_is_loaded_so_that_the_leader_removes_it() {
+    let backend = Backend::new().await;
+    {
+        let database = redb::Database::create(backend.0.path().join("placement.redb")).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let table = redb::TableDefinition::<u128, &[u8]>::new("revocations");
+        transaction.open_table(table).unwrap().insert(7, &b"damaged"[..]).unwrap();
+        transaction.commit().unwrap();
+    }
+    let mut storage = backend.open();
+    storage.revocation_reader().read(&[]).await.expect_err("it lets leases be extended");
+    let loaded = storage.load().await.unwrap().revocations;
+    assert_eq!(Vec::from_iter(loaded.iter().map(|it| it.id.0)), [7]);
+}

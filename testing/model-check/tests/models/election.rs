@@ -16,7 +16,7 @@ fn no_two_controllers_lead_at_once() {
 fn with_any_flaw_two_can() {
     for flaw in [
         Flaw::TrustsAMissingKey,
-        Flaw::RenewsUnseen,
+        Flaw::IgnoresAChallenge,
         Flaw::WaitsForItsOwnLease,
         Flaw::ClaimsDespiteANewNote,
         Flaw::ActsAfterResigning,

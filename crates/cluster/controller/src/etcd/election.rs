@@ -1,8 +1,11 @@
 //! Claims, renews and gives up the leadership. [`Vacancy`] decides when a claim is safe.
 //!
 //! `PREFIX/leader` holds the leader's URL, and lasts as long as its etcd lease. `PREFIX/leader.term`
-//! holds the [`TermNote`]. A renewal counts only once it has written the note, so no leader can
-//! extend its lease unseen.
+//! holds the [`TermNote`]. A renewal only reads, so a term does not depend on etcd's disks.
+//!
+//! A follower that cannot reach the leader challenges the note. That starts its count of the lease
+//! before etcd drops the key, so a crash costs one lease and not two. A living leader just clears the
+//! challenge.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -91,10 +94,11 @@ impl Election {
             ];
             let claim = [
                 Write::put_with_lease(&self.leader_key, url, lease_id),
-                Write::put(&self.note_key, note(lease_id, self.lease_time)),
+                Write::put(&self.note_key, encode(NOTE, &self.own_note(lease_id))),
             ];
             if self.gateway.transact(&unchanged, &claim, QUICK_LIMIT).await? {
                 let lease = Lease::starting(asked, self.lease_time, suspensions);
+                self.vacancy.note_own_term();
                 self.begin_term(lease_id, lease.clone());
                 return Ok(Standing::Leader(lease));
             }
@@ -104,28 +108,40 @@ impl Election {
     /// Reads both keys at one moment, and shows them to the [`Vacancy`].
     async fn look(&mut self) -> Result<Look, StorageError> {
         let asked = Instant::now();
-        let (entries, revision) = self.gateway.span(&self.leader_key, &self.note_key).await?;
-        let find = |key: &str| entries.iter().find(|entry| entry.key == key.as_bytes());
-        let (leader, note) = (find(&self.leader_key), find(&self.note_key));
-        let seen = Observation {
-            revision,
-            holder: leader.map(|entry| entry.lease),
-            note: note.and_then(|entry| decode(NOTE, &entry.value)),
-            note_revision: note.map_or(0, |entry| entry.mod_revision),
-        };
+        let (leader, seen) = read(&self.gateway, &self.leader_key, &self.note_key).await?;
         Ok(Look {
-            leader: leader.map(|entry| String::from_utf8_lossy(&entry.value).into()),
+            leader,
             note_revision: seen.note_revision,
             is_clear: self.vacancy.observe(asked..Instant::now(), seen),
         })
     }
 
+    /// Challenges the leader that the last campaign found. If a call fails, the takeover is slower.
+    pub(super) async fn challenge(&mut self) {
+        let Some(seen) = self.vacancy.last_seen() else { return };
+        let is_open = |note: &TermNote| Some(note.lease_id) == seen.holder && !note.is_challenged;
+        let Some(note) = seen.note.filter(is_open) else { return };
+        let unchanged = [
+            Condition::has_lease(&self.leader_key, note.lease_id),
+            Condition::written_in(&self.note_key, seen.note_revision),
+        ];
+        let challenged = encode(NOTE, &TermNote { is_challenged: true, ..note });
+        let challenge = [Write::put(&self.note_key, challenged)];
+        if let Ok(true) = self.gateway.transact(&unchanged, &challenge, QUICK_LIMIT).await {
+            _ = self.look().await;
+        }
+    }
+
+    fn own_note(&self, lease_id: i64) -> TermNote {
+        TermNote { lease_id, lease_ms: self.lease_time.as_millis() as u64, is_challenged: false }
+    }
+
     pub(super) fn begin_term(&mut self, lease_id: i64, lease: Lease) {
         let renewal = Renewal {
             gateway: self.gateway.clone(),
-            lease_id,
-            guard: [Condition::has_lease(&self.leader_key, lease_id)],
-            note: [Write::put(&self.note_key, note(lease_id, self.lease_time))],
+            leader_key: self.leader_key.clone(),
+            note_key: self.note_key.clone(),
+            note: self.own_note(lease_id),
         };
         let _renewing = AbortOnDropHandle::new(tokio::spawn(renewal.repeat(lease.clone())));
         self.term = Some(Term { lease_id, lease, _renewing });
@@ -135,37 +151,55 @@ impl Election {
     pub(super) async fn resign(&mut self) {
         let Some(Term { lease_id, lease, .. }) = self.term.take() else { return };
         lease.give_up();
-        // The key goes first, so that no late renewal can overwrite the resignation.
+        // The key goes first, so that no challenge or late answer to one can change the note.
         _ = self.gateway.revoke(lease_id).await;
         // A stepped wall clock looks like a suspension. By watching its own resignation, even the
         // only controller leads again at once.
         if lease.was_suspended() {
             _ = self.look().await;
         }
+        let Ok((_, seen)) = read(&self.gateway, &self.leader_key, &self.note_key).await else {
+            return;
+        };
         // A resignation says that nobody leads. After the lease, there may be a successor that a
         // restored etcd has forgotten.
-        if !lease.has_run_out() {
-            let own = [Condition::has_value(&self.note_key, note(lease_id, self.lease_time))];
-            let resignation = [Write::put(&self.note_key, note(lease_id, Duration::ZERO))];
-            _ = self.gateway.transact(&own, &resignation, QUICK_LIMIT).await;
+        if let Some(note) = seen.note.filter(|it| it.lease_id == lease_id && !lease.has_run_out()) {
+            let unchanged = [Condition::written_in(&self.note_key, seen.note_revision)];
+            let resigned = encode(NOTE, &TermNote { lease_ms: 0, ..note });
+            let resignation = [Write::put(&self.note_key, resigned)];
+            _ = self.gateway.transact(&unchanged, &resignation, QUICK_LIMIT).await;
         }
     }
 }
 
-fn note(lease_id: i64, lease_time: Duration) -> Vec<u8> {
-    encode(NOTE, &TermNote { lease_id, lease_ms: lease_time.as_millis() as u64 })
+/// Reads both keys at one moment. The string is the leader's URL.
+async fn read(
+    gateway: &Gateway,
+    leader_key: &str,
+    note_key: &str,
+) -> Result<(Option<String>, Observation), StorageError> {
+    let (entries, revision) = gateway.span(leader_key, note_key).await?;
+    let find = |key: &str| entries.iter().find(|entry| entry.key == key.as_bytes());
+    let (leader, note) = (find(leader_key), find(note_key));
+    let seen = Observation {
+        revision,
+        holder: leader.map(|entry| entry.lease),
+        note: note.and_then(|entry| decode(NOTE, &entry.value)),
+        note_revision: note.map_or(0, |entry| entry.mod_revision),
+    };
+    Ok((leader.map(|entry| String::from_utf8_lossy(&entry.value).into()), seen))
 }
 
 struct Renewal {
     gateway: Gateway,
-    lease_id: i64,
-    guard: [Condition; 1],
-    note: [Write; 1],
+    leader_key: String,
+    note_key: String,
+    note: TermNote,
 }
 
 impl Renewal {
     /// Counts each renewal from when it was sent, so the lease ends here before it does for anybody
-    /// who saw the write.
+    /// who counts it.
     async fn repeat(self, lease: Lease) {
         let ticks = stream::repeat(()).then(|()| sleep(RENEWAL_PERIOD));
         let mut answers = pin!(ticks.map(|()| self.send()).buffer_unordered(RENEWALS_AT_ONCE));
@@ -182,10 +216,20 @@ impl Renewal {
     /// Returns when the renewal was sent, or `None` if etcd has ended the term.
     async fn send(&self) -> Result<Option<Instant>, StorageError> {
         let sent = Instant::now();
-        let (is_alive, is_held) = tokio::try_join!(
-            self.gateway.renew(self.lease_id),
-            self.gateway.transact(&self.guard, &self.note, QUICK_LIMIT)
+        // A member renews without a quorum, and even if the key is gone. Reading it shows both.
+        let (is_alive, (_, seen)) = tokio::try_join!(
+            self.gateway.renew(self.note.lease_id),
+            read(&self.gateway, &self.leader_key, &self.note_key)
         )?;
-        Ok((is_alive && is_held).then_some(sent))
+        let is_held = is_alive && seen.holder == Some(self.note.lease_id);
+        let counts = is_held && (seen.note == Some(self.note) || self.rewrite_note().await?);
+        Ok(counts.then_some(sent))
+    }
+
+    /// Answers a challenge, or repairs the note. False if the leader's key is no longer held.
+    async fn rewrite_note(&self) -> Result<bool, StorageError> {
+        let guard = [Condition::has_lease(&self.leader_key, self.note.lease_id)];
+        let note = [Write::put(&self.note_key, encode(NOTE, &self.note))];
+        self.gateway.transact(&guard, &note, QUICK_LIMIT).await
     }
 }

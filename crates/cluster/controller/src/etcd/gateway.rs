@@ -57,10 +57,6 @@ impl Condition {
         Condition(json!({"key": bytes(key), "target": "LEASE", "lease": lease.to_string()}))
     }
 
-    pub(super) fn has_value(key: &str, value: Vec<u8>) -> Condition {
-        Condition(json!({"key": bytes(key), "target": "VALUE", "value": bytes(value)}))
-    }
-
     /// The key's last write has this revision. That of a missing key is 0.
     pub(super) fn written_in(key: &str, revision: i64) -> Condition {
         Condition(json!({"key": bytes(key), "target": "MOD", "mod_revision": revision.to_string()}))

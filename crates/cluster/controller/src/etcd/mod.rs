@@ -5,7 +5,8 @@
 //! begun, however late it comes. A save is never sent twice: the first might land after a newer one.
 //! Instead the term ends, and the next leader reads what is there.
 //!
-//! A damaged record counts as lost. The leader that loads it removes it, and it is then rebuilt.
+//! A damaged record counts as lost. A key that names no record is left alone, since it may belong
+//! to a cluster with a longer prefix.
 
 mod election;
 mod gateway;
@@ -63,10 +64,11 @@ impl Etcd {
         let (gateway, prefix) = (Gateway { members, http }, prefix.trim_end_matches('/'));
         let configured_lease = Duration::from_secs(lease_seconds.into());
         let own = configured_lease.min(LONGEST_LEADER_LEASE);
+        let mut election = Election::new(gateway.clone(), prefix, own, LONGEST_LEADER_LEASE);
         // A leader of an earlier version relies on the whole of its setting.
-        let longest = configured_lease.max(LONGEST_LEADER_LEASE);
+        election.vacancy.longest_old_lease = configured_lease.max(LONGEST_LEADER_LEASE);
         Ok(Etcd {
-            election: Election::new(gateway.clone(), prefix, own, longest),
+            election,
             gateway,
             prefix: prefix.into(),
             configured_lease,
@@ -74,7 +76,7 @@ impl Etcd {
         })
     }
 
-    /// For a caller that gives every controller the same `lease_seconds`, which may then exceed
+    /// For tests, in which a busy machine must end no term. Equal `lease_seconds` may then exceed
     /// [`LONGEST_LEADER_LEASE`]. It must directly follow [`Etcd::new`].
     #[must_use]
     pub fn with_equal_leases(mut self) -> Etcd {
@@ -102,26 +104,26 @@ impl Etcd {
         format!("{}/{rest}", self.prefix)
     }
 
-    /// The sound records in a folder. It removes the damaged ones, and gives a checksum to those of
-    /// earlier versions.
+    /// The records in a folder, with `None` for a damaged one. Those of earlier versions get a checksum.
     async fn load_all<K: FromStr, R: Serialize + DeserializeOwned>(
         &self,
         folder: &str,
         per_transaction: usize,
-    ) -> Result<Vec<(K, R)>, StorageError> {
+    ) -> Result<Vec<(K, Option<R>)>, StorageError> {
         let folder = self.key(folder);
         let (mut records, mut repairs) = (Vec::new(), Vec::new());
         for Entry { key, value, .. } in self.gateway.list(&folder).await? {
             let name = name_in(&folder, &key);
-            if let (Ok(id), Some(record)) = (name.parse(), decode::<R>(name, &value)) {
-                if !has_checksum(&value) {
-                    repairs.push(Write::put(&key, encode(name, &record)));
+            let Ok(id) = name.parse() else { continue };
+            let record = decode::<R>(name, &value);
+            match &record {
+                None => {
+                    tracing::error!(key = %key.escape_ascii(), "a record is damaged, and will be rebuilt")
                 }
-                records.push((id, record));
-            } else {
-                tracing::error!(key = %key.escape_ascii(), "a record is damaged, and will be rebuilt");
-                repairs.push(Write::delete(&key));
+                Some(_) if has_checksum(&value) => {}
+                Some(record) => repairs.push(Write::put(&key, encode(name, record))),
             }
+            records.push((id, record));
         }
         if !repairs.is_empty() {
             self.save_all(repairs, per_transaction).await?;
@@ -170,6 +172,10 @@ impl Storage for Etcd {
         }
     }
 
+    async fn suspect_leader(&mut self) {
+        self.election.challenge().await;
+    }
+
     async fn resign(&mut self) {
         self.election.resign().await;
     }
@@ -180,8 +186,14 @@ impl Storage for Etcd {
             self.load_all("servers/", WRITES_IN_A_TRANSACTION),
             self.load_all::<RevocationId, Revocation>(REVOKED, REVOCATIONS_IN_A_TRANSACTION),
         )?;
-        let revocations = revocations.into_iter().map(|(_, revocation)| revocation).collect();
-        Ok(Records { tenants, servers, revocations, ..Records::default() })
+        // The leader removes the revocations that it loads, and needs only their ids for that.
+        let or_empty = |(id, it): (_, Option<_>)| it.unwrap_or(Revocation { id, names: [].into() });
+        Ok(Records {
+            tenants: tenants.into_iter().filter_map(|(name, it)| Some((name, it?))).collect(),
+            servers: servers.into_iter().filter_map(|(id, it)| Some((id, it?))).collect(),
+            revocations: revocations.into_iter().map(or_empty).collect(),
+            ..Records::default()
+        })
     }
 
     async fn save(&mut self, records: Records) -> Result<(), StorageError> {
@@ -214,7 +226,9 @@ impl RevocationReader for EtcdRevocations {
         let mut found = Revocations::default();
         for key in self.gateway.keys(&self.folder).await? {
             let name = name_in(&self.folder, &key);
-            if let Some(id) = name.parse().ok().filter(|id| known.contains(id)) {
+            // If this key is damaged, its leader does not find the revocation, nor rely on it (S5).
+            let Ok(id) = name.parse() else { continue };
+            if known.contains(&id) {
                 found.known.push(id);
             } else if let Some(entry) = self.gateway.get(&key).await? {
                 // It may cover any attachment, so this read must extend no lease (S3).

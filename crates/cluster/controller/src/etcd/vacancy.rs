@@ -5,9 +5,10 @@
 //! leaders at once could each have an owner serve the same tenant. So a term is over only when its
 //! leader has resigned, or when the leader's own lease has run out.
 //!
-//! The leader writes a [`TermNote`] with its claim, each renewal and its resignation. A controller
-//! that watches the note without a break counts the lease from the last write that it saw. Any other
-//! waits for the longest lease that a leader can have.
+//! The leader writes a [`TermNote`] with its claim and its resignation. It renews its lease by reading
+//! its key and that note, which leaves no trace. So a lease is counted from a read that shows that such
+//! renewals have stopped: the key is gone, or a follower has *challenged* the note. A controller that
+//! has not watched without a break waits for the longest lease that a leader can have.
 //!
 //! The wait comes before the claim. So the end of any term proves that all earlier ones are over.
 
@@ -22,8 +23,10 @@ use tokio::time::Instant;
 pub(super) struct TermNote {
     /// The etcd lease of the leader's key, which identifies the term.
     pub(super) lease_id: i64,
-    /// For how long after this write the leader may act. A resignation says 0.
+    /// For how long after a renewal the leader may act. A resignation says 0.
     pub(super) lease_ms: u64,
+    /// A follower has set this, and no renewal counts until the leader has cleared it.
+    pub(super) is_challenged: bool,
 }
 
 /// What one linearizable read of the leader's key and the note showed.
@@ -44,7 +47,7 @@ impl Observation {
         self.note.map(|note| note.lease_id)
     }
 
-    /// A leader of an earlier version renews its lease without a trace.
+    /// A leader of an earlier version writes no note, and may have any lease.
     fn has_leader_without_note(&self) -> bool {
         self.holder.is_some() && self.holder != self.noted_term()
     }
@@ -54,6 +57,10 @@ pub(super) struct Vacancy {
     /// Two reads that are this far apart could hide a whole term, and a restore that erased it.
     longest_gap: Duration,
     longest_lease: Duration,
+    /// The same while the leader may be of an earlier version.
+    pub(super) longest_old_lease: Duration,
+    /// Whether the last leader that is known was of an earlier version.
+    was_leader_old: Option<bool>,
     is_assumed_clear: bool,
     last: Option<Look>,
 }
@@ -62,18 +69,33 @@ pub(super) struct Vacancy {
 struct Look {
     asked: Instant,
     seen: Observation,
-    /// From when no controller can be leading, unless the note is written again.
+    /// From when no controller can be leading, unless a lease has been renewed since.
     clear_at: Instant,
 }
 
 impl Vacancy {
     pub(super) fn new(longest_gap: Duration, longest_lease: Duration) -> Vacancy {
-        Vacancy { longest_gap, longest_lease, is_assumed_clear: false, last: None }
+        Vacancy {
+            longest_gap,
+            longest_lease,
+            longest_old_lease: longest_lease,
+            was_leader_old: None,
+            is_assumed_clear: false,
+            last: None,
+        }
     }
 
     /// Lets the next read that finds no leader's key count as proof.
     pub(super) fn assume_clear(&mut self) {
         self.is_assumed_clear = true;
+    }
+
+    pub(super) fn note_own_term(&mut self) {
+        self.was_leader_old = Some(false);
+    }
+
+    pub(super) fn last_seen(&self) -> Option<Observation> {
+        self.last.map(|look| look.seen)
     }
 
     /// Takes in a read, and says whether this controller may claim the leader's key. The claim must
@@ -83,11 +105,16 @@ impl Vacancy {
         let is_unbroken = |last: &Look| {
             read.end - last.asked < self.longest_gap && seen.revision >= last.seen.revision
         };
+        if seen.holder.is_some() || self.was_leader_old.is_none() && seen.note.is_some() {
+            self.was_leader_old = Some(seen.has_leader_without_note());
+        }
+        let is_current = self.was_leader_old == Some(false);
+        let longest = if is_current { self.longest_lease } else { self.longest_old_lease };
         let clear_at = if std::mem::take(&mut self.is_assumed_clear) && seen.holder.is_none() {
             read.end
         } else {
             let known = self.last.filter(is_unbroken).and_then(|it| it.end_of_term(seen, read.end));
-            known.unwrap_or(read.end + self.longest_lease)
+            known.unwrap_or(read.end + longest)
         };
         self.last = Some(Look { asked: read.start, seen, clear_at });
         seen.holder.is_none() && clear_at <= read.end
@@ -100,7 +127,10 @@ impl Look {
         if self.seen.has_leader_without_note() || next.has_leader_without_note() {
             return None;
         }
-        if (next.note, next.note_revision) == (self.seen.note, self.seen.note_revision) {
+        let is_unchanged =
+            (next.note, next.note_revision) == (self.seen.note, self.seen.note_revision);
+        let has_key = self.seen.holder.or(next.holder).is_some();
+        if is_unchanged && (!has_key || next.note?.is_challenged || next.note?.lease_ms == 0) {
             return Some(self.clear_at);
         }
         match next.note?.lease_ms {
@@ -117,10 +147,15 @@ mod tests {
     const WIPED: Observation =
         Observation { revision: 1, holder: None, note: None, note_revision: 0 };
 
-    /// A leader with a lease of 3 s has just renewed it, in this revision.
+    /// A leader with a lease of 3 s has written its note in this revision.
     fn led(revision: i64) -> Observation {
-        let note = Some(TermNote { lease_id: 9, lease_ms: 3000 });
+        let note = Some(TermNote { lease_id: 9, lease_ms: 3000, is_challenged: false });
         Observation { revision, holder: Some(9), note, note_revision: revision }
+    }
+
+    fn challenged(revision: i64) -> Observation {
+        let note = led(revision).note.map(|note| TermNote { is_challenged: true, ..note });
+        Observation { note, ..led(revision) }
     }
 
     fn without_key(seen: Observation) -> Observation {
@@ -128,7 +163,7 @@ mod tests {
     }
 
     fn resigned(revision: i64) -> Observation {
-        let note = Some(TermNote { lease_id: 9, lease_ms: 0 });
+        let note = Some(TermNote { lease_id: 9, lease_ms: 0, is_challenged: false });
         Observation { holder: None, note, ..led(revision) }
     }
 
@@ -151,10 +186,25 @@ mod tests {
 
     #[test]
     fn a_vanished_key_is_claimed_once_the_leaders_last_renewal_has_run_out() {
-        assert_eq!(first_claim(led, 11, without_key(led(10))), Some(13));
-        assert_eq!(first_claim(led, 11, without_key(led(11))), Some(14), "it renewed once more");
-        let crashed = |revision: i64| led(revision.min(8));
-        assert_eq!(first_claim(crashed, 11, without_key(led(8))), Some(11), "etcd was right");
+        assert_eq!(first_claim(|_| led(1), 11, without_key(led(1))), Some(14));
+        let crashed = |second| if second < 9 { led(1) } else { challenged(2) };
+        assert_eq!(first_claim(crashed, 11, without_key(challenged(2))), Some(12));
+        assert_eq!(first_claim(crashed, 11, without_key(led(3))), Some(14), "it has answered");
+        assert_eq!(first_claim(crashed, 11, without_key(challenged(4))), Some(14), "in between");
+    }
+
+    #[test]
+    fn a_long_setting_prolongs_an_outage_only_if_the_leader_may_be_of_an_earlier_version() {
+        let old = Observation { holder: Some(9), ..WIPED };
+        for (before, expected) in [(led(1), 13), (old, 40)] {
+            let seconds = Duration::from_secs;
+            let (mut vacancy, start) = (Vacancy::new(seconds(3), seconds(3)), Instant::now());
+            vacancy.longest_old_lease = seconds(30);
+            let mut look =
+                |at, seen| vacancy.observe(start + seconds(at)..start + seconds(at), seen);
+            look(0, before);
+            assert_eq!((10..50).find(|&at| look(at, without_key(before))), Some(expected));
+        }
     }
 
     #[test]

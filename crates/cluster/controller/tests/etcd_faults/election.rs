@@ -1,8 +1,10 @@
 //! No two controllers lead at once.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use futures::FutureExt;
+use serde_json::json;
 use tidewell_controller::{Etcd, Standing, Storage};
 use tidewell_resources::{Clock, Clocks};
 
@@ -51,4 +53,29 @@ async fn a_clock_that_jumps_ends_the_term_and_delays_no_next_one() {
     assert!(lease.ended().now_or_never().is_some(), "it leads after a suspension");
     only.resign().await;
     assert!(matches!(campaign(&mut only, "only").await, Standing::Leader(_)));
+}
+
+#[tokio::test]
+async fn a_leader_needs_etcds_disk_only_to_answer_a_challenge() {
+    let backend = Backend::new().await;
+    let revision = async || -> u64 {
+        let answer = backend.call("range", json!({"key": "AA=="})).await;
+        answer["header"]["revision"].as_str().unwrap().parse().unwrap()
+    };
+    let (mut leader, mut follower) = (backend.open(), backend.open());
+    let Standing::Leader(lease) = campaign(&mut *leader, "a").await else { panic!("it is alone") };
+    let claimed = revision().await;
+    campaign(&mut *follower, "b").await;
+    while revision().await < claimed + 2 {
+        follower.suspect_leader().await;
+    }
+    // Renewals that overlap may answer one challenge twice.
+    for _ in 0..10 {
+        let before = revision().await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if revision().await == before {
+            return assert!(lease.ended().now_or_never().is_none());
+        }
+    }
+    panic!("its renewals keep writing");
 }

@@ -9,7 +9,7 @@ use tidewell_types::{Generation, Revocation, RevocationId};
 use crate::{Backend, campaign, records};
 
 impl Backend {
-    async fn call(&self, path: &str, body: Value) -> Value {
+    pub(super) async fn call(&self, path: &str, body: Value) -> Value {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let request = http.post(format!("{}/v3/kv/{path}", self.etcd.urls())).json(&body);
         request.send().await.unwrap().error_for_status().unwrap().json().await.unwrap()
@@ -47,8 +47,8 @@ async fn a_damaged_record_counts_as_lost_and_harms_no_other() {
 
     let revocations = storage.revocation_reader();
     revocations.read(&[]).await.expect_err("a damaged revocation lets leases be extended");
-    assert_eq!(storage.load().await.unwrap(), records(1, 3));
-    assert_eq!(revocations.read(&[]).await.unwrap().new, []);
+    let revocations = vec![Revocation { id, names: [].into() }];
+    assert_eq!(storage.load().await.unwrap(), Records { revocations, ..records(1, 3) });
 }
 
 #[tokio::test]
@@ -67,4 +67,21 @@ async fn records_of_earlier_versions_are_loaded_whole_and_protected_from_then_on
     }
     backend.damage("tenants/b", r#""number":"#, 1).await;
     assert_eq!(storage.load().await.unwrap().tenants, expected[..1]);
+}
+
+#[tokio::test]
+async fn the_keys_of_a_cluster_with_a_longer_prefix_are_left_alone() {
+    let backend = Backend::new().await;
+    let keys = ["tenants/leader", "tenants/leader.term", "tenants/servers/1", "revoked/tenants/a"];
+    for key in keys {
+        backend.put(key, b"{}").await;
+    }
+    let mut storage = backend.open();
+    campaign(&mut *storage, "leader").await;
+    assert_eq!(storage.load().await.unwrap(), Records::default());
+    assert_eq!(storage.revocation_reader().read(&[]).await.unwrap().new, []);
+    for key in keys {
+        let range = json!({"key": BASE64_STANDARD.encode(format!("/test/{key}"))});
+        assert_eq!(backend.call("range", range).await["count"], "1", "{key}");
+    }
 }
