@@ -65,7 +65,7 @@ impl Name {
                 self.tenants.get_mut(&old).expect("it has an index").committed(root);
             }
         }
-        self.check_retired_indexes(root);
+        self.check_retired_indexes(head, root);
     }
 
     fn tombstone_written(&mut self, old: Incarnation, head: &RootSummary, root: &RootSummary) {
@@ -121,12 +121,17 @@ impl Name {
     }
 
     /// A deleted tenant stays retired until it is undeleted or purged, or its grace is truly over.
-    fn check_retired_indexes(&mut self, root: &RootSummary) {
+    fn check_retired_indexes(&mut self, head: &RootSummary, root: &RootSummary) {
         let name = &root.tenant;
         let is_purge = self.requests.kept_until_seconds.is_none() && root.incarnation.is_none();
         let is_dropped =
             |number: &u64, _: &mut _| root.retired.iter().all(|it| it.number != *number);
-        for (_, dropped) in self.retired.extract_if(.., is_dropped).filter(|_| !is_purge) {
+        // A purge means the name's last tenant, and no earlier one.
+        let is_purged = |number| {
+            is_purge
+                && head.retired.iter().any(|it| it.number == number && it.created == head.created)
+        };
+        for (_, dropped) in self.retired.extract_if(.., is_dropped).filter(|it| !is_purged(it.0)) {
             count("reached: a retired index expired");
             demand!(
                 world::wall_seconds(0) >= dropped.kept_until_seconds,
