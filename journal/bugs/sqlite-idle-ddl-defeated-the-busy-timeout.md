@@ -24,3 +24,4 @@ Such a statement begins as a read only outside a transaction, or in a read-only 
 That undoes a part of the earlier fix. On a connection that may write, a transaction that begins with idle DDL
 and then only reads can keep writers out until it ends. The extension cannot know whether a write will follow,
 and one commonly does.
+`so_it_is_after_a_begin_on_a_connection_that_may_write` shows it, and is expected to fail.

@@ -174,3 +174,31 @@ async fn a_trace_hook_that_is_set_amid_such_a_transaction_keeps_no_snapshot() {
     shell.ok(&format!("{ATTACH} BEGIN; {BALANCE}\n.trace off\n{EXCLUSIVE} COMMIT;")).await;
     assert_sees_new_commits(&mut shell, &mut other).await;
 }
+
+/// Returns the version that a connection reads after `statements`, once another has set it to 2.
+async fn version_without_profile_hooks(statements: &str) -> String {
+    let (rig, _) = start().await;
+    let program = format!(
+        r#"
+db = connect("main.db")
+db.executescript("CREATE TABLE notes(x); {ATTACH} {statements}")
+connect("file:shop?vfs=tidewell").execute("PRAGMA user_version=2")
+print(*db.execute("PRAGMA shop.user_version").fetchone())
+"#
+    );
+    python::run_without_profile_hooks(&rig, &program).await
+}
+
+#[tokio::test]
+async fn a_sqlite_without_profile_hooks_shows_no_old_header() {
+    let statements = format!("VACUUM; {EXCLUSIVE} SELECT * FROM notes;");
+    assert_eq!(version_without_profile_hooks(&statements).await, "2");
+}
+
+/// An open bug: see `journal/sqlite-statement-hook.md`.
+#[tokio::test]
+#[should_panic(expected = "an old snapshot")]
+async fn a_sqlite_without_profile_hooks_keeps_no_snapshot_of_a_transaction() {
+    let statements = format!("BEGIN; {BALANCE} {EXCLUSIVE} COMMIT;");
+    assert_eq!(version_without_profile_hooks(&statements).await, "2", "an old snapshot");
+}

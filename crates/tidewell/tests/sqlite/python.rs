@@ -15,10 +15,36 @@ loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])
 "#;
 
+/// Starts the extension with a copy of SQLite's routines that lacks `sqlite3_profile`, as APSW's do.
+const HIDE_PROFILE: &str = r#"
+import ctypes, sqlite3, sys
+library, pointer = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p
+@ctypes.CFUNCTYPE(ctypes.c_int, pointer, pointer, ctypes.POINTER(pointer))
+def copy_routines(_db, _message, api):
+    address = lambda routine: ctypes.cast(routine, pointer).value
+    for at in range(len(routines)):
+        routines[at] = None if api[at] == address(library.sqlite3_profile) else api[at]
+        if api[at] == address(library.sqlite3_db_name):  # the last that the extension uses
+            return 0
+routines = (pointer * 400)()
+library.sqlite3_auto_extension(copy_routines)
+sqlite3.connect(":memory:")
+library.sqlite3_cancel_auto_extension(copy_routines)
+assert ctypes.CDLL(sys.argv[1] + ".so").sqlite3_extension_init(None, None, routines) == 256
+"#;
+
 /// Runs `program` in the rig's directory, with the extension loaded, and returns what it printed.
 pub async fn run(rig: &Rig, program: &str) -> String {
+    run_after("", rig, program).await
+}
+
+pub async fn run_without_profile_hooks(rig: &Rig, program: &str) -> String {
+    run_after(HIDE_PROFILE, rig, program).await
+}
+
+async fn run_after(setup: &str, rig: &Rig, program: &str) -> String {
     let mut python = Command::new("/usr/bin/python3");
-    python.args(["-c", &format!("{PRELUDE}{program}")]).arg(extension());
+    python.args(["-c", &format!("{setup}{PRELUDE}{program}")]).arg(extension());
     python.current_dir(rig.dir.path()).env("TIDEWELL_URL", rig.cluster.url());
     // glibc then overwrites freed memory.
     python.env("MALLOC_PERTURB_", "85").kill_on_drop(true);

@@ -236,6 +236,15 @@ async fn a_change_of_the_schema_that_has_nothing_to_do_is_a_read() {
     }
 }
 
+/// An open bug: see `journal/bugs/sqlite-idle-ddl-defeated-the-busy-timeout.md`.
+#[tokio::test]
+#[should_panic(expected = "database is locked")]
+async fn so_it_is_after_a_begin_on_a_connection_that_may_write() {
+    let (rig, mut writer) = start().await;
+    writer.ok("BEGIN IMMEDIATE;").await;
+    rig.open("inn").await.ok("BEGIN; CREATE TABLE IF NOT EXISTS guests(name); COMMIT;").await;
+}
+
 #[tokio::test]
 async fn a_transaction_that_begins_with_such_a_change_is_not_overtaken() {
     let (rig, mut first) = start().await;
