@@ -24,5 +24,6 @@ The tests are `nothing_that_was_asked_for_before_a_suspension_gives_a_lease_afte
 
 ## The cost
 
-Each request reads three more clocks, without a lock. A wall clock that is stepped forward costs a
+Each request reads three more clocks, without a lock. In a loop on a busy machine, those three reads
+took 115 ns. A wall clock that is stepped forward costs a
 server one heartbeat, and costs a leader an election that needs no wait. A step back costs nothing.
