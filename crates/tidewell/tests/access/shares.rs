@@ -218,3 +218,25 @@ async fn a_large_answer_over_http_is_charged_until_it_is_taken() {
     drop(stream);
     eventually("it was given back", async || rig.metric("arriving_bytes").await == 0).await;
 }
+
+#[tokio::test]
+async fn requests_that_wait_on_a_shared_connection_spend_only_their_own_tenants_share() {
+    let rig = start_small().await;
+    let [shop, bank] = ["shop", "bank"].map(|tenant| rig.token(Scope::Write(name(tenant))));
+    let watch = async |tenant| {
+        encoded(&rig.request(tenant, Operation::Watch { durable_above: Lsn(99) }).await)
+    };
+    let mut shared = Wire::with(&rig, &shop).await;
+    assert_eq!(shared.present(&bank).await, None);
+    while shared.ask(&Request::Ping).await == Response::Pong {
+        shared.send(&watch("bank").await.repeat(100)).await;
+    }
+
+    for (tenant, token, expected) in
+        [("shop", shop, None), ("bank", bank, Some(ErrorCode::Overloaded))]
+    {
+        let mut own = Wire::with(&rig, &token).await;
+        own.send(&watch(tenant).await.repeat(100)).await;
+        assert_eq!(code(&own.ask(&Request::Ping).await), expected, "{tenant}");
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! A connection is charged to the scope of the first token that it presented, such as reading one
 //! tenant, until that token expires. It is then charged to the next scope that it presents or uses.
+//! A request for another tenant waits at the expense of the scope that allows it.
 //! All connections of one scope spend one share of each budget, so opening more gains nothing, and
 //! a tenant's readers cannot spend its writer's share. A connection with a token for
 //! administration, or to a server without keys, may carry the requests of many tenants. It has a
@@ -70,8 +71,12 @@ impl Admission {
 
 /// Where a caller's waiting requests are counted.
 enum Shares {
-    /// Together with those on all other connections of the scope that pays for it.
-    Scope(Arc<Holdings>),
+    /// Together with those on all other connections of the same scope.
+    Scope {
+        payer: Arc<Holdings>,
+        /// The shares of the connection's other tenants. One that has nothing waiting may be absent.
+        others: foldhash::HashMap<Scope, Arc<Holdings>>,
+    },
     ByTenant(foldhash::HashMap<TenantName, Holdings>),
 }
 
@@ -100,7 +105,9 @@ impl Account {
         if self.payer.as_ref().is_none_or(|payer| payer.scope != claims.scope) {
             self.shares = match &claims.scope {
                 Scope::Admin => Shares::ByTenant(Default::default()),
-                scope => Shares::Scope(admission.share_of(scope)),
+                scope => {
+                    Shares::Scope { payer: admission.share_of(scope), others: Default::default() }
+                }
             };
         }
         self.payer = Some(claims);
@@ -161,9 +168,12 @@ impl Caller {
     }
 
     /// What its requests for `tenant` hold of one budget.
-    pub fn held_bytes(&self, tenant: &TenantName, kind: WaitKind) -> u64 {
+    pub fn held_bytes(&self, admission: &Admission, tenant: &TenantName, kind: WaitKind) -> u64 {
         match &self.account.shares {
-            Shares::Scope(holdings) => holdings.bytes(kind),
+            Shares::Scope { payer, .. } => match self.other_scope_for(tenant) {
+                None => payer.bytes(kind),
+                Some(scope) => admission.share_of(&scope).bytes(kind),
+            },
             Shares::ByTenant(all) => all.get(tenant).map_or(0, |holdings| holdings.bytes(kind)),
         }
     }
@@ -176,7 +186,7 @@ impl Caller {
     /// Whether its connection may keep more than the least for its socket.
     pub fn has_room_for_buffers(&self, admission: &Admission) -> bool {
         let held_bytes = || match &self.account.shares {
-            Shares::Scope(holdings) => holdings.bytes(WaitKind::Socket),
+            Shares::Scope { payer, .. } => payer.bytes(WaitKind::Socket),
             Shares::ByTenant(_) => 0,
         };
         !self.is_stranger() && admission.waiting.has_room(WaitKind::Socket, held_bytes)
@@ -185,15 +195,23 @@ impl Caller {
     /// Where to count answers that wait for the socket. They are no longer told apart by tenant.
     pub fn holdings_for_answers(&self) -> Holdings {
         match &self.account.shares {
-            Shares::Scope(holdings) => Holdings::clone(holdings),
+            Shares::Scope { payer, .. } => Holdings::clone(payer),
             Shares::ByTenant(_) => Holdings::default(),
         }
     }
 
     /// Where to count a waiting request for `tenant`.
-    pub fn holdings(&mut self, tenant: &TenantName) -> &Holdings {
+    pub fn holdings(&mut self, admission: &Admission, tenant: &TenantName) -> &Holdings {
+        let other = self.other_scope_for(tenant);
         match &mut self.account.shares {
-            Shares::Scope(holdings) => holdings,
+            Shares::Scope { payer, others } => {
+                let Some(scope) = other else { return payer };
+                if others.len() == others.capacity() {
+                    others.retain(|_, holdings| !holdings.is_empty());
+                    others.reserve(others.len());
+                }
+                others.entry(scope).or_insert_with_key(|scope| admission.share_of(scope))
+            }
             Shares::ByTenant(all) => {
                 if all.len() == all.capacity() {
                     all.retain(|_, holdings| !holdings.is_empty());
@@ -201,6 +219,16 @@ impl Caller {
                 }
                 all.entry(tenant.clone()).or_default()
             }
+        }
+    }
+
+    /// The scope that allows its requests for `tenant`, if another tenant pays for the connection.
+    fn other_scope_for(&self, tenant: &TenantName) -> Option<Scope> {
+        let payer = &self.account.payer.as_ref()?.scope;
+        let is_other = matches!(payer, Scope::Read(own) | Scope::Write(own) if own != tenant);
+        match self.grants.as_ref().filter(|_| is_other)?.claims_for(tenant).scope {
+            Scope::Admin => Some(Scope::Write(tenant.clone())),
+            scope => Some(scope),
         }
     }
 

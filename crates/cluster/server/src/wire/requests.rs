@@ -249,8 +249,10 @@ impl Requests {
         if pages.len() * Pages::SLOT_BYTES > outbox::FULL_BYTES {
             let bytes = active_bytes(&pages);
             // Half of it counts in advance, or a few callers with one each would use up the reserve.
-            let held =
-                || self.caller.held_bytes(&target.tenant, WaitKind::ActiveRead) + bytes as u64 / 2;
+            let held = || {
+                self.caller.held_bytes(&self.server.admission, &target.tenant, WaitKind::ActiveRead)
+                    + bytes as u64 / 2
+            };
             if !self.server.admission.waiting.has_room(WaitKind::ActiveRead, held) {
                 return Err(self.no_room(WaitKind::ActiveRead));
             }
@@ -467,7 +469,7 @@ impl Requests {
     }
 
     fn has_room(&self, kind: WaitKind, tenant: &TenantName) -> bool {
-        let held_bytes = || self.caller.held_bytes(tenant, kind);
+        let held_bytes = || self.caller.held_bytes(&self.server.admission, tenant, kind);
         self.server.admission.waiting.has_room(kind, held_bytes)
     }
 
@@ -482,7 +484,11 @@ impl Requests {
     }
 
     fn reserve(&mut self, kind: WaitKind, tenant: &TenantName, bytes: usize) -> Reservation {
-        self.server.admission.waiting.reserve(kind, self.caller.holdings(tenant), bytes)
+        self.server.admission.waiting.reserve(
+            kind,
+            self.caller.holdings(&self.server.admission, tenant),
+            bytes,
+        )
     }
 
     fn refuse_on_error(&mut self, id: u64, result: Result<(), Error>) {
