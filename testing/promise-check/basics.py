@@ -15,7 +15,6 @@ lz4.argtypes, lz4.restype = (
 )
 iscsi = ctypes.CDLL("libisal.so.2").crc32_iscsi
 iscsi.argtypes, iscsi.restype = [ctypes.c_char_p, ctypes.c_int, ctypes.c_uint32], ctypes.c_uint32
-LZ4_OUTPUT = ctypes.create_string_buffer(1 << 16)
 # Child processes inherit it, so that all records have one clock.
 EPOCH = float(os.environ.setdefault("HISTORY_CHECK_EPOCH", repr(time.time() - time.monotonic())))
 

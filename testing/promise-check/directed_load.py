@@ -14,7 +14,6 @@ from log_entries import SHAPES, ZEROS, encode, random_record, redo
 from wire import ACCEPT_PACKED, APPEND, CODES, READ, decode_pages
 
 RETRYABLE = set(CODES[1:5])
-DECODING = threading.Lock()  # packed pages are unpacked in one buffer
 
 
 def read_body(lsn, pages):
@@ -63,8 +62,7 @@ class ModelledTenant(Tenant):
         """Either `exact` or the refusal. A wrong page breaks a promise at once."""
         if code != "ok":
             return code
-        with DECODING:
-            got = decode_pages(body, True)["got"]
+        got = decode_pages(body, True)["got"]
         version = lambda of: of[bisect.bisect(of, (lsn + 1,)) - 1][1]
         wrong = [page for page, each in zip(pages, got) if each != version(self.versions[page])]
         if wrong or len(got) != len(pages):

@@ -12,7 +12,7 @@ import ssl
 import struct
 import urllib
 
-from basics import LZ4_OUTPUT, crc32c, demand, fingerprint, lz4, now
+from basics import crc32c, demand, fingerprint, lz4, now
 from log_entries import PAGE, redo
 
 GREETING = b"TIDEWELL\2\0\0\0"
@@ -44,9 +44,10 @@ def unpack_base(packed):
     demand(end >= 0 and codec in (0, 1) and length == PAGE + 1, "a base has a bad trailer")
     rest, record, taken, reached = packed[:end], bytearray(length), 0, 0
     if codec:
-        size = lz4(rest, LZ4_OUTPUT, len(rest), len(LZ4_OUTPUT))
+        output = ctypes.create_string_buffer(length)
+        size = lz4(rest, output, len(rest), length)
         demand(size >= 0, "a base is not LZ4")
-        rest = ctypes.string_at(LZ4_OUTPUT, size)
+        rest = ctypes.string_at(output, size)
     for first, words in struct.iter_unpack("<HH", packed[end:-5]):
         demand(
             reached <= first and first + words <= length // 8 and taken + 8 * words <= len(rest),
