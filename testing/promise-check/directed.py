@@ -14,7 +14,8 @@ import traceback
 
 from directed_rig import CHECKS, cluster, promise
 
-GROUPS = "disk bucket cluster requests repeats lineage replicas limits engine failover backup"
+GROUPS = """disk bucket cluster requests repeats lineage replicas limits engine failover backup
+    refusals leader"""
 for group in GROUPS.split():
     importlib.import_module(f"directed_{group}")  # which enters its checks in CHECKS
 
