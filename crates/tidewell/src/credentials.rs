@@ -1,5 +1,6 @@
 //! The flags with which a command reaches a cluster that has keys.
 
+use std::env::var_os;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -8,11 +9,13 @@ use tidewell_net::Network;
 
 #[derive(clap::Args)]
 pub struct Access {
+    // clap does not read these two variables, since it would let one beat the other's flag.
     /// A token; other users of this machine can see it here, but not in the variable or a file
-    #[arg(long, global = true, env = "TIDEWELL_TOKEN", hide_env_values = true)]
+    /// [env: TIDEWELL_TOKEN]
+    #[arg(long, global = true)]
     token: Option<String>,
-    /// A file that holds the token, if --token is not given
-    #[arg(long, global = true, env = "TIDEWELL_TOKEN_FILE", value_name = "FILE")]
+    /// A file that holds the token, if --token is not given [env: TIDEWELL_TOKEN_FILE]
+    #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// Trust the authorities in this file to certify the cluster [default: the machine's]
     #[arg(long, global = true, env = "TIDEWELL_TLS_CA", value_name = "FILE")]
@@ -24,8 +27,16 @@ impl Access {
         Ok(self.tls_ca.as_deref().map(trusting).transpose()?.unwrap_or_default())
     }
 
+    /// The variables count only if neither flag is given.
     pub fn credentials(&self) -> Result<Credentials> {
-        Ok(match (&self.token, &self.token_file) {
+        let given = match (self.token.clone(), self.token_file.clone()) {
+            (None, None) => (
+                var_os("TIDEWELL_TOKEN").map(|text| text.to_string_lossy().into_owned()),
+                var_os("TIDEWELL_TOKEN_FILE").map(PathBuf::from),
+            ),
+            flags => flags,
+        };
+        Ok(match &given {
             (Some(text), _) => Credentials::of(text.trim().parse()?)?,
             (None, Some(path)) => Credentials::of(read_token(path)?)?,
             (None, None) => Credentials::default(),

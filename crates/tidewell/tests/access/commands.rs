@@ -159,3 +159,30 @@ async fn commands_reach_a_secure_cluster_with_the_token_that_each_needs() {
     let help = command(dir, "get --help").env("TIDEWELL_TOKEN", "a.secret").output().await;
     assert!(!String::from_utf8(help.unwrap().stdout).unwrap().contains("a.secret"));
 }
+
+#[tokio::test]
+async fn a_token_flag_wins_over_both_variables() {
+    let dir = scratch();
+    let dir = dir.path();
+    let (_up, url) = start(dir, "up --secure --dir . --port 0 --servers 1 --memory-mb 256").await;
+    let reader = run(dir, "token issue read shop --dir keys").await.unwrap();
+    fs::write(dir.join("reader.token"), &reader).unwrap();
+    let admin = fs::read_to_string(dir.join("keys/admin.token")).unwrap();
+    let both_flags = format!("--token {reader} --token-file keys/admin.token");
+
+    for (flags, token, file, is_admin) in [
+        ("--token-file reader.token", &admin, "keys/admin.token", false),
+        ("--token-file keys/admin.token", &reader, "reader.token", true),
+        (&both_flags, &admin, "keys/admin.token", false),
+        ("", &reader, "keys/admin.token", false),
+        ("", &admin, "reader.token", true),
+    ] {
+        let line = format!("tenant create shop --url {url} --tls-ca keys/ca.crt {flags}");
+        let mut create = command(dir, &line);
+        create.env("TIDEWELL_TOKEN", token).env("TIDEWELL_TOKEN_FILE", file);
+        let output = timeout(PATIENCE, create.output()).await.unwrap().unwrap();
+        let complaint = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.success(), is_admin, "{flags}: {complaint}");
+        assert_eq!(complaint.contains("unauthorized"), !is_admin, "{flags}: {complaint}");
+    }
+}
