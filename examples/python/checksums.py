@@ -3,9 +3,12 @@
 The standard library lacks CRC-32C. A client that needs speed should use a native one.
 """
 
+from __future__ import annotations
+
 import struct
 
 HEAD_CRC, BODY_CRC = "tidewell-head-crc32c", "tidewell-body-crc32c"
+ECHO_CRC = "tidewell-echo-crc32c"
 HEADER_FIELDS = struct.Struct("<IBBQI")  # The length, the kind, the flags, the id and the body's CRC.
 
 
@@ -65,6 +68,13 @@ def verify_answer(sent_headers, status, headers, body):
     if stated != _digits(body):
         raise Garbled()
     return body
+
+
+def verify_echo(status: int, echo: str | None, host: str, authorization: str) -> None:
+    """Fails if a redirect or a refusal rests on other headers than those that were sent."""
+    judged = f"{host}\n" if status == 307 else f"{host}\n{authorization}\n"
+    if echo not in (None, _digits(judged.encode("latin-1"))):
+        raise Garbled()
 
 
 def _head_crc(first_line, headers):

@@ -23,7 +23,14 @@ import time
 import urllib.parse
 from collections import namedtuple
 
-from checksums import encode_frame, receive_frame, request_headers, verify_answer
+from checksums import (
+    ECHO_CRC,
+    encode_frame,
+    receive_frame,
+    request_headers,
+    verify_answer,
+    verify_echo,
+)
 from xxh3 import xxh3_64
 
 PAGE_BYTES = 8192
@@ -245,7 +252,7 @@ class Tenant:
         """As in the binary protocol, no proxy stands between. A redirect gets CRCs of its own."""
         scheme, host, path, query, _ = urllib.parse.urlsplit(url)
         target = f"{path}?{query}" if query else path
-        headers = request_headers(method, target)
+        headers = {"Host": host, **request_headers(method, target)}
         if self.token:
             headers["Authorization"] = f"Bearer {self.token}"
         if scheme == "https":
@@ -256,6 +263,8 @@ class Tenant:
             connection.request(method, target, headers=headers)
             answer = connection.getresponse()
             body = verify_answer(headers, answer.status, answer.headers, answer.read())
+        echo = answer.headers.get(ECHO_CRC)
+        verify_echo(answer.status, echo, host, headers.get("Authorization", ""))
         if answer.status == 307:
             return self._http(method, urllib.parse.urljoin(url, answer.headers["Location"]))
         body = json.loads(body)

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqwest::header::LOCATION;
+use reqwest::header::{HOST, HeaderValue, LOCATION};
 use reqwest::redirect::Policy;
 use reqwest::{
     IntoUrl, Method, Request, RequestBuilder, Response, ResponseBuilderExt, StatusCode, Url,
@@ -15,10 +15,12 @@ use reqwest::{
 use rustls::ClientConfig;
 
 use crate::causes::{describe, excerpt, is_tls_mismatch};
-use crate::http_crc::{CrcError, RequestCrcs};
+use crate::http_crc::{CrcError, ECHO_CRC, RequestCrcs, Rewritable};
 use crate::simulated::Exchange;
 
 const MOST_REDIRECTS: usize = 4;
+/// How often in a row a request must arrive with the same changes, for them to count as a proxy's.
+const EQUAL_ECHOES: usize = 3;
 
 /// How an [`Http`] keeps its connections.
 #[derive(Clone, Debug)]
@@ -141,14 +143,36 @@ impl Http {
         self.request(Method::POST, url)
     }
 
-    /// Sends a request once. A redirect is an answer like any other.
+    /// Sends a request. A redirect is an answer like any other.
     ///
-    /// With CRCs, this returns only when the whole answer has arrived and has been verified.
+    /// With CRCs, this returns only when the whole answer has arrived and has been verified. A request
+    /// that was refused or redirected for headers that changed in transit is sent again.
     pub async fn send(&self, request: RequestBuilder) -> Result<Response, HttpError> {
         let mut request = request.build()?;
         if !self.uses_crcs {
             return self.exchange(request).await;
         }
+        if let Ok(host) = HeaderValue::try_from(host_and_port(request.url())) {
+            request.headers_mut().entry(HOST).or_insert(host);
+        }
+        let sent = Rewritable::of(request.headers());
+        let mut echoes = Vec::new();
+        loop {
+            let copy = request.try_clone().expect("a body with a CRC is not a stream");
+            let response = self.exchange_with_crcs(copy).await?;
+            let expected = sent.echo(response.status());
+            match response.headers().get(ECHO_CRC) {
+                Some(echo) if Some(echo) != expected.as_ref() => echoes.push(echo.clone()),
+                _ => return Ok(response),
+            }
+            if echoes.len() == EQUAL_ECHOES {
+                let is_rewritten = echoes.iter().all(|echo| *echo == echoes[0]);
+                return if is_rewritten { Ok(response) } else { Err(CrcError::Garbled.into()) };
+            }
+        }
+    }
+
+    async fn exchange_with_crcs(&self, mut request: Request) -> Result<Response, HttpError> {
         let url = request.url().clone();
         let crcs = add_crcs(&mut request);
         let mut response = self.exchange(request).await?;
@@ -188,6 +212,10 @@ impl Http {
         let location = response.headers().get(LOCATION)?.to_str().ok()?;
         response.url().join(location).ok().filter(|_| response.status().is_redirection())
     }
+}
+
+fn host_and_port(url: &Url) -> &str {
+    url.authority().rsplit('@').next().unwrap_or_default()
 }
 
 fn add_crcs(request: &mut Request) -> RequestCrcs {

@@ -7,13 +7,15 @@
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi as crc32c};
-use http::header::LOCATION;
+use http::header::{AUTHORIZATION, HOST, LOCATION};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 
 /// The header with the CRC of a message's head.
 pub const HEAD_CRC: HeaderName = HeaderName::from_static("tidewell-head-crc32c");
 /// The header with the CRC of a message's body.
 pub const BODY_CRC: HeaderName = HeaderName::from_static("tidewell-body-crc32c");
+/// The header with an answer's [`Rewritable::echo`].
+pub const ECHO_CRC: HeaderName = HeaderName::from_static("tidewell-echo-crc32c");
 /// The value of [`BODY_CRC`] in an answer whose CRC follows the body.
 const TRAILING: &str = "trailing";
 const CRC_DIGITS: usize = 8;
@@ -103,6 +105,33 @@ impl RequestCrcs {
 
     fn answer_head_crc(self, status: StatusCode, headers: &HeaderMap) -> u32 {
         head_crc(status.as_str(), &digits(self.head), headers)
+    }
+}
+
+/// The headers of a request that its CRCs do not cover, because a proxy may rewrite them.
+#[derive(Clone, Debug)]
+pub struct Rewritable([Option<HeaderValue>; 2]);
+
+impl Rewritable {
+    /// Takes them from a request's `headers`.
+    pub fn of(headers: &HeaderMap) -> Rewritable {
+        Rewritable([HOST, AUTHORIZATION].map(|name| headers.get(name).cloned()))
+    }
+
+    /// The CRC of those on which an answer with this status may rest. It shows a client whether the
+    /// server has judged what the client sent. No such answer follows a change.
+    pub fn echo(&self, status: StatusCode) -> Option<HeaderValue> {
+        let judged = match status {
+            StatusCode::TEMPORARY_REDIRECT => &self.0[..1],
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => &self.0[..],
+            _ => return None,
+        };
+        let mut crc = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        for value in judged {
+            crc.update(value.as_ref().map_or(&[], HeaderValue::as_bytes));
+            crc.update(b"\n");
+        }
+        Some(header_value(crc.finalize() as u32))
     }
 }
 

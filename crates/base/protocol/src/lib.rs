@@ -8,6 +8,7 @@ mod frame;
 pub mod http;
 #[cfg(feature = "serving")]
 pub mod json_log;
+pub mod listing;
 #[cfg(feature = "serving")]
 pub mod openapi;
 mod pages;

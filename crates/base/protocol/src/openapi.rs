@@ -6,6 +6,7 @@
 use tidewell_types::{ErrorCode, LogStretch, PageNo, ServerId, TenantName, TenantSettings};
 use utoipa::openapi::path::{Operation, OperationBuilder, ParameterBuilder, ParameterIn};
 use utoipa::openapi::request_body::RequestBodyBuilder;
+use utoipa::openapi::schema::{AllOfBuilder, ObjectBuilder, OneOfBuilder};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{
     Array, Components, Content, HttpMethod, Info, OpenApi, Paths, Ref, RefOr, Required,
@@ -21,6 +22,7 @@ use crate::http::{
     Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
     TenantUsage, Undelete, UsageList, UsageQuery, VersionQuery,
 };
+use crate::listing::{Gaps, ListQuery};
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
 const JSON: &str = "application/json";
@@ -49,7 +51,7 @@ pub fn document() -> OpenApi {
 fn tenants(api: &mut Api) {
     use HttpMethod::{Delete, Get, Post, Put};
     api.tag = "tenants";
-    api.add(Get, "/v1/tenants", "listTenants", "Every tenant's route").lists::<Route>();
+    api.add(Get, "/v1/tenants", "listTenants", "Every tenant's route").lists_cluster::<Route>();
     api.add(Put, "/v1/tenants/{tenant}", "createTenant", "Creates a tenant, unless it exists")
         .query::<VersionQuery>().may_take::<CreateTenant>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}", "showTenant", "A tenant as its owner sees it")
@@ -67,7 +69,7 @@ fn tenants(api: &mut Api) {
     api.add(Post, "/v1/tenants/{tenant}/migrate", "migrate", "Moves it, and pins it there")
         .query::<MigrateQuery>().takes::<Migrate>().answers::<TenantState>();
     api.add(Get, "/v1/deleted-tenants", "listDeleted", "The tenants that can be undeleted")
-        .lists::<DeletedTenant>();
+        .lists_cluster::<DeletedTenant>();
     api.add(Get, "/v1/tenants/{tenant}/version", "version", "The version that a change must name")
         .answers::<NameVersion>();
     api.add(Post, "/v1/tenants/{tenant}/undelete", "undelete", "Brings a deleted tenant back")
@@ -77,7 +79,7 @@ fn tenants(api: &mut Api) {
     api.add(Post, "/v1/tenants/{tenant}/branch", "branch", "Makes it, as a branch of another")
         .query::<VersionQuery>().takes::<Branch>().answers::<TenantState>();
     api.add(Get, "/v1/branches", "listBranches", "Every branch, with its parent")
-        .lists::<BranchInfo>();
+        .lists_cluster::<BranchInfo>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")
         .answers::<RouteAnswer>();
     let name = api.refer::<TenantName>();
@@ -228,6 +230,15 @@ impl Draft<'_> {
     fn lists<T: ToSchema>(self) {
         let element = self.api.refer::<T>();
         self.with_answer(JSON, Some(Array::new(element).into()));
+    }
+
+    /// An array, or a [`Listing`](crate::listing::Listing) if the query asks for that.
+    fn lists_cluster<T: ToSchema>(self) {
+        let array = Schema::Array(Array::new(self.api.refer::<T>()));
+        let listed = ObjectBuilder::new().property("listed", array.clone()).required("listed");
+        let listing = AllOfBuilder::new().item(listed).item(self.api.refer::<Gaps>());
+        let either = OneOfBuilder::new().item(array).item(Schema::AllOf(listing.build()));
+        self.query::<ListQuery>().with_answer(JSON, Some(Schema::OneOf(either.build()).into()));
     }
 
     fn with_answer(self, media_type: &str, schema: Option<RefOr<Schema>>) {

@@ -34,6 +34,10 @@ pub struct Survey {
     pub matching: usize,
     /// Those on this page.
     pub tenants: Vec<TenantLoad>,
+    /// How many names that fit the text may be missing or out of date.
+    pub undecided: usize,
+    /// Whether the leader has yet to scan the bucket, which may have tenants that it does not know.
+    pub unscanned: bool,
 }
 
 /// A tenant as the controller knows it. The load is a few seconds old.

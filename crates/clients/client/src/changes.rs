@@ -7,8 +7,7 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
-    Branch, BranchInfo, CreateTenant, Deleted, DeletedTenant, NameVersion, Point, Precondition,
-    Restore, TenantState, Undelete,
+    Branch, CreateTenant, Deleted, NameVersion, Point, Precondition, Restore, TenantState, Undelete,
 };
 use tidewell_types::{Error, ErrorCode, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
@@ -61,11 +60,6 @@ impl Client {
                 (Some(flushed.incarnation), Some(flushed.durable_lsn));
         }
         self.make_tenant(child, Method::POST, "/branch", &branch).await
-    }
-
-    /// Every branch whose server answers, with its parent.
-    pub async fn branches(&self) -> Result<Vec<BranchInfo>, Error> {
-        self.ask_controller(Call::new(Method::GET, "/v1/branches")).await
     }
 
     /// Takes a tenant back to a position or a time, and copies no data. The result is a new
@@ -147,11 +141,6 @@ impl Client {
         let deleted = self.change(name, call, Some(gone)).await?;
         self.context.router.whereabouts(name).forget_owner();
         Ok(deleted)
-    }
-
-    /// The deleted tenants that are within their grace period.
-    pub async fn deleted_tenants(&self) -> Result<Vec<DeletedTenant>, Error> {
-        self.ask_controller(Call::new(Method::GET, "/v1/deleted-tenants")).await
     }
 
     /// Brings a deleted tenant back as a new incarnation, so earlier handles do not reach it.

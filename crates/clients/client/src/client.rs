@@ -6,7 +6,7 @@ use reqwest::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_auth::Credentials;
 use tidewell_protocol::http::{
-    ClusterInfo, Compaction, Located, Migrate, Route, ServerInfo, ServerStatus, UsageList,
+    ClusterInfo, Compaction, Located, Migrate, Route, ServerInfo, ServerStatus,
 };
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ServerId, TenantName};
@@ -110,24 +110,6 @@ impl Client {
     /// Where the controller has these tenants now. It leaves out the names that have no tenant.
     pub async fn locate(&self, names: &[&TenantName]) -> Result<Vec<Located>, Error> {
         self.ask_controller(Call::new(Method::POST, "/v1/routes").with_body(&names)).await
-    }
-
-    /// Every tenant's route.
-    pub async fn list_tenants(&self) -> Result<Vec<Route>, Error> {
-        self.ask_controller(Call::new(Method::GET, "/v1/tenants")).await
-    }
-
-    /// What every tenant has used, and the names of those whose owners did not answer.
-    pub async fn usage(&self) -> Result<UsageList, Error> {
-        let mut all: UsageList = self.ask_controller(Call::new(Method::GET, "/v1/usage")).await?;
-        while let Some(after) = &all.next {
-            let call = Call::new(Method::GET, format!("/v1/usage?after={after}"));
-            let UsageList { tenants, unavailable, next } = self.ask_controller(call).await?;
-            all.tenants.extend(tenants);
-            all.unavailable.extend(unavailable);
-            all.next = next;
-        }
-        Ok(all)
     }
 
     /// The cluster's load, and whether it could absorb the loss of a server or a zone.

@@ -45,6 +45,7 @@ mod connection;
 mod controllers;
 mod fair_queue;
 mod http;
+mod lists;
 mod operator;
 mod options;
 mod pool;

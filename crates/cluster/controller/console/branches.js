@@ -8,16 +8,21 @@ import { chosenTenant } from "./tenant.js";
 const PERIOD_MS = 5000;
 
 let branches = [];
+let isPartial = false;
 let askedAt = -Infinity;
 
 export function watchBranches(isShown) {
   const path = () => {
     if (!isShown() || performance.now() - askedAt < PERIOD_MS) return null;
     askedAt = performance.now();
-    return "/v1/branches";
+    return "/v1/branches?partial=true";
   };
   addEventListener("hashchange", showFamily);
-  const keep = (answer) => ((branches = answer), showFamily());
+  const keep = (answer) => {
+    branches = answer.listed;
+    isPartial = answer.unscanned || answer.unavailable.length > 0;
+    showFamily();
+  };
   return watch(path, keep, () => {});
 }
 
@@ -39,5 +44,6 @@ function showFamily() {
     );
   };
   const hasFamily = branches.some((it) => it.source.tenant === top);
-  show(byId("family"), hasFamily && make("ul", item(top)));
+  const warning = hasFamily && isPartial && make("span.warn", "Some branches may be missing.");
+  show(byId("family"), hasFamily && make("ul", item(top)), warning);
 }

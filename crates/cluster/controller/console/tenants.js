@@ -56,14 +56,16 @@ function path() {
   return `/v1/survey?${query}`;
 }
 
-function showList({ matching, tenants }) {
+function showList({ matching, tenants, undecided, unscanned }) {
+  const isPartial = unscanned || undecided > 0;
   if (!chosenTenant() && tenants.length > 0) location.replace(`#${tenants[0].tenant}`);
-  show(byId("matching"), counted(matching, "tenant"));
+  show(byId("matching"), counted(matching, "tenant") + (isPartial ? " so far" : ""));
   list.style.height = matching > 0 ? `${matching * ROW_PX}px` : "";
-  show(list, matching > 0 ? tenants.map(row) : nothing());
+  show(list, matching > 0 ? tenants.map(row) : nothing(isPartial));
 }
 
-function nothing() {
+function nothing(isPartial) {
+  if (isPartial) return make("p.empty", "The controller is still looking for tenants.");
   if (byId("search").value || byId("owner").value) return make("p.empty", "No tenant fits.");
   return make(
     "p.empty",

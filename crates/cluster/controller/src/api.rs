@@ -1,10 +1,10 @@
 //! The leader's HTTP paths. Every refusal, of a bad path, name or body too, is a JSON error.
 
 mod changes;
+mod lists;
 mod registrations;
 mod routes;
 mod state;
-mod usage;
 
 use std::sync::Arc;
 
@@ -52,9 +52,9 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/servers/{server}/drain", post(drain))
         .route("/v1/servers/{server}/fill", post(fill))
         .route("/v1/routes", post(routes::routes))
-        .route("/v1/tenants", get(routes::tenants))
-        .route("/v1/usage", get(usage::list))
-        .route("/v1/deleted-tenants", get(changes::deleted_tenants))
+        .route("/v1/tenants", get(lists::tenants))
+        .route("/v1/usage", get(lists::usage))
+        .route("/v1/deleted-tenants", get(lists::deleted_tenants))
         .route("/v1/tenants/{tenant}", put(changes::create).delete(changes::delete).get(redirect))
         .route("/v1/tenants/{tenant}/route", get(routes::route))
         .route("/v1/tenants/{tenant}/migrate", post(changes::migrate))
@@ -62,7 +62,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/tenants/{tenant}/undelete", post(changes::undelete))
         .route("/v1/tenants/{tenant}/restore", post(changes::restore))
         .route("/v1/tenants/{tenant}/branch", post(changes::branch))
-        .route("/v1/branches", get(changes::branches))
+        .route("/v1/branches", get(lists::branches))
         .route("/v1/tenants/{tenant}/{*rest}", any(redirect))
         .merge(console::router(api.lifecycle.clone()))
         .method_not_allowed_fallback(unknown)

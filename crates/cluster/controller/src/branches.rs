@@ -7,18 +7,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use tidewell_protocol::control::{LEND_PATH, LIST_BRANCHES_PATH, LOCATE_PATH, Lend, Locate};
-use tidewell_protocol::http::{Branch, BranchInfo, BranchSource, Point, Route, TenantState};
+use tidewell_protocol::control::{LEND_PATH, LOCATE_PATH, Lend, Locate};
+use tidewell_protocol::http::{Branch, BranchSource, Point, Route, TenantState};
 use tidewell_types::{Error, Generation, Incarnation, Receipt, TenantName};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lifecycle::{Created, Lifecycle};
 use crate::tenant::{Event, JobId, Request};
 
 const RETRY: Duration = Duration::from_millis(50);
-/// A server that takes longer to list its branches is left out.
-const LISTING_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Lifecycle {
     /// Answers once the branch's index is in the store and its owner serves it. A repeat succeeds if
@@ -162,29 +159,6 @@ impl Lifecycle {
                 answer => return answer,
             }
         }
-    }
-
-    /// The branches on every server that answers, in order of name.
-    pub(crate) async fn branches(&self) -> Result<Vec<BranchInfo>, Error> {
-        let runs = self.ledger.with(|placement| placement.roster().runs()).await?;
-        let list = |run| async move {
-            let listing = self.servers.ask_run::<Vec<BranchInfo>>(&run, LIST_BRANCHES_PATH);
-            (run.server, timeout(LISTING_PATIENCE, listing).await.ok().and_then(Result::ok))
-        };
-        let listings = join_all(runs.into_iter().map(list)).await;
-        let mut branches = Vec::new();
-        let gather = self.ledger.with(|placement| {
-            for (server, listing) in listings {
-                // A replaced owner may not have let go yet.
-                let is_owned = |it: &BranchInfo| {
-                    placement.route(&it.tenant).is_some_and(|it| it.route.server == server)
-                };
-                branches.extend(listing.into_iter().flatten().filter(is_owned));
-            }
-        });
-        gather.await?;
-        branches.sort_by(|left, right| left.tenant.cmp(&right.tenant));
-        Ok(branches)
     }
 }
 

@@ -171,6 +171,7 @@ impl Lifecycle {
             if let Some(found) = reading.as_ref().map(Option::as_ref).transpose() {
                 placement.apply(name, Event::Read(found), Instant::now());
             }
+            placement.note_read(name);
         });
         noted.await?;
         Ok(reading)

@@ -5,6 +5,7 @@
 //! and the record to save.
 
 mod balance;
+mod census;
 mod duty;
 mod failover;
 mod hand_overs;
@@ -31,6 +32,8 @@ use tidewell_types::{Error, Generation, Receipt, ServerId, TenantName};
 use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
+use self::census::Census;
+pub(crate) use self::census::CensusPage;
 pub(crate) use self::hand_overs::Preparation;
 use self::leases::LeaseLists;
 use self::placed::Placed;
@@ -60,6 +63,7 @@ pub(crate) struct Placement {
     tenants: BTreeMap<TenantName, Tenant>,
     revocations: Revocations,
     unsaved: Unsaved,
+    census: Census,
     /// Each [`Preparation`] holds a copy of its tenant's entry.
     preparations: HashMap<TenantName, Arc<()>>,
 
@@ -100,6 +104,7 @@ impl Placement {
             tenants: BTreeMap::new(),
             revocations: Revocations::default(),
             unsaved: Unsaved::default(),
+            census: Census::default(),
             preparations: HashMap::new(),
             owned: HashMap::new(),
             displaced: BTreeSet::new(),
@@ -119,6 +124,9 @@ impl Placement {
             // Tenants are saved before servers, so a term may have ended between the two.
             if placement.roster.record(record.server).is_none() && record.life != Life::Deleted {
                 record.life = Life::Unknown;
+            }
+            if record.life == Life::Deleted {
+                placement.census.unread_tombstones.insert(name.clone());
             }
             let tenant = Tenant::from_record(record);
             placement.reindex(&name, &Tenant::unknown(), &tenant);
@@ -186,6 +194,7 @@ impl Placement {
         if let Some(holder) = new.lease_holder().filter(|&it| Some(it) != old.lease_holder()) {
             self.withdraw_revocations_of(name, holder.generation);
         }
+        self.census.note_change(name, old, new);
         self.leases.note_change(name, old.lease_holder(), new.lease_holder());
         if let Some(at) = old.alarm_unix_ms() {
             self.alarms.remove(&(at, name.clone()));
@@ -267,8 +276,9 @@ impl Placement {
         tenant.next_call(&self.roster, now).filter(|_| !must_wait)
     }
 
-    /// Gives each of these names a record, so that its head is read. Says how many were new.
+    /// Gives each name in the bucket a record, so that its head is read. Says how many were new.
     pub(crate) fn discover(&mut self, names: &[TenantName]) -> usize {
+        self.census.is_scanned = true;
         let known = self.tenants.len();
         for name in names {
             if !self.tenants.contains_key(name) {

@@ -1,12 +1,13 @@
 //! The bucket scan, which rebuilds records that were lost or set back (rule 12).
 //!
-//! No answer depends on it, since a name that is asked for is read anyway. It makes the lists of
-//! tenants complete, and finds the tombstones that were never purged.
+//! No answer about one name depends on it, since a name that is asked for is read anyway. It makes
+//! the lists of tenants complete, and finds the tombstones that were never purged.
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tidewell_types::{Error, TenantName};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::lifecycle::Lifecycle;
 use crate::roster::{Roster, Run};
@@ -15,6 +16,8 @@ const RETRY: Duration = Duration::from_millis(50);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The daily reads leave nine tenths of the lookups' budget to users.
 const DAILY_READ_PAUSE: Duration = Duration::from_millis(100);
+/// This leaves most of a server's connections to the store to attaches.
+const TOMBSTONE_READS_AT_ONCE: usize = 32;
 
 impl Lifecycle {
     /// Scans at the start of a term, and then daily. Owners check the heads of their own tenants.
@@ -25,13 +28,29 @@ impl Lifecycle {
             if unknown > 0 {
                 tracing::warn!(names = unknown, "the bucket has indexes that the records lack");
             }
-            sleep(DAY).await;
+            let tomorrow = Instant::now() + DAY;
+            timeout_at(tomorrow, self.read_recorded_tombstones()).await.unwrap_or(Ok(()))?;
+            sleep_until(tomorrow).await;
             for name in &names {
                 if self.ledger.with(|placement| placement.seems_vacant(name)).await? {
                     _ = self.confirm_vacant(name, Instant::now() + self.timing.operation).await;
                     sleep(DAILY_READ_PAUSE).await;
                 }
             }
+        }
+    }
+
+    /// An old record may call a name deleted that has since been undeleted, used again or purged.
+    async fn read_recorded_tombstones(&self) -> Result<(), Error> {
+        loop {
+            let unread = self.ledger.with(|placement| placement.unread_tombstones()).await?;
+            if unread.is_empty() {
+                return Ok(());
+            }
+            let read = |name| async move {
+                _ = self.read_head(&name, Instant::now() + self.timing.operation).await;
+            };
+            stream::iter(unread).for_each_concurrent(TOMBSTONE_READS_AT_ONCE, read).await;
         }
     }
 

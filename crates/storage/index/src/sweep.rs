@@ -39,7 +39,7 @@ pub struct Sweeper {
 }
 
 /// What a sweep removed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Swept {
     /// Layers, chunks, and the heat maps of earlier tenants.
     pub objects: u64,
@@ -52,6 +52,16 @@ pub struct Swept {
     /// The garbage that is still there: indexes that rule 9 keeps for now, layers that local readers
     /// hold, what a tombstone has lent, and whatever the store refused to remove or failed to list.
     pub left: u64,
+    /// Why some of that garbage is left although its time has come, if any is.
+    pub hindrance: Option<String>,
+}
+
+impl Swept {
+    /// Counts garbage that should have gone. The first reason is kept.
+    fn leave(&mut self, count: u64, why: impl ToString) {
+        self.left += count;
+        self.hindrance.get_or_insert_with(|| why.to_string());
+    }
 }
 
 /// Why a sweep stopped, having removed nothing.
@@ -101,14 +111,18 @@ impl Sweeper {
             return Err(Corruption { key, why: MISSING }.into());
         }
 
-        swept.left = uploads.is_none().into();
+        if uploads.is_none() {
+            swept.leave(1, "the unfinished uploads cannot be listed");
+        }
         match lent {
             // The purge is repeated until the branches have given these back.
             Ok(lent) if is_purge => swept.left += lent,
             Ok(_) => {}
             Err(doubt) => {
                 tracing::warn!(tenant = %header.tenant(), %doubt, "a sweep cannot tell what is lent");
-                return Ok(Swept { left: 1 + candidates.len() as u64, ..swept });
+                let why = format!("it cannot tell what its branches need: {doubt}");
+                swept.leave(1 + candidates.len() as u64, why);
+                return Ok(swept);
             }
         }
         let must_wait = |key: &String, _: &mut u64| {
@@ -306,13 +320,19 @@ impl Sweeper {
     ) {
         let tenant = self.indexes().tenant;
         for upload in uploads {
-            let is_aborted = self.store.abort_upload(tenant, upload).await;
-            *(if is_aborted { &mut swept.uploads } else { &mut swept.left }) += 1;
+            if self.store.abort_upload(tenant, upload).await {
+                swept.uploads += 1;
+            } else {
+                swept.leave(
+                    1,
+                    format_args!("the store refuses to abort the upload of {}", upload.key),
+                );
+            }
         }
         let keys = Vec::from_iter(garbage.keys().cloned());
         for refused in self.store.delete(Some(tenant), &keys).await {
             garbage.remove(&refused);
-            swept.left += 1;
+            swept.leave(1, format_args!("the store refuses to delete {refused}"));
         }
         for (key, bytes) in garbage {
             if key.starts_with(keys::INDEXES) {

@@ -9,6 +9,7 @@ mod cross_site;
 mod demo;
 mod deploying;
 mod drops;
+mod garbled_headers;
 mod launcher;
 mod limits;
 mod monitoring;

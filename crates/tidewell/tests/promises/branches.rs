@@ -7,7 +7,7 @@ use tidewell_client::WriterOptions;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::{Point, TenantState};
-use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo, ServerId, TenantName};
+use tidewell_types::{Change, DatedEntry, Entry, ErrorCode, Lsn, PageNo, ServerId, TenantName};
 
 use crate::rig::{A_MOMENT, Rig, Subject, delete_indexes_soon, durable, eventually, refusal};
 
@@ -263,4 +263,30 @@ async fn the_logical_size_of_a_branch_leaves_out_the_pages_above_its_cut() {
     let logical_bytes = async || child.tenant.usage().await.unwrap().logical_bytes;
     eventually("the pages were counted", async || logical_bytes().await.is_some()).await;
     assert_eq!(logical_bytes().await, Some(8192));
+}
+
+/// The commits of a branch at `lsn`, if the parent's entries at 20 and 30 have the same time.
+async fn commits_of_branch_at(lsn: u64) -> Vec<u64> {
+    let rig = Rig::start(1).await;
+    let shop = rig.create("shop", 0).await;
+    let entries = [(10, 1000), (20, 2000), (30, 2000)].map(|(lsn, unix_ms)| {
+        let changes = vec![(PageNo(0), Change::<Vec<u8>>::Add { offset: 0, value: 1 })];
+        DatedEntry { entry: Entry { lsn: Lsn(lsn), changes }, unix_ms: Some(unix_ms) }
+    });
+    let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
+    writer.append_all(&entries).await.unwrap();
+    writer.flush().await.unwrap();
+    let child = branch(&rig, &shop, "child", Point::Lsn(Lsn(lsn)), 0).await;
+    child.tenant.commits(None, 10).await.unwrap().iter().map(|it| it.lsn.0).collect()
+}
+
+#[tokio::test]
+async fn a_cut_at_an_entry_is_listed_although_the_next_entry_had_the_same_time() {
+    assert_eq!(commits_of_branch_at(20).await, [20, 10]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "nobody wrote that entry")]
+async fn a_cut_between_two_entries_is_not_listed_as_a_commit() {
+    assert_eq!(commits_of_branch_at(15).await, [10], "nobody wrote that entry");
 }

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::branches::branch;
 use crate::rig::{A_MOMENT, Rig, Subject, TIDEWELL, durable, eventually, refusal};
 
-const VAULT: &str = "s3://tidewell/vault";
+pub const VAULT: &str = "s3://tidewell/vault";
 
 fn command(rig: &Rig, line: &str) -> Command {
     let mut command = Command::new(TIDEWELL);
@@ -35,7 +35,7 @@ async fn answer(command: &mut Command) -> Result<Value, String> {
     }
 }
 
-async fn run(rig: &Rig, line: &str) -> Result<Value, String> {
+pub async fn run(rig: &Rig, line: &str) -> Result<Value, String> {
     answer(&mut command(rig, line)).await
 }
 

@@ -17,7 +17,7 @@ use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::{TryStreamExt, stream};
-use tidewell_net::http_crc::{BODY_CRC, HEAD_CRC, RequestCrcs, digits};
+use tidewell_net::http_crc::{BODY_CRC, ECHO_CRC, HEAD_CRC, RequestCrcs, Rewritable, digits};
 use tidewell_protocol::serving::{Refusal, body_error};
 use tidewell_types::Error;
 
@@ -58,7 +58,11 @@ pub(super) async fn check_crcs<Answer: Future<Output = Response>>(
     match verify_head(&request, transport) {
         Ok(None) => handle(request).await,
         Ok(Some(crcs)) => {
-            let response = handle(request.map(|body| verified(body, crcs.body))).await;
+            let received = Rewritable::of(request.headers());
+            let mut response = handle(request.map(|body| verified(body, crcs.body))).await;
+            if let Some(echo) = received.echo(response.status()) {
+                response.headers_mut().insert(ECHO_CRC, echo);
+            }
             add_crcs(response, crcs, is_head).await
         }
         Err(error) => {

@@ -12,7 +12,7 @@ use tidewell_types::{
 };
 
 use super::Session;
-use crate::http::Point;
+use crate::http::{BranchSource, Point};
 
 /// Takes [`Attach`], and answers [`Outcome`].
 pub const ATTACH_PATH: &str = "/v1/internal/attach";
@@ -35,7 +35,7 @@ pub const CHECK_RESTORE_PATH: &str = "/v1/internal/check-restore";
 pub const LOCATE_PATH: &str = "/v1/internal/locate";
 /// Takes [`Lend`], and answers the [`Receipt`] of an index that lists the borrower.
 pub const LEND_PATH: &str = "/v1/internal/lend";
-/// Takes nothing, and answers a [`BranchInfo`](crate::http::BranchInfo) for each attached branch.
+/// Takes nothing, and answers an [`Origin`] for each attached tenant.
 pub const LIST_BRANCHES_PATH: &str = "/v1/internal/list-branches";
 /// Takes nothing, lists the bucket's name keys, and answers an array of [`TenantName`].
 pub const SCAN_PATH: &str = "/v1/internal/scan";
@@ -382,4 +382,15 @@ pub struct RetiredIndex {
     pub incarnation: Incarnation,
     /// When its grace ends, in milliseconds since 1970 began in UTC.
     pub expires_unix_ms: u64,
+}
+
+/// One element of the answer to [`LIST_BRANCHES_PATH`], which has every tenant of the server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Its name.
+    pub tenant: TenantName,
+    /// The incarnation that the server has.
+    pub incarnation: Incarnation,
+    /// Where it was branched, if it is a branch.
+    pub source: Option<BranchSource>,
 }

@@ -29,6 +29,9 @@ pub struct TenantUsage {
 pub struct UsageQuery {
     /// Lists the tenants whose names follow this one.
     pub after: Option<TenantName>,
+    /// Accepts an answer that is `unscanned`, which is otherwise refused as `unavailable`.
+    #[serde(default)]
+    pub partial: bool,
 }
 
 /// The answer to `GET /v1/usage`.
@@ -36,8 +39,11 @@ pub struct UsageQuery {
 pub struct UsageList {
     /// In the order of their names.
     pub tenants: Vec<TenantUsage>,
-    /// The tenants whose owners did not answer.
+    /// The tenants whose owners did not answer, and the names that may have a tenant.
     pub unavailable: Vec<TenantName>,
+    /// Whether the leader has yet to scan the bucket, which may have tenants that it does not know.
+    #[serde(default)]
+    pub unscanned: bool,
     /// The `after` of the next request, unless the list is complete.
     pub next: Option<TenantName>,
 }

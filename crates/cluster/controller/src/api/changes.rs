@@ -11,8 +11,8 @@ use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use tidewell_protocol::control::RestoreSource;
 use tidewell_protocol::http::{
-    BranchInfo, DeleteQuery, Deleted, DeletedTenant, MigrateQuery, NameVersion, Precondition,
-    Restore, RestoreTarget, Undelete, VersionQuery,
+    DeleteQuery, Deleted, MigrateQuery, NameVersion, Precondition, Restore, RestoreTarget,
+    Undelete, VersionQuery,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
@@ -23,10 +23,6 @@ use super::{moved_to, parse};
 use crate::changes::Changed;
 use crate::lifecycle::Created;
 use crate::tenant::{Expected, Request};
-
-pub(super) async fn deleted_tenants(api: Shared) -> Answer<Vec<DeletedTenant>> {
-    Ok(Json(api.lifecycle.ledger.with(|placement| placement.deleted_tenants()).await?))
-}
 
 pub(super) async fn create(
     api: Shared,
@@ -84,10 +80,6 @@ pub(super) async fn migrate(
         return Ok(moved_to(url_naming(&query, &api, &uri, &headers)));
     }
     Ok(Json(api.lifecycle.migrate(&name, incarnation, &request).await?).into_response())
-}
-
-pub(super) async fn branches(api: Shared) -> Answer<Vec<BranchInfo>> {
-    Ok(Json(api.lifecycle.branches().await?))
 }
 
 pub(super) async fn version(api: Shared, Named(name): Named) -> Answer<NameVersion> {

@@ -12,7 +12,7 @@ use axum::{Extension, Json};
 use futures::{StreamExt, stream};
 use tidewell_auth::Scope;
 use tidewell_auth::serving::forbidden;
-use tidewell_protocol::http::{Located, Route, RouteAnswer, RoutesQuery};
+use tidewell_protocol::http::{Located, RouteAnswer, RoutesQuery};
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
 use tokio::time::{Instant, sleep_until};
@@ -28,17 +28,6 @@ const READ_PATIENCE: Duration = Duration::from_millis(1500);
 const MIXED_READ_PATIENCE: Duration = Duration::from_millis(200);
 /// So one large batch cannot fill the queue of reads ahead of other callers.
 const READS_AT_ONCE: usize = 16;
-
-pub(super) async fn tenants(api: Shared) -> Answer<Vec<Route>> {
-    let (mut all, mut after) = (Vec::new(), None);
-    while let (page, last @ Some(_)) =
-        api.lifecycle.ledger.with(|it| it.routes(after.as_ref())).await?
-    {
-        all.extend(page);
-        after = last;
-    }
-    Ok(Json(all))
-}
 
 pub(super) async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
     let deadline = Instant::now() + api.lifecycle.timing.hold;

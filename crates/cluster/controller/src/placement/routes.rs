@@ -1,18 +1,14 @@
 //! What clients are told of where tenants are.
 
 use std::collections::BTreeSet;
-use std::ops::Bound::{Excluded, Unbounded};
 
 use tidewell_protocol::control::Obstacle;
-use tidewell_protocol::http::{DeletedTenant, Route, RouteAnswer};
-use tidewell_types::{Error, ServerId, TenantName};
+use tidewell_protocol::http::{Route, RouteAnswer};
+use tidewell_types::{Error, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
 use crate::tenant::{Owner, Tenant, TenantState, obstacle_error};
-
-/// Heartbeats wait while a page is listed, which takes about a millisecond.
-const NAMES_A_PAGE: usize = 2000;
 
 impl Placement {
     /// Whether the name has no tenant as far as the leader knows. Only a read can confirm that.
@@ -47,36 +43,26 @@ impl Placement {
 
     fn route_to(&self, name: &TenantName, owner: Owner) -> Option<RouteAnswer> {
         let tenant = self.tenant(name)?;
+        let route = self.route_of(name, tenant.incarnation()?, owner)?;
+        Some(RouteAnswer { route, unconfirmed: tenant.is_unconfirmed() })
+    }
+
+    pub(super) fn route_of(
+        &self,
+        name: &TenantName,
+        incarnation: Incarnation,
+        owner: Owner,
+    ) -> Option<Route> {
         let run = self.roster.record(owner.server)?;
-        let route = Route {
+        Some(Route {
             tenant: name.clone(),
-            incarnation: tenant.incarnation()?,
+            incarnation,
             generation: owner.generation,
             server: owner.server,
             address: run.address.clone(),
             url: run.url.clone(),
             cluster: Some(self.policy.cluster_id),
-        };
-        Some(RouteAnswer { route, unconfirmed: tenant.is_unconfirmed() })
-    }
-
-    /// The routes of the next few names after `after`, and the last of those names if there are any.
-    pub(crate) fn routes(&self, after: Option<&TenantName>) -> (Vec<Route>, Option<TenantName>) {
-        let range = (after.map_or(Unbounded, Excluded), Unbounded);
-        let page = self.tenants.range::<TenantName, _>(range).take(NAMES_A_PAGE);
-        let routes = page.clone().filter_map(|(name, _)| Some(self.route(name)?.route));
-        (routes.collect(), page.last().map(|(name, _)| name.clone()))
-    }
-
-    /// Every deleted tenant that is still kept, in order of name. Only a commit ends a grace period,
-    /// since the leader's clock alone may be wrong.
-    pub(crate) fn deleted_tenants(&self) -> Vec<DeletedTenant> {
-        let describe = |(name, tenant): (&TenantName, &Tenant)| {
-            let mut retired = tenant.tombstone()?.retired.clone();
-            retired.sort_by_key(|it| it.index);
-            (!retired.is_empty()).then(|| DeletedTenant { tenant: name.clone(), retired })
-        };
-        self.tenants.iter().filter_map(describe).collect()
+        })
     }
 
     pub(crate) fn unconfirmed_count(&self) -> usize {

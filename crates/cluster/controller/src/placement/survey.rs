@@ -17,9 +17,13 @@ impl Placement {
             let counts = query.by_load && weight != Weight::IDLE;
             if counts && self.load(name) != Load::default() { weight.rank() } else { 0 }
         };
+        let is_tombstone = |name: &TenantName| {
+            self.census.is_attached_vacant(name) && self.tenants[name].job().is_none()
+        };
         let servers = self.owned.iter().filter(|(id, _)| query.server.is_none_or(|it| it == **id));
         let mut found: Vec<(Reverse<u64>, &TenantName)> = (servers.flat_map(|(_, owned)| owned))
             .filter(|(name, _)| name.as_str().contains(&query.text))
+            .filter(|(name, _)| !is_tombstone(name))
             .map(|(name, it)| (Reverse(rank(name, it.weight)), name))
             .collect();
         let matching = found.len();
@@ -36,7 +40,10 @@ impl Placement {
             false => &mut [],
         };
         page.sort_unstable();
-        Survey { matching, tenants: page.iter().map(|(_, name)| self.describe(name)).collect() }
+        let tenants = page.iter().map(|(_, name)| self.describe(name)).collect();
+        let undecided = self.tenants.iter().filter(|(name, it)| self.census.is_undecided(name, it));
+        let undecided = undecided.filter(|(name, _)| name.as_str().contains(&query.text)).count();
+        Survey { matching, tenants, undecided, unscanned: !self.census.is_scanned }
     }
 
     fn load(&self, name: &TenantName) -> Load {

@@ -126,7 +126,14 @@ async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant(
     creation.obey();
     let tombstone = server.expect(COMMIT_PATH, Some(4)).await;
     let third = rig.start("PUT", TENANT, Value::Null);
-    assert_eq!(rig.get("/v1/tenants").await.body, json!([]));
+    let listed = rig.get("/v1/tenants").await.body;
+    let incarnations =
+        Vec::from_iter(listed.as_array().unwrap().iter().map(|it| &it["incarnation"]));
+    assert_eq!(
+        incarnations,
+        [&json!(3)],
+        "only the old tenant exists until its tombstone is saved"
+    );
     server.script(&[PURGE_PATH]);
     tombstone.obey();
     assert_eq!(deleting.await.unwrap().status, 200);

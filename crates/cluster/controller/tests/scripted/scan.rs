@@ -49,9 +49,15 @@ async fn sound_tenants_are_listed_beside_200_heads_that_get_no_answer() {
     server.expect(SCAN_PATH, None).await.answer(Vec::from_iter(hung.chain(sound.clone())));
 
     let all_are_listed = async {
-        while rig.get("/v1/tenants").await.body.as_array().map(Vec::len) != Some(sound.len()) {
+        loop {
+            let list = rig.get("/v1/tenants?partial=true").await.body;
+            let count = |field: &str| list[field].as_array().unwrap().len();
+            if (count("listed"), count("unavailable")) == (sound.len(), 200) {
+                break;
+            }
             sleep(BRIEF).await;
         }
+        assert_eq!(rig.get("/v1/tenants").await.status, 503);
     };
     tokio::select! {
         biased;

@@ -8,10 +8,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::Uri;
 use tidewell_engine::Tenant;
-use tidewell_protocol::control::{Lend, Locate, ORDER_LIMIT};
-use tidewell_protocol::http::{
-    BranchInfo, CommitInfo, CommitsQuery, DEFAULT_COMMITS, MOST_COMMITS,
-};
+use tidewell_protocol::control::{Lend, Locate, ORDER_LIMIT, Origin};
+use tidewell_protocol::http::{CommitInfo, CommitsQuery, DEFAULT_COMMITS, MOST_COMMITS};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, ErrorCode, Incarnation, Lsn, Receipt, TenantName};
 use tokio::time::{Instant, timeout};
@@ -55,11 +53,13 @@ async fn with_owned<T, Work: Future<Output = Result<T, Error>>>(
     }
 }
 
-pub async fn list(State(server): Shared) -> Json<Vec<BranchInfo>> {
-    let describe = |tenant: &Tenant| {
-        Some(BranchInfo { source: tenant.source()?, tenant: tenant.namespace().tenant.clone() })
+pub async fn list(State(server): Shared) -> Json<Vec<Origin>> {
+    let describe = |tenant: &Tenant| Origin {
+        tenant: tenant.namespace().tenant.clone(),
+        incarnation: tenant.incarnation(),
+        source: tenant.source(),
     };
-    Json(server.host.tenants().iter().filter_map(describe).collect())
+    Json(server.host.tenants().iter().map(describe).collect())
 }
 
 pub async fn commits(asked: Asked, uri: Uri) -> Answer<Vec<CommitInfo>> {

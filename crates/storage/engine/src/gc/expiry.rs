@@ -12,7 +12,7 @@ use tidewell_index::Edit;
 use tidewell_types::Error;
 use tokio::time::sleep;
 
-use super::sweep::sweep_until_done;
+use super::sweep::sweep_once_through;
 use crate::state::attachment::Attachment;
 
 /// The leader's clock may be set, so it is looked at this often. That takes no request. A commit that
@@ -43,7 +43,7 @@ async fn expire_or_wait(attachment: &Attachment, expiry_seconds: u64) -> Result<
         let overdue = Duration::from_secs(leader_seconds - expiry_seconds + 1);
         sleep(REVIEW_PERIOD.min(overdue)).await;
     } else {
-        sweep_until_done(attachment).await;
+        sweep_once_through(attachment).await;
     }
     Ok(())
 }

@@ -46,14 +46,35 @@ pub async fn sweep_now_and_then(attachment: Arc<Attachment>) -> Result<(), Error
     }
 }
 
-/// Repeats a sweep until one has run to its end.
-pub async fn sweep_until_done(attachment: &Attachment) {
+/// Repeats a sweep until one has removed all that is due.
+async fn sweep_until_done(attachment: &Attachment) {
     while sweep(attachment).await.is_err() {
         sleep(stretched(attachment, AFTER_FAILURE)).await;
     }
 }
 
+/// Repeats a sweep until one has run to its end, and leaves what that could not remove to the standing
+/// job. A locked object may stay for years, and must not hold up the caller.
+pub async fn sweep_once_through(attachment: &Attachment) {
+    loop {
+        match sweep_what_can_go(attachment).await {
+            Ok(Swept { hindrance: None, .. }) => return,
+            Ok(_) => return attachment.wake.sweeper.notify_one(),
+            Err(_) => sleep(stretched(attachment, AFTER_FAILURE)).await,
+        }
+    }
+}
+
+/// Fails if it leaves garbage that is due.
 pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
+    let swept = sweep_what_can_go(attachment).await?;
+    match &swept.hindrance {
+        Some(why) => Err(Error::unavailable(format!("the sweep has left garbage, because {why}"))),
+        None => Ok(swept),
+    }
+}
+
+async fn sweep_what_can_go(attachment: &Attachment) -> Result<Swept, Error> {
     let swept = Box::pin(attachment.writer.sweeper.sweep()).await;
     if let Err(SweepError::Corrupt(_)) = swept {
         // This ends the attachment if the head has gone back, so that it saves no more log there.

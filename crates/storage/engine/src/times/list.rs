@@ -43,7 +43,8 @@ impl<'a> TimeList<'a> {
     }
 
     /// Moves past `window`, and gives the runs of each of its blocks. The layer may list positions
-    /// outside the stratum, which are left out.
+    /// outside the stratum, which are left out. The stratum's range of times also overrules the layer,
+    /// since an entry in parts gets its time after its first layer has been written.
     pub fn decode(
         &mut self,
         window: TimeWindow,
@@ -54,6 +55,9 @@ impl<'a> TimeList<'a> {
             let corrupt = |why| Error::Corrupt(self.layer().object.clone(), why);
             let mut runs = block.runs().map_err(corrupt)?;
             runs.retain_mut(|run| {
+                if let Some(times) = self.stratum.times() {
+                    run.unix_ms = run.unix_ms.max(times.lowest_ms).min(times.highest_ms);
+                }
                 run.end = run.end.clamp(self.reached, self.stratum.end());
                 std::mem::replace(&mut self.reached, run.end) < run.end
             });

@@ -270,3 +270,34 @@ fn it_may_have_the_most_parts_and_no_more() {
         checked.try_check(PageNo(0), Lsn(1)).await.unwrap();
     });
 }
+
+#[test]
+fn an_undated_entry_is_dated_when_its_last_part_arrives() {
+    simulate(async {
+        let mut server = Server::new(Setup::manual());
+        let mut checked = tenant_with_history(&server).await;
+        let (before, entry) = (checked.tip(), three_parts(&mut checked));
+        entry.send(&checked, 0..2).await;
+        sleep(10 * SECOND).await;
+        let unfinished_ms = server.store.unix_ms();
+        sleep(10 * SECOND).await;
+        entry.finish(&mut checked, 2).await;
+        let (end, finished_ms) = (checked.tip(), server.store.unix_ms());
+        let check = async |checked: &Checked| {
+            assert_eq!(checked.tenant.lsn_at(unfinished_ms).await.unwrap().lsn, before);
+            assert_eq!(checked.tenant.lsn_at(finished_ms).await.unwrap().lsn, end);
+            let listed = checked.tenant.commits(Some(Lsn(end.0 + 1)), 1).await.unwrap()[0];
+            assert!(listed.end == end && listed.unix_ms > unfinished_ms, "{listed:?}");
+        };
+        check(&checked).await;
+        for _ in 0..12 {
+            sleep(SECOND).await;
+            checked.touch(0..20).await;
+            checked.flush().await;
+        }
+        checked.compact().await;
+        server.restart().await;
+        checked.reattach(&server).await;
+        check(&checked).await;
+    });
+}

@@ -74,7 +74,7 @@ async fn rule_8_higher_generations_and_foreign_keys_are_left_alone_and_all_that_
     kept.iter().chain(&garbage).for_each(|key| bucket.plant(&format!("objects/{key}"), "xy"));
     assert_eq!(
         sweep(&owner).await,
-        Swept { objects: 4, bytes: 8, uploads: 0, indexes: 0, left: 2 }
+        Swept { objects: 4, bytes: 8, uploads: 0, indexes: 0, left: 2, hindrance: None }
     );
     assert_eq!(bucket.orphans(), kept.map(|key| format!("objects/{key}")));
 }

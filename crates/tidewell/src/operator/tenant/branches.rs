@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use tidewell_client::Client;
 use tidewell_protocol::http::{BranchInfo, Point, TenantState};
+use tidewell_protocol::listing::Listing;
 use tidewell_types::{Lsn, ServerId, TenantName};
 
 use super::lsn_at::parse_time;
@@ -53,7 +54,7 @@ pub async fn branch(client: &Client, args: BranchArgs) -> Result<TenantState> {
 }
 
 pub async fn list(client: &Client, format: Format) -> Result<()> {
-    let branches = client.branches().await?;
+    let Listing { listed: branches, gaps } = client.partial_branches().await?;
     let rows =
         in_tree_order(&branches).into_iter().map(|(depth, BranchInfo { tenant, source })| {
             [
@@ -62,7 +63,8 @@ pub async fn list(client: &Client, format: Format) -> Result<()> {
                 source.lsn.to_string(),
             ]
         });
-    format.print(&branches, table(["BRANCH", "PARENT", "AT"], rows))
+    format.print(&branches, table(["BRANCH", "PARENT", "AT"], rows))?;
+    Ok(gaps.check_none()?)
 }
 
 /// Each branch after its parent, with its depth. Names that were used again can form a cycle.

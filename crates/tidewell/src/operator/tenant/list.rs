@@ -3,6 +3,7 @@
 use anyhow::Result;
 use tidewell_client::Client;
 use tidewell_protocol::http::Route;
+use tidewell_protocol::listing::Listing;
 use tidewell_types::ServerId;
 
 use crate::operator::node;
@@ -26,16 +27,17 @@ pub async fn run(client: &Client, args: Args, format: Format) -> Result<()> {
     if deleted {
         return list_deleted(client, &text, format).await;
     }
-    let mut routes = client.list_tenants().await?;
+    let Listing { listed: mut routes, gaps } = client.partial_tenants().await?;
     routes.retain(|it| it.tenant.as_str().contains(&text) && server.is_none_or(|n| n == it.server));
     let rows = routes.iter().map(|Route { tenant, server, generation, address, .. }| {
         [tenant.to_string(), server.to_string(), generation.to_string(), address.clone()]
     });
-    format.print(&routes, table(["TENANT", "SERVER", "GENERATION", "ADDRESS"], rows))
+    format.print(&routes, table(["TENANT", "SERVER", "GENERATION", "ADDRESS"], rows))?;
+    Ok(gaps.check_none()?)
 }
 
 async fn list_deleted(client: &Client, text: &str, format: Format) -> Result<()> {
-    let mut deleted = client.deleted_tenants().await?;
+    let Listing { listed: mut deleted, gaps } = client.partial_deleted_tenants().await?;
     deleted.retain(|it| it.tenant.as_str().contains(text));
     let rows = deleted.iter().flat_map(|name| {
         let states = name.retired.iter();
@@ -48,5 +50,6 @@ async fn list_deleted(client: &Client, text: &str, format: Format) -> Result<()>
             ]
         })
     });
-    format.print(&deleted, table(["TENANT", "INDEX", "KEPT UNTIL", "INCARNATION"], rows))
+    format.print(&deleted, table(["TENANT", "INDEX", "KEPT UNTIL", "INCARNATION"], rows))?;
+    Ok(gaps.check_none()?)
 }

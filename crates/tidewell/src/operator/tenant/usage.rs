@@ -1,9 +1,12 @@
 //! `tidewell tenant usage`.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tidewell_client::Client;
 use tidewell_protocol::http::TenantUsage;
+use tidewell_protocol::listing::Gaps;
 use tidewell_types::{Error, TenantName};
 
 use crate::output::{Format, size, table};
@@ -25,17 +28,27 @@ pub async fn run(client: &Client, Args { tenant, save }: Args, format: Format) -
         let usage = if save { tenant.save_usage().await? } else { tenant.usage().await? };
         return format.print(&usage, describe(std::slice::from_ref(&usage)));
     }
-    let mut all = client.usage().await?;
-    let is_due = |it: &&mut TenantUsage| save && it.unsaved.is_worth_saving();
-    let saves = all.tenants.iter_mut().filter(is_due).map(async |usage| {
-        client.tenant(&usage.tenant).save_usage().await.map(|saved| *usage = saved)
-    });
-    stream::iter(saves).buffer_unordered(SAVES_AT_ONCE).try_collect::<()>().await?;
+    let mut all = client.partial_usage().await?;
+    let unsaved = if save { save_all(client, &mut all.tenants).await } else { BTreeMap::new() };
     format.print(&all, describe(&all.tenants))?;
-    let Some(first) = all.unavailable.first() else { return Ok(()) };
-    let count = all.unavailable.len();
-    Err(Error::unavailable(format!("the list lacks {count} of the tenants, such as {first}"))
-        .into())
+    let listed = Gaps { unavailable: all.unavailable, unscanned: all.unscanned }.check_none();
+    let Some((first, why)) = unsaved.first_key_value() else { return Ok(listed?) };
+    let mut message = format!(
+        "the usage of {} of the tenants may not be saved, such as {first} ({why})",
+        unsaved.len()
+    );
+    message.extend(listed.err().map(|gaps| format!("; {}", gaps.message)));
+    Err(Error::unavailable(message).into())
+}
+
+/// Saves every tenant that has been used, whatever happens to the others. Returns the failures.
+async fn save_all(client: &Client, tenants: &mut [TenantUsage]) -> BTreeMap<TenantName, Error> {
+    let due = tenants.iter_mut().filter(|it| it.unsaved.is_worth_saving());
+    let saves = due.map(async |usage| {
+        let saved = client.tenant(&usage.tenant).save_usage().await;
+        saved.map(|saved| *usage = saved).err().map(|why| (usage.tenant.clone(), why))
+    });
+    stream::iter(saves).buffer_unordered(SAVES_AT_ONCE).flat_map(stream::iter).collect().await
 }
 
 fn describe(tenants: &[TenantUsage]) -> String {

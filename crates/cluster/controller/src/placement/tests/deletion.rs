@@ -40,11 +40,14 @@ fn a_deleted_tenant_is_kept_for_its_grace_and_then_purged_even_by_a_later_leader
     world.restore(world.records());
     world.reconnect(0);
     world.wait(TIMING.grace - 2 * HOUR);
-    assert_eq!((world.steps().len(), world.placement.deleted_tenants().len()), (0, 1));
+    assert_eq!(
+        (world.steps().len(), world.placement.census(None, usize::MAX).deleted.len()),
+        (0, 1)
+    );
     world.wait(HOUR);
     assert_eq!(world.steps(), ["attach", "release", "purge"]);
     assert_eq!(world.plan(UNDELETE, 2), Err(ErrorCode::NoSuchTenant));
-    assert!(world.placement.deleted_tenants().is_empty());
+    assert!(world.placement.census(None, usize::MAX).deleted.is_empty());
     world.wait(TIMING.second_purge);
     assert_eq!(world.steps(), ["purge", "detach"]);
     assert!(world.placement.alarms.is_empty() && world.placement.unfinished.is_empty());
@@ -55,7 +58,7 @@ fn a_purge_is_repeated_until_it_leaves_nothing_and_outlasts_its_server_and_its_l
     let mut world = World::with_a(1);
     world.request(PURGE);
     world.converge(&a());
-    assert!(world.placement.deleted_tenants().is_empty());
+    assert!(world.placement.census(None, usize::MAX).deleted.is_empty());
     world.wait(TIMING.second_purge);
     world.answer(&a(), Some(Outcome::Purged { is_complete: false }));
 
@@ -78,10 +81,13 @@ fn a_tombstone_that_the_records_lack_is_listed_and_purged_again() {
     world.reconnect(0);
     world.placement.discover(&[a()]);
     world.wait(SILENCE);
-    assert_eq!((world.steps(), world.placement.deleted_tenants().len()), (vec!["inspect"], 1));
+    assert_eq!(
+        (world.steps(), world.placement.census(None, usize::MAX).deleted.len()),
+        (vec!["inspect"], 1)
+    );
     world.wait(Duration::ZERO);
     assert_eq!(world.steps(), ["attach", "release", "purge"]);
-    assert_eq!(world.placement.deleted_tenants().len(), 1);
+    assert_eq!(world.placement.census(None, usize::MAX).deleted.len(), 1);
 }
 
 #[test]
@@ -239,6 +245,6 @@ fn a_leader_whose_clock_is_ahead_does_not_deny_what_the_head_still_keeps() {
     world.request(DELETE);
     world.converge(&a());
     world.unix_ms.fetch_add(2 * TIMING.grace.as_millis() as u64, Relaxed);
-    assert_eq!(world.placement.deleted_tenants().len(), 1);
+    assert_eq!(world.placement.census(None, usize::MAX).deleted.len(), 1);
     assert!(world.plan(UNDELETE, 2).is_ok() && world.plan(PURGE, 2).is_ok());
 }

@@ -58,7 +58,7 @@ fn a_replaced_run_cannot_disturb_its_living_replacement() {
     let mut world = World::with_a(1);
     let of_old_run = world.plain_heartbeat(0);
     world.register(0, 7).unwrap();
-    let before = world.placement.routes(None);
+    let before = world.placement.census(None, usize::MAX).routes;
 
     assert_eq!(world.register(0, 100).unwrap_err().code, ErrorCode::Unavailable);
     let ended = vec![Ended {
@@ -68,7 +68,7 @@ fn a_replaced_run_cannot_disturb_its_living_replacement() {
         was_stopped: false,
     }];
     assert_eq!(world.send(Heartbeat { ended, ..of_old_run }), None);
-    assert_eq!(world.placement.routes(None), before);
+    assert_eq!(world.placement.census(None, usize::MAX).routes, before);
     assert!(world.heartbeat(0));
 }
 

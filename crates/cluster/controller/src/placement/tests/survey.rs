@@ -60,8 +60,8 @@ fn a_commit_without_traffic_makes_no_tenant_the_busiest() {
 #[test]
 fn the_pages_of_a_listing_have_every_route_once() {
     let world = World::with_tenants(&[2100], false);
-    let (first, after) = world.placement.routes(None);
-    let (second, after) = world.placement.routes(after.as_ref());
+    let CensusPage { routes: first, next, .. } = world.placement.census(None, usize::MAX);
+    let CensusPage { routes: second, next, .. } = world.placement.census(next.as_ref(), usize::MAX);
     assert!(first.iter().chain(&second).map(|it| &it.tenant).eq(world.placement.tenants.keys()));
-    assert_eq!(world.placement.routes(after.as_ref()), (Vec::new(), None));
+    assert_eq!(next, None);
 }

@@ -85,6 +85,8 @@ async fn collect(mut uploads: UnboundedReceiver<PartUpload>) -> Option<(Whole, U
             layer: tile.layer.clone(),
         }));
         dropped_pages += stratum.dropped_pages();
+        // The last part dates the entry, of which nothing can be read before.
+        all.stratum = all.stratum.with_times(stratum.times());
         all.uploaded.extend(uploaded);
         all.has_long_chain |= has_long_chain;
         (last, log_bytes) = (part, log_bytes + part.log_bytes);
