@@ -78,7 +78,15 @@ pub fn parse_object(key: &str) -> Option<ObjectName> {
         generation: generation.parse().ok()?,
         counter: counter.parse().ok()?,
     };
-    (name.to_string() == plain).then_some(name)
+    let is_stop_object =
+        name.generation.0 == u64::MAX && key == stop_object(&name.namespace.tenant);
+    (name.to_string() == plain && !is_stop_object).then_some(name)
+}
+
+/// A key that the first version takes for a layer of the highest possible generation. It then refuses
+/// to delete the name by force.
+pub(crate) fn stop_object(tenant: &TenantName) -> String {
+    format!("{OBJECTS}{tenant}/{0}/{0}-0", u64::MAX)
 }
 
 /// What the keys of the borrowers of all namespaces of a name start with.

@@ -10,6 +10,7 @@ use tidewell_types::{Generation, IndexState, TenantName};
 use super::earlier_run::exists;
 use super::old_root::OldRoot;
 use super::put;
+use crate::keys;
 use crate::label::LabelError;
 use crate::stored::Indexes;
 
@@ -56,6 +57,8 @@ pub(super) fn stop_marker_key(tenant: &TenantName) -> String {
 }
 
 pub(super) async fn write_stop_marker(indexes: Indexes<'_>) -> Result<(), LabelError> {
+    // The first version knows no markers.
+    put(indexes, &keys::stop_object(indexes.tenant), BODY, Condition::None).await?;
     put(indexes, &STOP.key(indexes.tenant), BODY, Condition::None).await.map(drop)
 }
 

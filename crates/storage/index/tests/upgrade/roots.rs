@@ -17,6 +17,8 @@ use tokio::time::Instant;
 use crate::URL;
 use crate::fixture::Fixture;
 
+const STOP_OBJECT: &str = "18446744073709551615/18446744073709551615-0";
+
 async fn run(bucket: &Arc<TestBucket>) -> Result<Upgraded, LabelError> {
     upgrade(&bucket.store(), URL, None, |_, _| {}).await
 }
@@ -66,9 +68,9 @@ async fn every_old_root_becomes_a_released_first_index_with_the_same_contents() 
         assert_eq!(Vec::from_iter(damaged.into_keys()), fixture.names("damaged"));
         assert!(keys_before.iter().all(|key| bucket.object(key).is_some()));
         assert!(keys_before.iter().any(|key| key.ends_with(keys::CHUNK_SUFFIX)));
-        assert!(
-            !bucket.take_log().iter().any(|it| it.is_write() && it.key.starts_with("objects/"))
-        );
+        let log = bucket.take_log();
+        let mut objects = log.iter().filter(|it| it.is_write() && it.key.starts_with("objects/"));
+        assert!(objects.all(|it| it.key.ends_with(STOP_OBJECT) && it.bytes == 1));
 
         let store = bucket.store();
         for (kind, state) in [
@@ -327,4 +329,13 @@ async fn a_root_that_keeps_arriving_garbled_is_not_replaced_by_what_arrived() {
     _ = run(&garbling).await;
     let damaged = run(&bucket).await.unwrap().report.damaged;
     assert_eq!(Vec::from_iter(damaged.into_keys()), fixture.names("damaged"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_object_that_stops_the_first_versions_forced_deletion_outlasts_a_sweep() {
+    let bucket = Fixture::load("plain-roots").bucket(0);
+    run(&bucket).await.unwrap();
+    let owner = take_over(&bucket.store(), &name("empty"), Generation(50)).await.unwrap();
+    owner.sweeper().purge().await.unwrap();
+    assert!(bucket.object(&format!("objects/empty/{STOP_OBJECT}")).is_some());
 }
