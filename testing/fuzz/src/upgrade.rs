@@ -35,5 +35,6 @@ async fn seeds() -> Vec<Vec<u8>> {
     let bucket = bucket::plant(&plain);
     upgrade(&bucket.store(), URL, None, |_, _| ()).await.unwrap();
     bucket.lose(&bucket.head_key(&bucket::tenant()));
+    bucket.lose("conversions/t/done");
     vec![plain, marked, bucket::dump(&bucket)]
 }
