@@ -45,9 +45,22 @@ WAIT_MS = 2000
 SILENCE_SECONDS = WAIT_MS / 1000 + 10
 SLOWEST_BYTES_PER_SECOND = 32_000  # Rule 8.
 SEND_BYTES = 64 << 10  # The timeout is for a whole `sendall`, so a frame is sent in pieces.
-RETRYABLE = ("not_yet_ingested", "unavailable", "overloaded", "moved")
-FINAL = ("below_horizon", "no_such_tenant", "conflict", "invalid", "unauthorized", "corrupt")
-CODES = dict(enumerate(RETRYABLE + FINAL, start=1))
+CODES = {
+    1: "not_yet_ingested",
+    2: "unavailable",
+    3: "overloaded",
+    4: "moved",
+    5: "below_horizon",
+    6: "no_such_tenant",
+    7: "conflict",
+    8: "invalid",
+    9: "unauthorized",
+    10: "corrupt",
+    11: "rate_limited",
+    12: "full",
+}
+RETRYABLE = ("not_yet_ingested", "unavailable", "overloaded", "moved", "rate_limited")
+FINAL = tuple(code for code in CODES.values() if code not in RETRYABLE)
 
 Mark = namedtuple("Mark", "lsn digest")
 Marks = namedtuple("Marks", "generation ingested durable horizon")
@@ -83,20 +96,35 @@ def _change(page, record):
 
 
 def _entry(lsn, changes, unix_ms):
+    """Refuses what no server would take, since such an entry would block all that follow it."""
+    if not changes or not all(map(_is_well_formed, changes)):
+        raise Refused("invalid", "an entry needs at least one change, and each must fit its page")
     if unix_ms is None:
-        return struct.pack("<QI", lsn, len(changes)) + b"".join(changes)
-    if not 0 <= unix_ms <= LATEST_UNIX_MS:
+        head = struct.pack("<QI", lsn, len(changes))
+    elif 0 <= unix_ms <= LATEST_UNIX_MS:
+        head = struct.pack("<QIQ", lsn, DATED + len(changes), int(unix_ms))
+    else:
         raise Refused("invalid", f"{unix_ms} is not a time in milliseconds since 1970")
-    return struct.pack("<QIQ", lsn, DATED + len(changes), int(unix_ms)) + b"".join(changes)
+    entry = head + b"".join(changes)
+    if len(entry) > MAX_APPEND_BYTES:
+        raise Refused("invalid", f"an entry may have {MAX_APPEND_BYTES} bytes, not {len(entry)}")
+    return entry
 
 
-def _is_well_formed(entry, changes):
-    def fits(record):
-        if record[0] == 0:  # An image.
-            return len(record) == 1 + PAGE_BYTES
-        return int.from_bytes(record[1:3], "little") + len(record[3:]) <= PAGE_BYTES
+def _is_well_formed(change):
+    def number(start: int, end: int) -> int:
+        return int.from_bytes(change[start:end], "little")
 
-    return len(entry) <= MAX_APPEND_BYTES and all(fits(it[10:]) for it in changes)
+    page, length, kind = number(0, 8), number(8, 10), number(10, 11)
+    fits = length >= 3 and number(11, 13) + length - 3 <= PAGE_BYTES
+    by_kind = {
+        0: length == 1 + PAGE_BYTES,  # An image.
+        1: fits,  # A patch.
+        2: fits and length == 11,  # An add.
+        3: fits,  # A shift.
+        4: length == 9 and number(11, 19) >= page,  # A drop.
+    }
+    return len(change) == 10 + length and by_kind.get(kind, False)
 
 
 def _marks(body):
@@ -107,13 +135,14 @@ def _marks(body):
 class Tenant:
     """One tenant, wherever it is served. Requests are retried for `patience` seconds.
 
-    `authorities` is a file of certificates, which is read again after a failure. To renew
-    the token, set `token`.
+    `authorities` is a file of certificates, which is read again after a failure. With that or an
+    https:// controller, nothing is sent without TLS. To renew the token, set `token`.
     """
 
     def __init__(self, controller, name, create=False, token=None, authorities=None, patience=60):
         self.token, self.tls = token, ssl.create_default_context(cafile=authorities)
         self.url, self.name, self.patience = f"{controller}/v1/tenants/{name}", name, patience
+        self.needs_tls = bool(authorities) or urllib.parse.urlsplit(controller).scheme == "https"
         self.route = self.socket = None
         self.authorities, self.last_id = authorities, 0
         self.unanswered_bytes = 0  # The size of the last request, if it timed out.
@@ -121,6 +150,17 @@ class Tenant:
         if create:
             self.retry(lambda: self._http("PUT", self.url))
         self.retry(self._look_up)
+
+    @property
+    def token(self) -> str:
+        return self._token
+
+    @token.setter
+    def token(self, text: str) -> None:
+        text = text and text.strip()
+        if text and not (text.isascii() and text.isprintable()):  # http.client would quote it.
+            raise Refused("invalid", "the token has a character that no token has")
+        self._token = text
 
     def marks(self):
         return self.retry(lambda: _marks(self.call(WATCH, bytes(8), wait_ms=0)))
@@ -195,7 +235,7 @@ class Tenant:
         # With one request at a time, a timeout does the work of rule 8's pings.
         stream = socket.create_connection((host.strip("[]"), int(port)), SILENCE_SECONDS)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if self.route["url"].startswith("https://"):
+        if self.needs_tls or self.route["url"].startswith("https://"):
             stream = self.tls.wrap_socket(stream, server_hostname=host.strip("[]"))
         self.socket, self.stream = stream, stream.makefile("rb")
         self.socket.sendall(GREETING)
@@ -257,6 +297,8 @@ class Tenant:
             headers["Authorization"] = f"Bearer {self.token}"
         if scheme == "https":
             connection = http.client.HTTPSConnection(host, timeout=30, context=self.tls)
+        elif self.needs_tls:
+            raise Refused("invalid", f"with TLS, {scheme}://{host} must start with https://")
         else:
             connection = http.client.HTTPConnection(host, timeout=30)
         with contextlib.closing(connection):
@@ -324,17 +366,18 @@ class Writer:
 
         def attempt():
             nonlocal may_have_arrived
+            is_repeat, may_have_arrived = may_have_arrived, True
             try:
                 self._send()
             except Refused as error:
-                if error.code == "invalid" and may_have_arrived:  # Only this copy may be garbled.
+                if error.code == "invalid" and is_repeat:  # Only this copy may be garbled.
                     if self._send_again():
                         return
-                if error.code in ("invalid", "unauthorized") and not may_have_arrived:
+                if error.code in ("overloaded", "rate_limited"):  # Nothing changed.
+                    may_have_arrived = is_repeat
+                if error.code in ("invalid", "unauthorized", "full") and not is_repeat:
                     self._drop()  # It was not applied, and must not go with the next.
                 raise
-            finally:
-                may_have_arrived = True
 
         self.tenant.retry(attempt)
         lsn, self.in_doubt = self._last().lsn, None
@@ -353,14 +396,7 @@ class Writer:
 
     def _settle(self):
         if self.in_doubt is not None:
-            try:
-                self.append(*self.in_doubt)
-            except Refused as error:
-                # Rule 4: of a well-formed entry, an earlier copy may have arrived, or may yet.
-                if error.code == "invalid" and self.unsaved:
-                    if not _is_well_formed(self.unsaved[-1][1], self.in_doubt):
-                        self._drop()
-                raise
+            self.append(*self.in_doubt)
 
     def _drop(self):
         self.unsaved.pop()

@@ -1,5 +1,10 @@
 //! The example client in `examples/python`, against clusters of real processes.
 
+#[path = "python/limits.rs"]
+mod limits;
+#[path = "python/tokens.rs"]
+mod tokens;
+
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -253,11 +258,11 @@ assert reader.read(writer.append(add(0, 0, 1)), 0)[0][0] == 2
 }
 
 #[tokio::test]
-async fn an_invalid_append_whose_refusal_was_lost_does_not_block_the_log() {
+async fn an_invalid_append_is_never_sent_and_does_not_block_the_log() {
     let script = r#"
 writer.tenant.fault = KeyboardInterrupt()
-raises(KeyboardInterrupt, writer.append, patch(0, 8192, b"past the end"))
-raises(Refused, writer.append, add(0, 0, 1))
+raises(Refused, writer.append, patch(0, 8192, b"past the end"))
+raises(KeyboardInterrupt, writer.append, add(0, 0, 1))
 assert reader.read(writer.append(add(0, 0, 1)), 0)[0][0] == 1
 writer.flush()
 "#;
@@ -533,18 +538,23 @@ for done, (arrives_at_once, garbled) in enumerate(cases):
 }
 
 #[tokio::test]
-async fn no_kind_of_malformed_entry_in_doubt_blocks_the_log() {
+async fn no_kind_of_malformed_entry_is_left_in_doubt_or_blocks_the_log() {
     let script = r#"
-for changes in [image(0, b"short")], [add(0, 8185, 1)], [shift(0, 8191, b"ab")]:
-    def lose(kind, body):
-        del writer.tenant._exchange
-        raise KeyboardInterrupt()
+from tidewell import _change
 
-    writer.tenant._exchange = lose
-    raises(KeyboardInterrupt, writer.append, *changes)
-    raises(Refused, writer.flush)
+malformed = [
+    [image(0, b"short")], [add(0, 8185, 1)], [shift(0, 8191, b"ab")], [],
+    [image(0, bytes(8192))] * 8200, [add(0, 0, 1)[:-1]], [b""], [_change(0, b"\2\0\0short")],
+    [_change(0, b"\1")], [_change(0, b"\7\0\0")], [_change(1, b"\4" + bytes(8))],
+]
+for changes in malformed:
+    writer.tenant.fault = KeyboardInterrupt()  # A server's refusal would be lost.
+    raises(Refused, lambda: writer.append(*changes, unix_ms=1000))
+    writer.tenant.fault = None
+    assert writer.in_doubt is None
+    writer.flush()
     writer.append(add(0, 0, 1))
-assert reader.read(3, 0)[0][0] == 3
+assert reader.read(len(malformed), 0)[0][0] == len(malformed)
 "#;
     assert_passes(script).await;
 }
