@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+from bucket_watch import PURGES_ASKED
 from directed_rig import Tenant, check, cluster, http, promise, until
 from fault_run import Run
 from rig import BIN
@@ -42,6 +43,7 @@ RULES = {
     "late": "P98a: a late copy of a request undoes no later change",
     "refusal": "P98b: a command that is refused for good has changed nothing",
     "purge": "P98b: a confirmed purge leaves nothing of its tenant",
+    "made": "P98b: a creation whose requests were all answered gets a name that is free",
     "kept": "P98c: a kept state goes only if it is brought back, or its own tenant is purged",
 }
 
@@ -134,6 +136,8 @@ class Name:
         return Snapshot(version, state.get("incarnation"), state.get("server"), kept)
 
     def start(self, command: str, url: str) -> subprocess.Popen:
+        if command == "purge":
+            PURGES_ASKED.add(self.name)
         words = COMMANDS.get(command, command).replace("NAME", self.name).split()
         return subprocess.Popen(
             [BIN, "tenant", *words, "--url", url, "--timeout", "120s"],
@@ -180,8 +184,12 @@ class Name:
             if command == "move"
             else self.now.version == found.version
         )
-        if self.finish(command, process, has_acted) and not is_current:
+        is_due = command in ("create", "branch") and fault == "late request"
+        is_due = is_due and not self.now.incarnation
+        if self.finish(command, process, has_acted) and not (is_current or is_due):
             self.broken.add("once")
+        if is_due and process.returncode:
+            self.broken.add("made")
         left = {self.tenant_of.get(it) for it in (*self.now.kept, self.now.incarnation)}
         if command == "purge" and not process.returncode and meant in left:
             self.broken.add("purge")

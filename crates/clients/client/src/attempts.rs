@@ -45,7 +45,7 @@ impl Attempts {
     }
 
     /// The answer of a call whose attempts have ended in `error`. It is a refusal only if no attempt
-    /// has taken effect. The `inquiry` is made only if it is needed to tell that.
+    /// has taken effect, or can. The `inquiry` is made only if it is needed to tell that.
     pub async fn conclude<T>(
         &self,
         name: impl Display,
@@ -55,11 +55,16 @@ impl Attempts {
         if !self.is_in_doubt() {
             return Err(error);
         }
+        // An attempt may still be on its way, and any other obstacle can pass without a new version.
+        let is_lasting = matches!(
+            error.code,
+            ErrorCode::NoSuchTenant | ErrorCode::BelowHorizon | ErrorCode::Corrupt
+        );
         if !error.code.is_retryable() {
             match Box::pin(inquiry).await {
-                Ok(Target::Unchanged) => return Err(error),
+                Ok(Target::Unchanged) if is_lasting => return Err(error),
                 Ok(Target::AsWanted(answer)) => return Ok(answer),
-                Ok(Target::Changed) | Err(_) => {}
+                _ => {}
             }
         }
         Err(Error::unavailable(format!(

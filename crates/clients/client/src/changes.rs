@@ -3,6 +3,8 @@
 //! A call reads the name's version once, and sends its request again after a retryable error. All of
 //! its requests name that version, so that none can act on what has become of the name since.
 
+use std::mem;
+
 use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +29,34 @@ pub struct DeleteOptions {
     pub force: bool,
 }
 
+/// A kind of change to a name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verb {
+    Create,
+    Branch,
+    Delete,
+    Undelete,
+    Restore,
+}
+
+impl Verb {
+    fn call(self, name: &TenantName, query: &str) -> Call {
+        let (method, suffix) = match self {
+            Verb::Create => (Method::PUT, ""),
+            Verb::Branch => (Method::POST, "/branch"),
+            Verb::Delete => (Method::DELETE, ""),
+            Verb::Undelete => (Method::POST, "/undelete"),
+            Verb::Restore => (Method::POST, "/restore"),
+        };
+        Call::new(method, format!("/v1/tenants/{name}{suffix}?{query}"))
+    }
+
+    /// Such a change replaces nothing, so it means the same at any version.
+    fn is_creation(self) -> bool {
+        matches!(self, Verb::Create | Verb::Branch)
+    }
+}
+
 impl Client {
     /// Creates a tenant unless it exists, and returns a handle to it. A tenant that exists with
     /// other settings is a `conflict`.
@@ -35,7 +65,7 @@ impl Client {
         name: &TenantName,
         create: &CreateTenant,
     ) -> Result<Tenant, Error> {
-        self.make_tenant(name, Method::PUT, "", create).await?;
+        self.make_tenant(name, Verb::Create, create).await?;
         let tenant = self.tenant(name);
         let lost = |why| Error::unavailable(format!("{name} was created, but then: {why}"));
         tenant.route().await.map_err(lost)?;
@@ -59,7 +89,7 @@ impl Client {
             (branch.incarnation, branch.lsn) =
                 (Some(flushed.incarnation), Some(flushed.durable_lsn));
         }
-        self.make_tenant(child, Method::POST, "/branch", &branch).await
+        self.make_tenant(child, Verb::Branch, &branch).await
     }
 
     /// Takes a tenant back to a position or a time, and copies no data. The result is a new
@@ -70,25 +100,13 @@ impl Client {
         point: Point,
     ) -> Result<TenantState, Error> {
         let (lsn, unix_ms) = point.fields();
-        self.make_tenant(
-            name,
-            Method::POST,
-            "/restore",
-            &Restore { lsn, unix_ms, ..Restore::default() },
-        )
-        .await
+        self.make_tenant(name, Verb::Restore, &Restore { lsn, unix_ms, ..Restore::default() }).await
     }
 
     /// Brings back the state that a tenant's last restore replaced, within the grace period. That is
     /// a restore too, so a second call undoes the first.
     pub async fn undo_restore(&self, name: &TenantName) -> Result<TenantState, Error> {
-        self.make_tenant(
-            name,
-            Method::POST,
-            "/restore",
-            &Restore { undo: true, ..Restore::default() },
-        )
-        .await
+        self.make_tenant(name, Verb::Restore, &Restore { undo: true, ..Restore::default() }).await
     }
 
     /// Deletes a tenant. Its data stays for the controller's grace period, within which
@@ -134,11 +152,10 @@ impl Client {
     }
 
     async fn delete(&self, name: &TenantName, options: &str) -> Result<Deleted, Error> {
-        let call =
-            |named| Call::new(Method::DELETE, format!("/v1/tenants/{name}?{named}{options}"));
+        let call = |named: &str| Verb::Delete.call(name, &format!("{named}{options}"));
         let tenant = name.clone();
         let gone = Deleted { tenant, deleted: true, retired_lsn: None, expires_unix_ms: None };
-        let deleted = self.change(name, call, Some(gone)).await?;
+        let deleted = self.change(name, Verb::Delete, call, Some(gone)).await?;
         self.context.router.whereabouts(name).forget_owner();
         Ok(deleted)
     }
@@ -154,7 +171,7 @@ impl Client {
         name: &TenantName,
         undelete: Undelete,
     ) -> Result<TenantState, Error> {
-        self.make_tenant(name, Method::POST, "/undelete", &undelete).await
+        self.make_tenant(name, Verb::Undelete, &undelete).await
     }
 
     /// Replaces whatever the name has with a copy of the tenant in `from`, which
@@ -167,21 +184,18 @@ impl Client {
         force: bool,
     ) -> Result<TenantState, Error> {
         let restore = Restore { from: Some(from.into()), force, ..Restore::default() };
-        self.make_tenant(name, Method::POST, "/restore", &restore).await
+        self.make_tenant(name, Verb::Restore, &restore).await
     }
 
     /// Makes a change that leaves the name with a tenant.
     async fn make_tenant(
         &self,
         name: &TenantName,
-        method: Method,
-        suffix: &str,
+        verb: Verb,
         body: &impl Serialize,
     ) -> Result<TenantState, Error> {
-        let call = |named| {
-            Call::new(method, format!("/v1/tenants/{name}{suffix}?{named}")).with_body(body)
-        };
-        let state: TenantState = self.change(name, call, None).await?;
+        let call = |named: &str| verb.call(name, named).with_body(body);
+        let state: TenantState = self.change(name, verb, call, None).await?;
         let whereabouts = self.context.router.whereabouts(name);
         // The handles of a tenant that existed already need its route while no controller answers.
         if whereabouts.owner().is_none_or(|owner| owner.route.incarnation != state.incarnation) {
@@ -195,31 +209,41 @@ impl Client {
     async fn change<T: DeserializeOwned>(
         &self,
         name: &TenantName,
-        call: impl FnOnce(String) -> Call,
+        verb: Verb,
+        call: impl Fn(&str) -> Call,
         if_gone: Option<T>,
     ) -> Result<T, Error> {
         let Context { router, backoff, work_deadline, .. } = &self.context;
-        let soon = || Instant::now() + self.context.deadline;
+        let present = || self.version_of(name, verb, Instant::now() + self.context.deadline);
         let mut deadline = Instant::now() + *work_deadline;
-        let named: Precondition = self.version_of(name, deadline).await?.precondition;
-        let (call, attempts) = (call(named.to_query()), Attempts::default());
-        // Only a restore, which may copy a backup, takes as long as the tenant is large.
-        let may_take_long = call.path.contains("/restore?");
-        let is_under_way = |it: NameVersion| it.precondition == named && it.is_changing;
+        let mut named: Precondition = self.version_of(name, verb, deadline).await?.precondition;
+        let attempts = Attempts::default();
         let error = loop {
+            let call = call(&named.to_query());
             let attempt = || attempts.make(router.controllers.ask(&call));
-            match backoff.retry(&router.controllers.name, deadline, attempt).await {
+            let error = match backoff.retry(&router.controllers.name, deadline, attempt).await {
                 Ok(answer) => return Ok(answer),
-                Err(error) if !(may_take_long && error.code.is_retryable()) => break error,
-                Err(error) if !self.version_of(name, soon()).await.is_ok_and(is_under_way) => {
+                Err(error) => error,
+            };
+            if verb.is_creation() && error.code == ErrorCode::Conflict && !attempts.is_in_doubt() {
+                // If another change has taken the version, no attempt so far can ever take effect.
+                let newer = self.version_of(name, verb, deadline).await?.precondition;
+                if mem::replace(&mut named, newer) == named {
                     break error;
                 }
-                Err(_) => deadline = Instant::now() + *work_deadline,
+            } else if verb == Verb::Restore
+                && error.code.is_retryable()
+                && present().await.is_ok_and(|it| it.precondition == named && it.is_changing)
+            {
+                // The copying of a backup takes as long as the tenant is large.
+                deadline = Instant::now() + *work_deadline;
+            } else {
+                break error;
             }
         };
         let wanted = if_gone.filter(|_| error.code == ErrorCode::NoSuchTenant);
         let inquiry = async {
-            let present = self.version_of(name, soon()).await?;
+            let present = present().await?;
             Ok(match present.precondition == named && !present.is_changing {
                 true => Target::Unchanged,
                 false => wanted.map_or(Target::Changed, Target::AsWanted),
@@ -228,9 +252,15 @@ impl Client {
         attempts.conclude(name, error, inquiry).await
     }
 
-    async fn version_of(&self, name: &TenantName, deadline: Instant) -> Result<NameVersion, Error> {
+    async fn version_of(
+        &self,
+        name: &TenantName,
+        verb: Verb,
+        deadline: Instant,
+    ) -> Result<NameVersion, Error> {
         let Context { router, backoff, .. } = &self.context;
-        let call = Call::new(Method::GET, format!("/v1/tenants/{name}/version"));
+        let query = if verb.is_creation() { "?for_creation=true" } else { "" };
+        let call = Call::new(Method::GET, format!("/v1/tenants/{name}/version{query}"));
         backoff.retry(&router.controllers.name, deadline, || router.controllers.ask(&call)).await
     }
 }

@@ -19,8 +19,8 @@ const RETRY: Duration = Duration::from_millis(50);
 
 impl Lifecycle {
     /// Answers once the branch's index is in the store and its owner serves it. A repeat succeeds if
-    /// the tenant was branched at the same point. A request without a point accepts any, since its
-    /// first copy may have been carried out before the parent grew.
+    /// the tenant was branched at the same point. A request without a point also accepts an older
+    /// branch that has no log of its own, since its first copy may have made that.
     pub(crate) async fn branch(
         self: &Arc<Self>,
         name: &TenantName,
@@ -48,9 +48,10 @@ impl Lifecycle {
             }
         };
         let BranchSource { incarnation, lsn, .. } = source;
-        let point = if point == Point::Newest { point } else { Point::Lsn(lsn) };
         let mismatch = |state: &TenantState| {
-            let is_meant = is_branch(state, parent, Some(incarnation), point);
+            let is_meant = [point, Point::Lsn(lsn)]
+                .into_iter()
+                .any(|it| is_branch(state, parent, Some(incarnation), it));
             (!is_meant).then(|| format!("and is not a branch of {parent} at {lsn}"))
         };
         self.ensure_exists(name, Request::Branch(source), *server, version, deadline, mismatch)
@@ -172,6 +173,7 @@ fn is_branch(
     state.source.as_deref().is_some_and(|source| {
         source.tenant == *parent
             && incarnation.is_none_or(|it| it == source.incarnation)
-            && [Point::Newest, Point::Lsn(source.lsn)].contains(&point)
+            && (point == Point::Lsn(source.lsn)
+                || point == Point::Newest && state.ingested_lsn == source.lsn)
     })
 }

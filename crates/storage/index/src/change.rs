@@ -240,8 +240,7 @@ impl Attached {
             }
         };
         if self.header().state == IndexState::Damaged {
-            let is_deletion = header.state == IndexState::Tombstone;
-            header.retired = Box::pin(self.salvage_kept_states(is_deletion)).await;
+            header.retired = Box::pin(self.salvage_kept_states()).await;
             // The lost indexes may have listed borrowers (rule B7).
             header
                 .add_borrowers(self.store.retry_forever(|| self.indexes().list_borrowers()).await);

@@ -13,8 +13,8 @@ mod usage;
 
 use anyhow::Result;
 use tidewell_client::{Client, Tenant};
-use tidewell_protocol::http::{CreateTenant, Migrate};
-use tidewell_types::{Lsn, ServerId, TenantName, TenantSettings};
+use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
+use tidewell_types::{Error, Lsn, ServerId, TenantName, TenantSettings};
 
 use super::confirm::Confirm;
 use super::connect::Connect;
@@ -134,7 +134,8 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
             let create = CreateTenant { server, settings };
             let is_placeable = |all: &[_]| server.is_none_or(|it| node::is_listed(all, it));
             let client = connect.for_work_on(&client, is_placeable).await;
-            doing("creating", client.create_tenant(&tenant, &create)).await?.state().await?
+            state_after_change(doing("creating", client.create_tenant(&tenant, &create)).await?)
+                .await?
         }
         Action::Show(name) => name.at(&client).state().await?,
         Action::Flush(name) => doing("flushing", name.at(&client).flush()).await?,
@@ -155,10 +156,16 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
             let what = format!("moving {tenant} and its hot data to server {server}");
             let client = connect.for_work_on(&client, |all| node::is_listed(all, server)).await;
             doing(what, client.migrate(&tenant, &Migrate { server, force })).await?;
-            client.tenant(&tenant).state().await?
+            state_after_change(client.tenant(&tenant)).await?
         }
     };
     format.print(&state, show::describe(&state))
+}
+
+/// A refusal of this read must not pass for a refusal of the change before it.
+async fn state_after_change(tenant: Tenant) -> Result<TenantState, Error> {
+    let lost = |why| Error::unavailable(format!("the change was made, but then: {why}"));
+    tenant.state().await.map_err(lost)
 }
 
 impl Name {

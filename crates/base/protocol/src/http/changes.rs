@@ -26,6 +26,17 @@ pub struct MigrateQuery {
     /// A request that does not name the incarnation and the present generation is redirected to one
     /// that does, so that it cannot undo a later move once its sender has gone.
     pub generation: Option<Generation>,
+    /// The redirect adds this too. It is void once the leader has taken any move of the tenant, even
+    /// one that leaves the generation as it is.
+    pub ticket: Option<u64>,
+}
+
+/// The query of `GET /v1/tenants/T/version`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct NameVersionQuery {
+    /// Asks on behalf of a creation or a branch. That cannot act on a name whose tenant is being
+    /// served, so such a name gives version 0 without a read of the store.
+    pub for_creation: Option<bool>,
 }
 
 /// The query of `DELETE /v1/tenants/T`.

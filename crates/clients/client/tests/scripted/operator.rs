@@ -63,7 +63,7 @@ async fn a_call_keeps_its_body_through_redirects_and_retries() {
     let create = async move |Json(create): Json<CreateTenant>| match counter.fetch_add(1, SeqCst) {
         0 => refusal(Error::unavailable("starting")),
         1 => StatusCode::BAD_GATEWAY.into_response(),
-        _ => refusal(Error::invalid(format!("no server {}", create.server.unwrap()))),
+        _ => refusal(Error::corrupt(format!("no server {}", create.server.unwrap()))),
     };
     let paths = versions(|_| 0)
         .route("/v1/tenants/t", put(async || Redirect::temporary("/leader")))
@@ -72,7 +72,7 @@ async fn a_call_keeps_its_body_through_redirects_and_retries() {
     let client = controller.client(ClientOptions::default());
     let create = CreateTenant { server: Some(ServerId(7)), ..Default::default() };
     let refused = client.create_tenant(&name("t"), &create).await.unwrap_err();
-    assert_eq!((refused, attempts.load(SeqCst)), (Error::invalid("no server 7"), 3));
+    assert_eq!((refused, attempts.load(SeqCst)), (Error::corrupt("no server 7"), 3));
 }
 
 #[tokio::test]

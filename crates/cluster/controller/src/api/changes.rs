@@ -3,6 +3,8 @@
 //! A request that names no version may have been delayed past the tenant that its sender meant. It
 //! is redirected to one that names the present version, so it acts only if its sender is still waiting.
 
+use std::collections::btree_map::Entry;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::Query;
@@ -11,8 +13,8 @@ use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use tidewell_protocol::control::RestoreSource;
 use tidewell_protocol::http::{
-    DeleteQuery, Deleted, MigrateQuery, NameVersion, Precondition, Restore, RestoreTarget,
-    Undelete, VersionQuery,
+    DeleteQuery, Deleted, MigrateQuery, NameVersion, NameVersionQuery, Precondition, Restore,
+    RestoreTarget, Undelete, VersionQuery,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
@@ -75,14 +77,33 @@ pub(super) async fn migrate(
         Ok(present)
     });
     let (incarnation, generation) = present.await?;
-    if named.incarnation.is_none() || named.generation != Some(generation) {
-        let query = format!("incarnation={incarnation}&generation={generation}");
+    let fresh = api.lifecycle.ledger.without_waiting(|placement| placement.draw_ticket())?;
+    let is_current = named.incarnation.is_some() && named.generation == Some(generation);
+    let needed = match api.move_tickets.lock().entry(name.clone()) {
+        Entry::Occupied(it) if is_current && named.ticket == Some(*it.get()) => {
+            it.remove();
+            None
+        }
+        entry => Some(*entry.or_insert(fresh)),
+    };
+    if let Some(ticket) = needed {
+        let query = format!("incarnation={incarnation}&generation={generation}&ticket={ticket}");
         return Ok(moved_to(url_naming(&query, &api, &uri, &headers)));
     }
     Ok(Json(api.lifecycle.migrate(&name, incarnation, &request).await?).into_response())
 }
 
-pub(super) async fn version(api: Shared, Named(name): Named) -> Answer<NameVersion> {
+pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer<NameVersion> {
+    let Query(NameVersionQuery { for_creation }) =
+        Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    if for_creation == Some(true)
+        && api.lifecycle.ledger.with(|it| it.settled_route(&name).is_some()).await?
+    {
+        return Ok(Json(NameVersion {
+            precondition: precondition(Expected::Version(0)),
+            is_changing: false,
+        }));
+    }
     // During a job it is what the job has named, so that a user who has lost that can still wait.
     let running = api.lifecycle.ledger.with(|it| it.tenant(&name)?.job().cloned());
     let running = running.await?.filter(|job| !job.is_creation()).map(|job| job.expected);

@@ -202,7 +202,7 @@ fn plan_purge(
 ) -> Result<Change, Error> {
     if kept.iter().any(|it| it.incarnation == meant) {
         Ok(Change::Purge { incarnation: meant })
-    } else if kept.iter().any(|it| it.incarnation > meant) {
+    } else if meant.0 > 0 && kept.iter().any(|it| it.incarnation > meant) {
         Err(Error::conflict(format!(
             "{name} does not keep incarnation {meant}, but a later one, which may have its data"
         )))

@@ -15,6 +15,8 @@ use tidewell_types::{
 
 #[derive(Default)]
 pub struct Model {
+    /// The first incarnation of the tenant that each incarnation belongs to.
+    origins: BTreeMap<(TenantName, Incarnation), Incarnation>,
     /// Every index that each name has, oldest first.
     pub indexes: BTreeMap<TenantName, Vec<Head>>,
     pub attachments: BTreeMap<(ServerId, TenantName), Attachment>,
@@ -119,15 +121,28 @@ impl Model {
             Change::Restore { grace_ms, .. } => Some(grace_ms),
             _ => None,
         };
-        match order.change {
-            Change::Delete { grace_ms: None } => head.retired.clear(),
-            Change::Purge { incarnation } => {
-                head.retired.retain(|it| it.incarnation != incarnation)
+        let origin = |it: Incarnation| self.origins.get(&(order.tenant.clone(), it)).copied();
+        let continued = match order.change {
+            Change::Restore { .. } => head.incarnation,
+            Change::Undelete { index } => {
+                head.retired.iter().find(|it| it.index == index).map(|it| it.incarnation)
             }
+            _ => None,
+        };
+        let next = Incarnation(order.generation.0);
+        let next_origin = continued.and_then(origin).unwrap_or(next);
+        let mut purge = |meant| {
+            head.retired
+                .retain(|it| it.incarnation > meant || origin(it.incarnation) != origin(meant))
+        };
+        match order.change {
+            Change::Delete { grace_ms: None } => purge(head.last_incarnation),
+            Change::Purge { incarnation } => purge(incarnation),
             Change::Undelete { index } => head.retired.retain(|it| it.index != index),
             Change::Release => head.retired.retain(|it| it.expires_unix_ms > order.unix_ms),
             _ => {}
         }
+        self.origins.insert((order.tenant.clone(), next), next_origin);
         let index = head.receipt.number;
         let retire = |(incarnation, grace_ms)| RetiredIndex {
             index,

@@ -1,11 +1,10 @@
 //! Finds the deleted and replaced states that a forced change can go on keeping (rule 15).
 //!
-//! Force gives up what the corrupt tenant has lost, and nothing else. But the head's list of kept
-//! states may be unreadable, and lost indexes may have expired a state and deleted its objects. So the
+//! Force gives up the states of the name's last tenant, and spares its earlier tenants. The head's
+//! list may be unreadable, and lost indexes may have expired a state and deleted its objects. So the
 //! list is taken from the newest undamaged index, and each state in it is checked.
 
 use tidewell_store::ReadError;
-use tidewell_types::IndexState;
 
 use crate::attach::Attached;
 use crate::errors::{IndexError, Required};
@@ -15,24 +14,20 @@ use crate::restore::{check_objects, find_newest_undamaged};
 use crate::stored::Indexes;
 
 impl Attached {
-    /// The kept states that are still whole, however long it takes to tell. A deletion purges the
-    /// corrupt tenant, and so leaves that tenant's own states out.
-    pub(super) async fn salvage_kept_states(&self, is_deletion: bool) -> Vec<Retired> {
+    /// The states of earlier tenants that are still whole, however long it takes to tell. Those of
+    /// the last tenant go even if it seems deleted, since a lost index may have undeleted or purged it.
+    pub(super) async fn salvage_kept_states(&self) -> Vec<Retired> {
         let indexes = self.indexes();
         let read_newest = || async {
             read_root(indexes, find_newest_undamaged(indexes.store, indexes.tenant).await?).await
         };
         let newest = self.store.retry_forever(|| unless_damaged(read_newest())).await;
         let Some(Root { header, .. }) = newest else { return Vec::new() };
-        let is_purged = |state: &Retired| {
-            is_deletion
-                && header.state != IndexState::Tombstone
-                && state.created == header.namespace.created
-        };
+        let is_earlier = |state: &Retired| state.created != header.namespace.created;
         let mut whole = Vec::new();
-        for state in Vec::from_iter(header.kept_states().copied()) {
+        for state in Vec::from_iter(header.kept_states().copied().filter(is_earlier)) {
             let check = || unless_damaged(is_whole(indexes, state.number));
-            if !is_purged(&state) && self.store.retry_forever(check).await == Some(true) {
+            if self.store.retry_forever(check).await == Some(true) {
                 whole.push(state);
             }
         }

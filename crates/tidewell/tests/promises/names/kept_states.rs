@@ -130,3 +130,38 @@ async fn saved_usage_does_not_fall_when_an_earlier_state_is_undeleted() {
         );
     }
 }
+
+#[tokio::test]
+async fn force_leaves_nothing_of_a_purged_tenant() {
+    let rig = Rig::start(1).await;
+    let client = &rig.client;
+    for past in ["undeleted", "purged", "restored"] {
+        let name = &past.parse().unwrap();
+        rig.create(past, 0).await.save(3).await;
+        if past == "restored" {
+            client.restore_tenant_to(name, Point::Lsn(Lsn(0))).await.unwrap();
+            client.tenant(name).set_settings(Default::default()).await.unwrap();
+            client.tenant(name).set_settings(Default::default()).await.unwrap();
+        } else {
+            client.delete_tenant(name).await.unwrap();
+            match past {
+                "purged" => client.purge_tenant(name).await.unwrap(),
+                _ => drop(client.undelete_tenant(name).await.unwrap()),
+            }
+        }
+        rig.cluster.kill(Node::Server(0)).await;
+        rig.damage_head(past).await;
+        rig.cluster.start(Node::Server(0)).await.unwrap();
+        if past == "restored" {
+            client.restore_tenant(name, "index:newest", true).await.unwrap();
+            client.purge_tenant(name).await.unwrap();
+        } else {
+            client.force_delete_tenant(name).await.unwrap();
+        }
+    }
+    let mut revived = Vec::new();
+    for past in ["undeleted", "purged", "restored"] {
+        revived.extend(client.undelete_tenant(&past.parse().unwrap()).await.map(|_| past));
+    }
+    assert!(revived.is_empty(), "{revived:?}");
+}

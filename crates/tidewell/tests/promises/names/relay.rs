@@ -15,6 +15,8 @@ pub enum Fault {
 }
 
 struct Trap {
+    /// How many requests that begin with `start` have yet to come, including the one that is meant.
+    awaited: usize,
     start: &'static str,
     fault: Fault,
     sprung: oneshot::Sender<()>,
@@ -54,8 +56,21 @@ impl Relay {
         call: impl Future<Output = T>,
         meanwhile: impl Future<Output = ()>,
     ) -> T {
+        self.interrupt_nth(1, start, fault, call, meanwhile).await
+    }
+
+    /// The same for the `nth` such request, counted from 1.
+    pub async fn interrupt_nth<T>(
+        &self,
+        nth: usize,
+        start: &'static str,
+        fault: Fault,
+        call: impl Future<Output = T>,
+        meanwhile: impl Future<Output = ()>,
+    ) -> T {
         let ((sprung, has_sprung), (release, released)) = (oneshot::channel(), oneshot::channel());
-        self.shared.lock().unwrap().trap = Some(Trap { start, fault, sprung, released });
+        self.shared.lock().unwrap().trap =
+            Some(Trap { awaited: nth, start, fault, sprung, released });
         let call = async {
             let outcome = Box::pin(call).await;
             self.shared.lock().unwrap().trap = None;
@@ -95,11 +110,16 @@ async fn pass(mut caller: TcpStream, behind: String, shared: Arc<Mutex<Shared>>)
         let first = String::from_utf8_lossy(&call).lines().next().unwrap_or("").to_owned();
         if first.ends_with("HTTP/1.1") {
             line.clone_from(&first);
-            shared.lock().unwrap().request_lines.push(first);
+            let mut shared = shared.lock().unwrap();
+            shared.request_lines.push(first);
+            if let Some(trap) = shared.trap.as_mut().filter(|trap| line.starts_with(trap.start)) {
+                trap.awaited = trap.awaited.saturating_sub(1);
+            }
         }
         let is_final = answer.starts_with(b"HTTP/1.1") && !answer.starts_with(b"HTTP/1.1 307");
         let is_due = |trap: &mut Trap| {
-            line.starts_with(trap.start)
+            trap.awaited == 0
+                && line.starts_with(trap.start)
                 && if trap.fault == Fault::LoseAnswer { is_final } else { !call.is_empty() }
         };
         let trap = shared.lock().unwrap().trap.take_if(is_due);

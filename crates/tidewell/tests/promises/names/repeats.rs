@@ -9,13 +9,13 @@ use serde_json::{Value, json};
 use tidewell_client::{Client, ClientOptions};
 use tidewell_local::Node;
 use tidewell_protocol::http::{CreateTenant, Migrate, Point};
-use tidewell_types::{ErrorCode, Retention, ServerId, TenantName, TenantSettings};
+use tidewell_types::{ErrorCode, Lsn, Retention, ServerId, TenantName, TenantSettings};
 use tokio::net::TcpListener;
 use tokio::process::Command;
 
 use super::relay::Fault::{DelayRequest, LoseAnswer, LoseRequest};
 use super::relay::Relay;
-use crate::rig::{PATIENCE, Rig, TIDEWELL, refusal};
+use crate::rig::{PATIENCE, Rig, TIDEWELL, outage, refusal};
 
 fn name() -> TenantName {
     "shop".parse().unwrap()
@@ -214,4 +214,96 @@ async fn a_late_migration_neither_moves_the_next_tenant_nor_undoes_a_later_move(
     rig.migrate(&next, 0, false).await;
     deliver_late_copies(&rig, &relay, start, json!(away)).await;
     assert_eq!(next.state().await.server, ServerId(0));
+}
+
+#[tokio::test]
+async fn an_old_branch_with_log_of_its_own_does_not_pass_for_a_new_one() {
+    let rig = Rig::start(1).await;
+    let (mut shop, copy) = (rig.create("shop", 0).await, "copy".parse().unwrap());
+    rig.client.branch_tenant(&name(), &copy, Point::Newest, None).await.unwrap();
+    shop.save(3).await;
+    (shop.tenant, shop.tip) = (rig.client.tenant(&copy), Default::default());
+    shop.append(3).await;
+    let curl = reqwest::Client::builder().no_proxy().build().unwrap();
+    let branch = curl.post(rig.cluster.url() + "/v1/tenants/copy/branch");
+    assert_eq!(branch.json(&json!({"parent": "shop"})).send().await.unwrap().status(), 409);
+}
+
+#[tokio::test]
+async fn a_restore_is_not_refused_for_good_while_an_attempt_can_still_make_it() {
+    let (rig, relay, client) = with_relayed_client(1).await;
+    let shop = rig.create("shop", 0).await;
+    let restore = client.restore_tenant_to(shop.tenant.name(), Point::Lsn(Lsn(1)));
+    let restored = relay.interrupt("POST /v1/tenants/shop/restore", LoseRequest, restore, async {});
+    assert_eq!(refusal(restored.await), ErrorCode::Unavailable);
+}
+
+#[tokio::test]
+async fn a_creation_that_a_deletion_overtakes_is_made() {
+    let (rig, relay, client) = with_relayed_client(1).await;
+    rig.create("shop", 0).await;
+    let (name, create) = (name(), CreateTenant::default());
+    let delete = async { rig.client.delete_tenant(&name).await.unwrap() };
+    relay
+        .interrupt("PUT", DelayRequest, client.create_tenant(&name, &create), delete)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn repeating_a_creation_does_not_need_the_store() {
+    let rig = Rig::start(1).await;
+    rig.client.create_tenant(&name(), &Default::default()).await.unwrap();
+    rig.store().set_faults(&outage()).await.unwrap();
+    let client = rig.client.with_deadline(PATIENCE / 6);
+    client.create_tenant(&name(), &Default::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_command_that_created_a_tenant_does_not_deny_that_when_it_is_deleted_at_once() {
+    let (rig, relay) = with_relayed_server().await;
+    let mut command = Command::new(TIDEWELL);
+    command.args(["tenant", "create", "shop", "--url", &rig.cluster.url()]).env_clear();
+    let delete = async { rig.client.delete_tenant(&name()).await.unwrap() };
+    // The controller asks for the state first, and the command second.
+    let output =
+        relay.interrupt_nth(2, "GET /v1/tenants/shop?", LoseRequest, command.output(), delete);
+    let said = String::from_utf8(output.await.unwrap().stderr).unwrap();
+    assert!(said.contains("unavailable: the change was made"), "{said}");
+}
+
+/// Makes `call`, whose sender gives up while its `nth` request that begins with `start` is on its way.
+async fn abandon(relay: &Relay, nth: usize, start: &'static str, call: impl Future) {
+    let gives_up = tokio::sync::Notify::new();
+    let give_up = async {
+        gives_up.notify_one();
+        std::future::pending().await
+    };
+    tokio::select! {
+        _ = relay.interrupt_nth(nth, start, LoseRequest, call, give_up) => {}
+        () = gives_up.notified() => {}
+    }
+}
+
+#[tokio::test]
+async fn a_late_migration_does_not_undo_a_later_one_that_left_the_tenant_in_place() {
+    let (rig, relay, client) = with_relayed_client(2).await;
+    let shop = rig.create("shop", 0).await;
+    let (start, away) =
+        ("POST /v1/tenants/shop/migrate", Migrate { server: ServerId(1), force: false });
+    abandon(&relay, 2, start, client.migrate(&name(), &away)).await;
+    rig.migrate(&shop, 0, false).await;
+    deliver_late_copies(&rig, &relay, start, json!(away)).await;
+    assert_eq!(shop.state().await.server, ServerId(0));
+}
+
+/// This is expected to fail. See journal/bugs/a-creation-lands-after-a-denial.md.
+#[tokio::test]
+#[should_panic(expected = "the late creation was made")]
+async fn a_creation_that_timed_out_does_not_land_after_a_deletion_found_no_tenant() {
+    let (rig, relay, client) = with_relayed_client(1).await;
+    abandon(&relay, 1, "PUT", client.create_tenant(&name(), &Default::default())).await;
+    assert_eq!(refusal(rig.client.purge_tenant(&name()).await), ErrorCode::NoSuchTenant);
+    deliver_late_copies(&rig, &relay, "PUT", json!({})).await;
+    assert!(rig.client.route(&name()).await.is_err(), "the late creation was made");
 }
