@@ -10,7 +10,7 @@ A forced change gave up every retired index, because lost indexes might have exp
 
 ## The fix
 
-It keeps the states that the newest undamaged index lists, if all their objects are there and their parent still lends to them. See [the design](../one-meaning-for-a-request.md).
+It keeps the earlier tenants' states that the newest undamaged index lists, if all their objects are there and their parent still lends to them. See [the design](../one-meaning-for-a-request.md).
 
 ## The test
 

@@ -18,4 +18,4 @@ Both name a version, which the attach checks. A request without one means versio
 
 ## What it cost
 
-The library reads the head once more before a creation or a branch, and twice on a name that has been used. So `create_tenant` needs the store even if the tenant exists.
+The library reads the head once more before a creation or a branch, and twice on a name that has been used.

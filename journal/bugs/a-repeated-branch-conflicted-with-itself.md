@@ -10,7 +10,7 @@ The controller resolved "newest" again, and compared the branch with that positi
 
 ## The fix
 
-A request without a position accepts a branch of that incarnation of the parent at any position. The library still names a position, for the reason in [the design](../one-meaning-for-a-request.md).
+A request without a position accepts a branch of that incarnation of the parent at any position, [unless it has log of its own](an-old-branch-passed-for-a-new-one.md). The library still names a position, for the reason in [the design](../one-meaning-for-a-request.md).
 
 ## The test
 
