@@ -18,9 +18,9 @@ use crate::http::{
     AppendLog, Branch, BranchInfo, ClusterInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant,
     DeleteQuery, Deleted, DeletedTenant, ErrorBody, Explanation, Flush, JsonChangedPages,
     LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
-    Migrate, MigrateQuery, NameVersion, PageQuery, PinnedIndex, Precondition, RaiseHorizon,
-    Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
-    TenantUsage, Undelete, UsageList, UsageQuery, VersionQuery,
+    Migrate, MigrateQuery, NameVersion, NameVersionQuery, PageQuery, PinnedIndex, Precondition,
+    RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus,
+    TenantState, TenantUsage, Undelete, UsageList, UsageQuery, VersionQuery,
 };
 use crate::listing::{Gaps, ListQuery};
 use crate::survey::{Portrait, Survey, SurveyQuery};
@@ -71,7 +71,7 @@ fn tenants(api: &mut Api) {
     api.add(Get, "/v1/deleted-tenants", "listDeleted", "The tenants that can be undeleted")
         .lists_cluster::<DeletedTenant>();
     api.add(Get, "/v1/tenants/{tenant}/version", "version", "The version that a change must name")
-        .answers::<NameVersion>();
+        .query::<NameVersionQuery>().answers::<NameVersion>();
     api.add(Post, "/v1/tenants/{tenant}/undelete", "undelete", "Brings a deleted tenant back")
         .query::<VersionQuery>().may_take::<Undelete>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/restore", "restore", "Takes it back, or to a backup")
