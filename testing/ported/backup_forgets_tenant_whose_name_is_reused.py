@@ -38,7 +38,7 @@ def test(r):
     print("second backup:", second.returncode, " ".join(second.stdout.split()))
     restore = r.cli("tenant", "restore", "shop", "--from", VAULT, check=False)
     print("restore:", restore.returncode, last(restore))
-    if restore.returncode:
+    if restore.returncode and not CONTROL:
         earlier = re.search(r"s3://\S+#index:\d+", restore.stderr)[0]
         restore = r.cli("tenant", "restore", "shop", "--from", earlier, check=False)
     assert restore.returncode == 0, "the restore was refused: " + last(restore)

@@ -6,12 +6,13 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use tidewell_protocol::control::{READ_REVOCATIONS_PATH, ReadRevocations, Revocations};
+use tidewell_protocol::http::ClusterQuery;
 use tidewell_protocol::openapi;
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{ClusterId, Error};
@@ -80,7 +81,15 @@ async fn revocations(State(front): State<Front>, body: Body) -> Result<Json<Revo
     Ok(Json(front.revocations.read(&known).await.map_err(Error::unavailable)?))
 }
 
-async fn dispatch(State(Front { mut role, .. }): State<Front>, request: Request) -> Response {
+async fn dispatch(
+    State(Front { mut role, cluster, .. }): State<Front>,
+    request: Request,
+) -> Response {
+    let named = Query::<ClusterQuery>::try_from_uri(request.uri()).map_err(Error::invalid);
+    if let Err(error) = named.and_then(|Query(named)| named.check(cluster)) {
+        discard(request.into_body()).await;
+        return Refusal::from(error).into_response();
+    }
     _ = timeout(PATIENCE, role.wait_for(|role| !matches!(role, Role::Undecided(_)))).await;
     let role = role.borrow().clone();
     let path = request.uri().path_and_query().map_or("/", |path| path.as_str()).to_owned();

@@ -7,7 +7,7 @@
 use axum::extract::Query;
 use axum::http::Uri;
 use serde::Deserialize;
-use tidewell_protocol::http::{ClusterQuery, Route, RouteAnswer};
+use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::Instant;
 
@@ -44,8 +44,6 @@ pub(crate) async fn locate(
         Ok(answer.map(|it| it.route).filter(|route| Some(route.generation) != asked.routed))
     });
     let route = route.await?;
-    let Query(named) = Query::<ClusterQuery>::try_from_uri(uri).map_err(Error::invalid)?;
-    route.cluster.map_or(Ok(()), |own| named.check(own))?;
     if let Some(other) = asked.incarnation.filter(|&asked| asked != route.incarnation) {
         return Err(Error::no_such_tenant(format!("tenant {name} has no incarnation {other}")));
     }

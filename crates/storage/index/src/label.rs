@@ -15,8 +15,8 @@ use tidewell_store::{
 };
 use tidewell_types::{ClusterId, Generation, Malformed, Nonce};
 
-pub(crate) use self::adoption::Succession;
 pub use self::adoption::adopt_label;
+pub(crate) use self::adoption::{Succession, UNSEEN_GENERATIONS};
 pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
 pub use self::error::LabelError;
 pub(crate) use self::format::Fields;

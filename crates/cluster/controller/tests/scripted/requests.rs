@@ -125,3 +125,18 @@ async fn a_server_that_has_not_registered_causes_no_final_refusal_and_no_change(
     let _late = rig.add_server(9).await;
     assert_eq!(rig.ask("POST", "/v1/servers/9/drain", Value::Null).await.status, 200);
 }
+
+#[tokio::test]
+async fn a_request_that_names_another_cluster_is_refused() {
+    let rig = Rig::new(TIMELESS).await;
+    let server = rig.add_server(0).await;
+    rig.create(&server).await;
+    for (method, path) in [("GET", "a/route"), ("DELETE", "a"), ("PUT", "b"), ("GET", "a/pages/0")]
+    {
+        let path = format!("/v1/tenants/{path}?cluster={}", tidewell_types::ClusterId(2));
+        let refusal = rig.ask(method, &path, Value::Null).await.body;
+        assert_eq!(refusal["code"], "unavailable", "{path}");
+        assert!(refusal["message"].as_str().unwrap().contains("does not lead to"), "{refusal}");
+    }
+    assert_eq!(rig.get(&format!("/v1/tenants/a/route?cluster={CLUSTER}")).await.status, 200);
+}

@@ -25,7 +25,7 @@ use crate::borrowers::write_borrower_key;
 use crate::errors::{Corruption, IndexError};
 use crate::index::{Borrower, Header, Root, first_number_after_loss};
 use crate::keys;
-use crate::label::{self, Label, LabelError, Succession, has_keys};
+use crate::label::{self, Label, LabelError, Succession, UNSEEN_GENERATIONS, has_keys};
 use crate::name_key::{list_names, list_names_by_any_key};
 use crate::stored::Indexes;
 
@@ -271,6 +271,7 @@ impl<'a> Adoption<'a> {
         let (head, newest_object) = tokio::try_join!(biased; Box::pin(indexes.read_head(None)), Box::pin(indexes.newest_object()))?;
         let next_number = head.as_ref().map_or(1, |head| head.number.saturating_add(1));
         let stored = head.and_then(|head| Some(head.root.ok()?.header.generation));
+        let recorded = recorded.map(|it| Generation(it.0.saturating_add(UNSEEN_GENERATIONS)));
         let stored = stored.max(newest_object).max(recorded).unwrap_or_default();
         let generation = floor.max(Generation(stored.0.saturating_add(1)));
         Ok(Place { generation, number: next_number.max(first_number_after_loss(generation)) })

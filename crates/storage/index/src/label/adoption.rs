@@ -9,6 +9,10 @@ use tidewell_types::{Generation, Malformed, Nonce};
 
 use super::{Label, LabelError, create, format, key_of, read_newest, read_number, why_unlabelled};
 
+/// The room that is left for generations which the former cluster has used since it was copied. The
+/// time leaves more, unless a clock was wrong.
+pub(crate) const UNSEEN_GENERATIONS: u64 = 1_000_000;
+
 /// An adoption's place in the sequence of labels.
 pub(crate) struct Succession<'a> {
     store: &'a Store,
@@ -46,9 +50,13 @@ impl<'a> Succession<'a> {
             Some(newest) => (newest.number, newest.into_label(url)),
             None => (0, Err(why_unlabelled(store, url).await?)),
         };
-        let former_floor = former.as_ref().map_or(0, |label| label.generation_floor.0);
+        let former_floor = former.as_ref().map_or(0, |label| {
+            // No cluster has run above the floor of an unfinished adoption.
+            let room = if label.claim.is_some() { 1 } else { UNSEEN_GENERATIONS };
+            label.generation_floor.0.saturating_add(room)
+        });
         let now_ms = store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
-        let generation_floor = Generation(now_ms.max(former_floor.saturating_add(1)));
+        let generation_floor = Generation(now_ms.max(former_floor));
         Ok(Succession { store, url, number, last, former, generation_floor })
     }
 

@@ -333,3 +333,14 @@ fn a_virtual_hosted_endpoint_is_used_only_for_the_bucket_that_it_names() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_adoption_leaves_room_for_the_former_clusters_generations_although_its_clock_was_fast() {
+    let site = Site::new(1, 1).await;
+    site.live.set_clock(site.vault.seconds() + 600);
+    let options = AdoptOptions { holds_leader_lock: true, ..AdoptOptions::default() };
+    let former = adopt_with(&site.live.store(), LIVE, options).await.unwrap().generation_floor;
+    site.back_up().await;
+    let floor = adopt(&site.vault.store(), VAULT, None).await.unwrap().generation_floor;
+    assert!(floor.0 >= former.0 + 1_000_000, "{floor} follows {former}");
+}
