@@ -33,6 +33,17 @@ the attach. So no hand-over is called off on which a move can still rest.
 
 The bucket's protocol has not changed, and so neither have its models.
 
+## The check
+
+The simulation's `--orderly` seeds force nothing and crash no server, and demand that every owner
+inherits all that its predecessor acknowledged. All of 20 failed on `152a20a0`, and all of 168 pass.
+
+## A wrong guess
+
+After records were restored, unknown names at first waited for an absent server as long as a failover
+would. With a long `--failover-ms` and a dead server, they were then not served at all, which a test
+showed. They wait for `--silence-ms`, as before.
+
 ## What it cost
 
 - Writers pause during a move. A first flush with appends still open keeps that short, and keeps an
@@ -45,3 +56,7 @@ The bucket's protocol has not changed, and so neither have its models.
 ## What remains
 
 The old owner serves reads after its last flush, and their count is not saved.
+
+An owner that its clients cannot reach is still failed over with no flush, although it could make one.
+Planned moves would keep those clients waiting for the warming, 64 tenants at a time. A bounded flush
+within the failover has not been tried.

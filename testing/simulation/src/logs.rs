@@ -27,7 +27,7 @@ const BRANCHES: &[(&str, &str)] = &[
     ("dropping a damaged local copy", "reached: a damaged local copy was dropped"),
     ("the disk refused a write", "reached: a server did without its disk"),
     ("the disk has stalled", "reached: a server went round a disk that had stalled"),
-    ("diskless=[ServerId", "reached: a server was failed over for its disk"),
+    ("diskless=[ServerId", "reached: a server was drained for its disk"),
     ("cannot use the disk", "reached: a server started without its disk"),
     ("the disk has been taken up", "reached: a server took up its disk after its start"),
     ("could not remove a local copy", "reached: a local copy could not be removed"),

@@ -123,6 +123,9 @@ impl Lifecycle {
                 let mut urgent = balancer.moves_for_clients(placement, now);
                 if urgent.is_empty() {
                     urgent = Balancer::ordered_moves(placement, now);
+                    let mut more = Balancer::moves_off_stalled_disks(placement, now);
+                    more.retain(|it| urgent.iter().all(|other| other.tenant != it.tenant));
+                    urgent.extend(more);
                 }
                 if !urgent.is_empty() || now < rebalance_at {
                     return urgent;

@@ -417,7 +417,7 @@ impl Roster {
         stalled().filter(|(_, signs)| has_room && is_due(signs)).map(|(id, _)| id).collect()
     }
 
-    /// Whether a tenant that is put on this server would be failed over again for its disk.
+    /// Whether a tenant that is put on this server would be moved away again for its disk.
     pub(crate) fn is_too_stalled_to_take(&self, id: ServerId, now: Instant) -> bool {
         let is_sound = |id| self.servers[&id].signs.has_a_proven_disk(now);
         self.servers[&id].signs.has_lost_its_disk() && self.takers(now).any(is_sound)

@@ -63,6 +63,22 @@ impl Balancer {
         moves
     }
 
+    /// The moves away from servers that have lost their disks. Those can still flush and serve, so
+    /// they are drained and not failed over.
+    pub(crate) fn moves_off_stalled_disks(placement: &Placement, now: Instant) -> Vec<Move> {
+        let diskless = placement.roster.diskless(now);
+        let mut plan = Plan::new(placement, placement.roster.takers(now));
+        diskless.iter().for_each(|&id| plan.drain(id, now));
+        if !plan.moves.is_empty() {
+            tracing::warn!(
+                ?diskless,
+                tenants = plan.moves.len(),
+                "moving tenants off stalled disks"
+            );
+        }
+        plan.moves
+    }
+
     /// Moves the tenants whose own clients cannot reach their owner, to servers that clients do reach.
     ///
     /// The controller cannot confirm these reports, so they fail no server over. They only move the

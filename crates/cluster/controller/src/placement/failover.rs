@@ -1,4 +1,4 @@
-//! Gives the tenants of failed servers, and of those whose disks have stalled, to the others.
+//! Gives the tenants of failed servers to the others.
 //!
 //! A tenant that has a standby goes there. The others follow, the busiest first, each to the survivor
 //! on which it then costs least, among those that have not had their share.
@@ -34,10 +34,9 @@ impl Placement {
 
     /// Says how many tenants it has moved. If there are very many, the lightest wait for the next call.
     pub(crate) fn fail_over(&mut self, now: Instant) -> usize {
-        let (failed, diskless) = (self.roster.failed(now), self.roster.diskless(now));
+        let failed = self.roster.failed(now);
         self.crash_loops_left.retain(|_, &mut (_, at)| now - at < CRASH_LOOP_MEMORY);
-        let mut stranded: Vec<_> =
-            failed.keys().chain(&diskless).flat_map(|&id| self.owned_by(id)).collect();
+        let mut stranded: Vec<_> = failed.keys().flat_map(|&id| self.owned_by(id)).collect();
         stranded.retain(|&(name, _)| {
             self.crash_loops_left.get(name).is_none_or(|&(left, _)| left < MOST_CRASH_LOOPS_LEFT)
                 || !self.roster.is_in_crash_loop(self.tenants[name].server(), now)
@@ -72,7 +71,7 @@ impl Placement {
             moved += 1;
         }
         if moved > 0 {
-            tracing::warn!(servers = ?failed, ?diskless, tenants = moved, "failing over");
+            tracing::warn!(servers = ?failed, tenants = moved, "failing over");
         }
         moved
     }

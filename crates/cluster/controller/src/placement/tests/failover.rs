@@ -62,6 +62,9 @@ impl World {
             let due = (0..).zip(servers).filter(|(server, _)| server % 4 == tick % 4);
             due.for_each(|(server, &seems)| self.appear(server, seems));
             self.placement.fail_over(self.now);
+            for planned in Balancer::moves_off_stalled_disks(&self.placement, self.now) {
+                self.placement.make(&planned, self.now);
+            }
         }
     }
 
@@ -244,6 +247,21 @@ fn a_server_whose_disk_stays_stalled_loses_its_tenants_and_is_given_no_others() 
     world.create(&name("new"), None);
     world.pass(6, &[Stalled, Dead, Well]);
     assert_eq!(world.counts(), [0, 0, 11]);
+}
+
+#[test]
+fn a_stalled_disks_tenants_leave_only_by_planned_moves_and_only_for_a_server_with_room() {
+    let mut world = World::with_tenants(&[2, 1], false);
+    world.pass(10, &[Well; 2]);
+    for _ in 0..6 {
+        world.now += 4 * TICK;
+        world.appear(0, Stalled);
+        world.appear(1, Well);
+    }
+    world.placement.note_lack_of_room(&name("0-0"), ServerId(1), world.now);
+    assert_eq!(world.placement.fail_over(world.now), 0);
+    let moves = Balancer::moves_off_stalled_disks(&world.placement, world.now);
+    assert_eq!(Vec::from_iter(moves.into_iter().map(|it| it.tenant)), [name("0-1")]);
 }
 
 #[test]
