@@ -11,7 +11,7 @@ could not call that a failure, since every seed also had crashes.
 
 ## The decision
 
-Every route calls `Tenant::last_flush`, which takes the lock on appends, saves the WAL and the usage,
+Every route calls `Tenant::last_flush`, which takes the lock on appends, saves the WAL,
 and returns the lock as a proof. A stop keeps the proof until the attachment has ended.
 
 A move is harder, because the old owner serves until the target has attached, and cannot know when
@@ -54,6 +54,13 @@ showed. They wait for `--silence-ms`, as before.
 - Heartbeats and their answers have three more fields, all optional. No stored format has changed.
 
 ## What remains
+
+If every controller is down once the target's attach index has landed, the tenant stops at its next
+append, until a controller returns. The old owner is fenced, and only a leader can open the target.
+Nothing is lost. Before, the tenant stopped at its next flush, and lost what it had acknowledged until
+then. A fenced owner can save nothing, so the only fix is to let the target open on the old owner's
+word, and to route clients there without a controller. That changes rule S6 and its model, and has not
+been tried.
 
 The old owner serves reads after its last flush, and their count is not saved.
 

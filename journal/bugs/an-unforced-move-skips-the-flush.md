@@ -11,7 +11,7 @@ An owner that was out of touch was treated as if the move were forced.
 
 ## The fix
 
-`Placement::is_prepared` demands that the very attachment which is replaced has confirmed its flush.
+`Placement::admit_move` demands that the very attachment which is replaced has confirmed its flush.
 Only force, and the removal of a silent server, pass without. See [the
 design](../planned-changes.md).
 

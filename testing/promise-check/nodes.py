@@ -39,6 +39,7 @@ class Node:
             False,
             threading.RLock(),
         )
+        self.hindered_until: list[list[float]] = []  # the end of each fault, which is set later
 
     def start(self, listen=True):
         with open(f"{self.dir}.log", "a") as log:
@@ -115,7 +116,8 @@ class Node:
         process.terminate()
         try:
             status = process.wait(40)
-            expected = int("stopped without saving the WAL or the usage" in self.output())
+            is_hindered = self.run.store.paused or any(it[0] > began for it in self.hindered_until)
+            expected = int(is_hindered and "stopped without saving" in self.output())
             if status != expected and not self.may_end():
                 self.run.violate(
                     f"a process did not exit with {expected} on SIGTERM",

@@ -508,7 +508,13 @@ class Rig:
         """It `hinders` tenants, `silences` connections, or `forgets` records: of "all", or of a
         list of servers."""
         began = now()
+        hinders = effects.get("hinders") or []
+        spell = [float("inf")]
+        for server in self.servers:
+            if (hinders == "all" or server.number in hinders) and kind != "server: terminated":
+                server.hindered_until.append(spell)
         yield
+        spell[0] = now()
         self.counts[kind] += 1
         self.record(
             "fault", kind=kind, node=node and node.name, began=began, ended=now() + 0.2, **effects

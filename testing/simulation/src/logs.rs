@@ -17,6 +17,7 @@ const BRANCHES: &[(&str, &str)] = &[
     ("fenced by a higher generation", "reached: an owner found itself fenced"),
     ("is still being made", "reached: a sweep met a branch that was being made"),
     ("failing over", "reached: a failover"),
+    ("moving without a flush", "reached: a move went on without its flush"),
     (
         "the bucket has indexes that the records lack",
         "reached: a controller found tenants that it did not know",

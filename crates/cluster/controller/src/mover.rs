@@ -41,7 +41,7 @@ impl Lifecycle {
             let moved = self.ledger.with(|placement| {
                 placement.check_incarnation(name, meant)?;
                 let now = Instant::now();
-                if !placement.is_prepared(name, request, &preparation, now)? {
+                if !placement.admit_move(name, request, &preparation, now)? {
                     return if now < deadline {
                         Ok(None)
                     } else {
@@ -82,8 +82,11 @@ impl Lifecycle {
         }
         _ = timeout(self.timing.handover, self.servers.publish_heat(&route)).await;
         self.warm(&target, &route, WARM_LIMIT + self.timing.handover).await?;
-        let flushed = self.while_in_touch(&owner, self.servers.hand_over(&owner, &route)).await;
         let server = owner.server;
+        let is_leaving =
+            self.ledger.without_waiting(|it| it.roster().leaving().contains(&server))?;
+        let hand_over = self.servers.hand_over(&owner, &route, is_leaving);
+        let flushed = self.while_in_touch(&owner, hand_over).await;
         flushed.map_err(|why| {
             Error::unavailable(format!(
                 "server {server} could not flush {name} ({why}); only force moves it without that"
@@ -145,7 +148,7 @@ impl Lifecycle {
         let preparation = self.prepare_move(tenant, &to).await?;
         let made = self.ledger.with(move |placement| {
             let now = Instant::now();
-            let is_prepared = placement.is_prepared(tenant, &to, &preparation, now)?;
+            let is_prepared = placement.admit_move(tenant, &to, &preparation, now)?;
             Ok::<_, Error>(is_prepared && placement.make(planned, now))
         });
         if made.await?? {

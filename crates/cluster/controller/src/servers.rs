@@ -295,8 +295,17 @@ impl Servers {
         self.send(target.server, self.post_to(target, WARM_PATH).json(&warm)).await
     }
 
-    pub(crate) async fn hand_over(&self, owner: &Run, route: &Route) -> Result<(), Error> {
-        let order = HandOver { tenant: route.tenant.clone(), generation: route.generation };
+    pub(crate) async fn hand_over(
+        &self,
+        owner: &Run,
+        route: &Route,
+        is_being_removed: bool,
+    ) -> Result<(), Error> {
+        let order = HandOver {
+            tenant: route.tenant.clone(),
+            generation: route.generation,
+            is_being_removed,
+        };
         self.send(owner.server, self.post_to(owner, HAND_OVER_PATH).json(&order)).await
     }
 

@@ -180,7 +180,8 @@ impl Tenant {
             ended: None,
             former: record.former,
             receipts: Receipts { latest: record.receipt, untested: record.untested_receipts },
-            resend: Resend::None,
+            // An earlier leader may just have failed it over.
+            resend: Resend::Due,
             finished_job: None,
             last_failure: None,
             pin: record.pin,

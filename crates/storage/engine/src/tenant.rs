@@ -395,6 +395,9 @@ impl Tenant {
     /// `view` must have been loaded after `lsn` was ingested.
     fn check_readable(&self, View { horizon, .. }: &View, lsn: Lsn) -> Result<(), Error> {
         self.0.check_live_for_read()?;
+        if self.0.cancel_flag.refuses_reads() {
+            return Err(Error::unavailable("the tenant's owner is stopping"));
+        }
         if lsn < *horizon {
             return Err(Error::below_horizon(format!("{lsn} is below the horizon, {horizon}")));
         }

@@ -279,6 +279,9 @@ pub struct HandOver {
     pub tenant: TenantName,
     /// The attachment's generation.
     pub generation: Generation,
+    /// Whether the server is being removed, which usage that it cannot save must not prevent.
+    #[serde(default)]
+    pub is_being_removed: bool,
 }
 
 /// How a call was settled.

@@ -11,7 +11,7 @@ use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
-use crate::tenant::{Owner, Tenant, TenantState};
+use crate::tenant::{Event, Owner, Tenant, TenantState};
 
 /// A move that is being prepared. While it is kept, no hand-over of its tenant is called off.
 pub(crate) struct Preparation {
@@ -29,8 +29,8 @@ impl Placement {
 
     /// Whether the move may be made now. If not, the present owner has yet to hand over, and it is
     /// an error if that owner cannot be asked to.
-    pub(crate) fn is_prepared(
-        &self,
+    pub(crate) fn admit_move(
+        &mut self,
         name: &TenantName,
         to: &Migrate,
         preparation: &Preparation,
@@ -41,7 +41,12 @@ impl Placement {
         // An attachment that has not opened has acknowledged nothing.
         let is_safe =
             server == to.server || tenant.is_between_owners() || preparation.flushed == Some(owner);
-        if is_safe || to.force || self.is_written_off(server, now) {
+        if is_safe {
+            return Ok(true);
+        }
+        if to.force || self.is_written_off(server, now) {
+            tracing::warn!(tenant = %name, from = %server, "moving without a flush");
+            self.apply(name, Event::FlushWaived, now);
             return Ok(true);
         }
         if self.roster.is_in_touch(server, now) {

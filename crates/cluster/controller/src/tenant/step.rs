@@ -35,6 +35,8 @@ pub(crate) enum Event<'a> {
     Moved { to: ServerId, is_planned: bool },
     /// It is to be attached to this server with no flush. An owner that `is_in_touch` is asked to end.
     FailedOver { to: ServerId, is_in_touch: bool },
+    /// Its owner is about to be replaced by a move that does without a flush.
+    FlushWaived,
     /// This attachment has made its last flush for a job, and has ended.
     Stopped(Owner),
     /// A server that registers says that it has this attachment.
@@ -78,6 +80,7 @@ pub(crate) struct Context<'a> {
 impl Tenant {
     /// Takes in one event.
     pub(crate) fn step(&mut self, event: Event<'_>, context: &Context<'_>) {
+        let was_serving = matches!(self.state, Serving { .. });
         match event {
             Event::Requested(job) => self.begin(job, context),
             Event::CalledOff(why) => self.forget_state(why),
@@ -86,6 +89,7 @@ impl Tenant {
                 self.note_unflushed_end();
                 self.attach_again(to, is_in_touch, context);
             }
+            Event::FlushWaived => self.note_unflushed_end(),
             Event::Stopped(owner) => self.stopped(owner, context),
             Event::Held { owner, incarnation } => self.held(owner, incarnation, context),
             Event::Checked(owner) => {
@@ -127,7 +131,9 @@ impl Tenant {
         }
         self.open_if_fenced(context);
         match (self.resend, &self.state) {
-            (Resend::Due, Serving { .. }) => self.resend = Resend::Until(context.now + RESEND_TIME),
+            (Resend::Due, Serving { .. }) if !was_serving => {
+                self.resend = Resend::Until(context.now + RESEND_TIME)
+            }
             (_, Committing { .. }) => self.resend = Resend::None,
             _ => {}
         }

@@ -75,8 +75,8 @@ pub async fn detach(State(server): Shared, body: Body) -> Answer<Outcome> {
 }
 
 pub async fn hand_over(State(server): Shared, body: Body) -> Answer<()> {
-    let HandOver { tenant, generation } = receive(&server, body).await?;
-    Ok(Json(server.host.hand_over(&tenant, generation).await?))
+    let HandOver { tenant, generation, is_being_removed } = receive(&server, body).await?;
+    Ok(Json(server.host.hand_over(&tenant, generation, is_being_removed).await?))
 }
 
 pub async fn publish_heat(State(server): Shared, body: Body) -> Answer<()> {

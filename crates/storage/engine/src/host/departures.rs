@@ -8,12 +8,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use tidewell_index::Edit;
 use tidewell_protocol::control::{HAND_OVER_PAUSE, ORDER_LIMIT, Outcome};
 use tidewell_types::{Error, Generation, TenantName};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Host;
@@ -24,12 +24,14 @@ use crate::tenant::Tenant;
 
 /// A server that stops waits no longer than this, even for a store that keeps confirming flushes.
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(60);
+/// It allows for a link to the store that is as slow as this.
+const SLOWEST_BYTES_PER_SECOND: u64 = 500_000;
 
 /// A confirmed hand-over that the leader has not called off.
 pub(super) struct HandOver {
     pub generation: Generation,
     confirmed_at: Instant,
-    _departure: Arc<Departure>,
+    departure: Arc<Departure>,
     _pause: DropGuard,
 }
 
@@ -44,7 +46,9 @@ impl Host {
         let stopping = self.context.background.spawn(async move {
             let stop = async {
                 let slot = slot.ok_or_else(|| gone(&name, generation))?;
-                let _flushed = tenant_of(&slot).await?.last_flush(ORDER_LIMIT).await?;
+                let tenant = tenant_of(&slot).await?;
+                let _flushed = tenant.last_flush(ORDER_LIMIT).await?;
+                let _counted = tenant.save_last_usage(ORDER_LIMIT).await?;
                 slot.was_stopped.store(true, SeqCst);
                 drop(host.detach(&name, generation));
                 Ok::<_, Error>(())
@@ -62,17 +66,30 @@ impl Host {
 
     /// Makes a last flush, and then takes no log and begins no commit for [`HAND_OVER_PAUSE`] (rule
     /// 6). After that it writes appends through, until the leader calls the hand-over off.
-    pub async fn hand_over(&self, name: &TenantName, generation: Generation) -> Result<(), Error> {
+    ///
+    /// A server that `is_being_removed` hands over even if it can save only the log, and not the usage.
+    pub async fn hand_over(
+        &self,
+        name: &TenantName,
+        generation: Generation,
+        is_being_removed: bool,
+    ) -> Result<(), Error> {
         let slot = self.slot_of(name, generation).ok_or_else(|| gone(name, generation))?;
         let tenant = tenant_of(&slot).await?;
         // Writers need not wait for the bulk of the log, nor for a store that is down.
         tenant.flush(None, ORDER_LIMIT).await.map_err(Error::unavailable)?;
+        if let Err(why) = tenant.save_usage_within(ORDER_LIMIT).await {
+            if !is_being_removed {
+                return Err(Error::unavailable(why));
+            }
+            tracing::warn!(tenant = %name, lost = ?tenant.unsaved_usage(), "leaving usage unsaved");
+        }
         let mut flushed = tenant.last_flush(ORDER_LIMIT).await.map_err(Error::unavailable)?;
         let called_off = CancellationToken::new();
         let hand_over = HandOver {
             generation,
             confirmed_at: Instant::now(),
-            _departure: flushed.departure(),
+            departure: flushed.departure(),
             _pause: called_off.clone().drop_guard(),
         };
         {
@@ -104,38 +121,55 @@ impl Host {
         hand_overs.iter().take(most).map(|(name, it)| (name.clone(), it.generation)).collect()
     }
 
-    /// Lets these attachments take log as usual, in answer to a heartbeat that was not composed
+    /// Lets these attachments take log as usual after one more commit, in answer to a heartbeat that was not composed
     /// before `sent`. That answer says nothing of a hand-over that has been confirmed since.
     pub fn call_off_hand_overs(&self, sent: Instant, called_off: &[(TenantName, Generation)]) {
         for (name, generation) in called_off {
             let mut hand_overs = self.hand_overs.lock();
             let is_meant = |it: &HandOver| it.generation == *generation && it.confirmed_at < sent;
-            if hand_overs.get(name).is_some_and(is_meant) {
-                hand_overs.remove(name);
-            }
+            let is_meant = hand_overs.get(name).is_some_and(is_meant);
+            let ended = is_meant.then(|| hand_overs.remove(name)).flatten();
+            drop(hand_overs);
+            let tenant = self.attached(name).filter(|it| it.generation() == *generation);
+            let Some((HandOver { departure, .. }, tenant)) = ended.zip(tenant) else { continue };
+            // A leader that has lost its records knows nothing of an attach index that is still on its
+            // way to the store. This commit takes that index's number, or else finds the owner fenced.
+            drop(tenant.0.spawn(|attachment| async move {
+                let _departure = departure;
+                attachment.commit(Edit::default()).await
+            }));
         }
     }
 
-    /// Makes every tenant's last flush, and [stops](Host::stop). It gives up once no flush has
-    /// ended for [`ORDER_LIMIT`], and returns how many tenants it has left unsaved.
+    /// Makes every tenant's last flush, saves its usage, and [stops](Host::stop). It returns how many
+    /// tenants it has left unsaved.
     ///
     /// The flushes need their leases, so renewals must go on meanwhile, on the same thread.
     pub async fn shut_down(&self) -> usize {
         self.is_shutting_down.store(true, SeqCst);
         let mut slots = self.all_slots();
         slots.retain(|slot| slot.lease.has_opened() && !slot.has_ended());
-        let mut flushed = Vec::from_iter(slots.iter().map(|_| None));
-        let mut flushes =
-            FuturesUnordered::from_iter(slots.iter().enumerate().map(|(at, slot)| async move {
-                Ok::<_, Error>((at, tenant_of(slot).await?.last_flush(SHUTDOWN_LIMIT).await?))
-            }));
-        while let Ok(Some(outcome)) = timeout(ORDER_LIMIT, flushes.next()).await {
-            if let Ok((at, proof)) = outcome {
-                flushed[at] = Some(proof);
-            }
+        let mut flushes = Vec::new();
+        for slot in &slots {
+            flushes.push(async move { tenant_of(slot).await?.last_flush(SHUTDOWN_LIMIT).await });
         }
+        let deadline = Instant::now() + SHUTDOWN_LIMIT;
+        // Uploads share the link, so none may end until nearly all of the log has been sent.
+        let sending =
+            Duration::from_secs(self.context.undurable.bytes() / SLOWEST_BYTES_PER_SECOND);
+        let flushed = while_progressing(flushes, ORDER_LIMIT + sending, deadline).await;
+        // Reads have gone on while the tenants waited for each other.
+        let mut saves = Vec::new();
+        for (slot, is_flushed) in slots.iter().zip(flushed.iter().map(Option::is_some)) {
+            saves.push(async move {
+                let tenant = slot.tenant().filter(|_| is_flushed);
+                let tenant = tenant.ok_or_else(|| gone(&slot.name, slot.generation))?;
+                tenant.save_last_usage(SHUTDOWN_LIMIT).await
+            });
+        }
+        let counted = while_progressing(saves, ORDER_LIMIT, deadline).await;
         let mut unsaved = 0;
-        for (slot, _) in slots.iter().zip(&flushed).filter(|(_, proof)| proof.is_none()) {
+        for (slot, _) in slots.iter().zip(&counted).filter(|(_, proof)| proof.is_none()) {
             // A tenant may have moved away meanwhile, with all of its log.
             let has_lost =
                 |it: &&Tenant| !slot.has_ended() || !it.is_durable(it.progress().ingested.lsn);
@@ -144,14 +178,28 @@ impl Host {
             tracing::warn!(tenant = %slot.name, ?lost, "the last flush failed");
             unsaved += 1;
         }
-        if unsaved == 0 {
-            // Reads have gone on while the tenants waited for each other.
-            let saves = slots.iter().filter_map(|slot| Some(slot.tenant()?.save_usage()));
-            _ = timeout(ORDER_LIMIT, join_all(saves)).await;
-        }
         self.stop();
         unsaved
     }
+}
+
+/// The results of those `jobs` that succeed by the `deadline`, and before none has ended for
+/// `patience`.
+async fn while_progressing<T>(
+    jobs: Vec<impl Future<Output = Result<T, Error>>>,
+    patience: Duration,
+    deadline: Instant,
+) -> Vec<Option<T>> {
+    let (mut results, mut running) = (Vec::new(), FuturesUnordered::new());
+    for (at, job) in jobs.into_iter().enumerate() {
+        results.push(None);
+        running.push(async move { (at, job.await.ok()) });
+    }
+    let limit = || deadline.min(Instant::now() + patience);
+    while let Ok(Some((at, result))) = timeout_at(limit(), running.next()).await {
+        results[at] = result;
+    }
+    results
 }
 
 async fn tenant_of(slot: &Slot) -> Result<&Tenant, Error> {

@@ -78,7 +78,7 @@ pub struct Attachment {
     pub ended: CancellationToken,
     /// The highest generation seen in the index, if the attachment ended without being asked to.
     pub lost_to: OnceLock<Generation>,
-    cancel_flag: CancelFlag,
+    pub cancel_flag: CancelFlag,
 }
 
 /// One for each of the tenant's standing jobs. A wake-up that finds its job busy is kept.

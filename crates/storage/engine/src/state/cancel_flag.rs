@@ -3,7 +3,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::task::{Context, Wake, Waker};
 
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
@@ -14,17 +14,31 @@ pub struct CancelFlag {
     _waiting: Pin<Box<WaitForCancellationFutureOwned>>,
 }
 
-struct Flag(AtomicBool);
+#[derive(Default)]
+struct Flag {
+    is_cancelled: AtomicBool,
+    /// It is kept here because every read loads this cache line anyway.
+    refusals: AtomicU32,
+}
+
+/// While this exists, reads are refused ahead of the cancellation.
+pub struct ReadRefusal(Arc<Flag>);
+
+impl Drop for ReadRefusal {
+    fn drop(&mut self) {
+        self.0.refusals.fetch_sub(1, Ordering::SeqCst);
+    }
+}
 
 impl Wake for Flag {
     fn wake(self: Arc<Self>) {
-        self.0.store(true, Ordering::Release);
+        self.is_cancelled.store(true, Ordering::Release);
     }
 }
 
 impl CancelFlag {
     pub fn of(token: &CancellationToken) -> CancelFlag {
-        let flag = Arc::new(Flag(AtomicBool::new(false)));
+        let flag = Arc::new(Flag::default());
         let (waker, mut waiting) =
             (Waker::from(flag.clone()), Box::pin(token.clone().cancelled_owned()));
         if waiting.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
@@ -38,7 +52,16 @@ impl CancelFlag {
     }
 
     pub fn has_come(&self) -> bool {
-        self.flag.0.load(Ordering::Acquire)
+        self.flag.is_cancelled.load(Ordering::Acquire)
+    }
+
+    pub fn refuse_reads(&self) -> ReadRefusal {
+        self.flag.refusals.fetch_add(1, Ordering::SeqCst);
+        ReadRefusal(self.flag.clone())
+    }
+
+    pub fn refuses_reads(&self) -> bool {
+        self.flag.refusals.load(Ordering::Acquire) > 0
     }
 }
 

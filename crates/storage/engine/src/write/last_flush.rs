@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewell_types::Error;
 use tokio::time::timeout;
 
+use crate::state::cancel_flag::ReadRefusal;
 use crate::state::writer::{AppendTurn, Departure};
 use crate::tenant::Tenant;
 
@@ -26,15 +27,28 @@ impl LastFlush {
 }
 
 impl Tenant {
-    /// Stops taking log, and saves the log and the usage. If that fails, it takes log again.
+    /// Stops taking log, and saves it. If that fails, it takes log again.
     pub(crate) async fn last_flush(&self, limit: Duration) -> Result<LastFlush, Error> {
         let save = async {
             let turn = self.0.writer.appending.clone().lock_owned().await;
             self.flush(None, limit).await?;
-            self.save_usage().await?;
             Ok(LastFlush(turn))
         };
-        let late = |_| Error::unavailable("the tenant's log and usage could not be saved in time");
+        let late = |_| Error::unavailable("the tenant's log could not be saved in time");
         timeout(limit, save).await.map_err(late)?
+    }
+
+    /// Saves the usage so far. Reads go on meanwhile.
+    pub(crate) async fn save_usage_within(&self, limit: Duration) -> Result<(), Error> {
+        let late = |_| Error::unavailable("the tenant's usage could not be saved in time");
+        timeout(limit, self.save_usage()).await.map_err(late)?
+    }
+
+    /// Saves the usage, which stays complete for as long as the result is kept.
+    pub(crate) async fn save_last_usage(&self, limit: Duration) -> Result<ReadRefusal, Error> {
+        // Reads are refused only once the store has taken a commit, so an outage stops none.
+        self.save_usage_within(limit).await?;
+        let refusal = self.0.cancel_flag.refuse_reads();
+        self.save_usage_within(limit).await.map(|()| refusal)
     }
 }

@@ -7,7 +7,7 @@ use std::task::{Context, Wake};
 use tidewell_engine::Tenant;
 use tidewell_index::testing::Logged;
 use tidewell_protocol::control::Outcome;
-use tidewell_types::{ErrorCode, Generation};
+use tidewell_types::{ErrorCode, Generation, PAGE_BYTES, PageNo};
 use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, refusal};
@@ -33,7 +33,7 @@ fn however_late_the_successor_attaches_it_inherits_every_acknowledged_append() {
         let server = Server::new(Setup::manual());
         let mut owner = Checked::create(&server, "a").await;
         owner.fill(0..4).await;
-        server.host.hand_over(&name("a"), FIRST).await.unwrap();
+        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
         for _ in 0..3 {
             owner.touch(0..4).await;
             assert_eq!(owner.tenant.progress().durable, owner.end());
@@ -50,22 +50,23 @@ fn however_late_the_successor_attaches_it_inherits_every_acknowledged_append() {
 }
 
 #[test]
-fn a_call_off_lets_writers_go_on_at_once_but_spares_a_later_hand_over() {
+fn a_call_off_lets_writers_go_on_but_spares_a_later_hand_over() {
     simulate(async {
         let server = Server::new(Setup::manual());
         let mut owner = Checked::create(&server, "a").await;
-        server.host.hand_over(&name("a"), FIRST).await.unwrap();
+        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
         sleep(SECOND).await;
         let (sent, reported) = (Instant::now(), server.host.handing_over(10));
-        server.host.hand_over(&name("a"), FIRST).await.unwrap();
+        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
         server.host.call_off_hand_overs(sent, &reported);
         assert_eq!(server.host.handing_over(10), [(name("a"), FIRST)]);
 
         sleep(SECOND / 10).await;
         let sent = Instant::now();
         server.host.call_off_hand_overs(sent, &reported);
+        sleep(SECOND / 2).await;
         owner.fill(0..4).await;
-        assert!(sent.elapsed() < SECOND / 10 && owner.tenant.undurable_bytes() > 0);
+        assert!(sent.elapsed() < SECOND && owner.tenant.undurable_bytes() > 0);
     });
 }
 
@@ -154,7 +155,10 @@ fn an_owner_that_cannot_save_its_usage_neither_hands_over_nor_stops() {
         let server = Server::new(Setup::manual());
         let (mut owner, reads) = with_unsaved_reads(&server).await;
         server.bucket.set_down(true);
-        assert_eq!(refusal(server.host.hand_over(&name("a"), FIRST).await), ErrorCode::Unavailable);
+        assert_eq!(
+            refusal(server.host.hand_over(&name("a"), FIRST, false).await),
+            ErrorCode::Unavailable
+        );
         let stopped = server.host.stop_tenant(name("a"), FIRST).await.unwrap();
         assert!(matches!(stopped, Outcome::Refused { code: ErrorCode::Unavailable, .. }));
         owner.touch(0..4).await;
@@ -182,5 +186,88 @@ fn store_requests_are_saved_without_any_read_but_a_save_does_not_call_for_anothe
         assert!(saved.store_requests >= unsaved.store_requests);
         tenant.save_usage().await.unwrap();
         assert_eq!(tenant.index().header().usage, saved);
+    });
+}
+
+#[test]
+fn a_call_off_takes_effect_only_once_the_owner_has_taken_the_next_number() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = Checked::create(&server, "a").await;
+        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
+        sleep(SECOND).await;
+        let commit = server.bucket.hold(Logged::is_index_put);
+        server.host.call_off_hand_overs(Instant::now(), &server.host.handing_over(10));
+        let entries = owner.images(0..1);
+        assert!(refusal(owner.try_append(entries, SECOND).await).is_retryable());
+        commit.release();
+    });
+}
+
+#[test]
+fn a_stop_and_a_shutdown_count_every_read_that_they_answer() {
+    for is_shutdown in [false, true] {
+        simulate(async move {
+            let server = Server::new(Setup::manual());
+            let (owner, mut reads) = with_unsaved_reads(&server).await;
+            let first = server.bucket.hold(Logged::is_index_put);
+            let stop = async {
+                match is_shutdown {
+                    true => assert_eq!(server.host.shut_down().await, 0),
+                    false => drop(server.host.stop_tenant(name("a"), FIRST).await.unwrap()),
+                }
+            };
+            let read = async || {
+                let pages = &mut [(PageNo(0), &mut [0; PAGE_BYTES], false)];
+                u64::from(owner.tenant.read(owner.tip(), pages, SECOND).await.is_ok())
+            };
+            let read_in_each_commit = async {
+                first.caught(1).await;
+                assert_eq!(read().await, 1);
+                let second = server.bucket.hold(Logged::is_index_put);
+                first.release();
+                sleep(SECOND).await;
+                reads += 1 + read().await;
+                second.release();
+            };
+            tokio::join!(stop, read_in_each_commit);
+            assert_eq!(owner.tenant.index().header().usage.reads, reads);
+        });
+    }
+}
+
+#[test]
+fn usage_that_cannot_be_saved_holds_up_neither_a_removal_nor_the_writers() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (mut owner, _) = with_unsaved_reads(&server).await;
+        let (a, outage) = (name("a"), server.bucket.hold(Logged::is_index_put));
+        let write = async {
+            sleep(SECOND).await;
+            let entries = owner.images(0..1);
+            owner.try_append(entries, SECOND).await.unwrap();
+        };
+        // That append is not durable, so even a removal is refused.
+        assert!(tokio::join!(server.host.hand_over(&a, FIRST, true), write).0.is_err());
+        outage.release();
+        owner.flush().await;
+        owner.check_history().await;
+        let _outage = server.bucket.hold(Logged::is_index_put);
+        server.host.hand_over(&a, FIRST, true).await.unwrap();
+    });
+}
+
+#[test]
+fn a_shutdown_gives_much_log_the_time_that_a_slow_link_needs() {
+    simulate(async {
+        let server = Server::new(Setup::manual().with(|it| it.max_undurable_bytes = 1 << 30));
+        let mut owner = Checked::create(&server, "a").await;
+        let link = server.bucket.hold(Logged::is_index_put);
+        owner.fill(0..400).await;
+        let send = async {
+            sleep(13 * SECOND).await;
+            link.release();
+        };
+        assert_eq!(tokio::join!(server.host.shut_down(), send).0, 0);
     });
 }

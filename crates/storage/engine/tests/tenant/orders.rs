@@ -266,7 +266,7 @@ fn an_owner_that_hands_over_saves_its_log_and_then_leaves_the_next_number_free_f
         let server = Server::new(Setup::manual());
         let mut owner = server.create_leased("a").await;
         owner.touch(0..4).await;
-        server.host.hand_over(&name("a"), Generation(1)).await.unwrap();
+        server.host.hand_over(&name("a"), Generation(1), false).await.unwrap();
         let handed_over = Instant::now();
         assert_eq!(owner.tenant.progress().durable, owner.end());
         owner.touch(0..4).await;

@@ -88,3 +88,25 @@ fn an_old_record_does_not_take_a_tenant_from_an_owner_that_registers_late() {
     world.check(1);
     assert_eq!(world.lease(), Some((1, 2)));
 }
+
+#[test]
+fn writers_also_get_time_to_resend_after_a_forced_move_and_under_a_new_leader() {
+    for has_new_leader in [false, true] {
+        let mut world = World::with_a(2);
+        let to = Migrate { server: ServerId(1), force: true };
+        let preparation = world.placement.begin_preparation(&a());
+        assert!(world.placement.admit_move(&a(), &to, &preparation, world.now).unwrap());
+        world.migrate(1);
+        world.converge(&a());
+        if has_new_leader {
+            world.restore(world.records());
+            world.reconnect(1);
+            world.check(1);
+        }
+        let job = world.request(DELETE);
+        assert_eq!(world.converge(&a()), []);
+        world.wait(SILENCE);
+        world.converge(&a());
+        assert_eq!(world.result(job), Some(Ok(())));
+    }
+}
