@@ -33,3 +33,10 @@ be told from a damaged object unless the store has a checksum.
 
 An object that is really damaged and has no checksum is read eight times, and not three, before it
 is called `corrupt`. A read whose replies are all garbled gives up after sixteen, and not twelve.
+
+## What the first form of the fix broke
+
+It made the five further GETs one after another, each with a HEAD. On a store with 200 ms of latency,
+the forced deletion of a large tenant with damaged indexes then outlasted the controller's wait, and
+never ended. The script of an earlier bug showed that. For an index they are now made together, after
+one HEAD. The test is `an_index_without_a_stored_checksum_is_condemned_nearly_as_soon_as_one_with`.

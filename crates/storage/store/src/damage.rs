@@ -9,6 +9,7 @@
 //! as those that another tool has copied. Their bad bytes must arrive too often for it to be chance.
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use tidewell_layer::{Layer, checksum};
 use tidewell_types::Malformed;
 
@@ -25,6 +26,8 @@ const EQUAL_BAD_REPLIES: u32 = 3;
 const EQUAL_BAD_REPLIES_WITHOUT_CHECKSUM: u32 = 8;
 /// How many bad replies a read takes before it fails as unavailable.
 const MOST_BAD_REPLIES: u32 = 2 * EQUAL_BAD_REPLIES_WITHOUT_CHECKSUM;
+/// An object without a checksum gets its further replies together, if it is no larger than this.
+const SMALL_OBJECT_BYTES: u64 = 1 << 20;
 /// Bounds what a stray object can make a reader hold. No commit writes a larger index object.
 pub const MOST_INDEX_BYTES: u64 = 64 << 20;
 
@@ -206,20 +209,33 @@ impl Store {
         most_bytes: u64,
         decode: impl Fn(&[u8], Option<u64>) -> Result<T, Malformed>,
     ) -> Result<Option<Found<T>>, Failure> {
-        let mut bad = BadReplies::default();
+        let (mut bad, mut without_checksum) = (BadReplies::default(), None::<ObjectInfo>);
         while bad.count() < MOST_BAD_REPLIES {
-            let (version, body, modified_seconds) = self.get(request, most_bytes).await?;
-            let why = match decode(&body, modified_seconds) {
-                Ok(whole) => return Ok(Some(Found::Whole(version, whole))),
-                Err(why) => why,
+            let copies = match &without_checksum {
+                Some(stored) if stored.bytes <= SMALL_OBJECT_BYTES => {
+                    EQUAL_BAD_REPLIES_WITHOUT_CHECKSUM - EQUAL_BAD_REPLIES
+                }
+                _ => 1,
             };
-            let arrived = checksum(&body);
-            if bad.note(arrived) {
-                let stored = self.head(request).await?;
+            let replies = try_join_all((0..copies).map(|_| self.get(request, most_bytes)));
+            for (version, body, modified_seconds) in replies.await? {
+                let why = match decode(&body, modified_seconds) {
+                    Ok(whole) => return Ok(Some(Found::Whole(version, whole))),
+                    Err(why) => why,
+                };
+                let arrived = checksum(&body);
+                if !bad.note(arrived) {
+                    continue;
+                }
+                let stored = match without_checksum.filter(|stored| stored.version == version) {
+                    Some(stored) => stored,
+                    None => self.head(request).await?,
+                };
                 let arrived_intact = bad.condemn(stored.checksum, |stored| stored == arrived);
                 if stored.version == version && (arrived_intact || stored.bytes > most_bytes) {
                     return Ok(Some(Found::Unreadable(version, why)));
                 }
+                without_checksum = stored.checksum.is_none().then_some(stored);
             }
             self.pause(bad.count().min(3)).await;
         }

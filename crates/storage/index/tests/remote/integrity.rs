@@ -1,6 +1,7 @@
 //! Bytes that are garbled on their way to the store or back, and indexes that must be readable.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_index::testing::{Faults, Kind, TestBucket, pretend_uploaded};
@@ -11,6 +12,7 @@ use tidewell_index::{
 use tidewell_layer::{Layer, Namespace, ObjectName};
 use tidewell_store::{Checksums, Priority, ReadError, Store, StoreOptions};
 use tidewell_types::{Generation, Malformed, PageNo};
+use tokio::time::Instant;
 
 use crate::owner::{Owner, change, delete, describe, mark, restore_of, stratum, tenant};
 use crate::transfer::{noise, upload};
@@ -233,4 +235,22 @@ async fn a_restore_whose_copies_are_all_garbled_does_not_call_its_source_corrupt
     let restored = change(&live.store(), 2, restore_of(&source, index)).await.map(drop);
     let complaint = restored.unwrap_err().to_string();
     assert!(complaint.contains("it keeps arriving damaged"), "{complaint}");
+}
+
+/// A forced deletion reads several such indexes, and its controller waits only so long.
+#[tokio::test(start_paused = true)]
+async fn an_index_without_a_stored_checksum_is_condemned_nearly_as_soon_as_one_with() {
+    let time_to_condemn = async |ignore_checksums| {
+        let bucket = TestBucket::new(1);
+        Owner::attach(bucket.store(), 1).await;
+        bucket.plant(&bucket.head_key(&tenant()), "damaged");
+        let latency = Duration::from_millis(200);
+        bucket.set_faults(Faults { latency, ignore_checksums, ..Faults::default() });
+        let began = Instant::now();
+        let read = read_index(&bucket.store(), &tenant()).await;
+        assert!(matches!(read, Err(IndexError::Corrupt(_))), "{read:?}");
+        began.elapsed()
+    };
+    let [with, without] = [time_to_condemn(false).await, time_to_condemn(true).await];
+    assert!(without < with * 3 / 2, "{without:?} against {with:?}");
 }
