@@ -240,3 +240,17 @@ async fn requests_that_wait_on_a_shared_connection_spend_only_their_own_tenants_
         assert_eq!(code(&own.ask(&Request::Ping).await), expected, "{tenant}");
     }
 }
+
+#[tokio::test]
+async fn readers_cannot_shut_out_a_writer_that_showed_a_token_to_read_first() {
+    let rig = start_small().await;
+    let [read, write] = [Scope::Read, Scope::Write].map(|scope| rig.token(scope(name("shop"))));
+    let watch = encoded(&rig.request("shop", Operation::Watch { durable_above: Lsn(99) }).await);
+    let mut reader = Wire::with(&rig, &read).await;
+    while reader.ask(&Request::Ping).await == Response::Pong {
+        reader.send(&watch.repeat(100)).await;
+    }
+    let mut writer = Wire::with(&rig, &read).await;
+    assert_eq!(writer.present(&write).await, None);
+    assert_eq!(code(&writer.ask(&next_append(&rig, "shop", 1).await).await), None);
+}

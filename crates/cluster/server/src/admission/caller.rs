@@ -2,7 +2,7 @@
 //!
 //! A connection is charged to the scope of the first token that it presented, such as reading one
 //! tenant, until that token expires. It is then charged to the next scope that it presents or uses.
-//! A request for another tenant waits at the expense of the scope that allows it.
+//! A request waits at the expense of the connection's widest right to its tenant.
 //! All connections of one scope spend one share of each budget, so opening more gains nothing, and
 //! a tenant's readers cannot spend its writer's share. A connection with a token for
 //! administration, or to a server without keys, may carry the requests of many tenants. It has a
@@ -74,7 +74,7 @@ enum Shares {
     /// Together with those on all other connections of the same scope.
     Scope {
         payer: Arc<Holdings>,
-        /// The shares of the connection's other tenants. One that has nothing waiting may be absent.
+        /// The shares of the connection's other scopes. One that has nothing waiting may be absent.
         others: foldhash::HashMap<Scope, Arc<Holdings>>,
     },
     ByTenant(foldhash::HashMap<TenantName, Holdings>),
@@ -222,13 +222,15 @@ impl Caller {
         }
     }
 
-    /// The scope that allows its requests for `tenant`, if another tenant pays for the connection.
+    /// Its widest right to `tenant`, unless that is the scope which pays for the connection.
     fn other_scope_for(&self, tenant: &TenantName) -> Option<Scope> {
         let payer = &self.account.payer.as_ref()?.scope;
-        let is_other = matches!(payer, Scope::Read(own) | Scope::Write(own) if own != tenant);
-        match self.grants.as_ref().filter(|_| is_other)?.claims_for(tenant).scope {
+        if *payer == Scope::Admin || matches!(payer, Scope::Write(own) if own == tenant) {
+            return None;
+        }
+        match self.grants.as_ref()?.claims_for(tenant).scope {
             Scope::Admin => Some(Scope::Write(tenant.clone())),
-            scope => Some(scope),
+            scope => (scope != *payer).then_some(scope),
         }
     }
 
