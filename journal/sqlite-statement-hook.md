@@ -44,3 +44,5 @@ schema is being read. These tests in `crates/tidewell/tests/sqlite/kept_locks.rs
 
 `LockWatch` covered all but the second if the main database was a file, so there they are open again. They
 need a pragma within a transaction, whereas the crash needed no pragma at all.
+
+The hook also misses [a pragma that is never run, or that follows a `VACUUM`](bugs/sqlite-abandoned-pragma-keeps-a-snapshot.md).

@@ -175,6 +175,22 @@ async fn a_trace_hook_that_is_set_amid_such_a_transaction_keeps_no_snapshot() {
     assert_sees_new_commits(&mut shell, &mut other).await;
 }
 
+/// An open bug: see `journal/sqlite-statement-hook.md`.
+#[tokio::test]
+#[should_panic(expected = "an old snapshot")]
+async fn a_pragma_that_is_prepared_but_never_run_keeps_no_snapshot() {
+    // Python prepares the first statement, and finalizes it on finding a second.
+    let request = "try: db.execute(EXCLUSIVE + BALANCE)\nexcept sqlite3.ProgrammingError: pass";
+    assert_closed_cursor_keeps_no_snapshot(request).await;
+}
+
+/// An open bug: see `journal/sqlite-statement-hook.md`.
+#[tokio::test]
+#[should_panic(expected = "an old snapshot")]
+async fn a_vacuum_that_restores_a_trace_hook_keeps_no_snapshot() {
+    assert_failed_prepare_keeps_no_snapshot(".trace off\nVACUUM shop;").await;
+}
+
 /// Returns the version that a connection reads after `statements`, once another has set it to 2.
 async fn version_without_profile_hooks(statements: &str) -> String {
     let (rig, _) = start().await;

@@ -11,6 +11,7 @@ mod full;
 mod garbled;
 mod kept_locks;
 mod large;
+mod libraries;
 mod lineage;
 mod many;
 mod names;

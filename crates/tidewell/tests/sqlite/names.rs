@@ -48,6 +48,19 @@ async fn a_name_that_leads_to_no_tenant_is_not_opened() {
     }
 }
 
+#[tokio::test]
+async fn a_database_in_memory_opens_if_the_extension_is_the_default_vfs() {
+    const PROGRAM: &str = r#"
+import ctypes
+library = ctypes.CDLL("libsqlite3.so.0")
+library.sqlite3_vfs_find.restype = ctypes.c_void_p
+assert library.sqlite3_vfs_register(ctypes.c_void_p(library.sqlite3_vfs_find(b"tidewell")), 1) == 0
+print(*(connect(name).execute("SELECT 7").fetchone()[0] for name in (":memory:", "")))
+"#;
+    let rig = Rig::for_sqlite(1).await;
+    assert_eq!(python::run(&rig, PROGRAM).await, "7 7");
+}
+
 /// An open bug: see `journal/bugs/sqlite-empty-name-had-no-tenant.md`.
 #[tokio::test]
 #[should_panic(expected = "no tenant")]

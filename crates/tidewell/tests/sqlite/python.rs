@@ -15,15 +15,16 @@ loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])
 "#;
 
-/// Starts the extension with a copy of SQLite's routines that lacks `sqlite3_profile`, as APSW's do.
-const HIDE_PROFILE: &str = r#"
+/// Starts the extension with a copy of SQLite's routines that lacks those that `HIDDEN` names.
+const HIDE_ROUTINES: &str = r#"
 import ctypes, sqlite3, sys
 library, pointer = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p
 @ctypes.CFUNCTYPE(ctypes.c_int, pointer, pointer, ctypes.POINTER(pointer))
 def copy_routines(_db, _message, api):
     address = lambda routine: ctypes.cast(routine, pointer).value
+    hidden = [address(library[name]) for name in HIDDEN]
     for at in range(len(routines)):
-        routines[at] = None if api[at] == address(library.sqlite3_profile) else api[at]
+        routines[at] = None if api[at] in hidden else api[at]
         if api[at] == address(library.sqlite3_db_name):  # the last that the extension uses
             return 0
 routines = (pointer * 400)()
@@ -38,8 +39,14 @@ pub async fn run(rig: &Rig, program: &str) -> String {
     run_after("", rig, program).await
 }
 
+/// APSW's SQLite is like this.
 pub async fn run_without_profile_hooks(rig: &Rig, program: &str) -> String {
-    run_after(HIDE_PROFILE, rig, program).await
+    run_after(&format!("HIDDEN = ['sqlite3_profile']{HIDE_ROUTINES}"), rig, program).await
+}
+
+pub async fn run_without_tracing(rig: &Rig, program: &str) -> String {
+    let setup = format!("HIDDEN = ['sqlite3_profile', 'sqlite3_trace_v2']{HIDE_ROUTINES}");
+    run_after(&setup, rig, program).await
 }
 
 async fn run_after(setup: &str, rig: &Rig, program: &str) -> String {

@@ -11,6 +11,7 @@ use libsqlite3_sys::*;
 use tidewell_types::PAGE_BYTES;
 
 use super::guard::{Guarded, shield};
+use super::library::Library;
 use super::locking_mode::{self, LockingMode};
 use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
@@ -26,6 +27,7 @@ const FCNTL_RESET_LOCKING_MODE: c_int = 0x7477_0001;
 #[repr(C)]
 pub struct File {
     base: sqlite3_file,
+    library: Library,
     guarded: Box<Guarded<Connection>>,
     /// Where SQLite keeps the connection that is using the file, once it has told us.
     handle: *const *mut sqlite3,
@@ -39,10 +41,11 @@ impl File {
     /// # Safety
     ///
     /// `at` has room for a `File`, and SQLite will close it once.
-    pub unsafe fn place(at: *mut sqlite3_file, guarded: Guarded<Connection>) {
+    pub unsafe fn place(at: *mut sqlite3_file, library: Library, guarded: Guarded<Connection>) {
         let base = sqlite3_file { pMethods: &METHODS };
         let file = File {
             base,
+            library,
             guarded: guarded.into(),
             handle: null(),
             locking_mode: LockingMode::Unknown,
@@ -134,7 +137,9 @@ pub unsafe fn is_locked(file: *mut sqlite3_file) -> bool {
 /// `None` until SQLite has told the file of its connection, which is before any statement.
 unsafe fn schema(file: *mut sqlite3_file) -> Option<Schema> {
     // SAFETY: see the top. The connection outlives its files.
-    unsafe { Schema::new(*(*file.cast::<File>()).handle.as_ref()?, file) }
+    unsafe {
+        Schema::new((*file.cast::<File>()).library, *(*file.cast::<File>()).handle.as_ref()?, file)
+    }
 }
 
 /// A failure must not mean "did not happen" once a file has carried out its part of the commit.
@@ -386,7 +391,8 @@ unsafe fn on_pragma(
     };
     match answer {
         Ok(Some(answer)) => {
-            *result = host::string(&answer);
+            // SAFETY: see the top.
+            *result = host::string(unsafe { (*file.cast::<File>()).library }, &answer);
             SQLITE_OK
         }
         Ok(None) => SQLITE_NOTFOUND,

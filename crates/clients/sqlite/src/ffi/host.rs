@@ -2,9 +2,10 @@
 
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 
 use libsqlite3_sys::{sqlite3_api_routines, sqlite3_filename};
+
+use super::library::{Library, PerLibrary};
 
 struct Host {
     log: unsafe extern "C" fn(c_int, *const c_char, ...),
@@ -13,14 +14,14 @@ struct Host {
     uri_parameter: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char,
 }
 
-static HOST: OnceLock<Host> = OnceLock::new();
+static HOST: PerLibrary<Host> = PerLibrary::new();
 
 /// # Safety
 ///
 /// `api` is the table of SQLite 3.39 or later.
-pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
+pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Option<()> {
     // SAFETY: that table has these fields.
-    _ = HOST.set(unsafe {
+    HOST.get_or_set(library, unsafe {
         Host {
             log: (*api).log?,
             mprintf: (*api).mprintf?,
@@ -31,18 +32,18 @@ pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
     Some(())
 }
 
-/// Writes to SQLite's error log.
+/// Writes to the error log of the first library that loaded us.
 pub fn log(code: c_int, message: &str) {
-    if let Some(host) = HOST.get() {
+    if let Some(host) = HOST.get(Library(0)) {
         // SAFETY: the format takes a length, and that many bytes.
         unsafe { (host.log)(code, c"%.*s".as_ptr(), message.len() as c_int, message.as_ptr()) }
     }
 }
 
-/// A copy for SQLite to free.
-pub fn string(text: &str) -> *mut c_char {
+/// A copy for `library` to free.
+pub fn string(library: Library, text: &str) -> *mut c_char {
     // SAFETY: the format takes a length, and that many bytes.
-    HOST.get().map_or(null_mut(), |host| unsafe {
+    HOST.get(library).map_or(null_mut(), |host| unsafe {
         (host.mprintf)(c"%.*s".as_ptr(), text.len() as c_int, text.as_ptr())
     })
 }
@@ -50,10 +51,10 @@ pub fn string(text: &str) -> *mut c_char {
 /// # Safety
 ///
 /// `name` is what SQLite passed to open a main database.
-pub unsafe fn parameters(name: sqlite3_filename) -> Vec<(String, String)> {
+pub unsafe fn parameters(library: Library, name: sqlite3_filename) -> Vec<(String, String)> {
     // SAFETY: such a name is followed by its parameters, and the keys end with a null.
     let parameter = |at| unsafe {
-        let host = HOST.get()?;
+        let host = HOST.get(library)?;
         let key = (host.uri_key)(name, at);
         Some((text(key)?, text((host.uri_parameter)(name, key))?))
     };

@@ -14,7 +14,13 @@
 
 use std::ffi::c_int;
 
+use libsqlite3_sys::SQLITE_IOERR_LOCK;
+
+use super::host;
 use super::schema::Schema;
+
+const NO_HOOK: &str = "tidewell: a SQLite without tracing cannot read a tenant's schema in \
+    exclusive mode; run PRAGMA locking_mode=NORMAL, and then PRAGMA main.locking_mode=EXCLUSIVE";
 
 /// What a file knows about its locking mode.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +39,14 @@ pub enum LockingMode {
 pub fn reset(schema: &Schema) -> Result<LockingMode, c_int> {
     // Whatever changes a tenant's mode unseen also sets the connection's default.
     match schema.is_exclusive_by_default() {
-        Ok(true) if schema.is_reading_a_schema()? => return Ok(LockingMode::ResetDue),
+        Ok(true) if schema.is_reading_a_schema()? => {
+            // SQLite may keep this lock, and only the statement hook would release it.
+            if !schema.can_set_a_hook() {
+                host::log(SQLITE_IOERR_LOCK, NO_HOOK);
+                return Err(SQLITE_IOERR_LOCK);
+            }
+            return Ok(LockingMode::ResetDue);
+        }
         Ok(true) => schema.set_normal_mode()?,
         Ok(false) => {}
         Err(_) if schema.is_main_a_tenant() => return Ok(LockingMode::Unknown),

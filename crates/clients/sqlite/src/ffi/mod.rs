@@ -12,6 +12,7 @@ mod guard;
 mod host;
 mod kept_journal;
 mod large_journal;
+mod library;
 mod locking_mode;
 mod methods;
 mod pragma;
@@ -29,6 +30,7 @@ use std::time::SystemTime;
 
 use libsqlite3_sys::*;
 
+use self::library::{Library, instance};
 use crate::address::Address;
 use crate::connection::Connection;
 use crate::failure::Failure;
@@ -67,35 +69,40 @@ unsafe extern "C" fn sqlite3_extension_init(
     // SAFETY: `api` is SQLite's table. An older one is shorter, so it is read a field at a time, and
     // only once the version is known to have that field.
     guard::shield(SQLITE_ERROR, || unsafe {
+        let refuse = |complaint: &CStr| {
+            message.write((*api).mprintf.map_or(null_mut(), |mprintf| mprintf(complaint.as_ptr())));
+            SQLITE_ERROR
+        };
         if (*api).libversion_number.is_none_or(|version| version() < OLDEST_VERSION) {
-            let complaint = c"Tidewell needs SQLite 3.39 or later";
-            *message = (*api).mprintf.map_or(null_mut(), |mprintf| mprintf(complaint.as_ptr()));
-            return SQLITE_ERROR;
+            return refuse(c"Tidewell needs SQLite 3.39 or later");
         }
-        register(api).unwrap_or(SQLITE_ERROR)
+        let Some(library) = Library::of(api) else {
+            return refuse(c"too many SQLite libraries in this process have loaded Tidewell");
+        };
+        register(library, api).unwrap_or(SQLITE_ERROR)
     })
 }
 
 /// # Safety
 ///
 /// `api` is the table of SQLite 3.39 or later.
-unsafe fn register(api: *const sqlite3_api_routines) -> Option<c_int> {
+unsafe fn register(library: Library, api: *const sqlite3_api_routines) -> Option<c_int> {
     // SAFETY: the table has these fields, and a registered VFS is never freed.
     unsafe {
         let (find, register) = ((*api).vfs_find?, (*api).vfs_register?);
-        host::remember(api)?;
-        schema::remember(api)?;
+        host::remember(library, api)?;
+        schema::remember(library, api)?;
         if !find(VFS_NAME.as_ptr()).is_null() {
             return Some(SQLITE_OK_LOAD_PERMANENTLY);
         }
         process::forget_at_fork()?;
-        unparsed_uri::refuse_from_now_on(api)?;
+        unparsed_uri::refuse_from_now_on(library, api)?;
         let default = find(null());
         // The clock, randomness, sleep and the loading of libraries stay the default's.
         let mut base = *default.as_ref()?;
         base.zName = VFS_NAME.as_ptr();
         base.szOsFile = base.szOsFile.max(size_of::<file::File>() as c_int);
-        base.xOpen = Some(open);
+        base.xOpen = Some(instance!(open, library));
         base.xDelete = Some(delete);
         base.xAccess = Some(access);
         base.xFullPathname = Some(full_pathname);
@@ -104,7 +111,7 @@ unsafe fn register(api: *const sqlite3_api_routines) -> Option<c_int> {
     }
 }
 
-unsafe extern "C" fn open(
+unsafe extern "C" fn open<const LIBRARY: usize>(
     vfs: *mut sqlite3_vfs,
     name: sqlite3_filename,
     file: *mut sqlite3_file,
@@ -129,11 +136,12 @@ unsafe extern "C" fn open(
             return open
                 .map_or(SQLITE_CANTOPEN, |open| open(default, null(), file, kind, out_flags));
         }
+        let library = Library(LIBRARY);
         let mut tenant = host::text(name).unwrap_or_default();
         tenant.truncate(tenant.rfind(SERIAL_MARK).unwrap_or(tenant.len()));
-        match connect(&tenant, &host::parameters(name), flags) {
+        match connect(&tenant, &host::parameters(library, name), flags) {
             Ok((connection, flags)) => {
-                file::File::place(file, guard::Guarded::new(tenant, connection));
+                file::File::place(file, library, guard::Guarded::new(tenant, connection));
                 out_flags.as_mut().into_iter().for_each(|out| *out = flags | JOURNAL_IN_MEMORY);
                 SQLITE_OK
             }

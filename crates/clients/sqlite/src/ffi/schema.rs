@@ -6,11 +6,11 @@
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 use std::{io, iter};
 
 use libsqlite3_sys::*;
 
+use super::library::{Library, PerLibrary};
 use super::{discarded_journal, file, host, kept_journal, large_journal};
 use crate::connection::Turn;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
@@ -40,13 +40,14 @@ struct Routines {
     stmt_readonly: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     db_readonly: unsafe extern "C" fn(*mut sqlite3, Text) -> c_int,
-    trace: unsafe extern "C" fn(*mut sqlite3, c_uint, Option<Tracer>, *mut c_void) -> c_int,
+    /// A SQLite that was built without tracing lacks this one and the next.
+    trace: Option<unsafe extern "C" fn(*mut sqlite3, c_uint, Option<Tracer>, *mut c_void) -> c_int>,
     /// A SQLite that was built without its deprecated calls lacks this one.
     profile:
         Option<unsafe extern "C" fn(*mut sqlite3, Option<Profiler>, *mut c_void) -> *mut c_void>,
 }
 
-static ROUTINES: OnceLock<Routines> = OnceLock::new();
+static ROUTINES: PerLibrary<Routines> = PerLibrary::new();
 
 thread_local! {
     static IS_RUNNING_OWN_STATEMENT: Cell<bool> = const { Cell::new(false) };
@@ -60,9 +61,9 @@ pub fn is_running_own_statement() -> bool {
 /// # Safety
 ///
 /// `api` is the table of SQLite 3.39 or later.
-pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
+pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Option<()> {
     // SAFETY: that table has these fields.
-    _ = ROUTINES.set(unsafe {
+    ROUTINES.get_or_set(library, unsafe {
         Routines {
             get_autocommit: (*api).get_autocommit?,
             txn_state: (*api).txn_state?,
@@ -76,7 +77,7 @@ pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
             stmt_readonly: (*api).stmt_readonly?,
             finalize: (*api).finalize?,
             db_readonly: (*api).db_readonly?,
-            trace: (*api).trace_v2?,
+            trace: (*api).trace_v2,
             profile: (*api).profile,
         }
     });
@@ -85,6 +86,7 @@ pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
 
 /// One database of a connection, for the length of one call from SQLite.
 pub struct Schema {
+    library: Library,
     routines: &'static Routines,
     handle: *mut sqlite3,
     file: *mut sqlite3_file,
@@ -93,10 +95,18 @@ pub struct Schema {
 impl Schema {
     /// # Safety
     ///
-    /// `handle` is the connection that is calling a method of `file`, and the result does not
+    /// `handle` is `library`'s connection that is calling a method of `file`, and the result does not
     /// outlive that call. Every `unsafe` below rests on that, and on names being SQLite's own.
-    pub unsafe fn new(handle: *mut sqlite3, file: *mut sqlite3_file) -> Option<Schema> {
-        Some(Schema { routines: ROUTINES.get()?, handle, file })
+    pub unsafe fn new(
+        library: Library,
+        handle: *mut sqlite3,
+        file: *mut sqlite3_file,
+    ) -> Option<Schema> {
+        Some(Schema { library, routines: ROUTINES.get(library)?, handle, file })
+    }
+
+    pub fn library(&self) -> Library {
+        self.library
     }
 
     pub fn file(&self) -> *mut sqlite3_file {
@@ -125,9 +135,13 @@ impl Schema {
         true
     }
 
-    /// Has SQLite pass the connection to `call` after each statement.
+    pub fn can_set_a_hook(&self) -> bool {
+        self.routines.profile.is_some() || self.routines.trace.is_some()
+    }
+
+    /// Has SQLite pass the connection to `call` after each statement, if it can.
     pub fn set_trace_hook(&self, call: Tracer) {
-        let trace = self.routines.trace;
+        let Some(trace) = self.routines.trace else { return };
         // SAFETY: see `new`.
         unsafe { trace(self.handle, SQLITE_TRACE_PROFILE, Some(call), self.handle.cast()) };
     }

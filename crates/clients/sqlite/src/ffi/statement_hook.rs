@@ -11,6 +11,7 @@ use libsqlite3_sys::*;
 
 use super::file;
 use super::guard::shield;
+use super::library::{Library, instance};
 use super::schema::{self, Schema};
 use crate::statement::mentions_locking_mode;
 
@@ -18,12 +19,16 @@ use crate::statement::mentions_locking_mode;
 /// unused. A SQLite without it has only `sqlite3_trace_v2`, which programs do use, so that is taken
 /// only if the tenant `may_be_exclusive` already.
 pub fn install(schema: &Schema, may_be_exclusive: bool) {
-    if !schema.set_profile_hook(after_statement) && may_be_exclusive {
-        schema.set_trace_hook(after_traced_statement);
+    if !schema.set_profile_hook(instance!(after_statement, schema.library())) && may_be_exclusive {
+        schema.set_trace_hook(instance!(after_traced_statement, schema.library()));
     }
 }
 
-unsafe extern "C" fn after_statement(handle: *mut c_void, sql: *const c_char, _: sqlite3_uint64) {
+unsafe extern "C" fn after_statement<const LIBRARY: usize>(
+    handle: *mut c_void,
+    sql: *const c_char,
+    _: sqlite3_uint64,
+) {
     // The extension's own statements run while SQLite is beginning or ending a transaction.
     if schema::is_running_own_statement() {
         return;
@@ -31,7 +36,9 @@ unsafe extern "C" fn after_statement(handle: *mut c_void, sql: *const c_char, _:
     // SAFETY: `handle` is the connection that is calling, and none of its files is being called.
     // `sql` is null or a C string.
     shield(SQLITE_OK, || unsafe {
-        let Some(connection) = Schema::new(handle.cast(), null_mut()) else { return SQLITE_OK };
+        let Some(connection) = Schema::new(Library(LIBRARY), handle.cast(), null_mut()) else {
+            return SQLITE_OK;
+        };
         let may_have_set_mode =
             !sql.is_null() && mentions_locking_mode(CStr::from_ptr(sql).to_bytes());
         for tenant in connection.all().filter(|it| file::is_tenant(&*it.file())) {
@@ -47,7 +54,7 @@ unsafe extern "C" fn after_statement(handle: *mut c_void, sql: *const c_char, _:
     });
 }
 
-unsafe extern "C" fn after_traced_statement(
+unsafe extern "C" fn after_traced_statement<const LIBRARY: usize>(
     event: c_uint,
     handle: *mut c_void,
     _: *mut c_void,
@@ -56,7 +63,7 @@ unsafe extern "C" fn after_traced_statement(
     // A `VACUUM` ends by restoring the events that the program had asked for.
     if event == SQLITE_TRACE_PROFILE {
         // SAFETY: `handle` is the connection that is calling.
-        unsafe { after_statement(handle, null(), 0) };
+        unsafe { after_statement::<LIBRARY>(handle, null(), 0) };
     }
     SQLITE_OK
 }

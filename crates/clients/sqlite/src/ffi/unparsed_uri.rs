@@ -9,10 +9,10 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem;
 use std::ptr::{fn_addr_eq, null, null_mut};
-use std::sync::OnceLock;
 
 use libsqlite3_sys::*;
 
+use super::library::{Library, PerLibrary, instance};
 use super::methods::{method_table, sync, zeroed};
 use super::schema::Schema;
 use super::{VFS_NAME, guard, host};
@@ -35,31 +35,32 @@ type FullPathname =
     unsafe extern "C" fn(*mut sqlite3_vfs, *const c_char, c_int, *mut c_char) -> c_int;
 
 /// The methods of the default VFS. All of SQLite's own VFSs for files share them.
-static WRAPPED: OnceLock<(Open, FullPathname)> = OnceLock::new();
+static WRAPPED: PerLibrary<(Open, FullPathname)> = PerLibrary::new();
 static REFUSING_METHODS: sqlite3_io_methods = method_table!();
 
 /// # Safety
 ///
 /// `api` is the table of SQLite 3.39 or later.
-pub unsafe fn refuse_from_now_on(api: *const sqlite3_api_routines) -> Option<()> {
+pub unsafe fn refuse_from_now_on(library: Library, api: *const sqlite3_api_routines) -> Option<()> {
     // SAFETY: the table has these fields. A registered VFS is writable, since SQLite links it into a
     // list that begins with the default. Each store is of one aligned word, and a thread that reads
     // either value opens its file. SQLite calls `check` as an extension's entry point.
     let code = unsafe {
         let mut vfs = (*api).vfs_find?(null());
         let default = (vfs.as_ref()?.xOpen?, vfs.as_ref()?.xFullPathname?);
-        let (own_open, own_full_pathname) = *WRAPPED.get_or_init(|| default);
+        let (own_open, own_full_pathname) = *WRAPPED.get_or_set(library, default);
         while !vfs.is_null() {
             if (*vfs).xOpen.is_some_and(|it| fn_addr_eq(it, own_open)) {
-                (&raw mut (*vfs).xOpen).write_volatile(Some(open));
+                (&raw mut (*vfs).xOpen).write_volatile(Some(instance!(open, library)));
                 if (*vfs).xFullPathname.is_some_and(|it| fn_addr_eq(it, own_full_pathname)) {
-                    (&raw mut (*vfs).xFullPathname).write_volatile(Some(full_pathname));
+                    (&raw mut (*vfs).xFullPathname)
+                        .write_volatile(Some(instance!(full_pathname, library)));
                 }
             }
             vfs = (*vfs).pNext;
         }
         (*api).auto_extension?(Some(mem::transmute::<*const (), unsafe extern "C" fn()>(
-            check as *const (),
+            instance!(check, library) as *const (),
         )))
     };
     (code == SQLITE_OK).then_some(())
@@ -69,7 +70,7 @@ fn is_named_like_a_tenant(path: Option<String>) -> bool {
     path.is_some_and(|path| path.contains("/file:") && path.contains("vfs=tidewell"))
 }
 
-unsafe extern "C" fn full_pathname(
+unsafe extern "C" fn full_pathname<const LIBRARY: usize>(
     vfs: *mut sqlite3_vfs,
     name: *const c_char,
     room: c_int,
@@ -79,11 +80,11 @@ unsafe extern "C" fn full_pathname(
     guard::shield(SQLITE_CANTOPEN, || unsafe {
         let is_refused = is_named_like_a_tenant(host::text(name).map(|name| format!("/{name}")));
         let name = if is_refused { REFUSED_PATH.as_ptr() } else { name };
-        WRAPPED.get().map_or(SQLITE_CANTOPEN, |(_, own)| own(vfs, name, room, out))
+        WRAPPED.get(Library(LIBRARY)).map_or(SQLITE_CANTOPEN, |(_, own)| own(vfs, name, room, out))
     })
 }
 
-unsafe extern "C" fn open(
+unsafe extern "C" fn open<const LIBRARY: usize>(
     vfs: *mut sqlite3_vfs,
     name: sqlite3_filename,
     file: *mut sqlite3_file,
@@ -98,11 +99,13 @@ unsafe extern "C" fn open(
             out_flags.as_mut().into_iter().for_each(|out| *out = flags);
             return SQLITE_OK;
         }
-        WRAPPED.get().map_or(SQLITE_CANTOPEN, |(own, _)| own(vfs, name, file, flags, out_flags))
+        WRAPPED
+            .get(Library(LIBRARY))
+            .map_or(SQLITE_CANTOPEN, |(own, _)| own(vfs, name, file, flags, out_flags))
     })
 }
 
-unsafe extern "C" fn check(
+unsafe extern "C" fn check<const LIBRARY: usize>(
     connection: *mut sqlite3,
     message: *mut *mut c_char,
     api: *const sqlite3_api_routines,
@@ -111,19 +114,23 @@ unsafe extern "C" fn check(
     guard::shield(SQLITE_OK, || unsafe {
         let path =
             (*api).db_filename.and_then(|name| host::text(name(connection, c"main".as_ptr())));
-        // SQLite opens a temporary database, or one in memory, without calling its VFS.
+        // SQLite opens a temporary database, or one in memory, without calling its VFS. If ours is
+        // the default, such a database has it without having asked for a tenant.
         let lacks_its_tenant = |it: Schema| {
             it.main_vfs().as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == VFS_NAME)
                 && !it.is_main_a_tenant()
+                && (*api).vfs_find.is_some_and(|find| find(null()) != it.main_vfs())
         };
         let complaint = if is_named_like_a_tenant(path) {
             COMPLAINT
-        } else if Schema::new(connection, null_mut()).is_some_and(lacks_its_tenant) {
+        } else if Schema::new(Library(LIBRARY), connection, null_mut())
+            .is_some_and(lacks_its_tenant)
+        {
             NO_TENANT
         } else {
             return SQLITE_OK;
         };
-        *message = host::string(complaint);
+        *message = host::string(Library(LIBRARY), complaint);
         SQLITE_CANTOPEN
     })
 }
