@@ -49,3 +49,14 @@ A run's PUTs are not conditional, and rule 4 goes by the manifest that the run r
 Under one history a key has only one content, so a late PUT changes nothing. But if the source goes
 back while a run is paused, and a second run finishes meanwhile, the first can overwrite an object of
 the second. `scrub --deep` reports that. Closing it needs conditional completions of multipart uploads.
+
+That bug and the first four below each have a test that is marked `should_panic`, in the index's
+`tests/remote/backup/only_copy/open_bugs.rs` or in the program's `tests/cli/upgrade.rs`.
+
+| Bug | Why no small change fixes it |
+|---|---|
+| An adopted cluster that loses both its label and its name keys is set back by another adoption. | An interrupted run also leaves heads beyond the manifest, and such a backup must stay adoptable. Announcements could tell the two apart, but earlier versions wrote none. |
+| An earlier version's backup that has had no run since replaces the live label, if it is copied over the bucket. | No code of this version runs in between. Servers cannot accept the backup's label instead, since it lists no endpoints. `init --adopt` repairs the bucket, and keeps all data. |
+| The upgrade misses a rollback whose floor is only in a server's note. | The notes are on other machines. Each server would need the reader of old roots. |
+| The upgrade trusts the floors of any `--dir`, so another cluster's records make it mark sound tenants as damaged. | Old records name no cluster. Floors that the bucket cannot explain are exactly what a rollback looks like. |
+| The first version's forced deletion purges a tenant whose old root was put back. | [No key can stop it](bugs/the-first-version-purged-a-converted-tenant.md). Only that version's binary can show the bug. |

@@ -1,7 +1,8 @@
 //! Creates, branches, deletes, undeletes and restores tenants.
 //!
 //! A call reads the name's version once, and sends its request again after a retryable error. All of
-//! its requests name that version, so that none can act on what has become of the name since.
+//! its requests name that version and its cluster, so that none can act on what has become of the name
+//! since, or on another cluster that has taken over the address.
 
 use std::mem;
 
@@ -9,7 +10,7 @@ use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
-    Branch, CreateTenant, Deleted, NameVersion, Point, Precondition, Restore, TenantState, Undelete,
+    Branch, CreateTenant, Deleted, NameVersion, Point, Restore, TenantState, Undelete,
 };
 use tidewell_types::{Error, ErrorCode, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
@@ -214,12 +215,15 @@ impl Client {
         if_gone: Option<T>,
     ) -> Result<T, Error> {
         let Context { router, backoff, work_deadline, .. } = &self.context;
-        let present = || self.version_of(name, verb, Instant::now() + self.context.deadline);
         let mut deadline = Instant::now() + *work_deadline;
-        let mut named: Precondition = self.version_of(name, verb, deadline).await?.precondition;
+        let NameVersion { precondition: mut named, cluster, .. } =
+            self.version_of(name, verb, "", deadline).await?;
+        let cluster = &cluster.map_or_else(String::new, |cluster| format!("&cluster={cluster}"));
+        let present =
+            || self.version_of(name, verb, cluster, Instant::now() + self.context.deadline);
         let attempts = Attempts::default();
         let error = loop {
-            let call = call(&named.to_query());
+            let call = call(&(named.to_query() + cluster));
             let attempt = || attempts.make(router.controllers.ask(&call));
             let error = match backoff.retry(&router.controllers.name, deadline, attempt).await {
                 Ok(answer) => return Ok(answer),
@@ -227,7 +231,7 @@ impl Client {
             };
             if verb.is_creation() && error.code == ErrorCode::Conflict && !attempts.is_in_doubt() {
                 // If another change has taken the version, no attempt so far can ever take effect.
-                let newer = self.version_of(name, verb, deadline).await?.precondition;
+                let newer = self.version_of(name, verb, cluster, deadline).await?.precondition;
                 if mem::replace(&mut named, newer) == named {
                     break error;
                 }
@@ -256,10 +260,11 @@ impl Client {
         &self,
         name: &TenantName,
         verb: Verb,
+        cluster_query: &str,
         deadline: Instant,
     ) -> Result<NameVersion, Error> {
         let Context { router, backoff, .. } = &self.context;
-        let query = if verb.is_creation() { "?for_creation=true" } else { "" };
+        let query = format!("?for_creation={}{cluster_query}", verb.is_creation());
         let call = Call::new(Method::GET, format!("/v1/tenants/{name}/version{query}"));
         backoff.retry(&router.controllers.name, deadline, || router.controllers.ask(&call)).await
     }

@@ -366,3 +366,39 @@ async fn a_rollback_that_only_the_old_controller_knows_of_outlasts_the_upgrade()
         assert!(answer["upgraded"]["damaged"].get(NAME).is_some(), "{answer}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the rolled-back tenant is served")]
+async fn a_rollback_that_only_an_old_server_knows_of_outlasts_the_upgrade() {
+    const NAME: &str = "rolled-back-in-place";
+    let fixture = Fixture::unpack("floor-markers").await;
+    let (mut store, shell) = fixture.start_store().await;
+    let markers = ["1-2", "1-3", "2-3"].map(|marker| format!("floors/{NAME}/{marker}"));
+    let bucket = S3Bucket::open("s3://tidewell", shell.0.clone(), 1).unwrap();
+    bucket.delete(&markers).await.unwrap();
+    store.kill().await.unwrap();
+    fs::remove_dir_all(fixture.data().join("controller")).unwrap();
+    let note = fs::read_to_string(fixture.data().join("server-0/note")).unwrap();
+    assert!(note.contains(&markers[2]));
+
+    let up = Up::start(&Shell::default(), &fixture.data(), "--servers 2", &[]).await;
+    let shown = up.shell.run(&format!("tenant show {NAME} --timeout 2m"), b"").await;
+    up.stop().await;
+    assert!(!shown.status.success(), "the rolled-back tenant is served");
+}
+
+#[tokio::test]
+#[should_panic(expected = "another cluster's floors have condemned")]
+async fn an_upgrade_with_another_clusters_records_condemns_no_sound_tenant() {
+    let fixture = Fixture::unpack("plain-roots").await;
+    let other = Fixture::unpack("floor-markers").await;
+    let (_store, shell) = fixture.start_store().await;
+    let upgrade =
+        |of: &Fixture| format!("init --upgrade {STORE} --dir {}/controller", of.data().display());
+    shell.run(&upgrade(&other), b"").await;
+    let answer = shell.json(&upgrade(&fixture)).await;
+    let damaged = answer["upgraded"]["damaged"].as_object().unwrap().keys();
+    let is_sound = |name: &&String| !fixture.expected.damaged.contains(&name.parse().unwrap());
+    let condemned = Vec::from_iter(damaged.filter(is_sound));
+    assert!(condemned.is_empty(), "another cluster's floors have condemned {condemned:?}");
+}

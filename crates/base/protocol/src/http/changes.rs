@@ -4,7 +4,7 @@
 //! request that names none changes nothing, and is redirected to one that names the present version.
 
 use serde::{Deserialize, Serialize};
-use tidewell_types::{Error, Generation, Incarnation, Lsn, TenantName};
+use tidewell_types::{ClusterId, Error, Generation, Incarnation, Lsn, TenantName};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Point;
@@ -96,6 +96,9 @@ pub struct NameVersion {
     pub precondition: Precondition,
     /// Whether a deletion, undelete or restore that has named this is under way.
     pub is_changing: bool,
+    /// Whose version it is. A change names this too, since another cluster may have the same version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<ClusterId>,
 }
 
 /// What a change must name, and the query of `POST /v1/tenants/T/restore`.

@@ -11,10 +11,10 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use tidewell_client::{Client, ClientOptions};
 use tidewell_protocol::http::{
-    CreateTenant, Duty, ErrorBody, Health, NameVersion, Precondition, RaiseHorizon, ServerInfo,
-    ServerStatus, TargetQuery, TenantState, VersionQuery,
+    ClusterQuery, CreateTenant, Duty, ErrorBody, Health, NameVersion, Precondition, RaiseHorizon,
+    ServerInfo, ServerStatus, TargetQuery, TenantState, VersionQuery,
 };
-use tidewell_types::{Digest, Error, ErrorCode, Generation, Incarnation, Lsn, ServerId};
+use tidewell_types::{ClusterId, Digest, Error, ErrorCode, Generation, Incarnation, Lsn, ServerId};
 
 use crate::peers::{Controller, name, route, serve_http};
 
@@ -51,7 +51,8 @@ fn versions(version: fn(u64) -> u64) -> Router {
     let reads = Arc::new(AtomicUsize::new(0));
     let read = async move || {
         let version = Some(version(reads.fetch_add(1, SeqCst) as u64));
-        Json(NameVersion { precondition: Precondition { version, etag: None }, is_changing: false })
+        let precondition = Precondition { version, etag: None };
+        Json(NameVersion { precondition, is_changing: false, cluster: Some(ClusterId(1)) })
     };
     Router::new().route("/v1/tenants/t/version", get(read))
 }
@@ -269,4 +270,23 @@ async fn a_client_with_one_url_leaves_the_frozen_leader_that_it_was_redirected_t
     };
     let controller = Controller::start(Router::new().route("/v1/servers", get(list))).await;
     assert!(controller.client(ClientOptions::default()).servers().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_change_is_not_made_in_another_cluster_that_has_taken_the_address() {
+    let attempts = Arc::new(AtomicUsize::new(0));
+    let counter = attempts.clone();
+    // The second attempt reaches another cluster, in which the name has the same version.
+    let answer = async move |Query(named): Query<ClusterQuery>| {
+        let own = match counter.fetch_add(1, SeqCst) {
+            0 => return StatusCode::GATEWAY_TIMEOUT.into_response(),
+            1 => ClusterId(2),
+            _ => ClusterId(1),
+        };
+        named.check(own).map_or_else(refusal, |()| state(1, Lsn(0)).into_response())
+    };
+    let paths = versions(|_| 1).route("/v1/tenants/t/restore", post(answer));
+    let controller = Controller::start(paths).await;
+    controller.client(ClientOptions::default()).undo_restore(&name("t")).await.unwrap();
+    assert_eq!(attempts.load(SeqCst), 3, "the other cluster has made the change");
 }

@@ -96,12 +96,14 @@ pub(super) async fn migrate(
 pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer<NameVersion> {
     let Query(NameVersionQuery { for_creation }) =
         Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    let cluster = Some(api.cluster);
     if for_creation == Some(true)
         && api.lifecycle.ledger.with(|it| it.settled_route(&name).is_some()).await?
     {
         return Ok(Json(NameVersion {
             precondition: precondition(Expected::Version(0)),
             is_changing: false,
+            cluster,
         }));
     }
     // During a job it is what the job has named, so that a user who has lost that can still wait.
@@ -112,7 +114,7 @@ pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer
         Some(expected) => expected,
         None => api.lifecycle.expectation(&name).await?,
     };
-    Ok(Json(NameVersion { precondition: precondition(expected), is_changing }))
+    Ok(Json(NameVersion { precondition: precondition(expected), is_changing, cluster }))
 }
 
 pub(super) async fn delete(

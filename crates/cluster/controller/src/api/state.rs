@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use parking_lot::Mutex;
 use tidewell_protocol::serving::Refusal;
-use tidewell_types::TenantName;
+use tidewell_types::{ClusterId, TenantName};
 use tokio::sync::Semaphore;
 
 use super::registrations::Registrations;
@@ -16,6 +16,7 @@ use crate::lifecycle::Lifecycle;
 pub(crate) struct Api {
     /// The base URL of this controller.
     pub(crate) url: String,
+    pub(crate) cluster: ClusterId,
     pub(crate) lifecycle: Arc<Lifecycle>,
     /// Bounds the lookups that wait for a new route, since each takes a connection.
     pub(crate) held_lookups: Semaphore,

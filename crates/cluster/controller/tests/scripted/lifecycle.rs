@@ -212,7 +212,7 @@ async fn a_restore_outlasts_its_request_and_a_repeat_joins_it() {
     server.expect(COMMIT_PATH, Some(2)).await.answer(Outcome::Running);
     assert_eq!([restore(RESTORE).await.status, rig.get(TENANT).await.status], [503; 2]);
     let version = rig.get("/v1/tenants/a/version").await.body;
-    assert_eq!(version, json!({"version": 1, "is_changing": true}));
+    assert_eq!(version, json!({"version": 1, "is_changing": true, "cluster": super::rig::CLUSTER}));
 
     let commit = server.expect(COMMIT_PATH, Some(2)).await;
     assert_eq!(commit.body["change"]["restore"]["source"], json!({"backup": "s3://vault"}));

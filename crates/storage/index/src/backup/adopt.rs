@@ -60,14 +60,21 @@ pub async fn adopt_with(
     if let Ok(label) = &succession.former
         && label.check_url(url).and(label.check_endpoint(store)).is_ok()
         && !holds_leader_lock
-        && has_been_served(store, url).await?
+        && (has_been_served(store, url).await? || find_uncopied_head(store, url).await?.is_some())
     {
         return Err(BackupError::MayBeRunning { url: url.to_owned(), owner: label.id });
     }
     let has_manifests = has_keys(store, keys::MANIFESTS).await?;
     let may_be_backup = match &succession.former {
-        // A backup may have been copied to a prefix that was labelled, and has never had a tenant.
-        Ok(label) => label.is_backup || has_manifests && !has_keys(store, keys::NAMES).await?,
+        Ok(label) if label.is_backup => true,
+        // This is a backup that was copied to a labelled prefix, or a cluster without its name keys.
+        Ok(_) if has_manifests && !has_keys(store, keys::NAMES).await? => {
+            if let Some(tenant) = find_uncopied_head(store, url).await? {
+                return Err(BackupError::Mixed { url: url.to_owned(), tenant });
+            }
+            true
+        }
+        Ok(_) => false,
         Err(LabelError::UnlabelledBackup { .. }) => true,
         Err(LabelError::Damaged { .. }) => has_manifests,
         Err(LabelError::Unlabelled { .. }) if has_manifests => true,
@@ -87,10 +94,7 @@ pub async fn adopt_with(
 /// and an adoption writes one only for a name whose head is its own.
 pub(crate) async fn has_been_served(store: &Store, url: &str) -> Result<bool, ReadError> {
     let names = list_names(store).await?;
-    let entries = &match Manifest::read(store, url).await {
-        Err(BackupError::Index(IndexError::Unavailable(why))) => return Err(why),
-        manifest => manifest.ok().flatten().unwrap_or_default().entries,
-    };
+    let entries = &read_entries(store, url).await?;
     let check = |tenant| async move {
         let indexes = Indexes { store, tenant, tries: Tries::Many };
         let is_as_copied = match indexes.read_head(None).await?.map(|head| head.root) {
@@ -106,6 +110,31 @@ pub(crate) async fn has_been_served(store: &Store, url: &str) -> Result<bool, Re
     };
     let checks = stream::iter(Vec::from_iter(names.iter().map(check)));
     checks.buffered(NAMES_IN_FLIGHT).try_any(std::future::ready).await
+}
+
+/// A name whose head is beyond its copy in the manifest, and was not written by an adoption. To apply
+/// the manifest would set that name back.
+async fn find_uncopied_head(store: &Store, url: &str) -> Result<Option<TenantName>, ReadError> {
+    let entries = &read_entries(store, url).await?;
+    let check = |tenant: TenantName| async move {
+        let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
+        let is_uncopied = Box::pin(indexes.read_head(None)).await?.is_some_and(|head| {
+            entries.get(&tenant).is_none_or(|entry| entry.receipt.number < head.number)
+                && !head.root.is_ok_and(|root| is_by_adoption(&root.header))
+        });
+        Ok::<_, ReadError>(is_uncopied.then_some(tenant))
+    };
+    let checks = stream::iter(list_names_by_any_key(store).await?).map(check);
+    let found: Vec<_> = checks.buffered(NAMES_IN_FLIGHT).try_collect().await?;
+    Ok(found.into_iter().flatten().next())
+}
+
+/// The entries of the newest manifest. There are none if that is missing or damaged.
+async fn read_entries(store: &Store, url: &str) -> Result<BTreeMap<TenantName, Entry>, ReadError> {
+    match Manifest::read(store, url).await {
+        Err(BackupError::Index(IndexError::Unavailable(why))) => Err(why),
+        manifest => Ok(manifest.ok().flatten().unwrap_or_default().entries),
+    }
 }
 
 /// Fails if a head has come from a backup, where it may be incomplete or a deleted tenant's. A cluster

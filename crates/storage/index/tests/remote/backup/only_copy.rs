@@ -1,5 +1,7 @@
 //! No backup or adoption overwrites the only copy of something, or sets live data back.
 
+mod open_bugs;
+
 use tidewell_index::{AdoptOptions, Membership, adopt_with, check_label, read_label, upgrade};
 
 use super::*;
@@ -343,4 +345,30 @@ async fn an_adoption_leaves_room_for_the_former_clusters_generations_although_it
     site.back_up().await;
     let floor = adopt(&site.vault.store(), VAULT, None).await.unwrap().generation_floor;
     assert!(floor.0 >= former.0 + 1_000_000, "{floor} follows {former}");
+}
+
+fn lose_all(bucket: &TestBucket, prefix: &str) {
+    bucket.keys().iter().filter(|key| key.starts_with(prefix)).for_each(|key| bucket.lose(key));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_cluster_that_loses_its_name_keys_is_not_set_back() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    let store = site.vault.store();
+    let label = adopt(&store, VAULT, None).await.unwrap();
+    let newer = serve(&site.vault).await;
+    lose_all(&site.vault, keys::NAMES);
+    let options = AdoptOptions { holds_leader_lock: true, ..AdoptOptions::default() };
+    assert!(matches!(adopt_with(&store, VAULT, options).await, Err(BackupError::Mixed { .. })));
+    assert_eq!(contents_of(&site.vault).await, newer);
+    assert_eq!(read_label(&store, VAULT).await, Ok(label));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_loses_its_name_keys_may_still_be_running() {
+    let site = Site::new(1, 1).await;
+    lose_all(&site.live, keys::NAMES);
+    let outcome = adopt(&site.live.store(), LIVE, None).await;
+    assert!(matches!(outcome, Err(BackupError::MayBeRunning { .. })), "{outcome:?}");
 }
