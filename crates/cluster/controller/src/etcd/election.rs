@@ -5,13 +5,14 @@
 //!
 //! A follower that cannot reach the leader challenges the note. That starts its count of the lease
 //! before etcd drops the key, so a crash costs one lease and not two. A living leader just clears the
-//! challenge.
+//! challenge. Writes hold up reads on a slow disk, so one silence costs one challenge and one answer.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tidewell_resources::{Clocks, SuspendDetector};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -37,6 +38,10 @@ pub(super) struct Election {
     pub(super) vacancy: Vacancy,
     pub(super) clocks: Clocks,
     term: Option<Term>,
+    /// Whether the leader has been suspected since a campaign last found it.
+    is_suspected: bool,
+    /// The term that this controller has challenged during its leader's present silence.
+    challenged_term: Option<i64>,
 }
 
 struct Term {
@@ -68,6 +73,8 @@ impl Election {
             vacancy: Vacancy::new(lease_time, longest_lease),
             clocks: Clocks::NEVER_SUSPENDED,
             term: None,
+            is_suspected: false,
+            challenged_term: None,
         }
     }
 
@@ -81,6 +88,13 @@ impl Election {
             let (suspensions, asked) = (SuspendDetector::new(self.clocks), Instant::now());
             let Look { leader, note_revision, is_clear } = self.look().await?;
             if let Some(leader) = leader {
+                if !std::mem::take(&mut self.is_suspected) {
+                    self.challenged_term = None;
+                }
+                // The others suspect nothing, since this process answers at the former one's URL.
+                if leader == url {
+                    self.challenge().await;
+                }
                 return Ok(Standing::FollowerOf(leader));
             }
             if !is_clear {
@@ -98,7 +112,7 @@ impl Election {
             ];
             if self.gateway.transact(&unchanged, &claim, QUICK_LIMIT).await? {
                 let lease = Lease::starting(asked, self.lease_time, suspensions);
-                self.vacancy.note_own_term();
+                self.vacancy.note_own_term(lease_id);
                 self.begin_term(lease_id, lease.clone());
                 return Ok(Standing::Leader(lease));
             }
@@ -118,9 +132,13 @@ impl Election {
 
     /// Challenges the leader that the last campaign found. If a call fails, the takeover is slower.
     pub(super) async fn challenge(&mut self) {
+        self.is_suspected = true;
         let Some(seen) = self.vacancy.last_seen() else { return };
         let is_open = |note: &TermNote| Some(note.lease_id) == seen.holder && !note.is_challenged;
         let Some(note) = seen.note.filter(is_open) else { return };
+        if self.challenged_term.replace(note.lease_id) == Some(note.lease_id) {
+            return;
+        }
         let unchanged = [
             Condition::has_lease(&self.leader_key, note.lease_id),
             Condition::written_in(&self.note_key, seen.note_revision),
@@ -142,6 +160,7 @@ impl Election {
             leader_key: self.leader_key.clone(),
             note_key: self.note_key.clone(),
             note: self.own_note(lease_id),
+            rewriting: Mutex::new(()),
         };
         let _renewing = AbortOnDropHandle::new(tokio::spawn(renewal.repeat(lease.clone())));
         self.term = Some(Term { lease_id, lease, _renewing });
@@ -195,6 +214,7 @@ struct Renewal {
     leader_key: String,
     note_key: String,
     note: TermNote,
+    rewriting: Mutex<()>,
 }
 
 impl Renewal {
@@ -228,6 +248,8 @@ impl Renewal {
 
     /// Answers a challenge, or repairs the note. False if the leader's key is no longer held.
     async fn rewrite_note(&self) -> Result<bool, StorageError> {
+        let busy = |_| StorageError::Interrupted("another renewal is writing the note".into());
+        let _alone = self.rewriting.try_lock().map_err(busy)?;
         let guard = [Condition::has_lease(&self.leader_key, self.note.lease_id)];
         let note = [Write::put(&self.note_key, encode(NOTE, &self.note))];
         self.gateway.transact(&guard, &note, QUICK_LIMIT).await

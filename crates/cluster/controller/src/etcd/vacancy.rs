@@ -59,8 +59,8 @@ pub(super) struct Vacancy {
     longest_lease: Duration,
     /// The same while the leader may be of an earlier version.
     pub(super) longest_old_lease: Duration,
-    /// Whether the last leader that is known was of an earlier version.
-    was_leader_old: Option<bool>,
+    /// The last term that was seen to hold the key, unless its leader was of an earlier version.
+    known_term: Option<i64>,
     is_assumed_clear: bool,
     last: Option<Look>,
 }
@@ -79,7 +79,7 @@ impl Vacancy {
             longest_gap,
             longest_lease,
             longest_old_lease: longest_lease,
-            was_leader_old: None,
+            known_term: None,
             is_assumed_clear: false,
             last: None,
         }
@@ -90,8 +90,8 @@ impl Vacancy {
         self.is_assumed_clear = true;
     }
 
-    pub(super) fn note_own_term(&mut self) {
-        self.was_leader_old = Some(false);
+    pub(super) fn note_own_term(&mut self, lease_id: i64) {
+        self.known_term = Some(lease_id);
     }
 
     pub(super) fn last_seen(&self) -> Option<Observation> {
@@ -102,19 +102,22 @@ impl Vacancy {
     /// be conditional on the note being unchanged.
     pub(super) fn observe(&mut self, read: Range<Instant>, seen: Observation) -> bool {
         // A revision falls only if etcd has lost its data.
-        let is_unbroken = |last: &Look| {
-            read.end - last.asked < self.longest_gap && seen.revision >= last.seen.revision
-        };
-        if seen.holder.is_some() || self.was_leader_old.is_none() && seen.note.is_some() {
-            self.was_leader_old = Some(seen.has_leader_without_note());
+        let is_set_back = self.last.is_some_and(|last| seen.revision < last.seen.revision);
+        let is_unbroken = |last: &Look| read.end - last.asked < self.longest_gap && !is_set_back;
+        // Any other note may come from a snapshot, and hide a later leader of an earlier version.
+        let is_current = !is_set_back
+            && !seen.has_leader_without_note()
+            && self.known_term.is_some_and(|term| seen.noted_term() == Some(term));
+        if seen.holder.is_some() {
+            self.known_term = seen.holder.filter(|_| !seen.has_leader_without_note());
         }
-        let is_current = self.was_leader_old == Some(false);
         let longest = if is_current { self.longest_lease } else { self.longest_old_lease };
         let clear_at = if std::mem::take(&mut self.is_assumed_clear) && seen.holder.is_none() {
             read.end
         } else {
             let known = self.last.filter(is_unbroken).and_then(|it| it.end_of_term(seen, read.end));
-            known.unwrap_or(read.end + longest)
+            let begun = self.last.map_or(read.end, |last| last.clear_at);
+            known.unwrap_or(begun.max(read.end + longest))
         };
         self.last = Some(Look { asked: read.start, seen, clear_at });
         seen.holder.is_none() && clear_at <= read.end
@@ -196,15 +199,35 @@ mod tests {
     #[test]
     fn a_long_setting_prolongs_an_outage_only_if_the_leader_may_be_of_an_earlier_version() {
         let old = Observation { holder: Some(9), ..WIPED };
-        for (before, expected) in [(led(1), 13), (old, 40)] {
+        for (before, expected) in [(led(1), 43), (old, 70)] {
             let seconds = Duration::from_secs;
             let (mut vacancy, start) = (Vacancy::new(seconds(3), seconds(3)), Instant::now());
             vacancy.longest_old_lease = seconds(30);
             let mut look =
                 |at, seen| vacancy.observe(start + seconds(at)..start + seconds(at), seen);
-            look(0, before);
-            assert_eq!((10..50).find(|&at| look(at, without_key(before))), Some(expected));
+            // What it sees first may come from a snapshot, so its first wait is the long one.
+            assert!(!(0..=30).any(|at| look(at, before)));
+            assert_eq!((40..80).find(|&at| look(at, without_key(before))), Some(expected));
         }
+    }
+
+    #[test]
+    fn a_note_from_a_snapshot_hides_no_leader_of_an_earlier_version() {
+        // The last of the looks is repeated in each second.
+        let first_claim = |looks: &[(u64, Observation)]| {
+            let seconds = Duration::from_secs;
+            let (mut vacancy, start) = (Vacancy::new(seconds(3), seconds(3)), Instant::now());
+            vacancy.longest_old_lease = seconds(30);
+            let (from, last) = looks[looks.len() - 1];
+            let mut looks = looks.iter().copied().chain((from..50).map(|at| (at, last)));
+            let at = |second| start + seconds(second);
+            looks.find(|&(it, seen)| vacancy.observe(at(it)..at(it), seen)).unwrap().0
+        };
+        let gone = without_key(led(4));
+        assert_eq!(first_claim(&[(0, resigned(4))]), 30, "the snapshot has a note");
+        assert_eq!(first_claim(&[(0, led(4)), (1, gone)]), 30, "it has the key too");
+        assert_eq!(first_claim(&[(0, led(4)), (9, gone)]), 30, "a gap shortens no wait");
+        assert_eq!(first_claim(&[(0, led(8)), (9, gone)]), 39, "the revision fell");
     }
 
     #[test]

@@ -79,3 +79,52 @@ async fn a_leader_needs_etcds_disk_only_to_answer_a_challenge() {
     }
     panic!("its renewals keep writing");
 }
+
+impl Backend {
+    /// How often "/test/leader.term" has been written.
+    async fn writes_of_the_note(&self) -> u64 {
+        let found = self.call("range", json!({"key": "L3Rlc3QvbGVhZGVyLnRlcm0="})).await;
+        found["kvs"][0]["version"].as_str().unwrap().parse().unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_leader_challenges_its_former_term() {
+    let backend = Backend::new().await;
+    let (mut former, mut restarted) = (backend.open(), backend.open());
+    campaign(&mut *former, "a").await;
+    for _ in 0..100 {
+        campaign(&mut *restarted, "a").await;
+        if backend.writes_of_the_note().await > 1 {
+            return;
+        }
+    }
+    panic!("the count of the lease begins only when the key has gone");
+}
+
+#[tokio::test]
+async fn a_leader_is_challenged_once_for_each_silence() {
+    let backend = Backend::new().await;
+    let (mut leader, mut follower) = (backend.open(), backend.open());
+    campaign(&mut *leader, "a").await;
+    let key = json!({"key": "L3Rlc3QvbGVhZGVyLnRlcm0="});
+    let note = async || backend.call("range", key.clone()).await["kvs"][0]["value"].clone();
+    let unchallenged = note().await;
+    for _ in 0..2 {
+        let before = backend.writes_of_the_note().await;
+        // No suspicion follows the first of these, so any earlier silence is over.
+        campaign(&mut *follower, "b").await;
+        campaign(&mut *follower, "b").await;
+        follower.suspect_leader().await;
+        while backend.writes_of_the_note().await < before + 2 || note().await != unchallenged {}
+        for _ in 0..5 {
+            campaign(&mut *follower, "b").await;
+            follower.suspect_leader().await;
+            assert_eq!(
+                note().await,
+                unchallenged,
+                "a leader that has answered is challenged again"
+            );
+        }
+    }
+}

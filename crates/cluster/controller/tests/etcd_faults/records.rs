@@ -49,6 +49,8 @@ async fn a_damaged_record_counts_as_lost_and_harms_no_other() {
     revocations.read(&[]).await.expect_err("a damaged revocation lets leases be extended");
     let revocations = vec![Revocation { id, names: [].into() }];
     assert_eq!(storage.load().await.unwrap(), Records { revocations, ..records(1, 3) });
+    storage.save(Records { removed_revocations: vec![id], ..Records::default() }).await.unwrap();
+    assert_eq!(storage.revocation_reader().read(&[]).await.unwrap().new, []);
 }
 
 #[tokio::test]
