@@ -21,7 +21,8 @@ together share one heartbeat.
 Flushes must go on without controllers, and must not wait for the local disk. So no commit waits for
 a leader that has been silent for 0.25 s. If the owner then crashes within a second and the index is
 removed too, nothing is left that could show the loss. The same holds if the leader crashes together
-with the owner, before it has saved the receipt. A backup still tests only its own last receipt.
+with the owner, before it has saved the receipt.
+A backup [asks the owner](a-backup-copied-a-head-that-had-gone-back.md).
 
 The tests are `a_commit_is_reported_only_once_the_leader_has_its_receipt` and
 `a_leader_that_falls_silent_delays_commits_once_and_briefly`.
@@ -30,4 +31,4 @@ The tests are `a_commit_is_reported_only_once_the_leader_has_its_receipt` and
 
 Each commit takes one more round trip, to the leader. A server sends up to one more heartbeat for
 each commit, but no more than one in two round trips. When a leader dies, commits pause once, for up
-to 0.25 s.
+to 0.25 s. [One leader](../one-leader.md#what-the-wait-for-a-receipt-costs) has the measurements.

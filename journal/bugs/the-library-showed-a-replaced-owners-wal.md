@@ -19,7 +19,7 @@ Changed pages, `marks`, `save`, `WriteLock::acquire`, `state`, `commits`, `lsn_a
 `mark_before` check the route before they report WAL that may not be durable. A client remembers how
 far it has checked or written, so it asks once for each new position of another client.
 
-Changed pages between bare LSNs wait for a controller, as a read does. The other calls are promised
+All of these calls, [changed pages included](changed-pages-needed-a-controller.md), are promised
 to work without controllers, so they skip the check while none answers. They can then still show
 such WAL, but only from [a server whose clocks all stopped](a-machine-whose-clocks-all-stop-answers.md)
 or [whose lone controller was replaced](two-lone-controllers-both-lead.md).

@@ -17,7 +17,7 @@ impl Tenant {
     ///
     /// If `after` names a generation, only that generation lists pages, because another may have a
     /// different log up to there. So give a bare `Lsn` for a position that was durable when it was read.
-    /// If neither position names one, an answer that is not durable needs the controller, as a read does.
+    /// An answer that shows undurable WAL for the first time has the route [checked](Tenant::check_route).
     pub async fn changed_pages(
         &self,
         after: impl Into<Position>,
@@ -57,19 +57,15 @@ impl Tenant {
         };
         // The caller has had the WAL up to a position that names a generation from its writer.
         let named = [Some(after), through].into_iter().flatten().filter(|at| at.generation.0 > 0);
-        let known = named.map(|at| at.lsn).max();
+        let known = named.map(|at| at.lsn).max().unwrap_or_default();
         let deadline = Instant::now() + self.context.deadline;
         let ask = |owner: Arc<Owner>, timing: Timing| async move {
             let timing = Timing { wait: timing.wait.min(longest_wait), ..timing };
             match self.send(&owner, Operation::ChangedPages(stretch), timing).await? {
                 Response::ChangedPages(changed) => {
                     let ChangedPages { generation, through, durable, .. } = changed;
-                    match known {
-                        _ if through <= durable.max(known.unwrap_or_default()) => {}
-                        Some(_) => {
-                            self.check_undurable(&owner, generation, through, deadline).await?
-                        }
-                        None => Box::pin(self.confirm_owner(&owner, generation, deadline)).await?,
+                    if through > durable.max(known) {
+                        self.check_undurable(&owner, generation, through, deadline).await?;
                     }
                     Ok(changed)
                 }

@@ -21,17 +21,14 @@ use crate::http::Call;
 use crate::routes::Owner;
 use crate::tenant::{Retries, SLOW_CALL, Setback, Tenant};
 
+fn undurable_end(state: &TenantState) -> Option<Lsn> {
+    Some(state.ingested_lsn).filter(|&lsn| lsn > state.durable_lsn)
+}
+
 impl Tenant {
     /// The tenant's state as its owner sees it.
     pub async fn state(&self) -> Result<TenantState, Error> {
-        let undurable =
-            |it: &TenantState| Some(it.ingested_lsn).filter(|&lsn| lsn > it.durable_lsn);
-        self.ask_about_wal(
-            self.call(Method::GET, ""),
-            |it: &TenantState| Some(it.generation),
-            undurable,
-        )
-        .await
+        self.ask_for_state(self.call(Method::GET, "")).await
     }
 
     /// Saves whatever the server holds. The answer's `durable_lsn` tells how much that was.
@@ -63,7 +60,7 @@ impl Tenant {
             Ok(if state.horizon_lsn < lsn { Target::Unchanged } else { Target::AsWanted(state) })
         };
         match self
-            .ask_owner_in(&attempts, call, |it: &TenantState| Some(it.generation), |_| None)
+            .ask_owner_in(&attempts, call, |it: &TenantState| Some(it.generation), undurable_end)
             .await
         {
             Err(error) => attempts.conclude(self.name(), error, inquiry).await,
@@ -95,11 +92,11 @@ impl Tenant {
             let call = self.call(Method::POST, &format!("/settings?version={version}"));
             let (call, attempts) = (call.with_body(&update(settings)?), Attempts::default());
             let generation_of = |state: &TenantState| Some(state.generation);
-            let error = match in_time().ask_owner_in(&attempts, call, generation_of, |_| None).await
-            {
-                Ok(state) => return Ok(state),
-                Err(error) => error,
-            };
+            let error =
+                match in_time().ask_owner_in(&attempts, call, generation_of, undurable_end).await {
+                    Ok(state) => return Ok(state),
+                    Err(error) => error,
+                };
             let inquiry = async {
                 Ok(match in_time().state().await? {
                     it if it.version == version => Target::Unchanged,
@@ -201,7 +198,7 @@ impl Tenant {
     }
 
     async fn ask_for_state(&self, call: Call) -> Result<TenantState, Error> {
-        self.ask_owner(call, |state: &TenantState| Some(state.generation)).await
+        self.ask_about_wal(call, |state: &TenantState| Some(state.generation), undurable_end).await
     }
 
     async fn ask_owner<T: DeserializeOwned>(

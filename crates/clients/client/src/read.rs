@@ -180,7 +180,7 @@ impl Tenant {
     }
 
     /// Fails unless the controller confirms that no owner has followed `generation`.
-    pub(crate) async fn confirm_owner(
+    async fn confirm_owner(
         &self,
         owner: &Owner,
         generation: Generation,

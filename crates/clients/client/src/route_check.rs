@@ -32,22 +32,35 @@ pub enum RouteCheck {
 /// Whether the controllers are down. A client and all its sessions share one.
 #[derive(Debug, Default)]
 pub(crate) struct CircuitBreaker {
-    probe: Mutex<Option<AbortOnDropHandle<()>>>,
+    probe: Mutex<Option<Probe>>,
+}
+
+#[derive(Debug)]
+struct Probe {
+    task: AbortOnDropHandle<()>,
+    /// The controllers count as down from then until the task ends.
+    down_from: Instant,
 }
 
 impl CircuitBreaker {
     pub fn is_open(&self) -> bool {
-        self.probe.lock().as_ref().is_some_and(|probe| !probe.is_finished())
+        let probe = self.probe.lock();
+        probe.as_ref().is_some_and(|it| !it.task.is_finished() && it.down_from <= Instant::now())
     }
 
-    /// Counts the controllers as down until one answers a lookup of `tenant` in time.
-    fn trip(&self, router: Arc<Router>, tenant: Arc<Whereabouts>) {
-        let probe = tokio::spawn(async move {
+    /// Counts the controllers as down from `down_from` until one answers a lookup of `tenant` in time.
+    fn trip(&self, router: Arc<Router>, tenant: Arc<Whereabouts>, down_from: Instant) {
+        let mut probe = self.probe.lock();
+        if let Some(running) = probe.as_mut().filter(|it| !it.task.is_finished()) {
+            running.down_from = running.down_from.min(down_from);
+            return;
+        }
+        let task = tokio::spawn(async move {
             while ask_promptly(&router, &tenant).await.is_err_and(|it| it.code.is_retryable()) {
                 sleep(PROBE_INTERVAL).await;
             }
         });
-        *self.probe.lock() = Some(AbortOnDropHandle::new(probe));
+        *probe = Some(Probe { task: AbortOnDropHandle::new(task), down_from });
     }
 }
 
@@ -89,7 +102,7 @@ impl Tenant {
         if !self.context.breaker.is_open() {
             let answer = ask_promptly(router, &self.whereabouts).await;
             if answer.as_ref().is_err_and(|error| error.code.is_retryable()) {
-                self.context.breaker.trip(router.clone(), self.whereabouts.clone());
+                self.context.breaker.trip(router.clone(), self.whereabouts.clone(), Instant::now());
             }
             match answer.and_then(|()| self.answered_owner()) {
                 Err(error) if error.code.is_retryable() => {}
@@ -113,8 +126,14 @@ impl Tenant {
         if *self.whereabouts.checked_wal.lock() >= (generation, lsn) {
             return self.accept(owner, generation);
         }
+        let silent_from = Instant::now() + CHECK_TIMEOUT;
         let check = timeout_at(deadline, Box::pin(self.check_route())).await;
-        let check = check.unwrap_or(Ok(RouteCheck::Skipped))?;
+        let check = check.unwrap_or_else(|_| {
+            // The probe finishes the check, or else every call with a short deadline would wait it out.
+            let router = self.context.router.clone();
+            self.context.breaker.trip(router, self.whereabouts.clone(), silent_from);
+            Ok(RouteCheck::Skipped)
+        })?;
         self.accept(owner, generation)?;
         if check == RouteCheck::Made && self.whereabouts.is_confirmed() {
             self.note_checked(generation, lsn);

@@ -10,6 +10,7 @@ mod error;
 pub(crate) mod manifest;
 mod needed;
 mod tenant_copy;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -29,6 +30,7 @@ use self::manifest::{Entry, Manifest};
 pub use self::manifest::{backup_url, find_in_backup};
 use self::needed::KeptObjects;
 use self::tenant_copy::{Copied, TenantCopy};
+pub use self::witness::{ConfirmedHead, Witness};
 use crate::keys;
 use crate::label::{LABELS, LabelError, has_keys, label_as_backup, read_label};
 use crate::name_key::list_names_by_any_key;
@@ -99,6 +101,8 @@ pub struct Backup<'a> {
     pub to_url: &'a str,
     /// It is asked only about a tenant that drops layers faster than they are copied.
     pub pinner: &'a dyn Pinner,
+    /// It is asked about every tenant. Without one, only the backup's own receipts test a head.
+    pub witness: Option<&'a dyn Witness>,
     /// It is updated as the run goes on.
     pub progress: &'a BackupProgress,
 }

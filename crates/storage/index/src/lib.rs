@@ -46,8 +46,8 @@ mod upload;
 
 pub use attach::{AttachError, AttachOptions, Attached, Force, attach};
 pub use backup::{
-    AdoptOptions, Backup, BackupError, BackupProgress, BackupReport, Pinner, ReplacedTenant, adopt,
-    adopt_with, backup_url, find_in_backup,
+    AdoptOptions, Backup, BackupError, BackupProgress, BackupReport, ConfirmedHead, Pinner,
+    ReplacedTenant, Witness, adopt, adopt_with, backup_url, find_in_backup,
 };
 pub use borrowers::write_borrower_key;
 pub use change::{ChangeError, DEFAULT_GRACE, TenantChange};

@@ -11,6 +11,7 @@ use crate::advice::NoCluster;
 use crate::credentials::Access;
 use crate::output::Format;
 
+const DEFAULT_URL: &str = "http://127.0.0.1:7400";
 const FOR_A_QUESTION: Duration = Duration::from_secs(5);
 const FOR_WORK: Duration = Duration::from_secs(600);
 /// A deadline must be a time that the clock can hold.
@@ -19,9 +20,10 @@ const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]
 pub struct Connect {
-    /// The controllers' base URLs, with commas between them
-    #[arg(long, global = true, env = "TIDEWELL_URL", default_value = "http://127.0.0.1:7400")]
-    pub url: String,
+    /// The controllers' base URLs, with commas between them [default: http://127.0.0.1:7400]
+    #[arg(long, global = true, env = "TIDEWELL_URL")]
+    #[allow(rustdoc::bare_urls, reason = "this is help text")]
+    url: Option<String>,
     /// How long to keep trying [default: 5s for a question, 10m for work]
     #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
@@ -32,6 +34,15 @@ pub struct Connect {
 }
 
 impl Connect {
+    pub fn url(&self) -> &str {
+        self.url.as_deref().unwrap_or(DEFAULT_URL)
+    }
+
+    /// Whether the user has said where the cluster is.
+    pub fn names_a_cluster(&self) -> bool {
+        self.url.is_some()
+    }
+
     /// A client of a controller that has just answered, so that a wrong URL fails quickly.
     pub async fn client(&self) -> Result<Client> {
         let options = ClientOptions {
@@ -42,7 +53,7 @@ impl Connect {
             credentials: self.access.credentials()?,
             ..ClientOptions::default()
         };
-        let client = Client::new(&self.url, options)?;
+        let client = Client::new(self.url(), options)?;
         match client.servers().await {
             Err(error) if error.code.is_retryable() => Err(error).context(NoCluster),
             // A tenant's token cannot list servers, but that refusal is an answer too.

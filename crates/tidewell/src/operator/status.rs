@@ -35,7 +35,7 @@ pub async fn run(Args { connect }: Args) -> Result<()> {
     ];
     let mut text = format!(
         "{}: servers alive {}/{}, tenants {tenants}, log not yet durable {}\n\n{}",
-        connect.url,
+        connect.url(),
         live().count(),
         servers.len(),
         size(undurable_bytes),

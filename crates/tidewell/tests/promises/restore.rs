@@ -478,3 +478,26 @@ async fn a_scrub_reports_a_backups_lost_label_and_the_next_backup_repairs_it() {
     back_up(&rig).await;
     scrub().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_backup_refuses_a_head_that_is_behind_what_the_owner_has_confirmed() {
+    let rig = Rig::start_with(1, crate::rig::ignore_lease).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(10).await;
+    let earlier = rig.head_key("shop").await;
+    shop.save(10).await;
+    rig.store().set_faults_for("server-0", &crate::rig::outage()).await.unwrap();
+    while rig.head_key("shop").await != earlier {
+        rig.store().delete(&rig.head_key("shop").await).await.unwrap();
+    }
+    let said = run(&rig, &format!("backup --to {VAULT}")).await.unwrap_err();
+    assert!(said.contains("has confirmed a later index"), "{said}");
+}
+
+#[tokio::test]
+async fn a_backup_goes_on_without_a_cluster_that_does_not_answer() {
+    let rig = Rig::start(1).await;
+    rig.create("shop", 0).await.save(10).await;
+    rig.cluster.pause(Node::Controller).await.unwrap();
+    assert_eq!(back_up(&rig).await["tenants"], 1);
+}

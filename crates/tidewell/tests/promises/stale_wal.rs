@@ -1,9 +1,13 @@
 //! The client library reports no WAL that an owner took after it had been replaced.
 
-use tidewell_client::{Position, WriteLock};
-use tidewell_types::PageNo;
+use std::time::Duration;
 
-use crate::rig::{A_MOMENT, Rig, outage};
+use tidewell_client::{Position, WriteLock};
+use tidewell_local::Node;
+use tidewell_types::{Lsn, PageNo};
+use tokio::time::Instant;
+
+use crate::rig::{A_MOMENT, Rig, eventually, outage};
 
 #[tokio::test]
 async fn no_call_tells_a_reader_of_the_wal_that_a_replaced_owner_took() {
@@ -32,4 +36,57 @@ async fn no_call_tells_a_reader_of_the_wal_that_a_replaced_owner_took() {
         lock.acquire(A_MOMENT).await.unwrap().unwrap().ingested.lsn,
     ];
     assert_eq!(reported, [saved.lsn; 8]);
+}
+
+#[tokio::test]
+async fn no_answer_to_an_operators_request_has_the_wal_that_a_replaced_owner_took() {
+    let rig = Rig::start_with_stale_owner(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (saved, old) = (shop.save(10).await, shop.owner().await);
+    let operators = [(); 3].map(|()| rig.new_client().tenant(shop.tenant.name()));
+    for operator in &operators {
+        operator.state().await.unwrap();
+    }
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    rig.migrate(&shop, 1, true).await;
+    shop.append_at(&old, 5).await;
+
+    let states = [
+        operators[0].unpin(1).await,
+        operators[1].evict().await,
+        operators[2].raise_horizon(Lsn(0)).await,
+    ];
+    assert_eq!(states.map(|it| it.unwrap().ingested_lsn), [saved.lsn; 3]);
+}
+
+#[tokio::test]
+async fn undurable_wal_is_reported_while_the_controller_is_frozen() {
+    let rig = Rig::start_with(1, crate::rig::ignore_lease).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (saved, owner) = (shop.save(10).await, shop.owner().await);
+    let [replica, hasty] = [(); 2].map(|()| rig.new_client().tenant(shop.tenant.name()));
+    replica.state().await.unwrap();
+    hasty.state().await.unwrap();
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    rig.cluster.pause(Node::Controller).await.unwrap();
+    let end = shop.append_at(&owner, 5).await.lsn;
+
+    let reported = [
+        replica.wait_for_changed_pages(saved.lsn, A_MOMENT).await.unwrap().through,
+        replica.changed_pages(saved.lsn, end).await.unwrap().through,
+        replica.marks().await.unwrap().ingested.lsn,
+        replica.state().await.unwrap().ingested_lsn,
+        replica.unpin(1).await.unwrap().ingested_lsn,
+        replica.lsn_at_ms(1 << 45).await.unwrap().lsn,
+        replica.commits(None, 1).await.unwrap()[0].lsn,
+    ];
+    assert_eq!(reported, [end; 7]);
+
+    // This deadline ends each check before the check's own timeout does.
+    let deadline = Duration::from_millis(500);
+    let is_prompt = async || {
+        let began = Instant::now();
+        hasty.with_deadline(deadline).marks().await.is_ok() && began.elapsed() < deadline
+    };
+    eventually("calls stopped waiting for the controller", is_prompt).await;
 }

@@ -26,6 +26,7 @@ use crate::server::Server;
 const OVERLAP_AFTER: Duration = Duration::from_millis(250);
 /// A leader that is slow to answer gets fewer eager heartbeats. A hundred servers could send it 20,000 a second.
 const ROUND_TRIPS_PER_EAGER_PERIOD: u32 = 2;
+const LONGEST_BATCHING_PERIOD: Duration = Duration::from_millis(20);
 const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
 const LAST_HEARTBEAT_LIMIT: Duration = Duration::from_millis(500);
 /// The most elements in each list of a heartbeat.
@@ -103,8 +104,11 @@ impl<'a> Heartbeats<'a> {
                     }
                 };
                 if sent == last_sent {
-                    periods =
-                        [HEARTBEAT_PERIOD, eager_period.max(EAGER_HEARTBEAT_PERIOD), eager_period];
+                    periods = [
+                        HEARTBEAT_PERIOD,
+                        eager_period.max(EAGER_HEARTBEAT_PERIOD),
+                        eager_period.max(batching_period(heartbeat.receipts.len())),
+                    ];
                 }
             }
         }
@@ -142,6 +146,12 @@ impl<'a> Heartbeats<'a> {
         host.mark_ends_reported(&heartbeat.ended);
         host.receipts().mark_reported(&heartbeat.receipts);
     }
+}
+
+/// How long receipts gather after a heartbeat that carried `receipts` of them. A lone writer does
+/// not wait, and a busy server sends 50 heartbeats a second however many commits it makes.
+fn batching_period(receipts: usize) -> Duration {
+    LONGEST_BATCHING_PERIOD.min(EAGER_HEARTBEAT_PERIOD * receipts.saturating_sub(1) as u32)
 }
 
 async fn next_is_due(server: &Server, last_sent: Instant, periods: [Duration; 3]) {
@@ -190,5 +200,16 @@ impl ClusterLink {
 
     async fn send_heartbeat(&self, heartbeat: &Heartbeat, limit: Duration) -> Answer {
         self.controllers.ask_leader_hedged(HEARTBEAT_PATH, heartbeat, limit).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receipts_are_batched_only_when_commits_come_together() {
+        let periods = [0, 1, 2, 80, MOST_NEWS].map(|count| batching_period(count).as_millis());
+        assert_eq!(periods, [0, 0, 5, 20, 20]);
     }
 }

@@ -31,7 +31,8 @@ pub struct Receipts {
 #[derive(Default)]
 struct State {
     by_name: BTreeMap<TenantName, Vec<Receipt>>,
-    unreported: BTreeSet<(TenantName, Receipt)>,
+    /// Each has the revision at which it came.
+    unreported: BTreeMap<(TenantName, Receipt), u64>,
     /// The attachments that have ended, oldest first.
     departed: VecDeque<(TenantName, Generation)>,
     revision: u64,
@@ -88,9 +89,15 @@ impl Receipts {
         self.state.lock().revision
     }
 
-    /// At most `most` of those that have not been [reported](Receipts::mark_reported).
+    /// At most `most` of those that have not been [reported](Receipts::mark_reported). The oldest
+    /// are taken, so that no commit waits behind later ones.
     pub fn unreported(&self, most: usize) -> Vec<(TenantName, Receipt)> {
-        self.state.lock().unreported.iter().take(most).cloned().collect()
+        let state = self.state.lock();
+        let mut all = Vec::from_iter(&state.unreported);
+        if all.len() > most {
+            all.sort_unstable_by_key(|&(_, revision)| revision);
+        }
+        all.into_iter().take(most).map(|(receipt, _)| receipt.clone()).collect()
     }
 
     /// How many have not been reported.
@@ -113,16 +120,22 @@ impl Receipts {
     /// Waits until the leader has the [recorded](Receipts::record) receipt of an index, or is silent.
     pub(crate) async fn wait_until_reported(&self, header: &Header) {
         let receipt = (header.tenant().clone(), header.receipt());
-        let deadline = {
+        {
             let mut state = self.state.lock();
-            let is_needed = state.unreported.contains(&receipt);
-            let Some(deadline) = state.leader_heard_until().filter(|_| is_needed) else { return };
+            if !state.unreported.contains_key(&receipt) || state.leader_heard_until().is_none() {
+                return;
+            }
             state.awaited.insert(receipt.clone());
-            deadline
-        };
+        }
         self.awaited.notify_waiters();
-        let reported = self.wait_for(&self.reported, |state| !state.awaited.contains(&receipt));
-        _ = timeout_at(deadline, reported).await;
+        // An answer to an earlier heartbeat puts the deadline off.
+        loop {
+            let Some(deadline) = self.state.lock().leader_heard_until() else { return };
+            let reported = self.wait_for(&self.reported, |state| !state.awaited.contains(&receipt));
+            if timeout_at(deadline, reported).await.is_ok() {
+                return;
+            }
+        }
     }
 
     /// Resolves once a commit is waiting for a heartbeat.
@@ -153,7 +166,7 @@ impl State {
         }
         self.remove(name, |old| receipt.replaces(old));
         self.by_name.entry(name.clone()).or_insert_with(|| Vec::with_capacity(1)).push(receipt);
-        self.unreported.insert((name.clone(), receipt));
+        self.unreported.insert((name.clone(), receipt), self.revision);
         self.revision += 1;
     }
 

@@ -41,3 +41,33 @@ fn a_leader_that_falls_silent_delays_commits_once_and_briefly() {
         }
     });
 }
+
+#[test]
+fn a_commit_waits_for_a_slow_leader_that_keeps_answering() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = server.create_leased("a").await;
+        let receipts = server.host.receipts();
+        receipts.mark_reported(&receipts.unreported(9));
+        checked.touch(0..4).await;
+        let heartbeats = async {
+            // The first answer is to a heartbeat that left before the commit.
+            sleep(4 * MOMENT).await;
+            receipts.mark_reported(&[]);
+            sleep(4 * MOMENT).await;
+            assert_ne!(checked.tenant.progress().durable, checked.end());
+            receipts.mark_reported(&receipts.unreported(9));
+        };
+        tokio::join!(checked.flush(), heartbeats);
+    });
+}
+
+#[test]
+fn a_full_heartbeat_takes_the_oldest_receipts() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let _tenants = [server.create_leased("z").await, server.create_leased("a").await];
+        let taken = server.host.receipts().unreported(1);
+        assert_eq!(Vec::from_iter(taken.iter().map(|it| it.0.to_string())), ["z"]);
+    });
+}

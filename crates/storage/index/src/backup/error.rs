@@ -53,6 +53,8 @@ pub enum BackupError {
     NoSuchTenant { url: String, tenant: TenantName },
     #[error("it drops layers faster than they are copied, and could not be pinned: {0}")]
     Outrun(Error),
+    #[error("the cluster refuses to serve it: {0}")]
+    KnownCorrupt(Error),
     #[error(transparent)]
     Probe(#[from] ProbeError),
     #[error(transparent)]

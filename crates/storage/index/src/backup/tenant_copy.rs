@@ -33,6 +33,8 @@ const BEHIND_THE_BACKUP: Malformed = Malformed(
     "the backup has it, but the bucket has gone back to a head that does not descend from it; \
      keep this backup to restore from, and make new ones elsewhere",
 );
+const BEHIND_ITS_OWNER: Malformed =
+    Malformed("the owner has confirmed a later index, which the bucket no longer has");
 
 /// A complete copy of a tenant.
 pub(super) struct Copied {
@@ -136,7 +138,12 @@ impl<'a> TenantCopy<'a> {
     }
 
     /// A head that does not descend from the backup's may have other bytes under the same keys.
-    async fn read_live_head(&self) -> Result<Option<Root>, IndexError> {
+    async fn read_live_head(&self) -> Result<Option<Root>, BackupError> {
+        let confirmed = match self.backup.witness {
+            Some(witness) => witness.confirmed_head(self.from.tenant).await,
+            None => Ok(None),
+        };
+        let confirmed = confirmed.map_err(BackupError::KnownCorrupt)?;
         let receipt = self.earlier.map(|entry| entry.receipt);
         let examined = self.from.examine(receipt.as_slice()).await?;
         match examined.corruption {
@@ -146,6 +153,11 @@ impl<'a> TenantCopy<'a> {
             Some(corruption) => Err(corruption.into()),
             None => {
                 let root = examined.head.map(|head| head.root).transpose()?;
+                if let Some((root, confirmed)) = root.as_ref().zip(confirmed)
+                    && confirmed.is_ahead_of(&root.header)
+                {
+                    return Err(Corruption { key: root.header.key(), why: BEHIND_ITS_OWNER }.into());
+                }
                 Ok(root.filter(|root| root.header.state == IndexState::Live))
             }
         }

@@ -70,6 +70,7 @@ impl Site {
             to: &to.store(),
             to_url: VAULT,
             pinner: self,
+            witness: None,
             progress: &BackupProgress::default(),
         };
         Box::pin(backup.run()).await
