@@ -63,3 +63,27 @@ brings back exactly the state which the controller last read, is invisible to it
 The simulation gives the detector clocks that never jump, so a seed still replays. Its suspended
 servers therefore stand for machines on which [every clock stops](bugs/a-machine-whose-clocks-all-stop-answers.md),
 which remains open. So does [a lone controller that is replaced while it runs](bugs/two-lone-controllers-both-lead.md).
+
+## What the wait for a receipt costs
+
+One SQLite `FULL` writer of `bench/sqlite` ran for 4 s on a store with 20 ms of latency, three times in
+turns, on a busy machine. "Before" is a release build and "after" a development build, which is slower.
+
+| Figure | Before | After |
+|---|---|---|
+| Median commit in each run, ms | 28.9, 26.6, 24.6 | 27.6, 26.6, 25.9 |
+| Commits over 60 ms when the leader freezes | One of 1.03 s | One of 0.25 s, and one of 1.03 s |
+
+The rest is calculated, and was not measured. Commits share heartbeats, so 4,000 tenants wait side by
+side. But the only bound on those heartbeats was one in two round trips. A hundred busy servers would
+have kept about 50 in flight, and so saturated a leader however fast it was.
+
+| Option | Verdict |
+|---|---|
+| One heartbeat in 5 ms at most | That still allows 20,000 a second from a hundred servers. |
+| One in 20 ms at most | It slows a lone writer on a fast store. |
+| Pause 5 ms for each receipt beyond the first in the last heartbeat, up to 20 ms | Chosen. A hundred busy servers send 5,000 a second, and their commits wait up to 20 ms more. |
+
+A server whose commits come singly still sends a heartbeat for each, up to a few hundred a second.
+An overloaded leader that keeps answering [slows commits](bugs/a-slow-leader-missed-a-receipt.md).
+A cap on that wait would bring back the loss that it prevents.
