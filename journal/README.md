@@ -30,7 +30,7 @@ and a *kept page* is a cached one.
   [a small one takes one PUT](inline-layers.md)
 - [Entries carry exact times](exact-times.md)
 - [Branches and restores copy nothing](branches.md)
-- [Backup and restore](backup-and-restore.md)
+- [Backup and restore](backup-and-restore.md), and [how those tools are fenced](fencing-the-tools.md)
 - [Upgrading a bucket to numbered indexes](upgrade.md)
 - [The object store verifies every upload](upload-checksums.md)
 - [Refusals, permissions and credentials](deploying.md)
@@ -97,6 +97,11 @@ and a *kept page* is a cached one.
 - [A client's report fails no server over](clients-reports.md)
 - [Where the time of a takeover goes](takeover-timeline.md)
 - [A new owner prefetches](warm-takeover.md), and [why standbys were added after all](standbys.md)
+- [There is one leader, and one owner who answers](one-leader.md)
+- [A planned change loses nothing](planned-changes.md)
+- [A request has one meaning](one-meaning-for-a-request.md), and
+  [a refusal means that nothing changed](refusals.md)
+- [A list says when it is incomplete](incomplete-lists.md)
 - [Zones, sizes and 100 servers](zones-and-scale.md)
 
 ## SQLite
@@ -104,9 +109,11 @@ and a *kept page* is a cached one.
 - [SQLite on a tenant](sqlite.md)
 - [Large transactions are entries in parts](entries-in-parts.md)
 - [Dropped ranges and changed pages](drops-and-changed-pages.md)
-- [Writers take turns and share PUTs](sqlite-group-commit.md)
+- [Writers take turns](sqlite-group-commit.md), and
+  [read only durable commits](sqlite-reads-only-durable-commits.md)
+- [Several SQLite libraries in one process](sqlite-several-libraries.md)
 - [Prefetching](sqlite-prefetch.md)
-- [Exclusive mode is switched off](sqlite-exclusive-mode.md)
+- [Exclusive mode is switched off](sqlite-exclusive-mode.md), by [one hook](sqlite-statement-hook.md)
 - [A thousand databases in one process](many-sqlite-databases.md)
 
 ## Tools, checks and recorded runs
@@ -118,6 +125,8 @@ and a *kept page* is a cached one.
   [how it judges numbered indexes](simulating-numbered-indexes.md)
 - [The history check](promise-check.md), [the independent check](independent-check.md) and
   [its rules for branches](checking-branches.md)
+- [Checking refusals and leaders](checking-refusals-and-leaders.md)
+- [What the fixes of lost data and untrue answers cost](cost-of-the-correctness-fixes.md)
 - [Fuzzing](fuzzing.md), and [checking the page cache](checking-the-page-cache.md)
 - [Why the stampede test failed on busy cores](stampede-test.md)
 - Reviews of [the index protocol](review-of-the-index-protocol.md),

@@ -326,6 +326,150 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Huge deltas above a damaged layer held the log](huge-deltas-above-damage-held-the-log.md)
 - [While the store refused all layers, depth had no bound](a-refusal-of-all-layers-let-depth-grow.md)
 
+### Planned changes, requests, leaders, tools and snapshots
+
+- [A SQLite connection stored a negative schema version](sqlite-stored-a-negative-schema-version.md)
+- [A SQLite rollback was stored as a commit](sqlite-rollback-was-stored.md)
+- [A SQLite statement that wrote nothing took the write lock](sqlite-idle-ddl-took-the-write-lock.md)
+- [A SQLite transaction read a lost commit, and its COMMIT succeeded](sqlite-idle-ddl-read-a-lost-commit.md)
+- [A SQLite without tracing could not load the extension](sqlite-without-tracing-could-not-load.md)
+- [A backup copied a head that had gone back](a-backup-copied-a-head-that-had-gone-back.md)
+- [A backup forgot a purged tenant once its name was used again](a-backup-forgot-a-purged-tenant.md)
+- [A backup that was copied over the live bucket replaced its label](a-backup-replaced-the-live-label.md)
+- [A backup to another bucket landed in the live bucket](a-backup-landed-in-the-live-bucket.md)
+- [A backup was adopted without its manifest](a-backup-was-adopted-without-its-manifest.md)
+- [A bad entry blocked the Python writer for good](a-bad-entry-blocked-the-python-writer.md)
+- [A branch behind a migration lacked acknowledged commits](a-branch-behind-a-migration-lacks-commits.md)
+- [A cancelled query left an attached tenant on its old snapshot](sqlite-cancelled-query-kept-a-snapshot.md)
+- [A change was answered 401, and was saved](an-unauthorized-change-was-saved.md)
+- [A commit was listed with a later append's time](a-commit-had-a-later-appends-time.md)
+- [A committed table stayed "no such table"](sqlite-failed-prepare-kept-a-snapshot.md)
+- [A controller without records said that no tenant could be undeleted](a-controller-without-records-denied-deleted-tenants.md)
+- [A converted tenant hid the loss of its indexes](a-converted-tenant-hid-its-lost-indexes.md)
+- [A creation behind a deletion was a conflict](a-creation-behind-a-deletion-conflicted.md)
+- [A creation that timed out lands after a denial (open)](a-creation-lands-after-a-denial.md)
+- [A cursor that was closed early kept a tenant's old snapshot](sqlite-closed-cursor-kept-a-snapshot.md)
+- [A cut between two entries is listed as a commit](a-cut-is-listed-as-a-commit.md)
+- [A damaged record in etcd stopped every controller, or made a sound tenant corrupt](a-damaged-record-stopped-every-controller.md)
+- [A deletion or restore behind a migration lost appends](a-deletion-behind-a-migration-loses-appends.md)
+- [A deletion skipped the time to resend](a-deletion-skips-the-time-to-resend.md)
+- [A deletion was made, and its refusal advised deleting the next tenant](a-deletion-was-made-and-refused.md)
+- [A failover carried a deletion past its flush](a-failover-carries-a-deletion-past-its-flush.md)
+- [A forced deletion destroyed an earlier tenant of the name](a-forced-deletion-destroyed-an-earlier-tenant.md)
+- [A hung disk's tenant that fitted nowhere else was not served](a-hung-disks-tenant-that-fits-nowhere.md)
+- [A hung disk's tenants were moved without a flush](a-hung-disks-tenants-move-without-a-flush.md)
+- [A late creation or branch undid a purge](a-late-creation-undid-a-purge.md)
+- [A late migration moved the next tenant of the name](a-late-migration-moved-the-next-tenant.md)
+- [A late migration undid one that had left the tenant in place](a-late-move-undid-a-move-in-place.md)
+- [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md)
+- [A leader with a wrong clock denied an undelete](a-wrong-clock-denied-an-undelete.md)
+- [A leader without records called off a move that was under way](lost-records-call-off-a-move-under-way.md)
+- [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md)
+- [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md)
+- [A long lease prolonged an outage of etcd](a-long-lease-prolonged-an-etcd-outage.md)
+- [A migration dropped acknowledged commits](a-migration-drops-acknowledged-commits.md)
+- [A migration or drain without force skipped the flush](an-unforced-move-skips-the-flush.md)
+- [A paused adoption set the running cluster back](a-paused-adoption-set-a-cluster-back.md)
+- [A paused adoption took another label for its claim](an-adoption-took-another-label-for-its-claim.md)
+- [A plain main database with a shared cache crashed the program](sqlite-shared-main-file-crashed-the-program.md)
+- [A pragma that is prepared but never run keeps an old snapshot](sqlite-abandoned-pragma-keeps-a-snapshot.md)
+- [A purge was confirmed, and had removed nothing](a-purge-was-confirmed-and-not-made.md)
+- [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md)
+- [A redirected change conflicted with itself](a-redirected-change-conflicted-with-itself.md)
+- [A refusal for a garbled `Host` or `Authorization` was believed](a-garbled-host-or-token-was-believed.md)
+- [A repeated purge destroyed an earlier tenant of the name](a-repeated-purge-destroyed-an-earlier-tenant.md)
+- [A repeated request for a branch conflicted with its own branch](a-repeated-branch-conflicted-with-itself.md)
+- [A repeated request for a branch stopped the branch's writer](a-repeated-branch-stopped-its-writer.md)
+- [A replaced owner's `lsn-at` left out its own last commit](lsn-at-left-out-an-unconfirmed-commit.md)
+- [A restarted leader doubled the takeover](a-restarted-leader-doubled-the-takeover.md)
+- [A restore was made, and was refused for good](a-restore-was-made-and-refused.md)
+- [A restore was refused for good, and was made later](a-refused-restore-was-made-later.md)
+- [A restored branch passed for the original one](a-restored-branch-passed-for-the-original.md)
+- [A restored cluster used incarnations again](a-restored-cluster-used-incarnations-again.md)
+- [A retried change reached another cluster](a-retried-change-reached-another-cluster.md)
+- [A running backup overwrote the cluster that had adopted it](a-running-backup-overwrote-its-adopter.md)
+- [A second SQLite library could not attach a tenant](sqlite-second-library-could-not-attach.md)
+- [A second SQLite library took a tenant's name for a local file](sqlite-second-library-opened-a-local-file.md)
+- [A second conversion dropped newer commits](a-second-conversion-dropped-newer-commits.md)
+- [A server of another cluster answered for a tenant](another-cluster-answered-for-a-tenant.md)
+- [A server that had been suspended answered beside its successor](a-sleeping-server-answered.md)
+- [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md)
+- [A slow disk under etcd left no leader](a-slow-etcd-disk-left-no-leader.md)
+- [A slow leader missed a receipt](a-slow-leader-missed-a-receipt.md)
+- [A stalled member of etcd made two leaders](a-stalled-etcd-member-made-two-leaders.md)
+- [A stop did not count the reads during its last commit](a-stop-loses-its-last-reads.md)
+- [A stop gave up on a flush that was progressing](a-stop-gives-up-on-a-slow-link.md)
+- [A stopping server acknowledged appends and dropped them](a-stopping-server-acknowledges-appends.md)
+- [A sweep succeeded although it could delete nothing](a-sweep-succeeded-without-deleting.md)
+- [A time without a zone was silently taken for UTC](time-without-a-zone-was-utc.md)
+- [A transaction that began with idle DDL was busy despite its busy_timeout](sqlite-idle-ddl-defeated-the-busy-timeout.md)
+- [After a fast clock, an adoption used incarnations again](a-fast-clock-left-no-room-below-a-floor.md)
+- [After sqlite3_deserialize, exclusive mode kept a tenant's old snapshot](sqlite-replaced-main-kept-a-snapshot.md)
+- [An adoption purged the layers of a branch whose index was damaged](an-adoption-purged-a-damaged-branch.md)
+- [An adoption set back a cluster that had lost its name keys](an-adoption-set-back-a-cluster-without-name-keys.md)
+- [An adoption stored a garbled upload](an-adoption-stored-a-garbled-upload.md)
+- [An append slipped past the last flush of a deletion](an-append-slips-past-the-last-flush.md)
+- [An append that was refused as `overloaded` was applied](an-overloaded-append-was-applied.md)
+- [An empty name confirmed commits to no tenant](sqlite-empty-name-had-no-tenant.md)
+- [An entry in parts was dated before it had arrived](an-entry-in-parts-was-dated-too-early.md)
+- [An old branch passed for a new one](an-old-branch-passed-for-a-new-one.md)
+- [An operator's request showed a replaced owner's WAL](an-operators-request-showed-a-replaced-owners-wal.md)
+- [An orderly stop lost usage](an-orderly-stop-loses-usage.md)
+- [An undo was made, and the command said `unauthorized`](an-undo-was-made-and-called-unauthorized.md)
+- [Challenges swamped a slow etcd](challenges-swamped-a-slow-etcd.md)
+- [Changed pages needed a controller](changed-pages-needed-a-controller.md)
+- [Deleting the leader's key made two leaders](deleting-the-leaders-key-made-two-leaders.md)
+- [Exclusive mode kept an attached tenant's old snapshot](sqlite-exclusive-mode-amid-a-transaction.md)
+- [Force let a purged tenant be undeleted](force-revived-a-purged-tenant.md)
+- [Garbled copies condemned a sound backup](garbled-copies-condemned-a-sound-backup.md)
+- [Garbled replies condemned a sound object that had no checksum](chance-condemned-an-object-without-a-checksum.md)
+- [Old records made the lists wrong for a day](old-records-made-the-lists-wrong-for-a-day.md)
+- [One change of settings was made twice](one-change-of-settings-was-made-twice.md)
+- [One purge destroyed the next tenant of the name](one-purge-destroyed-the-next-tenant.md)
+- [One tenant spent another's share on a shared connection](a-shared-connection-spent-anothers-share.md)
+- [Readers shut out a writer that had shown a token to read first](readers-shut-out-a-writer-that-read-first.md)
+- [Repeating a creation needed the store](a-repeated-creation-needed-the-store.md)
+- [Replacing a deleted label set a restored cluster back](replacing-a-label-set-a-restored-cluster-back.md)
+- [Restored records took tenants from their living owners](old-records-take-a-tenant-from-its-owner.md)
+- [Rotten bytes under their old checksum stay `unavailable`](rot-under-an-old-checksum-stays-unavailable.md)
+- [SQLite refused an insert as a duplicate of a row that was then lost](sqlite-duplicate-of-a-lost-row.md)
+- [SQLite's shared cache showed a tenant's present as its past](sqlite-shared-cache-mixed-past-and-present.md)
+- [Saved usage fell at an undelete](saved-usage-fell-at-an-undelete.md)
+- [Saving usage stopped at the first tenant that failed](saving-usage-stopped-at-the-first-failure.md)
+- [Store requests were saved only along with reads](store-requests-alone-are-never-saved.md)
+- [The Python client died at a tenant's limit](the-python-client-died-at-a-limit.md)
+- [The Python client printed a token that ended in a newline](the-python-client-printed-its-token.md)
+- [The Python client sent its token in the clear](the-python-client-sent-its-token-in-the-clear.md)
+- [The backup of a branch overwrote its parent's copy](a-branch-overwrote-its-parents-backup.md)
+- [The controller ignored the cluster that a deletion named](the-controller-ignored-the-named-cluster.md)
+- [The first version purged a converted tenant](the-first-version-purged-a-converted-tenant.md)
+- [The library showed a replica the WAL that a replaced owner took](the-library-showed-a-replaced-owners-wal.md)
+- [The list of branches omitted those of a silent server](the-list-of-branches-omitted-a-silent-server.md)
+- [The lists omitted a tenant that was being restored](the-lists-omitted-a-tenant-under-restore.md)
+- [The logical size counted pages above a cut](logical-size-counted-pages-above-a-cut.md)
+- [The manual's export succeeded with an empty copy](sqlite-export-made-an-empty-copy.md)
+- [The pins of backups counted as earlier states](pins-counted-as-earlier-states.md)
+- [The pragma answered "normal", and made the main database exclusive](sqlite-exclusive-main-was-reported-as-normal.md)
+- [The upgrade forgot a rollback that the cluster knew of](the-upgrade-forgot-a-rollback.md)
+- [The upgrade replaced a sound root with a garbled copy](the-upgrade-stored-a-garbled-root.md)
+- [Two commands for settings undid each other](commands-for-settings-undid-each-other.md)
+- [Unequal leases made two leaders after etcd was wiped](unequal-leases-made-two-leaders.md)
+- [Usage that could not be saved prevented a removal](unsaved-usage-prevents-a-removal.md)
+- [With APSW, an attached tenant kept an old header](sqlite-old-header-without-a-profile-hook.md)
+- [With URIs off, ATTACH wrote to a local file in place of the tenant](sqlite-attached-a-local-file.md)
+- [With URIs off, a relative path in a tenant's name led to a local file](sqlite-relative-path-opened-a-local-file.md)
+- [With the extension as the default VFS, `:memory:` did not open](sqlite-default-vfs-refused-memory.md)
+- [`TIDEWELL_TOKEN` beat `--token-file`](a-variable-beat-the-token-file-flag.md)
+- [`commits` listed one millisecond twice](commits-listed-a-millisecond-twice.md)
+- [`endpoint add` permitted a distant replica](a-distant-replica-was-permitted.md)
+- [`init --adopt` took a running cluster's bucket](a-running-clusters-bucket-was-adopted.md)
+- [`init` took a backup without its label for an empty bucket](init-took-a-backup-for-empty.md)
+- [`scrub` called a backup with a lost label sound](scrub-ignored-the-label.md)
+- [`scrub` skipped the root behind an inline layer](scrub-skipped-the-root-behind-an-inline-layer.md)
+- [`tenant create` made a tenant, and denied it](a-creation-was-made-and-denied.md)
+- [`tidewell append` denied an entry that a deletion had saved](append-denied-an-entry-that-a-deletion-had-saved.md)
+- [`up --store` took a running cluster's id](up-took-a-running-clusters-id.md)
+
 ## Wrong bytes or lost data
 
 | Fixed in | Bug |

@@ -5,7 +5,6 @@ makes an empty tenant of that name. After the next backup, the restore succeeds 
 With --control the program does not open the database again before the second backup.
 
 If the restore refuses to choose between the two tenants, it is given the earlier copy that it lists.
-The script needs the module `oprig` of the original script on PYTHONPATH.
 """
 
 import os

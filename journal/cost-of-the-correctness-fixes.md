@@ -1,0 +1,25 @@
+# What the fixes of lost data and untrue answers cost
+
+The fixes add three clock readings to each request, a look at the budget to each append, and a round
+trip to the leader to each commit. They also change how a leader's term is renewed. This page times
+them together. [SQLite's cost](sqlite-reads-only-durable-commits.md) is on its own page.
+
+## The peak, and the loss of a leader
+
+`scripts/workloads peak leader-lost` ran on `152a20a0` and `da359f86` in turns, three times each, on
+fresh seeds. The machine had 32 AMD EPYC cores and ran nothing else. *Withheld* is the time for which
+its cores waited for the host during both workloads.
+
+| | `152a20a0` | `da359f86` |
+|---|---|---|
+| Withheld, s | 18, 10, 7 | 26, 37, 12 |
+| `peak`: failed reads | 0, 0, 0 | 0, 0, 0 |
+| `peak`: p99, ms | 541, 1.1, 0.83 | 79, 7.6, 1.4 |
+| `peak`: memory, MB of 8,000 | 7,860, 7,792, 7,801 | 7,830, 7,793, 7,795 |
+| `peak`: disk, MB of 16,000 | 15,482, 15,361, 15,372 | 15,368, 15,379, 15,368 |
+| `leader-lost`: all tenants served, s | 3.54, 3.71, 3.78 | 3.50, 3.67, 3.72 |
+| Processor time of both, with the load's, s | 2,463, 2,326, 2,309 | 2,368, 2,358, 2,357 |
+
+The median p99 is worse, and the worst is better. The host withheld more from the new code in each
+pair, and the old code's own runs differ by a factor of 650. So these runs can neither show a cost in
+latency nor rule one out.
