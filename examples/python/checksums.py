@@ -9,6 +9,7 @@ import struct
 
 HEAD_CRC, BODY_CRC = "tidewell-head-crc32c", "tidewell-body-crc32c"
 ECHO_CRC = "tidewell-echo-crc32c"
+EQUAL_ECHOES = 3  # A request that arrives this often with the same changes has passed a proxy.
 HEADER_FIELDS = struct.Struct("<IBBQI")  # The length, the kind, the flags, the id and the body's CRC.
 
 
@@ -70,11 +71,10 @@ def verify_answer(sent_headers, status, headers, body):
     return body
 
 
-def verify_echo(status: int, echo: str | None, host: str, authorization: str) -> None:
-    """Fails if a redirect or a refusal rests on other headers than those that were sent."""
+def echo_differs(status: int, echo: str | None, host: str, authorization: str) -> bool:
+    """Whether a redirect or a refusal rests on other headers than those that were sent."""
     judged = f"{host}\n" if status == 307 else f"{host}\n{authorization}\n"
-    if echo not in (None, _digits(judged.encode("latin-1"))):
-        raise Garbled()
+    return echo not in (None, _digits(judged.encode("latin-1")))
 
 
 def _head_crc(first_line, headers):

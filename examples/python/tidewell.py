@@ -25,11 +25,13 @@ from collections import namedtuple
 
 from checksums import (
     ECHO_CRC,
+    EQUAL_ECHOES,
+    Garbled,
+    echo_differs,
     encode_frame,
     receive_frame,
     request_headers,
     verify_answer,
-    verify_echo,
 )
 from xxh3 import xxh3_64
 
@@ -289,7 +291,7 @@ class Tenant:
         self.route = route
 
     def _http(self, method, url):
-        """As in the binary protocol, no proxy stands between. A redirect gets CRCs of its own."""
+        """Equal echoes show a reverse proxy, not garbling. A redirect gets CRCs of its own."""
         scheme, host, path, query, _ = urllib.parse.urlsplit(url)
         target = f"{path}?{query}" if query else path
         headers = {"Host": host, **request_headers(method, target)}
@@ -301,12 +303,19 @@ class Tenant:
             raise Refused("invalid", f"with TLS, {scheme}://{host} must start with https://")
         else:
             connection = http.client.HTTPConnection(host, timeout=30)
-        with contextlib.closing(connection):
-            connection.request(method, target, headers=headers)
-            answer = connection.getresponse()
-            body = verify_answer(headers, answer.status, answer.headers, answer.read())
-        echo = answer.headers.get(ECHO_CRC)
-        verify_echo(answer.status, echo, host, headers.get("Authorization", ""))
+        echoes = set()
+        for _ in range(EQUAL_ECHOES):
+            with contextlib.closing(connection):  # The next request opens it again.
+                connection.request(method, target, headers=headers)
+                answer = connection.getresponse()
+                body = verify_answer(headers, answer.status, answer.headers, answer.read())
+            echo = answer.headers.get(ECHO_CRC)
+            if not echo_differs(answer.status, echo, host, headers.get("Authorization", "")):
+                break
+            echoes.add(echo)
+        else:
+            if len(echoes) > 1:
+                raise Garbled()
         if answer.status == 307:
             return self._http(method, urllib.parse.urljoin(url, answer.headers["Location"]))
         body = json.loads(body)

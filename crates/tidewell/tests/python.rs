@@ -2,6 +2,8 @@
 
 #[path = "python/limits.rs"]
 mod limits;
+#[path = "python/proxy.rs"]
+mod proxy;
 #[path = "python/tokens.rs"]
 mod tokens;
 
