@@ -7,6 +7,9 @@ This is still open. It was found by an independent review of the journal, by a m
 If a store serves damaged bytes and still reports the checksum that they were written with, reads
 fail as `unavailable` for ever, and not as `corrupt`. No wrong bytes are returned.
 
+`a_layer_that_rots_under_its_old_checksum_is_corrupt`, in the index crate's `remote` tests, shows it
+and is expected to fail.
+
 ## Why no reader can do better
 
 Take two stores. In the first, one bit of the object has flipped. In the second, the object is

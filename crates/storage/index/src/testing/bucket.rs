@@ -186,6 +186,14 @@ impl TestBucket {
         let _ = self.shared.contents.lock().put(key.to_owned(), body.into(), &Condition::None);
     }
 
+    /// Flips the first bit of a sound object, which keeps its version and its reported checksum.
+    pub fn rot(&self, key: &str) {
+        let (version, body) = self.version(key);
+        let mut contents = self.shared.contents.lock();
+        contents.rotten.insert(key.into(), (version.clone(), tidewell_layer::checksum(&body)));
+        contents.objects.insert(key.into(), (version, self.flip_a_bit(&body, 1)));
+    }
+
     /// Renews an object's `Last-Modified`, as copying it back from a backup does.
     pub fn touch(&self, key: &str) {
         let now = self.seconds();
@@ -404,9 +412,16 @@ impl Bucket for TestBucket {
 
     async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
         let (request, key) = (logged(Kind::Head, key, 0), key.to_owned());
-        let read = move |c: &mut Contents| c.objects.get(&key).cloned().ok_or(Failure::Missing);
-        let (version, body) = self.serve(request, read).await?;
-        let checksum = self.unless_ignored(Kind::Head, tidewell_layer::checksum(&body));
+        let read = move |c: &mut Contents| {
+            let object = c.objects.get(&key).cloned().ok_or(Failure::Missing)?;
+            Ok((object, c.rotten.get(&key).cloned()))
+        };
+        let ((version, body), rotten) = self.serve(request, read).await?;
+        let checksum = match rotten {
+            Some((rotten, checksum)) if rotten == version => checksum,
+            _ => tidewell_layer::checksum(&body),
+        };
+        let checksum = self.unless_ignored(Kind::Head, checksum);
         Ok(ObjectInfo { version, bytes: body.len() as u64, checksum })
     }
 

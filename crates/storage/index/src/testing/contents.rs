@@ -19,6 +19,8 @@ pub(super) struct Contents {
     pub(super) locked: BTreeSet<String>,
     /// When each object that a PUT made was written, by the store's clock.
     pub(super) modified: BTreeMap<String, u64>,
+    /// The version of each object that has rotted, and the checksum that it was written with.
+    pub(super) rotten: BTreeMap<String, (Version, u32)>,
     writes: u64,
     /// Once this is set, every write is followed by a search for dangling objects.
     pub(super) ever_dangling: Option<BTreeSet<String>>,

@@ -19,6 +19,7 @@ mod owner;
 mod retention;
 mod revocations;
 mod rollback;
+mod rot;
 mod s3;
 mod scrub;
 mod sweep;
