@@ -247,6 +247,10 @@ impl Client {
         };
         let wanted = if_gone.filter(|_| error.code == ErrorCode::NoSuchTenant);
         let inquiry = async {
+            // The version is the child's, so it does not show that the parent's refusal will last.
+            if verb == Verb::Branch {
+                return Ok(Target::Changed);
+            }
             let present = present().await?;
             Ok(match present.precondition == named && !present.is_changing {
                 true => Target::Unchanged,

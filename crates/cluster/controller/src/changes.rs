@@ -177,10 +177,18 @@ fn check_forced(
     }
     // A user who names incarnation 0 found no route, and means whichever tenant is corrupt.
     if let &Request::Delete { incarnation: Some(meant), .. } = request
-        && let Some(known) = tenant.and_then(Tenant::incarnation)
-        && (1..known.0).contains(&meant.0)
+        && meant.0 > 0
     {
-        return Err(Error::conflict(format!("{name} is now incarnation {known}")));
+        // Force gives up the name's last tenant, which may not be the one that is meant.
+        let Some(known) = tenant.and_then(Tenant::incarnation) else {
+            return Err(Error::conflict(format!(
+                "the index of {name} is corrupt, so its last tenant may not be incarnation \
+                 {meant}; to give up whichever tenant was the last, name no incarnation"
+            )));
+        };
+        if meant < known {
+            return Err(Error::conflict(format!("{name} is now incarnation {known}")));
+        }
     }
     Ok(())
 }

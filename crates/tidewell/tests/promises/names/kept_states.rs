@@ -165,3 +165,17 @@ async fn force_leaves_nothing_of_a_purged_tenant() {
     }
     assert!(revived.is_empty(), "{revived:?}");
 }
+
+#[tokio::test]
+async fn a_forced_purge_of_an_earlier_incarnation_is_refused_if_the_head_is_damaged() {
+    let (rig, _, _) = with_earlier_tenant().await;
+    rig.client.delete_tenant(&name()).await.unwrap();
+    let first = rig.client.deleted_tenants().await.unwrap()[0].retired[0].incarnation;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.damage_head("shop").await;
+    rig.cluster.start(Node::Server(0)).await.unwrap();
+    assert_eq!(refusal(rig.client.purge_incarnation(&name(), first).await), ErrorCode::Corrupt);
+    let path = format!("/v1/tenants/shop?purge=true&force=true&incarnation={first}");
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    assert_eq!(http.delete(rig.cluster.url() + &path).send().await.unwrap().status(), 409);
+}

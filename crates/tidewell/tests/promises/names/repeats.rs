@@ -307,3 +307,13 @@ async fn a_creation_that_timed_out_does_not_land_after_a_deletion_found_no_tenan
     deliver_late_copies(&rig, &relay, "PUT", json!({})).await;
     assert!(rig.client.route(&name()).await.is_err(), "the late creation was made");
 }
+
+#[tokio::test]
+async fn a_branch_is_not_refused_for_good_while_an_attempt_can_still_make_it() {
+    let (_rig, relay, client) = with_relayed_client(1).await;
+    let (parent, child) = (name(), "copy".parse().unwrap());
+    let branch = || client.branch_tenant(&parent, &child, Point::Lsn(Lsn(0)), None);
+    let branched = relay.interrupt("POST /v1/tenants/copy/branch", LoseRequest, branch(), async {});
+    assert_eq!(refusal(branched.await), ErrorCode::Unavailable);
+    assert_eq!(refusal(branch().await), ErrorCode::NoSuchTenant);
+}
