@@ -340,6 +340,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A backup was adopted without its manifest](a-backup-was-adopted-without-its-manifest.md)
 - [A bad entry blocked the Python writer for good](a-bad-entry-blocked-the-python-writer.md)
 - [A branch behind a migration lacked acknowledged commits](a-branch-behind-a-migration-lacks-commits.md)
+- [A branch was refused for good, and was made later](a-refused-branch-was-made-later.md)
 - [A cancelled query left an attached tenant on its old snapshot](sqlite-cancelled-query-kept-a-snapshot.md)
 - [A change was answered 401, and was saved](an-unauthorized-change-was-saved.md)
 - [A commit was listed with a later append's time](a-commit-had-a-later-appends-time.md)
@@ -356,6 +357,8 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A deletion was made, and its refusal advised deleting the next tenant](a-deletion-was-made-and-refused.md)
 - [A failover carried a deletion past its flush](a-failover-carries-a-deletion-past-its-flush.md)
 - [A forced deletion destroyed an earlier tenant of the name](a-forced-deletion-destroyed-an-earlier-tenant.md)
+- [A forced deletion keeps or gives up the wrong states](force-keeps-the-wrong-states.md)
+- [A forced purge of an incarnation destroyed another tenant](a-forced-purge-hit-another-incarnation.md)
 - [A hung disk's tenant that fitted nowhere else was not served](a-hung-disks-tenant-that-fits-nowhere.md)
 - [A hung disk's tenants were moved without a flush](a-hung-disks-tenants-move-without-a-flush.md)
 - [A late creation or branch undid a purge](a-late-creation-undid-a-purge.md)
@@ -438,6 +441,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Saving usage stopped at the first tenant that failed](saving-usage-stopped-at-the-first-failure.md)
 - [Store requests were saved only along with reads](store-requests-alone-are-never-saved.md)
 - [The Python client died at a tenant's limit](the-python-client-died-at-a-limit.md)
+- [The Python client failed behind a proxy that rewrites `Host`](the-python-client-failed-behind-a-proxy.md)
 - [The Python client printed a token that ended in a newline](the-python-client-printed-its-token.md)
 - [The Python client sent its token in the clear](the-python-client-sent-its-token-in-the-clear.md)
 - [The backup of a branch overwrote its parent's copy](a-branch-overwrote-its-parents-backup.md)
