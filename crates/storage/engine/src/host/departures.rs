@@ -26,6 +26,9 @@ use crate::tenant::Tenant;
 const SHUTDOWN_LIMIT: Duration = Duration::from_secs(60);
 /// It allows for a link to the store that is as slow as this.
 const SLOWEST_BYTES_PER_SECOND: u64 = 500_000;
+/// A commit to a slow store takes several requests, some of which time out at first. This allows for
+/// that, and is less than the 30 s for which the leader waits for an answer.
+const COMMIT_LIMIT: Duration = Duration::from_secs(25);
 
 /// A confirmed hand-over that the leader has not called off.
 pub(super) struct HandOver {
@@ -48,7 +51,7 @@ impl Host {
                 let slot = slot.ok_or_else(|| gone(&name, generation))?;
                 let tenant = tenant_of(&slot).await?;
                 let _flushed = tenant.last_flush(ORDER_LIMIT).await?;
-                let _counted = tenant.save_last_usage(ORDER_LIMIT).await?;
+                let _counted = tenant.save_last_usage(COMMIT_LIMIT).await?;
                 slot.was_stopped.store(true, SeqCst);
                 drop(host.detach(&name, generation));
                 Ok::<_, Error>(())
@@ -78,10 +81,13 @@ impl Host {
         let tenant = tenant_of(&slot).await?;
         // Writers need not wait for the bulk of the log, nor for a store that is down.
         tenant.flush(None, ORDER_LIMIT).await.map_err(Error::unavailable)?;
-        if let Err(why) = tenant.save_usage_within(ORDER_LIMIT).await {
-            if !is_being_removed {
-                return Err(Error::unavailable(why));
-            }
+        if !is_being_removed {
+            // This saves the usage. It is made even if there is none, since the successor cannot
+            // attach to a store that is down, and appends could not be written through meanwhile.
+            let commit = tenant.0.spawn(|it| async move { it.commit(Edit::default()).await });
+            let late = |_| Error::unavailable("the store did not confirm a commit in time");
+            timeout(COMMIT_LIMIT, commit).await.map_err(late)?.map_err(Error::unavailable)?;
+        } else if tenant.save_usage_within(ORDER_LIMIT).await.is_err() {
             tracing::warn!(tenant = %name, lost = ?tenant.unsaved_usage(), "leaving usage unsaved");
         }
         let mut flushed = tenant.last_flush(ORDER_LIMIT).await.map_err(Error::unavailable)?;

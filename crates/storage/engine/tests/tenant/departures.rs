@@ -271,3 +271,42 @@ fn a_shutdown_gives_much_log_the_time_that_a_slow_link_needs() {
         assert_eq!(tokio::join!(server.host.shut_down(), send).0, 0);
     });
 }
+
+#[test]
+fn an_owner_with_nothing_to_save_does_not_hand_over_in_an_outage() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = Checked::create(&server, "a").await;
+        owner.tenant.save_usage().await.unwrap();
+        server.bucket.set_down(true);
+        let handed_over = server.host.hand_over(&name("a"), FIRST, false).await;
+        assert_eq!(refusal(handed_over), ErrorCode::Unavailable);
+        let entries = owner.images(0..1);
+        owner.try_append(entries, SECOND).await.unwrap();
+    });
+}
+
+#[test]
+fn a_slow_commit_of_the_usage_prevents_neither_a_hand_over_nor_a_stop() {
+    for is_stop in [false, true] {
+        simulate(async move {
+            let server = Server::new(Setup::manual());
+            let (owner, reads) = with_unsaved_reads(&server).await;
+            let commit = server.bucket.hold(Logged::is_index_put);
+            let depart = async {
+                if is_stop {
+                    let outcome = server.host.stop_tenant(name("a"), FIRST).await.unwrap();
+                    assert!(matches!(outcome, Outcome::Ended { .. }), "{outcome:?}");
+                } else {
+                    server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
+                }
+            };
+            let answer = async {
+                sleep(13 * SECOND).await;
+                commit.release();
+            };
+            tokio::join!(depart, answer);
+            assert_eq!(owner.tenant.index().header().usage.reads, reads);
+        });
+    }
+}
