@@ -372,6 +372,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A long lease prolonged an outage of etcd](a-long-lease-prolonged-an-etcd-outage.md)
 - [A migration dropped acknowledged commits](a-migration-drops-acknowledged-commits.md)
 - [A migration or drain without force skipped the flush](an-unforced-move-skips-the-flush.md)
+- [A move in an outage of the store stopped appends](a-move-in-an-outage-stops-appends.md)
 - [A paused adoption set the running cluster back](a-paused-adoption-set-a-cluster-back.md)
 - [A paused adoption took another label for its claim](an-adoption-took-another-label-for-its-claim.md)
 - [A plain main database with a shared cache crashed the program](sqlite-shared-main-file-crashed-the-program.md)
@@ -399,6 +400,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md)
 - [A slow disk under etcd left no leader](a-slow-etcd-disk-left-no-leader.md)
 - [A slow leader missed a receipt](a-slow-leader-missed-a-receipt.md)
+- [A slow store prevented moves and deletions](a-slow-store-prevents-moves-and-deletions.md)
 - [A stalled member of etcd made two leaders](a-stalled-etcd-member-made-two-leaders.md)
 - [A stop did not count the reads during its last commit](a-stop-loses-its-last-reads.md)
 - [A stop gave up on a flush that was progressing](a-stop-gives-up-on-a-slow-link.md)
