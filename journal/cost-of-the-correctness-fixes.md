@@ -23,3 +23,15 @@ its cores waited for the host during both workloads.
 The median p99 is worse, and the worst is better. The host withheld more from the new code in each
 pair, and the old code's own runs differ by a factor of 650. So these runs can neither show a cost in
 latency nor rule one out.
+
+## Restarts, stampedes and thrashing
+
+These ran once on each version, in turns, on another quiet machine of 32 cores. Every run met all of
+its bounds, and failed no read.
+
+| | `152a20a0` | With all the fixes |
+|---|--:|--:|
+| `stampede`: served after, s | 0.40 | 0.41 |
+| `hot-restart`: served after, s | 1.24 | 1.35 |
+| `restart`: served after, s | 1.94 | 1.93 |
+| `thrash`: p99 of the wide tenants, ms | 62 | 62 |
