@@ -130,6 +130,7 @@ fn add(owner: &Committer, start: Lsn, end: Lsn) -> Edit {
         let layer = Arc::new(Layer {
             object,
             place: LayerPlace::default(),
+            page_runs: Default::default(),
             id,
             bytes: 99,
             tail_bytes: 50,

@@ -103,6 +103,7 @@ fn flush(committer: &Committer, count: u64) -> Result<Edit> {
         let layer = Arc::new(Layer {
             object: object.name().clone(),
             place: Default::default(),
+            page_runs: Default::default(),
             id: object.id(),
             bytes: 100_000_000,
             tail_bytes: 100_000,

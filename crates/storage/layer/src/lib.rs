@@ -15,7 +15,7 @@ mod verify;
 mod writer;
 
 pub use block::{Block, Version, Versions};
-pub use name::{Layer, LayerId, LayerPlace, Namespace, ObjectName, PageMask, index_key};
+pub use name::{Layer, LayerId, LayerPlace, Namespace, ObjectName, PageMask, PageRuns, index_key};
 pub use stratum::{Stratum, StratumKind, Tile, TimeRange};
 pub use table::{Chain, Footer, Table};
 pub use times::{LEAST_TIME_WINDOW_BYTES, TimeBlock, TimeWindow};

@@ -3,9 +3,11 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use tidewell_types::{Generation, PageNo, TenantName};
+
+use crate::Table;
 
 /// The directory of a tenant's objects. It lasts through restores and undeletes, each of which
 /// gives the tenant a new incarnation, so it does not tell which incarnation is current.
@@ -108,6 +110,40 @@ impl PartialEq for LayerPlace {
 
 impl Eq for LayerPlace {}
 
+/// A bound on the runs that any one page has in a layer's table, or 0 while that is unknown.
+///
+/// It is not stored, and no part of the layer's identity, so any two are equal.
+#[derive(Debug, Default)]
+pub struct PageRuns(AtomicU32);
+
+impl PageRuns {
+    /// The bound.
+    pub fn get(&self) -> u32 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Takes the bound from the layer's `table`.
+    pub fn learn_from(&self, table: &Table) {
+        if self.get() == 0 {
+            self.0.store(table.most_runs_of_a_page() as u32, Ordering::Relaxed);
+        }
+    }
+}
+
+impl Clone for PageRuns {
+    fn clone(&self) -> PageRuns {
+        PageRuns(self.get().into())
+    }
+}
+
+impl PartialEq for PageRuns {
+    fn eq(&self, _: &PageRuns) -> bool {
+        true
+    }
+}
+
+impl Eq for PageRuns {}
+
 /// A finished layer file, as the remote index describes it.
 ///
 /// A process has one `Arc<Layer>` for each layer of an attachment. Holding it keeps the object
@@ -128,6 +164,8 @@ pub struct Layer {
     pub checksum: u32,
     /// Which pages it may hold.
     pub mask: PageMask,
+    /// What this process knows of the runs of its busiest page.
+    pub page_runs: PageRuns,
 }
 
 impl Layer {

@@ -151,6 +151,11 @@ impl Table {
         self.runs.count()
     }
 
+    /// No page has more runs than this, which is at most 128 too high.
+    pub fn most_runs_of_a_page(&self) -> usize {
+        self.runs.most_of_a_page()
+    }
+
     /// The memory that it takes.
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>() + self.runs.heap_bytes() + self.block_ends.heap_bytes()

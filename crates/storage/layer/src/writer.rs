@@ -20,6 +20,8 @@ const BLOCK_BYTES: usize = PAGE_BYTES + 256;
 const SPARE_BYTES: usize = 512 << 10;
 /// The layer's checksum takes in this many bytes at a time.
 const CHECKSUM_STEP_BYTES: usize = 32 << 10;
+/// About what a run takes while its table is finished, in both forms and their copies.
+const BYTES_PER_RUN: usize = 32;
 
 /// Takes versions in order of page and then of position.
 pub struct LayerWriter {
@@ -142,6 +144,11 @@ impl LayerWriter {
         self.table.runs()
     }
 
+    /// The memory for the bytes that have not been taken, and for finishing its table.
+    pub fn held_bytes(&self) -> u64 {
+        (self.buffer.len() + self.runs() * BYTES_PER_RUN) as u64
+    }
+
     /// Takes the next `count` bytes of the file, if that many are ready.
     pub fn take(&mut self, count: usize) -> Option<Bytes> {
         if self.ready_bytes < count {
@@ -178,7 +185,9 @@ impl LayerWriter {
             tail_bytes: tail.len() as u32,
             checksum: self.checksum.finalize() as u32,
             mask: self.mask,
+            page_runs: Default::default(),
         };
+        layer.page_runs.learn_from(&table);
         Finished { layer, table, rest: self.buffer.into() }
     }
 

@@ -1,4 +1,8 @@
 //! How a job divides its memory, so that it holds no more than it is counted for.
+//!
+//! A large job has buffers of a fixed size. A small one is counted for less than those, by the size of
+//! its input. That size does not bound its output, since a record of a few bytes can become a whole
+//! page. So a small job has an *output allowance*, and starts a new turn as a large one if it passes that.
 
 use tidewell_cache::EXTENT_BYTES;
 
@@ -37,9 +41,14 @@ impl Buffers {
         FULL_JOB_BYTES.min(input_bytes.saturating_mul(3))
     }
 
+    /// How much of its output a job may hold before it has outgrown `memory_bytes`.
+    pub fn output_allowance(memory_bytes: u64, input_bytes: u64) -> u64 {
+        memory_bytes.saturating_sub(input_bytes).max(input_bytes)
+    }
+
     /// For a job that reads `input_bytes`, where no job is counted for more than `share_bytes`.
     pub fn within(share_bytes: u64, input_bytes: u64) -> Buffers {
-        // A job that gets all that it wants is bounded by its size already.
+        // A job that gets all that it wants is bounded by its input and its output allowance.
         let is_cut = Buffers::wanted_bytes(input_bytes) > share_bytes;
         let share_bytes = share_bytes.min(FULL_JOB_BYTES);
         let for_input = share_bytes

@@ -22,7 +22,7 @@ use super::depth::JobProgress;
 use super::merge;
 use super::plan::LEAST_INPUTS;
 use super::requester::Requester;
-use super::turn::Turn;
+use super::turn::{Halt, Turn};
 use crate::state::attachment::Attachment;
 use crate::state::view::{View, is_inline};
 use crate::write::run_writer::{Destination, RunWriter, Written};
@@ -50,7 +50,9 @@ enum Step {
 }
 
 /// Decides from the strata of the run, oldest first. Each is its size, if it is a small inline layer.
-fn next_step(run: impl Iterator<Item = Option<u64>>) -> Step {
+/// A merge can have `share_bytes` of memory.
+fn next_step(run: impl Iterator<Item = Option<u64>>, share_bytes: u64) -> Step {
+    let most_bytes = (share_bytes / 3).clamp(RUN_BYTES, MOST_RUNS as u64 * RUN_BYTES);
     let mut layers = 0;
     let mut bytes = 0;
     for stratum in run {
@@ -61,7 +63,7 @@ fn next_step(run: impl Iterator<Item = Option<u64>>) -> Step {
             Some(inline_bytes) => bytes += inline_bytes,
         }
         layers += 1;
-        if layers == MOST_RUNS * RUN_LAYERS || bytes >= MOST_RUNS as u64 * RUN_BYTES {
+        if layers == MOST_RUNS * RUN_LAYERS || bytes >= most_bytes {
             break;
         }
     }
@@ -94,7 +96,8 @@ async fn empty_the_run(attachment: &Arc<Attachment>) -> Result<(), Error> {
         let is_small = |stratum: &Stratum| {
             is_inline(stratum) && stratum.bytes() <= layer_bytes / RUN_LAYERS as u64
         };
-        match next_step(run.iter().map(|stratum| is_small(stratum).then(|| stratum.bytes()))) {
+        let sizes = run.iter().map(|stratum| is_small(stratum).then(|| stratum.bytes()));
+        match next_step(sizes, attachment.context.inline_merge_share_bytes()) {
             Step::Merge(count) if !is_paused => merge(attachment, &run[..count]).await?,
             Step::Merge(count) | Step::Release(count) => release(attachment, run[count - 1].end()),
             Step::Wait => {
@@ -142,19 +145,34 @@ async fn wait_until_overtaken(attachment: &Attachment, inputs: usize) {
     }
 }
 
-/// Returns when the output has been uploaded. `None` if a read or an upload has failed.
+/// Returns when the output has been uploaded. `None` if a read or an upload has failed, or the merge
+/// needs more memory than it can have here.
 async fn write_merged(attachment: &Attachment, inputs: &[Stratum]) -> Option<Written> {
     let input_bytes: u64 = inputs.iter().map(Stratum::bytes).sum();
-    let memory_bytes = 3 * input_bytes + MERGE_OVERHEAD_BYTES;
+    let usual_bytes = 3 * input_bytes + MERGE_OVERHEAD_BYTES;
+    let share_bytes = attachment.context.inline_merge_share_bytes();
+    let mut written = write_within(attachment, inputs, usual_bytes).await;
+    if matches!(written, Err(Halt::Outgrown)) && usual_bytes < share_bytes {
+        written = write_within(attachment, inputs, share_bytes).await;
+    }
+    written.ok().filter(|written| written.uploaded.iter().all(Result::is_ok))
+}
+
+async fn write_within(
+    attachment: &Attachment,
+    inputs: &[Stratum],
+    memory_bytes: u64,
+) -> Result<Written, Halt> {
+    let input_bytes: u64 = inputs.iter().map(Stratum::bytes).sum();
     let _memory = attachment.context.reserve_for_inline_merge(memory_bytes).await;
     let view = View::of_saved(attachment.reader.view.load().index.clone());
     let progress = JobProgress::new(attachment, input_bytes, 0);
     let turn = Turn::begin(attachment, Requester::InlineRun, memory_bytes, &progress);
     let mut output = RunWriter::new(attachment, Destination::DiskAndStore, input_bytes);
+    output.hold_at_most(turn.buffers.output_bytes, turn.buffers.uploads);
     let deltas = Vec::from_iter(inputs);
-    merge::write_merged(&turn, &mut output, &view, &deltas, PageNo(0)).await.ok()?;
-    let written = output.finish(inputs.first()?.start(), inputs.last()?.end()).await;
-    written.uploaded.iter().all(Result::is_ok).then_some(written)
+    merge::write_merged(&turn, &mut output, &view, &deltas, PageNo(0)).await?;
+    Ok(output.finish(inputs[0].start(), inputs[inputs.len() - 1].end()).await)
 }
 
 #[cfg(test)]
@@ -165,15 +183,21 @@ mod tests {
 
     #[test]
     fn a_run_is_merged_at_32_layers_or_4_mib_and_one_merge_takes_at_most_four_runs() {
-        let step = |layers, bytes| next_step(repeat_n(Some(bytes), layers));
+        let step = |layers, bytes| next_step(repeat_n(Some(bytes), layers), u64::MAX);
         assert_eq!([step(31, 100), step(3, 1 << 20)], [Step::Wait, Step::Wait]);
         assert_eq!([step(32, 100), step(4, 1 << 20)], [Step::Merge(32), Step::Merge(4)]);
         assert_eq!([step(500, 100), step(50, 1 << 20)], [Step::Merge(128), Step::Merge(16)]);
     }
 
     #[test]
+    fn a_merge_that_has_fallen_behind_takes_no_more_than_its_memory_allows() {
+        assert_eq!(next_step(repeat_n(Some(1 << 20), 50), 18 << 20), Step::Merge(6));
+    }
+
+    #[test]
     fn a_larger_flush_ends_the_run_beneath_it() {
-        let step = |layers| next_step(repeat_n(Some(100), layers).chain([None, Some(100)]));
+        let step =
+            |layers| next_step(repeat_n(Some(100), layers).chain([None, Some(100)]), u64::MAX);
         assert_eq!(
             [step(LEAST_INPUTS - 1), step(LEAST_INPUTS)],
             [Step::Release(LEAST_INPUTS), Step::Merge(LEAST_INPUTS)]

@@ -6,23 +6,24 @@
 //!
 //! Thousands of jobs can wait for a turn, in no budget. So the futures of their steps are boxed.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use tidewell_index::Edit;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::buffers::Buffers;
+use super::buffers::{Buffers, FULL_JOB_BYTES};
 use super::depth::JobProgress;
 use super::from_tails::Snapshot;
 use super::plan::{BYTES_PER_READ, Plan};
 use super::requester::Requester;
 use super::scheduler::JobPermit;
-use super::turn::{REVIEW_PERIOD, Turn, Unreadable};
+use super::turn::{Halt, REVIEW_PERIOD, Turn, Unreadable};
 use super::{RETRY_AFTER, image, merge, refusal};
 use crate::shared::context::LATE_WEIGHT;
 use crate::state::attachment::Attachment;
@@ -46,6 +47,8 @@ struct Job<'a> {
     view: &'a View,
     progress: &'a JobProgress<'a>,
     output: RunWriter<'a>,
+    /// The memory that its next turn asks for.
+    wanted_bytes: u64,
     /// The first page that its uploaded layers do not cover.
     next_page: PageNo,
     began: Instant,
@@ -92,7 +95,8 @@ pub async fn plan_first_turn(
             }
             _ => None,
         };
-        if let Some(permit) = try_admit(attachment, &plan, Requester::Server, due_at).await {
+        let bytes = Buffers::wanted_bytes(plan.input_bytes());
+        if let Some(permit) = try_admit(attachment, bytes, Requester::Server, due_at).await {
             return Some((plan, FirstTurn { permit: Some(permit), snapshot }));
         }
     }
@@ -102,17 +106,16 @@ pub async fn plan_first_turn(
 /// queue, or moves it up if its tenant's depth has grown.
 async fn try_admit<'a>(
     attachment: &'a Attachment,
-    plan: &Plan,
+    bytes: u64,
     requester: Requester,
     due_at: Instant,
 ) -> Option<JobPermit<'a>> {
-    let bytes = Buffers::wanted_bytes(plan.input_bytes());
     let turn = attachment.context.compactions.admit(bytes, due_at, requester.handicap(attachment));
     timeout(REVIEW_PERIOD, turn).await.ok()
 }
 
 /// Once it is `superseded`, a job that has not begun to commit ends
-/// without effect.
+/// without effect. So does a merge that finds [too many runs](Halt::TooManyRuns) of one page.
 pub async fn run<'a>(
     attachment: &'a Attachment,
     plan: &Plan,
@@ -147,6 +150,7 @@ pub async fn run<'a>(
         view,
         progress: &progress,
         output: RunWriter::new(attachment, destination, expected_bytes),
+        wanted_bytes: Buffers::wanted_bytes(plan.input_bytes()),
         next_page: PageNo(0),
         began: Instant::now(),
         advanced_at: Instant::now(),
@@ -156,10 +160,10 @@ pub async fn run<'a>(
         permit,
         tails,
     };
-    let failure = tokio::select! {
-        biased;
-        outcome = job.write() => outcome.err(),
-        () = superseded => {
+    let failure = match select(pin!(job.write()), superseded).await {
+        Either::Left((Ok(()), _)) => None,
+        Either::Left((Err(Halt::Unreadable(failure)), _)) => Some(failure),
+        _ => {
             attachment.wake.sweeper.notify_one();
             return Ok(());
         }
@@ -191,7 +195,7 @@ impl<'a> Job<'a> {
     }
 
     /// Returns when all the output has been uploaded.
-    async fn write(&mut self) -> Result<(), Unreadable> {
+    async fn write(&mut self) -> Result<(), Halt> {
         loop {
             let outcome = self.take_turn().await;
             let reached = match (self.output.stop(), &outcome) {
@@ -214,7 +218,9 @@ impl<'a> Job<'a> {
                 }
                 // The store has lost the parts of a layer.
                 Some(Ok(_)) => RETRY_AFTER,
-                Some(Err(failure)) => self.pause_after(failure)?,
+                Some(Err(Halt::Unreadable(failure))) => self.pause_after(failure)?,
+                Some(Err(Halt::Outgrown)) => continue,
+                Some(Err(halt @ Halt::TooManyRuns)) => return Err(halt),
                 None => {
                     let tenant = &self.attachment.namespace.tenant;
                     tracing::warn!(%tenant, "a compaction has stalled, and gives way to others");
@@ -227,7 +233,7 @@ impl<'a> Job<'a> {
     }
 
     /// Gives the page at which the turn stopped, if that is not the end. `None` if it stalled.
-    async fn take_turn(&mut self) -> Option<Result<Option<PageNo>, Unreadable>> {
+    async fn take_turn(&mut self) -> Option<Result<Option<PageNo>, Halt>> {
         let mut permit = self.admit().await;
         // A slow link looks like a stall, so the patience must grow for the job to end at all.
         let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
@@ -241,13 +247,17 @@ impl<'a> Job<'a> {
                 Plan::Image { base, deltas } => {
                     let images =
                         image::write_images(turn, output, base.as_ref(), deltas, tails, from);
-                    LATE_WEIGHT.scope(IMAGE_WEIGHT, images).await?
+                    LATE_WEIGHT.scope(IMAGE_WEIGHT, images).await.map_err(Halt::from)
                 }
                 plan => {
                     let deltas = Vec::from_iter(plan.inputs());
-                    merge::write_merged(turn, output, self.view, &deltas, from).await?
+                    merge::write_merged(turn, output, self.view, &deltas, from).await
                 }
             };
+            if matches!(next, Err(Halt::Outgrown)) || turn.is_outgrown_by(output) {
+                self.wanted_bytes = FULL_JOB_BYTES;
+            }
+            let next = next?;
             output.upload_all().await;
             Ok(next)
         });
@@ -270,7 +280,8 @@ impl<'a> Job<'a> {
             if let Some(permit) = self.permit.take() {
                 return permit;
             }
-            self.permit = try_admit(self.attachment, self.plan, self.requester, due_at).await;
+            self.permit =
+                try_admit(self.attachment, self.wanted_bytes, self.requester, due_at).await;
             // Shedding cannot free these, and would take other tenants' tails instead.
             let context = &self.attachment.context;
             if began.elapsed() > STALL

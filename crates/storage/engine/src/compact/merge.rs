@@ -9,9 +9,9 @@ use tidewell_layer::{Stratum, TimeWindow, Version};
 use tidewell_types::{PAGE_BYTES, PageNo, Record};
 
 use super::beneath::Beneath;
-use super::plan::MAX_PAGE_HISTORY_BYTES;
+use super::page_history::{self, MAX_PAGE_HISTORY_BYTES, MAX_PAGE_RUNS};
 use super::scan::{Scan, layers_from};
-use super::turn::{Turn, Unreadable};
+use super::turn::{Halt, Turn, Unreadable};
 use crate::memtable::LONG_CHAIN;
 use crate::state::view::View;
 use crate::times::TimeList;
@@ -29,7 +29,7 @@ pub async fn write_merged(
     view: &View,
     deltas: &[&Stratum],
     from: PageNo,
-) -> Result<Option<PageNo>, Unreadable> {
+) -> Result<Option<PageNo>, Halt> {
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
     let mut scan = Scan::open(turn, layers, from, turn.buffers.windows_bytes).await?;
     let mut beneath = Beneath::new(turn, view, deltas[0].start());
@@ -44,7 +44,7 @@ pub async fn write_merged(
         }
         output.reach(page).await;
         turn.note_page();
-        merge_page(turn, &mut beneath, page, &mut scan, output).await?;
+        merge_page(turn, deltas, &mut beneath, page, &mut scan, output).await?;
     }
     Ok(None)
 }
@@ -88,17 +88,26 @@ async fn load_times(
 
 async fn merge_page(
     turn: &Turn<'_>,
+    deltas: &[&Stratum],
     beneath: &mut Beneath<'_>,
     page: PageNo,
     scan: &mut Scan<'_>,
     output: &mut RunWriter<'_>,
-) -> Result<(), Unreadable> {
+) -> Result<(), Halt> {
     let redo = &*turn.attachment.context.redo;
     // The records since the last base, and how many more lie beneath the merge if there was none.
     let (mut chain, mut below) = (Records::default(), None);
     // A chain that cannot be cut is not collected, since nothing would bound it.
     let mut may_cut = true;
+    let (most_runs, mut has_most_runs) = (output.runs_in_layer() + MAX_PAGE_RUNS as usize, false);
     while let Some((version, layer)) = scan.next_of(page).await? {
+        if !has_most_runs && output.runs_in_layer() >= most_runs {
+            // Every input that has this page is open, so its runs are known by now.
+            if !page_history::fits(deltas) {
+                return Err(Halt::TooManyRuns);
+            }
+            has_most_runs = true;
+        }
         if version.record.is_base(redo) {
             (chain, below, may_cut) = (chain.cleared(), None, true);
         } else if chain.ends.is_empty() {
@@ -109,7 +118,7 @@ async fn merge_page(
             chain.push(version.record);
             if below.unwrap_or(0).saturating_add(chain.ends.len() as u32) > MAX_CHAIN {
                 base = match below {
-                    _ if output.bytes_in_layer() >= MAX_PAGE_HISTORY_BYTES => None,
+                    _ if has_most_runs || output.bytes_in_layer() >= MAX_PAGE_HISTORY_BYTES => None,
                     Some(_) => beneath.contents(page).await,
                     None => Some(Box::new([0; PAGE_BYTES])),
                 };
@@ -126,6 +135,9 @@ async fn merge_page(
             chain.push(record);
         } else {
             output.add(version);
+        }
+        if output.is_turn_over() && turn.is_outgrown_by(output) {
+            return Err(Halt::Outgrown);
         }
         output.drain().await;
     }

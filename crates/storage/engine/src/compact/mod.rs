@@ -17,6 +17,7 @@ pub mod inline_run;
 mod job;
 pub mod load_tails;
 mod merge;
+mod page_history;
 mod plan;
 mod readahead;
 mod refusal;

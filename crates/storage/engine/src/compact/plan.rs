@@ -18,6 +18,7 @@ use std::ops::Range;
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_types::{Lsn, PAGE_BYTES};
 
+use super::page_history::{MAX_PAGE_RUNS, fits, is_full, page_runs};
 use crate::state::damage::Place;
 
 /// A merge takes at least this many deltas, and so do images that nothing else asks for.
@@ -41,9 +42,6 @@ const LASTING_INTERVALS: u64 = 16;
 const SEARCHED: usize = 4 * MAX_INPUTS;
 /// A commit does not yield, so a collection ends at the first image above this many layers.
 const COLLECTED_LAYERS: usize = 4096;
-/// One page's versions are never divided among layers, and S3 takes 10,000 parts, which is 78 GiB. So
-/// a merge brings at most this much together for one page, and its cuts add at most as much again.
-pub const MAX_PAGE_HISTORY_BYTES: u64 = 32 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Plan {
@@ -90,18 +88,10 @@ impl Plan {
         JOB_BYTES + self.input_bytes() + written_bytes
     }
 
-    /// `None` if one page might have too much history for a layer. In each stratum that history lies
-    /// in one layer, whose mask has the page's bit.
+    /// `None` if one page might have too much history for a layer.
     pub fn merge(strata: &[&Stratum]) -> Option<Plan> {
         let plan = Plan::Merge(owned(strata));
-        let fits = |bit: u32| {
-            let largest = |stratum: &Stratum| {
-                let layers = stratum.tiles().iter().map(|tile| &tile.layer);
-                layers.filter(|it| it.mask.0 >> bit & 1 == 1).map(|it| it.bytes).max()
-            };
-            plan.inputs().filter_map(largest).sum::<u64>() <= MAX_PAGE_HISTORY_BYTES
-        };
-        (plan.input_bytes() <= MAX_PAGE_HISTORY_BYTES || (0..u64::BITS).all(fits)).then_some(plan)
+        fits(&Vec::from_iter(plan.inputs())).then_some(plan)
     }
 }
 
@@ -215,13 +205,6 @@ pub fn above_damage<'a>(
     damaged: Option<Place>,
 ) -> impl Iterator<Item = &'a Stratum> {
     strata.rev().take_while(move |it| damaged.is_none_or(|at| at < Place::of(it) && !is_full(it)))
-}
-
-/// Whether it may have so much of one page's history that only images can cover it. Any two strata that
-/// are not full can be merged.
-fn is_full(stratum: &Stratum) -> bool {
-    let is_over_half = |bytes| bytes > MAX_PAGE_HISTORY_BYTES / 2;
-    is_over_half(stratum.bytes()) && stratum.tiles().iter().any(|it| is_over_half(it.layer.bytes))
 }
 
 /// The next job towards images at `tip` and nothing expired, whatever that costs.
@@ -428,9 +411,9 @@ fn merge_small<'a>(
     let lasts = end - newest[0].start().0 <= (end - horizon.0) / LASTING_INTERVALS;
     let small_bytes = (layer_bytes / 8).min(if is_long || lasts { u64::MAX } else { JOB_BYTES });
     let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < small_bytes;
-    if let Some(run) = history.rsplit(|it| !is_small(it)).find(|run| run.len() > 1)
-        && let Some(merge) = Plan::merge(&run[run.len().saturating_sub(MAX_INPUTS)..])
-    {
+    let runs = history.rsplit(|it| !is_small(it));
+    let mut runs = runs.map(|run| &run[first_for_one_merge(run.chunks(1))..]);
+    if let Some(merge) = runs.find(|run| run.len() > 1).and_then(Plan::merge) {
         return Some(merge);
     }
 
@@ -443,17 +426,24 @@ fn merge_small<'a>(
         !(1..images.max(layer_bytes / 2)).contains(&size(interval))
     };
     intervals.rsplit(is_large).find_map(|small| {
-        let mut strata = 0;
-        let too_many = small.iter().rposition(|interval| {
-            strata += interval.len();
-            strata > MAX_INPUTS
-        });
-        let small = &small[too_many.map_or(0, |at| at + 1)..];
+        let small = &small[first_for_one_merge(small.iter().copied())..];
         let run = similar_run(&small.iter().map(|interval| size(interval)).collect::<Vec<_>>())?;
         let mut strata = small[run].concat();
         strata.pop_if(|last| !is_delta(last));
         Plan::merge(&strata)
     })
+}
+
+/// The first of the newest `groups` that have few enough strata and runs for one merge.
+fn first_for_one_merge<'a>(
+    mut groups: impl DoubleEndedIterator<Item = &'a [&'a Stratum]> + ExactSizeIterator,
+) -> usize {
+    let (mut strata, mut runs) = (0, 0);
+    let too_many = groups.rposition(|group| {
+        (strata, runs) = (strata + group.len(), runs + page_runs(group));
+        strata > MAX_INPUTS || runs > MAX_PAGE_RUNS
+    });
+    too_many.map_or(0, |at| at + 1)
 }
 
 /// The longest run, as late as possible, of at least [`LEAST_INPUTS`] sizes of which none is over a third

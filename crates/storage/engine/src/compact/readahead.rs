@@ -79,6 +79,7 @@ impl Readahead {
 async fn load(cache: Arc<LayerCache>, layer: Arc<Layer>, bytes: u64) -> Option<LoadedLayer> {
     PROCESS_MEMORY.wait_for_room().await;
     let (table, _) = cache.table_and_times_for_scan(&layer).await.ok()?;
+    layer.page_runs.learn_from(&table);
     let excerpt = TableExcerpt::new(&table, 0..table.blocks());
     let is_full = |&end: &u32| {
         let span = excerpt.span(0..end);

@@ -16,7 +16,7 @@ use tidewell_layer::{Layer, ObjectName};
 use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
-use super::buffers::Buffers;
+use super::buffers::{Buffers, FULL_JOB_BYTES};
 use super::depth::{JobProgress, is_urgent};
 use super::requester::Requester;
 use super::scheduler::JobPermit;
@@ -56,11 +56,29 @@ impl Unreadable {
     }
 }
 
+/// Why a turn has ended in the middle of a layer, which is then lost.
+#[derive(Debug)]
+pub enum Halt {
+    Unreadable(Unreadable),
+    /// Its output needs more memory than it was admitted for.
+    Outgrown,
+    /// One page has too many runs for a table. The planner now knows that, and will not repeat the plan.
+    TooManyRuns,
+}
+
+impl From<Unreadable> for Halt {
+    fn from(unreadable: Unreadable) -> Halt {
+        Halt::Unreadable(unreadable)
+    }
+}
+
 pub struct Turn<'a> {
     pub attachment: &'a Attachment,
     pub buffers: Buffers,
     requester: Requester,
     memory_bytes: u64,
+    /// `None` if its memory covers its buffers, however much it writes.
+    output_allowance: Option<u64>,
     began: Instant,
     /// When its first page was done. Until then it opens its inputs, which every turn must do anew.
     working_since: OnceLock<Instant>,
@@ -81,9 +99,13 @@ impl<'a> Turn<'a> {
         memory_bytes: u64,
         job: &'a JobProgress<'a>,
     ) -> Self {
+        let share_bytes = attachment.context.compactions.share_bytes();
+        let is_small = memory_bytes < share_bytes.min(FULL_JOB_BYTES);
         Turn {
             attachment,
-            buffers: Buffers::within(attachment.context.compactions.share_bytes(), job.input_bytes),
+            buffers: Buffers::within(share_bytes, job.input_bytes),
+            output_allowance: is_small
+                .then(|| Buffers::output_allowance(memory_bytes, job.input_bytes)),
             requester,
             memory_bytes,
             began: Instant::now(),
@@ -117,7 +139,12 @@ impl<'a> Turn<'a> {
         self.working_since.get_or_init(Instant::now);
         let may_end = self.is_long_over.load(Relaxed)
             || output.may_pause_at(page) && self.has_worked(SHORTEST_TURN) && self.is_over();
-        may_end && !self.is_finishing()
+        may_end && !self.is_finishing() || self.is_outgrown_by(output)
+    }
+
+    /// Whether `output` has passed the [allowance](super::buffers) of a small job.
+    pub fn is_outgrown_by(&self, output: &RunWriter) -> bool {
+        self.output_allowance.is_some_and(|bytes| output.held_bytes() > bytes)
     }
 
     /// Whether it reads fast enough to get through all of the job's inputs in [`FINISHING_TURN`].

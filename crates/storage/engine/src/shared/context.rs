@@ -233,10 +233,15 @@ impl Context {
         PROCESS_MEMORY.wait_for_room().await;
     }
 
-    /// Waits for memory to merge inline layers. No merge counts for more than half of the budget, so
-    /// one that is stuck stops no other.
+    /// No merge of inline layers counts for more than half of their budget, so one that is stuck
+    /// stops no other.
+    pub fn inline_merge_share_bytes(&self) -> u64 {
+        self.config.inline_merge_bytes().div_ceil(2).into()
+    }
+
+    /// Waits for memory to merge inline layers.
     pub async fn reserve_for_inline_merge(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
-        let bytes = bytes.min(self.config.inline_merge_bytes().div_ceil(2).into());
+        let bytes = bytes.min(self.inline_merge_share_bytes());
         self.inline_merge_memory.acquire_many(bytes as u32).await.ok()
     }
 

@@ -215,6 +215,17 @@ impl<'a> RunWriter<'a> {
         self.current.as_ref().map_or(0, |current| current.writer.bytes())
     }
 
+    pub fn runs_in_layer(&self) -> usize {
+        self.current.as_ref().map_or(0, |current| current.writer.runs())
+    }
+
+    /// The memory that its current layer and its unfinished uploads take.
+    pub fn held_bytes(&self) -> u64 {
+        let current = self.current.iter().map(|it| it.writer.held_bytes() + it.upload.held_bytes());
+        let unfinished = self.finishing.iter().filter(|(upload, _)| !upload.is_finished());
+        current.chain(unfinished.map(|&(_, bytes)| bytes)).sum()
+    }
+
     /// Whether stopping before `page` would leave no small layer. A tenant that has chosen huge
     /// layers does not get longer turns by that.
     pub fn may_pause_at(&self, page: PageNo) -> bool {

@@ -20,7 +20,7 @@ use crate::timed_disk::TimedDisk;
 const MB: i64 = 1 << 20;
 const LOG_BYTES: i64 = 4 * MB;
 
-thread_local!(static ALLOCATED_BYTES: Cell<i64> = const { Cell::new(0) });
+thread_local!(pub static ALLOCATED_BYTES: Cell<i64> = const { Cell::new(0) });
 
 /// Counts for each thread. Under [`simulate`], and with a [`TimedDisk`], a test has only one.
 struct CountingAllocator;

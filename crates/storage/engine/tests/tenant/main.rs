@@ -20,6 +20,7 @@ mod image_demand;
 mod images;
 mod index_memory;
 mod inline_layers;
+mod job_memory;
 mod large_requests;
 mod late_compaction;
 mod leader;

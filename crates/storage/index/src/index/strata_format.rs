@@ -123,5 +123,6 @@ fn layer(
         checksum: fields.u32()?,
         mask: PageMask(fields.u64()?),
         place: has_place.then(|| fields.varint()).transpose()?.into(),
+        page_runs: Default::default(),
     })
 }

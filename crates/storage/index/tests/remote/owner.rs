@@ -32,6 +32,7 @@ pub fn describe(object: &NewObject, body: &[u8]) -> Arc<Layer> {
     Arc::new(Layer {
         object: object.name().clone(),
         place: Default::default(),
+        page_runs: Default::default(),
         id: object.id(),
         bytes: body.len() as u64,
         tail_bytes: 4,

@@ -24,6 +24,7 @@ pub fn plant(bucket: &TestBucket, tenant: &str, body: &Bytes) -> Layer {
     Layer {
         object: keys::parse_object(&key).unwrap(),
         place: Default::default(),
+        page_runs: Default::default(),
         id: LayerId([0; 16]),
         bytes: body.len() as u64,
         tail_bytes: 0,

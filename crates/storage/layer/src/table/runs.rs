@@ -101,6 +101,12 @@ impl Runs {
         self.count
     }
 
+    /// A page's runs lie in the groups that end with that page, and in the next one.
+    pub fn most_of_a_page(&self) -> usize {
+        let by_page = self.directory.chunk_by(|left, right| left.last_page == right.last_page);
+        self.count.min((by_page.map(<[Entry]>::len).max().unwrap_or(0) + 1) * GROUP_SIZE)
+    }
+
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.directory) + size_of_val(&*self.words)
     }

@@ -8,6 +8,7 @@ use tidewell_layer::{Layer, LayerId, Namespace, ObjectName, PageMask, Tile};
 use tidewell_types::{Generation, PageNo};
 
 use super::*;
+use crate::compact::page_history::MAX_PAGE_HISTORY_BYTES;
 
 /// Strata that have sizes and no contents. Each flush covers one position.
 #[derive(Default)]
@@ -21,8 +22,16 @@ fn stratum(start: Lsn, end: Lsn, bytes: u64) -> Stratum {
     let (generation, counter) = (Generation(1), end.0);
     let object = ObjectName { namespace: namespace.into(), generation, counter };
     let (id, mask) = (LayerId([0; 16]), PageMask(0));
-    let layer =
-        Arc::new(Layer { object, place: None.into(), id, bytes, tail_bytes: 0, checksum: 0, mask });
+    let layer = Arc::new(Layer {
+        object,
+        place: None.into(),
+        id,
+        bytes,
+        tail_bytes: 0,
+        checksum: 0,
+        mask,
+        page_runs: Default::default(),
+    });
     Stratum::new(start, end, vec![Tile { first_page: PageNo(0), layer }]).unwrap()
 }
 
