@@ -19,5 +19,8 @@ Only the last was built.
 
 ## What remains
 
-Messages go to the first library's error log. The extension wraps only one library's `xDelete`, so in any other
-it refuses a commit that needs a super-journal. Neither passes memory between libraries.
+The extension wraps only one library's `xDelete`, so in any other it refuses a commit that needs a
+super-journal. That passes no memory between libraries.
+
+At first, all messages went to the first library's error log. That was taken to be harmless, but it
+[crashed a program](bugs/sqlite-logged-through-an-unloaded-library.md) that had unloaded this library.

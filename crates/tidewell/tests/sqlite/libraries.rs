@@ -49,6 +49,21 @@ print(execute("ATTACH 'plain.db' AS plain; CREATE TABLE plain.t(x)"))
 }
 
 #[tokio::test]
+async fn a_second_library_does_not_call_the_first_which_may_have_been_unloaded() {
+    const PROGRAM: &str = r#"
+@ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int, ctypes.c_char_p)
+def log(_context, _code, message):
+    print(message.decode())
+assert second.sqlite3_config(16, log, None) == 0  # SQLITE_CONFIG_LOG
+start(has_uris=1)
+execute("ATTACH 'file:missing?vfs=tidewell&mode=ro' AS missing")
+"#;
+    let rig = Rig::for_sqlite(1).await;
+    let log_of_second = python::run(&rig, &format!("{SECOND}{PROGRAM}")).await;
+    assert!(log_of_second.contains("tidewell: missing: "), "{log_of_second}");
+}
+
+#[tokio::test]
 async fn a_sqlite_without_tracing_commits_and_takes_no_lock_that_it_would_keep() {
     const PROGRAM: &str = r#"
 db = connect("main.db")

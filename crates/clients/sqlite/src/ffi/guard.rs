@@ -10,6 +10,7 @@ use libsqlite3_sys::*;
 use tidewell_types::ErrorCode;
 
 use super::host;
+use super::library::Library;
 use crate::failure::{Failure, is_full};
 
 #[cfg(panic = "abort")]
@@ -21,7 +22,7 @@ pub fn shield(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
 }
 
 /// Returns the failure's code, which is `otherwise` unless SQLite has a better one, and logs it.
-pub fn report(tenant: &str, failure: &Failure, otherwise: c_int) -> c_int {
+pub fn report(library: Library, tenant: &str, failure: &Failure, otherwise: c_int) -> c_int {
     // After most codes SQLite leaves the transaction open, with whatever the statement has changed.
     let is_amid_statement =
         matches!(otherwise, SQLITE_IOERR_READ | SQLITE_IOERR_WRITE | SQLITE_IOERR_FSTAT);
@@ -36,12 +37,13 @@ pub fn report(tenant: &str, failure: &Failure, otherwise: c_int) -> c_int {
         Failure::Cluster(error) if error.code == ErrorCode::Unauthorized => SQLITE_AUTH,
         _ => otherwise,
     };
-    host::log(code, &format!("tidewell: {tenant}: {failure}"));
+    host::log(library, code, &format!("tidewell: {tenant}: {failure}"));
     code
 }
 
 /// An open database, and the last thing that went wrong with it.
 pub struct Guarded<T> {
+    library: Library,
     tenant: String,
     /// `None` after a failure that nothing can follow.
     state: Option<T>,
@@ -49,8 +51,8 @@ pub struct Guarded<T> {
 }
 
 impl<T> Guarded<T> {
-    pub fn new(tenant: String, state: T) -> Self {
-        Guarded { tenant, state: Some(state), last_failure: None }
+    pub fn new(library: Library, tenant: String, state: T) -> Self {
+        Guarded { library, tenant, state: Some(state), last_failure: None }
     }
 
     /// Runs `call`, unless the connection has failed for good. See [`report`] for `otherwise`.
@@ -66,7 +68,7 @@ impl<T> Guarded<T> {
                 let state = self.state.take();
                 _ = catch_unwind(AssertUnwindSafe(|| drop(state)));
             }
-            let code = report(&self.tenant, &failure, otherwise);
+            let code = report(self.library, &self.tenant, &failure, otherwise);
             // That only repeats that an earlier one happened, which is the one to keep.
             if !matches!(failure, Failure::Doomed | Failure::Committed) {
                 self.last_failure = Some(failure);
@@ -82,7 +84,7 @@ mod tests {
 
     #[test]
     fn a_panic_becomes_an_error_and_the_state_is_never_used_again() {
-        let mut guarded = Guarded::new("shop".into(), ());
+        let mut guarded = Guarded::new(Library(0), "shop".into(), ());
         assert_eq!(
             guarded.call(SQLITE_IOERR, |()| Err::<(), _>(Failure::Locked)),
             Err(SQLITE_BUSY)

@@ -32,9 +32,9 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Op
     Some(())
 }
 
-/// Writes to the error log of the first library that loaded us.
-pub fn log(code: c_int, message: &str) {
-    if let Some(host) = HOST.get(Library(0)) {
+/// Writes to the error log of the library that is calling. Any other may have been unloaded.
+pub fn log(library: Library, code: c_int, message: &str) {
+    if let Some(host) = HOST.get(library) {
         // SAFETY: the format takes a length, and that many bytes.
         unsafe { (host.log)(code, c"%.*s".as_ptr(), message.len() as c_int, message.as_ptr()) }
     }

@@ -1,7 +1,8 @@
 //! Tells apart the SQLite libraries of one process, such as Python's and APSW's.
 //!
 //! They share one copy of the extension, but each has its own allocator and its own layout of a
-//! connection. So a library's routines may be called only on what that library has made.
+//! connection. So a library's routines may be called only on what that library has made,
+//! and only during a call from it, since a program can unload it.
 
 use std::sync::OnceLock;
 

@@ -42,7 +42,7 @@ pub fn reset(schema: &Schema) -> Result<LockingMode, c_int> {
         Ok(true) if schema.is_reading_a_schema()? => {
             // SQLite may keep this lock, and only the statement hook would release it.
             if !schema.can_set_a_hook() {
-                host::log(SQLITE_IOERR_LOCK, NO_HOOK);
+                host::log(schema.library(), SQLITE_IOERR_LOCK, NO_HOOK);
                 return Err(SQLITE_IOERR_LOCK);
             }
             return Ok(LockingMode::ResetDue);

@@ -139,27 +139,29 @@ unsafe extern "C" fn open<const LIBRARY: usize>(
         let library = Library(LIBRARY);
         let mut tenant = host::text(name).unwrap_or_default();
         tenant.truncate(tenant.rfind(SERIAL_MARK).unwrap_or(tenant.len()));
-        match connect(&tenant, &host::parameters(library, name), flags) {
+        match connect(library, &tenant, &host::parameters(library, name), flags) {
             Ok((connection, flags)) => {
-                file::File::place(file, library, guard::Guarded::new(tenant, connection));
+                file::File::place(file, library, guard::Guarded::new(library, tenant, connection));
                 out_flags.as_mut().into_iter().for_each(|out| *out = flags | JOURNAL_IN_MEMORY);
                 SQLITE_OK
             }
-            Err(failure) => guard::report(&tenant, &failure, SQLITE_CANTOPEN),
+            Err(failure) => guard::report(library, &tenant, &failure, SQLITE_CANTOPEN),
         }
     })
 }
 
 /// Also returns the flags that the database was in fact opened with.
 fn connect(
+    library: Library,
     tenant: &str,
     parameters: &[(String, String)],
     mut flags: c_int,
 ) -> Result<(Connection, c_int), Failure> {
     let address = Address::parse(tenant, parameters, |it| env::var(it).ok(), SystemTime::now())?;
+    let warn = |what| host::log(library, SQLITE_WARNING, &format!("tidewell: {tenant}: {what}"));
     if address.is_token_file_withheld {
         let why = "its url is not in TOKEN_FILE.url, or without that file in TIDEWELL_URL";
-        host::log(SQLITE_WARNING, &format!("tidewell: {tenant}: the token is withheld: {why}"));
+        warn(format!("the token is withheld: {why}"));
     }
     if address.past.is_some() {
         flags = flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY;
@@ -168,7 +170,7 @@ fn connect(
         Connection::open(process::current()?, &address, flags & SQLITE_OPEN_CREATE != 0)?;
     if !connection.is_exact() {
         let why = "the commits of that time were stored without times";
-        host::log(SQLITE_WARNING, &format!("tidewell: {tenant}: this state may be too old: {why}"));
+        warn(format!("this state may be too old: {why}"));
     }
     Ok((connection, flags))
 }

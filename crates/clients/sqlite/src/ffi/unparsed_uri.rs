@@ -94,7 +94,7 @@ unsafe extern "C" fn open<const LIBRARY: usize>(
     // SAFETY: the arguments are those of an `xOpen`, and every VFS's file has room for a table.
     guard::shield(SQLITE_CANTOPEN, || unsafe {
         if flags & SQLITE_OPEN_MAIN_DB != 0 && is_named_like_a_tenant(host::text(name)) {
-            host::log(SQLITE_CANTOPEN, COMPLAINT);
+            host::log(Library(LIBRARY), SQLITE_CANTOPEN, COMPLAINT);
             (*file).pMethods = &REFUSING_METHODS;
             out_flags.as_mut().into_iter().for_each(|out| *out = flags);
             return SQLITE_OK;
