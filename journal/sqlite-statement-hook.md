@@ -30,19 +30,15 @@ Every connection that attaches a tenant loses its deprecated `sqlite3_profile` a
 Each of its statements reads the clock twice, searches its own text, and lists the databases. That was not
 timed.
 
-## What remains
+## What the hook misses
 
 The hook can miss the pragma. The check at each lock covers that, unless the tenant is already locked or its
-schema is being read. These tests in `crates/tidewell/tests/sqlite/kept_locks.rs` are expected to fail:
+schema is being read.
 
-| Test | Why the hook misses the pragma |
+| Case | Why the hook misses the pragma |
 |---|---|
-| `a_trace_hook_that_is_set_amid_such_a_transaction_keeps_no_snapshot` | Setting a trace hook removes it. |
-| `nor_does_it_if_a_trace_hook_was_set_just_before_the_pragma` | The same. |
-| `a_sqlite_without_profile_hooks_keeps_no_snapshot_of_a_transaction` | It cannot be set. |
-| `a_pragma_that_is_left_unfinished_keeps_no_snapshot` | A pragma takes effect as it is prepared. |
+| The program sets a trace hook. | That removes the profile hook, and so does a later `VACUUM`. |
+| SQLite lacks `sqlite3_profile`. | It cannot be set. |
+| The pragma is left unfinished, or [is never run](bugs/sqlite-abandoned-pragma-keeps-a-snapshot.md). | A pragma takes effect as it is prepared. |
 
-`LockWatch` covered all but the second if the main database was a file, so there they are open again. They
-need a pragma within a transaction, whereas the crash needed no pragma at all.
-
-The hook also misses [a pragma that is never run, or that follows a `VACUUM`](bugs/sqlite-abandoned-pragma-keeps-a-snapshot.md).
+[An authorizer](sqlite-authorizer.md) now covers these. The hook stays for programs that have their own.

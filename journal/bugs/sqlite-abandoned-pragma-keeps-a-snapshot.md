@@ -13,14 +13,19 @@ A trace hook, a `VACUUM` of the tenant, the pragma and a failed prepare likewise
 The pragma takes effect as it is prepared, but SQLite calls no profile hook for a statement that never ran.
 In the second case, `VACUUM` ends by restoring the hooks from before it, which removes the extension's.
 
+The hook missed the pragma in [other cases too](../sqlite-statement-hook.md#what-the-hook-misses).
+
 ## The fix
 
-This bug is open, and no fix was built. Only the authorizer and the main file see the pragma as it is prepared.
-The authorizer is the program's own, and a wrapper of the main file
-[crashed programs](sqlite-shared-main-file-crashed-the-program.md).
+[The extension's authorizer](../sqlite-authorizer.md) sees the pragma as it is prepared, and carries it out for
+all databases but the tenants.
 
 ## The test
 
-`a_pragma_that_is_prepared_but_never_run_keeps_no_snapshot` and
-`a_vacuum_that_restores_a_trace_hook_keeps_no_snapshot`, in `crates/tidewell/tests/sqlite/kept_locks.rs`,
-are expected to fail.
+`a_pragma_that_is_prepared_but_never_run_keeps_no_snapshot`,
+`a_vacuum_that_restores_a_trace_hook_keeps_no_snapshot` and four more, in
+`crates/tidewell/tests/sqlite/kept_locks.rs`, were expected to fail, and now pass.
+
+## What it cost
+
+[The decision](../sqlite-authorizer.md) has the costs, and the case that remains.

@@ -106,6 +106,17 @@ impl Address {
     }
 }
 
+/// Whether a URI asks for our VFS, although SQLite would open a temporary database or one in memory.
+pub fn leads_to_no_tenant(uri: &str) -> bool {
+    let uri = uri.split_once('#').map_or(uri, |(uri, _)| uri);
+    let Some((path, query)) = uri.strip_prefix("file:").and_then(|it| it.split_once('?')) else {
+        return false;
+    };
+    let last = |key| query.rsplit('&').find_map(|pair| pair.strip_prefix(key));
+    last("vfs=") == Some("tidewell")
+        && (matches!(path, "" | ":memory:" | "%3Amemory%3A") || last("mode=") == Some("memory"))
+}
+
 /// Whether each controller in the list `urls` is also in the list `known`.
 fn is_among(urls: &str, known: &str) -> bool {
     let (Ok(urls), Ok(known)) = (urls.parse::<Peers>(), known.parse::<Peers>()) else {

@@ -199,8 +199,8 @@ async fn nor_is_it_committed_if_sqlite_keeps_the_lock() {
     let mut other = create(&rig, "shop").await;
     let mut shell = rig.attach_to_file("shop").await;
     shell.ok("PRAGMA shop.cache_size=5; PRAGMA journal_mode=OFF;").await;
-    // Setting a trace hook removes the extension's, so the draft outlasts the rollback.
-    shell.ok(&format!("BEGIN; {LARGE}\n.trace off\n{EXCLUSIVE} ROLLBACK;")).await;
+    // This removes the extension's authorizer and hook, so the draft outlasts the rollback.
+    shell.ok(&format!("BEGIN; {LARGE}\n.auth off\n.trace off\n{EXCLUSIVE} ROLLBACK;")).await;
     shell.fails(ROWS, "disk I/O error").await;
     shell.ok("PRAGMA journal_mode=MEMORY; INSERT INTO t VALUES (2);").await;
     other.checked_contents().await;

@@ -2,11 +2,14 @@
 
 use crate::python;
 use crate::rig::Rig;
-use crate::shell::Shell;
+use crate::shell::{Shell, extension};
 
 const BALANCE: &str = "SELECT balance FROM account;";
 const EXCLUSIVE: &str = "PRAGMA locking_mode=EXCLUSIVE;";
 const ATTACH: &str = "ATTACH 'file:shop?vfs=tidewell' AS shop;";
+/// These take the extension's authorizer away, in the shell and in Python, which leaves its hook.
+const NO_AUTHORIZER: &str = ".auth off";
+const OWN_AUTHORIZER: &str = "db.set_authorizer(lambda *_: sqlite3.SQLITE_OK)";
 
 async fn start() -> (Rig, Shell) {
     let rig = Rig::for_sqlite(1).await;
@@ -25,11 +28,14 @@ async fn assert_sees_new_commits(shell: &mut Shell, other: &mut Shell) {
 #[tokio::test]
 async fn a_mode_that_is_set_amid_a_transaction_keeps_no_snapshot_and_no_write_lock() {
     let (rig, mut other) = start().await;
-    for main in [rig.dir.path().join("main.db"), ":memory:".into()] {
+    let mains = [rig.dir.path().join("main.db"), ":memory:".into()];
+    for (main, setup) in mains.iter().flat_map(|main| [(main, ""), (main, NO_AUTHORIZER)]) {
         for (work, end) in [(BALANCE, "COMMIT;"), ("UPDATE account SET balance = -1;", "ROLLBACK;")]
         {
-            let mut shell = Shell::local_with_extension(&rig.cluster.url(), &main).await;
-            shell.ok(&format!("{ATTACH} ATTACH 'file:rates?vfs=tidewell' AS rates;")).await;
+            let mut shell = Shell::local_with_extension(&rig.cluster.url(), main).await;
+            shell
+                .ok(&format!("{ATTACH} ATTACH 'file:rates?vfs=tidewell' AS rates;\n{setup}"))
+                .await;
             shell.ok(&format!("BEGIN; PRAGMA rates.user_version; {work} {EXCLUSIVE} {end}")).await;
             assert_sees_new_commits(&mut shell, &mut other).await;
             assert_eq!(shell.ok("PRAGMA main.locking_mode;").await, "exclusive");
@@ -43,8 +49,8 @@ async fn a_cancelled_query_keeps_no_snapshot() {
     let (rig, mut other) = start().await;
     let mut shell = rig.attach_to_file("shop").await;
     // The progress handler cancels each of the query's first steps in turn.
-    for step in 1..=12 {
-        shell.ok(&format!("{BALANCE} {EXCLUSIVE}")).await;
+    for (setup, step) in ["", NO_AUTHORIZER].iter().flat_map(|it| (1..=12).map(move |n| (it, n))) {
+        shell.ok(&format!("{setup}\n{BALANCE} {EXCLUSIVE}")).await;
         let query = format!(".progress 1 --quiet --limit {step}\n{BALANCE}\n.progress 0");
         assert!(shell.run(&query).await.is_err() || step > 1);
         assert_sees_new_commits(&mut shell, &mut other).await;
@@ -67,10 +73,11 @@ async fn a_schema_that_is_read_again_in_exclusive_mode_keeps_no_snapshot() {
     let (rig, mut other) = start().await;
     let mut shell = rig.attach_to_file("shop").await;
     // SQLite forgets every schema when it rolls back a change to one.
-    shell
-        .ok(&format!("{BALANCE} BEGIN; CREATE TABLE main.t(x); ROLLBACK; {EXCLUSIVE} {BALANCE}"))
-        .await;
-    assert_sees_new_commits(&mut shell, &mut other).await;
+    let forget = "BEGIN; CREATE TABLE main.t(x); ROLLBACK;";
+    for setup in ["", NO_AUTHORIZER] {
+        shell.ok(&format!("{setup}\n{BALANCE} {forget} {EXCLUSIVE} {BALANCE}")).await;
+        assert_sees_new_commits(&mut shell, &mut other).await;
+    }
 }
 
 /// Runs a program that has `other`, a connection to the tenant, and the statements above.
@@ -132,8 +139,12 @@ print(*db.execute(BALANCE).fetchone())
 
 #[tokio::test]
 async fn a_cursor_that_is_closed_early_keeps_no_snapshot() {
-    assert_closed_cursor_keeps_no_snapshot("db.execute(EXCLUSIVE).fetchall()").await;
-    assert_closed_cursor_keeps_no_snapshot("db.execute(EXCLUSIVE).close()").await;
+    for setup in ["", OWN_AUTHORIZER] {
+        for end in ["fetchall", "close"] {
+            let request = format!("{setup}\ndb.execute(EXCLUSIVE).{end}()");
+            assert_closed_cursor_keeps_no_snapshot(&request).await;
+        }
+    }
 }
 
 /// Runs `setup` and the pragma, and then looks for a table before and after another makes it.
@@ -149,25 +160,20 @@ async fn assert_failed_prepare_keeps_no_snapshot(setup: &str) {
 #[tokio::test]
 async fn a_statement_that_fails_to_prepare_keeps_no_snapshot() {
     assert_failed_prepare_keeps_no_snapshot("").await;
+    assert_failed_prepare_keeps_no_snapshot(NO_AUTHORIZER).await;
 }
 
-/// An open bug: see `journal/sqlite-statement-hook.md`.
 #[tokio::test]
-#[should_panic(expected = "an old snapshot")]
 async fn nor_does_it_if_a_trace_hook_was_set_just_before_the_pragma() {
     assert_failed_prepare_keeps_no_snapshot(".trace off").await;
 }
 
-/// An open bug: see `journal/sqlite-statement-hook.md`.
 #[tokio::test]
-#[should_panic(expected = "an old snapshot")]
 async fn a_pragma_that_is_left_unfinished_keeps_no_snapshot() {
     assert_closed_cursor_keeps_no_snapshot("unfinished = db.execute(EXCLUSIVE)").await;
 }
 
-/// An open bug: see `journal/sqlite-statement-hook.md`.
 #[tokio::test]
-#[should_panic(expected = "an old snapshot")]
 async fn a_trace_hook_that_is_set_amid_such_a_transaction_keeps_no_snapshot() {
     let (rig, mut other) = start().await;
     let mut shell = Shell::local_with_extension(&rig.cluster.url(), ":memory:".as_ref()).await;
@@ -175,29 +181,27 @@ async fn a_trace_hook_that_is_set_amid_such_a_transaction_keeps_no_snapshot() {
     assert_sees_new_commits(&mut shell, &mut other).await;
 }
 
-/// An open bug: see `journal/sqlite-statement-hook.md`.
 #[tokio::test]
-#[should_panic(expected = "an old snapshot")]
 async fn a_pragma_that_is_prepared_but_never_run_keeps_no_snapshot() {
     // Python prepares the first statement, and finalizes it on finding a second.
     let request = "try: db.execute(EXCLUSIVE + BALANCE)\nexcept sqlite3.ProgrammingError: pass";
     assert_closed_cursor_keeps_no_snapshot(request).await;
 }
 
-/// An open bug: see `journal/sqlite-statement-hook.md`.
 #[tokio::test]
-#[should_panic(expected = "an old snapshot")]
 async fn a_vacuum_that_restores_a_trace_hook_keeps_no_snapshot() {
     assert_failed_prepare_keeps_no_snapshot(".trace off\nVACUUM shop;").await;
 }
 
 /// Returns the version that a connection reads after `statements`, once another has set it to 2.
-async fn version_without_profile_hooks(statements: &str) -> String {
+async fn version_without_profile_hooks(setup: &str, statements: &str) -> String {
     let (rig, _) = start().await;
     let program = format!(
         r#"
 db = connect("main.db")
-db.executescript("CREATE TABLE notes(x); {ATTACH} {statements}")
+db.executescript("CREATE TABLE notes(x); {ATTACH}")
+{setup}
+db.executescript("{statements}")
 connect("file:shop?vfs=tidewell").execute("PRAGMA user_version=2")
 print(*db.execute("PRAGMA shop.user_version").fetchone())
 "#
@@ -208,13 +212,46 @@ print(*db.execute("PRAGMA shop.user_version").fetchone())
 #[tokio::test]
 async fn a_sqlite_without_profile_hooks_shows_no_old_header() {
     let statements = format!("VACUUM; {EXCLUSIVE} SELECT * FROM notes;");
-    assert_eq!(version_without_profile_hooks(&statements).await, "2");
+    for setup in ["", OWN_AUTHORIZER] {
+        assert_eq!(version_without_profile_hooks(setup, &statements).await, "2");
+    }
 }
 
-/// An open bug: see `journal/sqlite-statement-hook.md`.
 #[tokio::test]
-#[should_panic(expected = "an old snapshot")]
 async fn a_sqlite_without_profile_hooks_keeps_no_snapshot_of_a_transaction() {
     let statements = format!("BEGIN; {BALANCE} {EXCLUSIVE} COMMIT;");
-    assert_eq!(version_without_profile_hooks(&statements).await, "2", "an old snapshot");
+    assert_eq!(version_without_profile_hooks("", &statements).await, "2", "an old snapshot");
+}
+
+#[tokio::test]
+async fn a_connection_that_is_older_than_the_extension_keeps_no_snapshot() {
+    let (rig, mut other) = start().await;
+    let load = format!(".load {}", extension().display());
+    for load in [format!(".connection 1\n{load}\n.connection 0"), load] {
+        let mut shell = Shell::start(&rig.cluster.url());
+        shell.ok(&format!("SELECT 1;\n{load}\n{ATTACH} BEGIN; {BALANCE}")).await;
+        shell.ok(&format!(".trace off\n{EXCLUSIVE} COMMIT;")).await;
+        assert_sees_new_commits(&mut shell, &mut other).await;
+    }
+}
+
+#[tokio::test]
+async fn a_programs_own_authorizer_stays_in_force() {
+    const PROGRAM: &str = r#"
+db = connect(":memory:")
+db.set_authorizer(lambda _action, _table, column, *_: sqlite3.SQLITE_IGNORE * (column == "balance"))
+db.enable_load_extension(True)
+db.load_extension(sys.argv[1])
+db.execute(ATTACH)
+print(*db.execute(BALANCE).fetchone())
+"#;
+    assert_eq!(run_python(PROGRAM).await, "None");
+}
+
+/// An open bug: see `journal/sqlite-authorizer.md`.
+#[tokio::test]
+#[should_panic(expected = "an old snapshot")]
+async fn a_program_with_its_own_authorizer_keeps_no_snapshot() {
+    let request = format!("{OWN_AUTHORIZER}\nunfinished = db.execute(EXCLUSIVE)");
+    assert_closed_cursor_keeps_no_snapshot(&request).await;
 }

@@ -61,11 +61,26 @@ print(*(connect(name).execute("SELECT 7").fetchone()[0] for name in (":memory:",
     assert_eq!(python::run(&rig, PROGRAM).await, "7 7");
 }
 
+#[tokio::test]
+async fn a_name_that_leads_to_no_tenant_is_not_attached() {
+    // The first connection is the one that loads the extension.
+    for reopen in ["", ".open :memory:"] {
+        let mut shell = Shell::start("");
+        shell.ok(&format!(".load {}\n{reopen}\n.log stdout", extension().display())).await;
+        for name in ["?", ":memory:?", "shop?mode=memory&"] {
+            let name = format!("'file:{name}vfs=tidewell'");
+            shell.fails(&format!("ATTACH {name} AS shop;"), "needs a tenant's name").await;
+            shell.fails(&format!("VACUUM INTO {name};"), "needs a tenant's name").await;
+        }
+        shell.ok("ATTACH '' AS a; ATTACH ':memory:' AS b; ATTACH 'file:c?mode=memory' AS c;").await;
+    }
+}
+
 /// An open bug: see `journal/bugs/sqlite-empty-name-had-no-tenant.md`.
 #[tokio::test]
 #[should_panic(expected = "no tenant")]
-async fn a_name_that_leads_to_no_tenant_is_not_attached() {
+async fn a_computed_name_that_leads_to_no_tenant_is_not_attached() {
     let mut shell = Shell::local_with_extension("", ":memory:".as_ref()).await;
-    let commit = "ATTACH 'file:?vfs=tidewell' AS shop; CREATE TABLE shop.t(x);";
+    let commit = "ATTACH 'file:' || '?vfs=tidewell' AS shop; CREATE TABLE shop.t(x);";
     shell.run(commit).await.expect_err("a commit went to no tenant");
 }

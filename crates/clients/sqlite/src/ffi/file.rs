@@ -16,7 +16,7 @@ use super::locking_mode::{self, LockingMode};
 use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
 use super::schema::Schema;
-use super::{host, pragma, statement_hook, super_journal};
+use super::{authorizer, host, pragma, statement_hook, super_journal};
 use crate::connection::{Connection, Lock, Turn};
 use crate::database::Intent;
 use crate::failure::Failure;
@@ -320,6 +320,8 @@ unsafe extern "C" fn file_control(
             SQLITE_FCNTL_PDB => {
                 (*file.cast::<File>()).handle = argument.cast();
                 if let Some(schema) = schema(file).filter(Schema::is_being_attached) {
+                    // The connection may be older than the extension.
+                    authorizer::install(schema.library(), *argument.cast());
                     // SQLite ignores an error here, but the first lock checks the mode again.
                     _ = locking_mode::end_exclusive_default(&schema);
                 }

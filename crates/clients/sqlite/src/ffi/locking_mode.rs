@@ -8,7 +8,8 @@
 //! | That pragma comes | The tenant |
 //! |---|---|
 //! | before the `ATTACH` | does not inherit the mode: [`end_exclusive_default`] |
-//! | later | is reset as the pragma ends, by `statement_hook` |
+//! | later | is left out as the pragma is prepared: [`make_files_exclusive`] |
+//! | later, in a program with its own authorizer | is reset as the pragma ends, by `statement_hook` |
 //!
 //! A program can remove that hook, so a tenant also grants no lock until [`reset`] has succeeded.
 
@@ -71,4 +72,18 @@ pub fn end_exclusive_default(schema: &Schema) -> Result<(), c_int> {
     let outcome = schema.run("PRAGMA locking_mode=normal");
     let restored = exclusive.iter().map(|database| database.run_pragma("locking_mode=exclusive"));
     restored.collect::<Vec<_>>().into_iter().chain([outcome]).try_for_each(|it| it.map(drop))
+}
+
+/// Carries out `PRAGMA locking_mode=EXCLUSIVE` for all databases but the attached tenants, and tells
+/// whether it has. Without such tenants, or if the main database will decline, it does nothing.
+pub fn make_files_exclusive(connection: &Schema) -> bool {
+    if connection.is_main_a_tenant() || connection.tenants().next().is_none() {
+        return false;
+    }
+    // These take effect as they are prepared, even if a progress handler then cancels them.
+    _ = connection.run("PRAGMA locking_mode=exclusive");
+    for tenant in connection.tenants() {
+        _ = tenant.set_normal_mode();
+    }
+    true
 }

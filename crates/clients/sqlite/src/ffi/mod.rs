@@ -6,6 +6,7 @@
 //! is a nameless temporary file of the default VFS. So no name of ours exists, or needs deleting.
 #![allow(unsafe_code)]
 
+mod authorizer;
 mod discarded_journal;
 mod file;
 mod guard;
@@ -62,7 +63,7 @@ struct Vfs {
 /// Only SQLite may call this, as the entry point of an extension.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sqlite3_extension_init(
-    _: *mut sqlite3,
+    connection: *mut sqlite3,
     message: *mut *mut c_char,
     api: *const sqlite3_api_routines,
 ) -> c_int {
@@ -79,7 +80,11 @@ unsafe extern "C" fn sqlite3_extension_init(
         let Some(library) = Library::of(api) else {
             return refuse(c"too many SQLite libraries in this process have loaded Tidewell");
         };
-        register(library, api).unwrap_or(SQLITE_ERROR)
+        let code = register(library, api).unwrap_or(SQLITE_ERROR);
+        if code == SQLITE_OK_LOAD_PERMANENTLY {
+            authorizer::install(library, connection);
+        }
+        code
     })
 }
 
@@ -92,6 +97,7 @@ unsafe fn register(library: Library, api: *const sqlite3_api_routines) -> Option
         let (find, register) = ((*api).vfs_find?, (*api).vfs_register?);
         host::remember(library, api)?;
         schema::remember(library, api)?;
+        authorizer::remember(library, api);
         if !find(VFS_NAME.as_ptr()).is_null() {
             return Some(SQLITE_OK_LOAD_PERMANENTLY);
         }

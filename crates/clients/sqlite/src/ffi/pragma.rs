@@ -61,8 +61,8 @@ pub fn read(schema: &Schema, name: &str, value: Option<&str>) -> Result<Pragma, 
 ///
 /// # Safety
 ///
-/// `value` is the `char*` that `SQLITE_FCNTL_PRAGMA` passed, and is not null. SQLite has copied it from
-/// the statement for this one pragma.
+/// `value` is the `char*` that `SQLITE_FCNTL_PRAGMA` or the authorizer got, and is not null. SQLite has
+/// copied it from the statement for this one pragma.
 pub unsafe fn turn_into_query(value: *mut c_char) {
     // SAFETY: as above. The terminator of an empty string is left alone.
     unsafe {

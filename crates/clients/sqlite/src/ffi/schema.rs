@@ -119,6 +119,11 @@ impl Schema {
         files.filter(|file| !file.is_null()).map(|file| Schema { file, ..*self })
     }
 
+    pub fn tenants(&self) -> impl Iterator<Item = Schema> {
+        // SAFETY: the file of an open database is its pager's own.
+        self.all().filter(|it| file::is_tenant(unsafe { &*it.file }))
+    }
+
     /// Whether a transaction is using this database, as is assumed without a name.
     pub fn has_transaction(&self) -> bool {
         // SAFETY: see `new`.

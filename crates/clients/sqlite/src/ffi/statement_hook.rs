@@ -1,8 +1,9 @@
 //! Takes attached tenants out of exclusive mode as a statement ends.
 //!
 //! SQLite shows `PRAGMA locking_mode=EXCLUSIVE` only to the main database's file. If a tenant is
-//! locked at that time, SQLite may never call its file again. So the extension needs a hook on the
-//! connection. The hook has no state but that connection, which alone calls it.
+//! locked at that time, SQLite may never call its file again. So where a program has an authorizer of
+//! its own, the extension needs a hook on the connection. The hook has no state but that connection,
+//! which alone calls it.
 
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::ptr::{null, null_mut};
@@ -41,7 +42,7 @@ unsafe extern "C" fn after_statement<const LIBRARY: usize>(
         };
         let may_have_set_mode =
             !sql.is_null() && mentions_locking_mode(CStr::from_ptr(sql).to_bytes());
-        for tenant in connection.all().filter(|it| file::is_tenant(&*it.file())) {
+        for tenant in connection.tenants() {
             if file::is_locked(tenant.file()) && !tenant.has_transaction() {
                 // SQLite unlocks as this read ends. If it is cancelled, the next statement repeats it.
                 _ = tenant.set_normal_mode().and_then(|()| tenant.run_pragma("schema_version"));

@@ -15,11 +15,11 @@ use libsqlite3_sys::*;
 use super::library::{Library, PerLibrary, instance};
 use super::methods::{method_table, sync, zeroed};
 use super::schema::Schema;
-use super::{VFS_NAME, guard, host};
+use super::{VFS_NAME, authorizer, guard, host};
 
 const COMPLAINT: &str = "this name asks for vfs=tidewell, but SQLite took it for a local file; \
     turn URIs on, with uri=True in Python or SQLITE_USE_URI=1 for better-sqlite3";
-const NO_TENANT: &str = "vfs=tidewell needs a tenant's name; \
+pub const NO_TENANT: &str = "vfs=tidewell needs a tenant's name; \
     with an empty name, :memory: or mode=memory, SQLite would keep the database in this process";
 /// The full path of every name that should have been a tenant's URI.
 const REFUSED_PATH: &CStr = c"/file:?vfs=tidewell";
@@ -128,6 +128,7 @@ unsafe extern "C" fn check<const LIBRARY: usize>(
         {
             NO_TENANT
         } else {
+            authorizer::install(Library(LIBRARY), connection);
             return SQLITE_OK;
         };
         *message = host::string(Library(LIBRARY), complaint);

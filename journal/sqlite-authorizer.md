@@ -1,0 +1,55 @@
+# The extension takes a connection's authorizer if that is vacant
+
+## The problem
+
+`PRAGMA locking_mode=EXCLUSIVE` sets a flag in every attached pager as it is prepared. A pager that is locked at
+that time never unlocks, and answers later transactions from its cache without one call to its file.
+[The statement hook](sqlite-statement-hook.md) hears of the pragma only as it ends, and six tests showed an old
+snapshot where the hook missed that. Likewise, `ATTACH 'file:?vfs=tidewell'` calls no method of the VFS.
+
+## The options
+
+By the source of SQLite 3.55, just two callbacks run before the pragma takes effect: the authorizer, and
+`xFileControl` of the main database. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Really hold the write lock in that mode, so that the snapshot stays the newest | The extension would have to know of the mode, which is the problem itself. |
+| Refuse the pragma in a wrapper of the main file | A main database in memory has no file, and the wrapper [crashed programs](bugs/sqlite-shared-main-file-crashed-the-program.md). |
+| Turn off SQLite's cache for attached tenants, so that each transaction reads page 1 | It was timed with pragmas; see below. It is not enough, since SQLite reads no page of an empty database, and a program can set `cache_size` again. |
+| Always set an authorizer | It would silently remove one that confines untrusted SQL. |
+| **Set an authorizer only where there is none** | Chosen. It also sees the `ATTACH`. |
+
+These are medians of five runs, on an attached tenant of 100,000 rows and a busy machine.
+
+| SQLite's cache | A scan | A join by key | 100,000 inserts into an index |
+|---|---|---|---|
+| 2 MB, the default | 27 ms | 421 ms | 130 ms |
+| 64 MB, which holds the table | 12 ms | 106 ms | 140 ms |
+| None | 17 ms | 456 ms | 648 ms |
+| None, with `cache_spill=250` | 16 ms | 351 ms | 133 ms |
+
+## A wrong guess
+
+Earlier pages gave up on the authorizer because it "is the program's own". Most programs set none, and one that
+sets its own later simply replaces ours. The obstacle is one that was set earlier, since SQLite has no call that
+returns it. `ffi/authorizer.rs` finds it without knowing a connection's layout. It copies the connection's
+allocation, sets a probe, and reads in the copy what the probe has replaced. It writes only through
+`sqlite3_set_authorizer`.
+
+The authorizer is set on the connection that loads the extension, on each new one, and at each `ATTACH` of a
+tenant. For the pragma, it sets the mode itself, resets the tenants, and turns the program's statement into a query
+of the mode. SQLite's manual forbids statements within an authorizer. But for a pragma, SQLite calls the authorizer
+directly before `SQLITE_FCNTL_PRAGMA`, in which the extension has always run them.
+
+## The cost
+
+SQLite calls the authorizer for each table and column of a statement that it prepares, also on connections without
+tenants. It returns after two comparisons, which was not timed. An `ATTACH` of a tenant has the connection's other
+statements prepared again.
+
+## What remains
+
+A program that sets or clears the authorizer has only the statement hook, with its gaps. So the hook stays.
+`a_program_with_its_own_authorizer_keeps_no_snapshot` is expected to fail. Calling the program's authorizer from
+ours would not close the gap, since the program can replace ours at any time, and nothing tells the extension.
