@@ -79,6 +79,8 @@ pub struct Connection {
     lock: Lock,
     draft: Draft,
     written_bytes: usize,
+    /// What SQLite has read under the write lock, and so may have put in its journals.
+    read_bytes: usize,
     index_prefetch: IndexPrefetch,
     is_doomed: bool,
     /// The file was empty under the present lock, so SQLite has made up the header that it holds.
@@ -104,6 +106,7 @@ impl Connection {
             lock: Lock::None,
             draft: Draft::default(),
             written_bytes: 0,
+            read_bytes: 0,
             index_prefetch: IndexPrefetch::default(),
             is_doomed: false,
             has_own_header: false,
@@ -197,6 +200,9 @@ impl Connection {
         if self.lock == Lock::Read && offset > VERSION_OFFSET && self.database.holds_lock() {
             self.runtime.block_on(self.database.release_lock());
         }
+        if self.lock == Lock::Write {
+            self.read_bytes += buffer.len();
+        }
         let fetched_before = self.fetched();
         let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
@@ -237,12 +243,14 @@ impl Connection {
         })
     }
 
-    /// Whether the transaction has written so much, since this last said so, that its journals should
-    /// leave memory.
-    pub fn take_due_move_of_journals(&mut self) -> bool {
-        let is_due = self.written_bytes >= LARGE_JOURNAL_BYTES;
-        self.written_bytes %= LARGE_JOURNAL_BYTES;
-        is_due
+    /// Whether the transaction has written so much, since this last said so, that its journals may be large.
+    pub fn take_large_writes(&mut self) -> bool {
+        take_if_large(&mut self.written_bytes)
+    }
+
+    /// The same for its reads. SQLite journals a page that it empties, but never writes it.
+    pub fn take_large_reads(&mut self) -> bool {
+        take_if_large(&mut self.read_bytes)
     }
 
     pub fn has_spilled(&self) -> bool {
@@ -337,7 +345,7 @@ impl Connection {
 
     fn forget_transaction(&mut self) {
         self.draft = Draft::default();
-        self.written_bytes = 0;
+        (self.written_bytes, self.read_bytes) = (0, 0);
         self.stage = Stage::Open;
         self.has_entry = false;
         self.overwrites_file = false;
@@ -381,4 +389,8 @@ impl Connection {
     fn check(&self) -> Result<(), Failure> {
         if self.is_doomed { Err(Failure::Doomed) } else { Ok(()) }
     }
+}
+
+fn take_if_large(bytes: &mut usize) -> bool {
+    mem::replace(bytes, *bytes % LARGE_JOURNAL_BYTES) >= LARGE_JOURNAL_BYTES
 }

@@ -3,6 +3,7 @@
 use tidewell_local::Node;
 
 use crate::full::{FULL, limit};
+use crate::python;
 use crate::rig::{Rig, eventually, outage};
 use crate::shell::Shell;
 use crate::statements::fetched;
@@ -143,4 +144,23 @@ async fn a_large_vacuum_that_fails_without_its_journal_changes_nothing() {
     assert_eq!((shell.number(LSN).await, &shell.checked_contents().await), (lsn, &expected));
     shell.ok("UPDATE t SET k = -k WHERE k > 99000; UPDATE t SET k = -k WHERE k < 0;").await;
     assert_eq!(rig.open("shop").await.checked_contents().await, expected);
+}
+
+#[tokio::test]
+async fn a_delete_that_writes_few_pages_moves_its_journals_out_of_memory() {
+    // SQLite's own count of its memory includes the journals, and is the same in every run.
+    const PROGRAM: &str = r#"
+import ctypes
+peak_bytes = ctypes.CDLL("libsqlite3.so.0").sqlite3_memory_highwater
+db = connect("file:shop?vfs=tidewell")
+db.execute("PRAGMA secure_delete=FAST")
+for work in "BEGIN; {}; ROLLBACK", "BEGIN; SAVEPOINT s; {}; ROLLBACK TO s; COMMIT", "{}":
+    db.executescript(work.format("DELETE FROM t WHERE k > 10"))
+    print(*db.execute("SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM t").fetchone())
+assert 0 < peak_bytes(0) < 24 << 20, peak_bytes(0)
+"#;
+    let rig = Rig::for_sqlite(1).await;
+    let small_rows = IMPORT.replace("990", "100").replace("100000)", "400000)");
+    rig.open("shop").await.ok(&small_rows).await;
+    assert_eq!(python::run(&rig, PROGRAM).await, "400000 ok\n400000 ok\n10 ok");
 }

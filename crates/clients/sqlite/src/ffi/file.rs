@@ -196,7 +196,11 @@ unsafe extern "C" fn read(
     // SAFETY: see the top.
     unsafe {
         let buffer = zeroed(buffer, length);
+        let schema = schema(file);
         with(file, SQLITE_IOERR_READ, |connection| {
+            if let Some(schema) = schema.filter(|_| connection.take_large_reads()) {
+                _ = schema.move_journals_to_files();
+            }
             let is_whole = connection.read(offset as u64, buffer)? == buffer.len();
             Ok(if is_whole { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
         })
@@ -215,8 +219,7 @@ unsafe extern "C" fn write(
         let schema = schema(file);
         with(file, SQLITE_IOERR_WRITE, |connection| {
             connection.write(offset as u64, bytes).map_err(|it| explain(schema.as_ref(), it))?;
-            if let Some(schema) = schema.as_ref().filter(|_| connection.take_due_move_of_journals())
-            {
+            if let Some(schema) = schema.as_ref().filter(|_| connection.take_large_writes()) {
                 if connection.overwrites_file && schema.discard_journal() {
                     connection.hide_old_pages();
                 } else {

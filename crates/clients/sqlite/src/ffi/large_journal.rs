@@ -17,6 +17,8 @@ use crate::failure::is_full;
 use crate::temp_file::TempFile;
 
 const COPIED_AT_ONCE_BYTES: usize = 1 << 20;
+/// A transaction that reads much and changes little needs no temporary file.
+const SMALL_BYTES: sqlite3_int64 = 1 << 20;
 
 #[repr(C)]
 struct Journal {
@@ -26,7 +28,7 @@ struct Journal {
 
 /// The methods that a journal in memory has.
 static METHODS: sqlite3_io_methods = method_table!(without_locks);
-/// The address of the table that SQLite's journals in memory have, once one has been moved.
+/// The address of the table that SQLite's journals in memory have, once one has been seen.
 static METHODS_IN_MEMORY: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 /// Moves a transaction's journal, and that of its statements and savepoints, if they are in memory.
@@ -58,7 +60,7 @@ pub unsafe fn move_to_files(
     Ok(())
 }
 
-/// Does nothing unless `journal` is open and in memory. If it fails, the journal is as it was.
+/// Does nothing unless `journal` is open, in memory and not small. If it fails, the journal is as it was.
 unsafe fn move_to_file(journal: *mut sqlite3_file) -> io::Result<()> {
     // SAFETY: see `move_to_files`. A pager's journal has room for a file of our VFS, which is larger than this one.
     unsafe {
@@ -79,8 +81,12 @@ unsafe fn move_to_file(journal: *mut sqlite3_file) -> io::Result<()> {
             SQLITE_OK => Ok(()),
             _ => Err(io::Error::other(format!("SQLite's journal gave the code {code}"))),
         };
-        let (mut file, mut bytes) = (Box::new(TempFile::create()?), 0);
+        let mut bytes = 0;
         check(file_size(journal, &mut bytes))?;
+        if bytes <= SMALL_BYTES {
+            return Ok(());
+        }
+        let mut file = Box::new(TempFile::create()?);
         let mut buffer = vec![0; COPIED_AT_ONCE_BYTES];
         for offset in (0..bytes).step_by(COPIED_AT_ONCE_BYTES) {
             let piece = &mut buffer[..COPIED_AT_ONCE_BYTES.min((bytes - offset) as usize)];

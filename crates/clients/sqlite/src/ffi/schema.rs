@@ -257,7 +257,7 @@ impl Schema {
         journal.is_none_or(|journal| !journal.pMethods.is_null())
     }
 
-    /// To be called while SQLite writes to the database, and so not to its journal.
+    /// To be called while SQLite reads or writes the database, and so not its journal.
     pub fn move_journals_to_files(&self) -> io::Result<()> {
         let Some(name) = self.name() else { return Ok(()) };
         let journal = self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER);
