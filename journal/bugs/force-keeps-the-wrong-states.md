@@ -1,4 +1,4 @@
-# A forced deletion keeps or gives up the wrong states
+# A forced deletion kept or gave up the wrong states
 
 ## Who found it
 
@@ -8,7 +8,9 @@ An independent test of administrative requests, by a model.
 
 The first of two deleted tenants was undeleted, the head was damaged, and the name was purged by
 force. The purged tenant could still be undeleted, and the other one was gone. Likewise, if the
-index of a purge by incarnation is damaged, a forced deletion keeps the purged tenant again.
+index of a purge by incarnation is damaged, a forced deletion keeps the purged tenant again. A
+third route turned up with the fix: if the index of a creation was damaged, force destroyed the name's
+previous tenant.
 
 ## The cause
 
@@ -17,15 +19,16 @@ which change followed it.
 
 ## The fix
 
-None has been tried, and the bug is open. Keeping every state would revive purged tenants, and
-giving all of them up was [an earlier bug](a-forced-deletion-destroyed-an-earlier-tenant.md). A fix
-probably has to record the intended change in the attach index.
+A change that alters which states force would spare is committed twice before it is reported. The
+newest two indexes are always kept, so the one below a damaged head knows of every confirmed change.
+See [the design](../exact-purges.md).
 
 ## The test
 
-`forced_purge_after_an_undelete_keeps_the_wrong_tenant.py` and
-`force_revives_a_purged_earlier_tenant.py`, among the known issues.
+The three tests with `although_the_index_of` in their names, in
+`crates/tidewell/tests/promises/names/kept_states.rs`.
 
 ## What it cost
 
-Nothing yet.
+Such a change takes one more PUT in series. Only a name that keeps an earlier tenant has them. If
+both copies are lost, force still goes by the index before the change.

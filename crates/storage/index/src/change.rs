@@ -256,6 +256,10 @@ impl Attached {
             self.indexes().mark_name_as_indexed().await;
         }
         let version = settle(self.indexes(), index.header(), &root.into()).await?;
+        let (index, version) = match self.needs_second_copy(index.header()) {
+            true => Box::pin(self.commit_second_copy(&index)).await?,
+            false => (index, version),
+        };
         Ok(Committer::new(self.store, index, version, names_used, self.memory))
     }
 

@@ -3,12 +3,18 @@
 //! Force gives up the states of the name's last tenant, and spares its earlier tenants. The head's
 //! list may be unreadable, and lost indexes may have expired a state and deleted its objects. So the
 //! list is taken from the newest undamaged index, and each state in it is checked.
+//!
+//! That index must not be older than the last change to the list. So a change that alters which
+//! states force would spare is committed twice, and either copy can be lost.
 
-use tidewell_store::ReadError;
+use tidewell_store::{ReadError, Version};
+use tidewell_types::IndexState;
 
+use super::ChangeError;
 use crate::attach::Attached;
+use crate::commit::{CommitError, encode_checked, settle};
 use crate::errors::{IndexError, Required};
-use crate::index::{Borrower, Retired, Root};
+use crate::index::{Borrower, Header, Index, Retired, Root};
 use crate::keys;
 use crate::restore::{check_objects, find_newest_undamaged};
 use crate::stored::Indexes;
@@ -23,9 +29,8 @@ impl Attached {
         };
         let newest = self.store.retry_forever(|| unless_damaged(read_newest())).await;
         let Some(Root { header, .. }) = newest else { return Vec::new() };
-        let is_earlier = |state: &Retired| state.created != header.namespace.created;
         let mut whole = Vec::new();
-        for state in Vec::from_iter(header.kept_states().copied().filter(is_earlier)) {
+        for state in earlier_states(&header) {
             let check = || unless_damaged(is_whole(indexes, state.number));
             if self.store.retry_forever(check).await == Some(true) {
                 whole.push(state);
@@ -33,6 +38,37 @@ impl Attached {
         }
         whole
     }
+
+    /// Whether salvage would find other states than `change` lists, if that index were lost.
+    pub(super) fn needs_second_copy(&self, change: &Header) -> bool {
+        match self.header().state {
+            // Salvage passes over a damaged attach index, and a sweep may remove what lies below it.
+            IndexState::Damaged => !earlier_states(change).is_empty(),
+            _ => earlier_states(change) != earlier_states(self.header()),
+        }
+    }
+
+    /// Commits the next index, which says the same as `first`. The change has already been made, so
+    /// no failure here is a refusal: each leaves the outcome to the next attach.
+    pub(super) async fn commit_second_copy(
+        &self,
+        first: &Index,
+    ) -> Result<(Index, Version), ChangeError> {
+        let unsettled = || ChangeError::Fenced { stored: first.generation() };
+        let copy =
+            Index::new(first.header().next(), first.map().clone()).map_err(|_| unsettled())?;
+        let root = encode_checked(&copy).map_err(|_| unsettled())?;
+        match settle(self.indexes(), copy.header(), &root.into()).await {
+            Ok(version) => Ok((copy, version)),
+            Err(fenced @ CommitError::Fenced { .. }) => Err(fenced.into()),
+            Err(_) => Err(unsettled()),
+        }
+    }
+}
+
+/// The kept states of other tenants than the name's last.
+fn earlier_states(header: &Header) -> Vec<Retired> {
+    header.kept_states().filter(|it| it.created != header.namespace.created).copied().collect()
 }
 
 /// Fails only if the store gave no answer.

@@ -1,6 +1,7 @@
 //! Nothing destroys a deleted or replaced state within its grace period, unless it was asked to.
 
 use tidewell_local::Node;
+use tidewell_protocol::control::RetiredIndex;
 use tidewell_protocol::http::{Point, Undelete};
 use tidewell_types::{ErrorCode, Lsn, TenantName};
 
@@ -178,4 +179,51 @@ async fn a_forced_purge_of_an_earlier_incarnation_is_refused_if_the_head_is_dama
     let path = format!("/v1/tenants/shop?purge=true&force=true&incarnation={first}");
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     assert_eq!(http.delete(rig.cluster.url() + &path).send().await.unwrap().status(), 409);
+}
+
+async fn damage_and_delete_by_force(rig: &Rig) {
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.damage_head("shop").await;
+    rig.cluster.start(Node::Server(0)).await.unwrap();
+    rig.client.force_delete_tenant(&name()).await.unwrap();
+}
+
+async fn kept_states(rig: &Rig) -> Vec<RetiredIndex> {
+    rig.client.deleted_tenants().await.unwrap().into_iter().flat_map(|it| it.retired).collect()
+}
+
+#[tokio::test]
+async fn force_gives_up_the_undeleted_tenant_although_the_index_of_the_undelete_is_damaged() {
+    let (rig, _, newcomer) = with_earlier_tenant().await;
+    rig.client.delete_tenant(&name()).await.unwrap();
+    let before = kept_states(&rig).await;
+    let undelete = Undelete { index: Some(before[0].index) };
+    rig.client.undelete_tenant_with(&name(), undelete).await.unwrap();
+    damage_and_delete_by_force(&rig).await;
+    assert_eq!(kept_states(&rig).await, before[1..]);
+    assert_comes_back(&rig, newcomer).await;
+}
+
+#[tokio::test]
+async fn force_revives_no_earlier_tenant_although_the_index_of_its_purge_is_damaged() {
+    let rig = Rig::start(1).await;
+    for _ in 0..3 {
+        rig.create("shop", 0).await.save(3).await;
+        rig.client.delete_tenant(&name()).await.unwrap();
+    }
+    let before = kept_states(&rig).await;
+    rig.client.purge_incarnation(&name(), before[0].incarnation).await.unwrap();
+    damage_and_delete_by_force(&rig).await;
+    assert_eq!(kept_states(&rig).await, before[1..2]);
+}
+
+#[tokio::test]
+async fn force_spares_the_earlier_tenant_although_the_index_of_the_next_creation_is_damaged() {
+    let rig = Rig::start(1).await;
+    let mut earlier = rig.create("shop", 0).await;
+    earlier.save(3).await;
+    rig.client.delete_tenant(&name()).await.unwrap();
+    rig.create("shop", 0).await;
+    damage_and_delete_by_force(&rig).await;
+    assert_comes_back(&rig, earlier).await;
 }
