@@ -8,11 +8,11 @@ use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::{Point, Route};
 use tidewell_protocol::listing::Gaps;
-use tidewell_types::{PageNo, TenantName};
+use tidewell_types::{ErrorCode, PageNo, TenantName};
 
 use crate::branches::branch;
 use crate::restore::{VAULT, run};
-use crate::rig::{Rig, eventually, outage};
+use crate::rig::{Rig, eventually, outage, refusal};
 
 fn names(routes: &[Route]) -> Vec<&str> {
     routes.iter().map(|route| route.tenant.as_str()).collect()
@@ -86,10 +86,12 @@ async fn a_damaged_tenant_is_named_and_hides_no_other() {
     rig.damage_head("damaged").await;
     rig.restart(Node::Controller).await;
     rig.cluster.start(Node::Server(0)).await.unwrap();
-    assert_eq!(names(&rig.client.list_tenants().await.unwrap()), ["damaged", "shop"]);
+    let gaps = async || rig.client.partial_tenants().await.unwrap().gaps;
+    assert_eq!(refusal(damaged.tenant.state().await), ErrorCode::Corrupt);
+    eventually("it was named", async || gaps().await == lacking(damaged.tenant.name())).await;
+    assert_eq!(names(&rig.client.partial_tenants().await.unwrap().listed), ["damaged", "shop"]);
 
     rig.wipe(Node::Controller).await;
-    let gaps = async || rig.client.partial_tenants().await.unwrap().gaps;
     eventually("it was named", async || gaps().await == lacking(damaged.tenant.name())).await;
     assert_fails(&rig, "tenant list", &["\"shop\"", "for damaged"]).await;
 }
@@ -115,6 +117,29 @@ async fn old_records_do_not_bring_back_a_purged_tenant() {
     assert_refused(&rig, "/v1/deleted-tenants").await;
     rig.store().release(reads).await.unwrap();
     assert_eq!(rig.client.deleted_tenants().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn old_records_do_not_vouch_for_a_tenant_whose_head_cannot_be_read() {
+    let rig = Rig::start(1).await;
+    let name = rig.create("shop", 0).await.tenant.name().clone();
+    let (records, copy) = (rig.cluster.dir_of(Node::Controller), rig.dir.path().join("copy"));
+    rig.cluster.kill(Node::Controller).await;
+    copy_files(&records, &copy);
+    rig.restart(Node::Controller).await;
+    rig.client.delete_tenant(&name).await.unwrap();
+
+    rig.cluster.kill(Node::Controller).await;
+    rig.cluster.wipe(Node::Server(0)).await.unwrap();
+    copy_files(&copy, &records);
+    rig.damage_head("shop").await;
+    rig.restart(Node::Controller).await;
+    rig.cluster.start(Node::Server(0)).await.unwrap();
+    assert_eq!(refusal(rig.client.tenant(&name).state().await), ErrorCode::Corrupt);
+    let gaps = async || rig.client.partial_tenants().await.unwrap().gaps;
+    eventually("the bucket was scanned", async || !gaps().await.unscanned).await;
+    assert_eq!(gaps().await, lacking(&name));
+    assert_refused(&rig, "/v1/deleted-tenants").await;
 }
 
 #[tokio::test]

@@ -75,8 +75,10 @@ impl Census {
     /// Whether a list may lack the name, or be out of date about it.
     pub(super) fn is_undecided(&self, name: &TenantName, tenant: &Tenant) -> bool {
         match self.content(name, tenant) {
-            // An obstacle shows that the name is still taken.
-            Some(Content::Live(_)) => tenant.is_unconfirmed() && tenant.obstacle().is_none(),
+            // A head that needs room has been read, but an unreadable one may be a tombstone.
+            Some(Content::Live(_)) => {
+                tenant.is_unconfirmed() && (tenant.obstacle().is_none() || tenant.is_unattachable())
+            }
             Some(Content::Vacant(_)) => self.unread_tombstones.contains(name),
             None => true,
         }
