@@ -1,7 +1,7 @@
 //! The controller's settings.
 
 use std::net::SocketAddr;
-use std::num::ParseIntError;
+use std::num::{NonZeroU32, ParseIntError};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,6 +95,10 @@ pub struct Timing {
     #[arg(long = "second-purge-ms", value_name = "MS")]
     #[arg(default_value = "300000", value_parser = milliseconds)]
     pub second_purge: Duration,
+    /// How often the bucket is scanned for unknown names, and for purged objects that are back
+    #[arg(long = "scan-seconds", value_name = "SECONDS")]
+    #[arg(default_value = "86400", value_parser = period_in_seconds)]
+    pub scan: Duration,
     /// For how long a deleted or restored tenant's former data is kept, so that it can be brought back
     #[arg(long = "grace-seconds", value_name = "SECONDS")]
     #[arg(default_value = "604800", value_parser = seconds)]
@@ -110,6 +114,10 @@ impl Timing {
 
 fn seconds(text: &str) -> Result<Duration, ParseIntError> {
     text.parse::<u32>().map(|count| Duration::from_secs(count.into()))
+}
+
+fn period_in_seconds(text: &str) -> Result<Duration, ParseIntError> {
+    text.parse::<NonZeroU32>().map(|count| Duration::from_secs(count.get().into()))
 }
 
 fn milliseconds(text: &str) -> Result<Duration, ParseIntError> {

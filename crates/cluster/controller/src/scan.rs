@@ -1,7 +1,8 @@
 //! The bucket scan, which rebuilds records that were lost or set back (rule 12).
 //!
 //! No answer about one name depends on it, since a name that is asked for is read anyway. It makes
-//! the lists of tenants complete, and finds the tombstones that were never purged.
+//! the lists of tenants complete, and finds the tombstones that were never purged, or whose
+//! objects have been put back.
 
 use std::time::Duration;
 
@@ -11,9 +12,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::lifecycle::Lifecycle;
 use crate::roster::{Roster, Run};
+use crate::tenant::Event;
 
 const RETRY: Duration = Duration::from_millis(50);
-const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The daily reads leave nine tenths of the lookups' budget to users.
 const DAILY_READ_PAUSE: Duration = Duration::from_millis(100);
 /// This leaves most of a server's connections to the store to attaches.
@@ -28,16 +29,28 @@ impl Lifecycle {
             if unknown > 0 {
                 tracing::warn!(names = unknown, "the bucket has indexes that the records lack");
             }
-            let tomorrow = Instant::now() + DAY;
-            timeout_at(tomorrow, self.read_recorded_tombstones()).await.unwrap_or(Ok(()))?;
-            sleep_until(tomorrow).await;
+            let next_scan = Instant::now() + self.timing.scan;
+            timeout_at(next_scan, self.read_recorded_tombstones()).await.unwrap_or(Ok(()))?;
+            sleep_until(next_scan).await;
             for name in &names {
                 if self.ledger.with(|placement| placement.seems_vacant(name)).await? {
-                    _ = self.confirm_vacant(name, Instant::now() + self.timing.operation).await;
+                    _ = self.check_tombstone(name).await;
                     sleep(DAILY_READ_PAUSE).await;
                 }
             }
         }
+    }
+
+    /// Reads a tombstone again, and has it purged again if it has garbage.
+    async fn check_tombstone(&self, name: &TenantName) -> Result<(), Error> {
+        if !self.confirm_vacant(name, Instant::now() + self.timing.operation).await? {
+            return Ok(());
+        }
+        let run = self.ledger.with(|it| it.roster().errand_run(0, Instant::now())).await??;
+        if self.while_in_touch(&run, self.servers.needs_purge(&run, name)).await? {
+            self.ledger.with(|it| it.apply(name, Event::GarbageFound, Instant::now())).await?;
+        }
+        Ok(())
     }
 
     /// An old record may call a name deleted that has since been undeleted, used again or purged.

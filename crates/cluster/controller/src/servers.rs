@@ -15,9 +15,9 @@ use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
     ATTACH_BATCH_PATH, ATTACH_PATH, Attach, BATCH_LIMIT, BOOT_HEADER, CHECK_RESTORE_PATH,
     COMMIT_PATH, CheckRestore, Commit, DETACH_PATH, Detach, HAND_OVER_PATH, HandOver, INSPECT_PATH,
-    Inspect, LIST_REVOCATIONS_PATH, Obstacle, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
-    PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, Stop, WARM_PATH,
-    WRITE_REVOCATION_PATH, Warm,
+    Inspect, LIST_REVOCATIONS_PATH, NEEDS_PURGE_PATH, Obstacle, Outcome, PROBE_PATH,
+    PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
+    STOP_PATH, Stop, WARM_PATH, WRITE_REVOCATION_PATH, Warm,
 };
 use tidewell_protocol::http::{
     ClusterQuery, ErrorBody, LayersQuery, Route, TargetQuery, TenantState, TenantUsage,
@@ -126,6 +126,12 @@ impl Servers {
             Outcome::Blocked(obstacle) => Ok(Err(obstacle)),
             other => Err(Error::unavailable(format!("server {} answered {other:?}", run.server))),
         }
+    }
+
+    /// Whether the name has a tombstone whose purge would remove something.
+    pub(crate) async fn needs_purge(&self, run: &Run, name: &TenantName) -> Result<bool, Error> {
+        let request = self.post_to(run, NEEDS_PURGE_PATH).json(name).timeout(LISTING_LIMIT);
+        self.send(run.server, request).await
     }
 
     /// The error is the server's verdict on the source, or else `unavailable`.

@@ -7,6 +7,8 @@
 //! owner has been fenced, and a deletion is safe however late it lands. Only branches can still name
 //! it, so the sweep reads their indexes *after* it has chosen its candidates (rule B4).
 
+mod dry_run;
+
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::pin::pin;
@@ -22,6 +24,7 @@ use tidewell_store::{Failure, Found, Listed, ReadError, Store, Tries, Unfinished
 use tidewell_types::{Generation, IndexState};
 use tokio::task::coop::consume_budget;
 
+pub use self::dry_run::needs_purge;
 use crate::borrowers::{Doubt, walk};
 use crate::dropped::is_among_newest_two;
 use crate::errors::{Corruption, IndexError, MISSING, Required};
@@ -131,7 +134,7 @@ impl Sweeper {
         };
         swept.left += candidates.extract_if(.., must_wait).count() as u64;
         let mut uploads = uploads.unwrap_or_default();
-        uploads.retain(|it| keys::parse_object(&it.key).is_some_and(|it| !needs.may_be_added(&it)));
+        uploads.retain(|it| is_abandoned(&needs, it));
         drop(needs);
         self.remove(&uploads, candidates, &mut swept).await;
         Ok(swept)
@@ -354,6 +357,10 @@ fn borrowers_to_walk(header: &Header, listed: &Candidates) -> Vec<Borrower> {
 
 fn sizes(page: Vec<Listed>) -> Candidates {
     page.into_iter().map(|object| (object.key, object.bytes)).collect()
+}
+
+fn is_abandoned(needs: &Needs, upload: &UnfinishedUpload) -> bool {
+    keys::parse_object(&upload.key).is_some_and(|name| !needs.may_be_added(&name))
 }
 
 /// Whether a key that the confirmed index does not name is one that this attachment may judge.

@@ -29,6 +29,8 @@ pub const COMMIT_PATH: &str = "/v1/internal/commit";
 pub const PURGE_PATH: &str = "/v1/internal/purge";
 /// Takes [`Inspect`], and answers [`Outcome::Read`] or [`Outcome::Blocked`].
 pub const INSPECT_PATH: &str = "/v1/internal/inspect";
+/// Takes a [`TenantName`], and answers whether it has a tombstone with garbage. It writes nothing.
+pub const NEEDS_PURGE_PATH: &str = "/v1/internal/needs-purge";
 /// Takes [`CheckRestore`], and answers `null` or [`Outcome::Refused`].
 pub const CHECK_RESTORE_PATH: &str = "/v1/internal/check-restore";
 /// Takes [`Locate`], and answers the position, which is then durable.

@@ -44,6 +44,7 @@ const TIMING: Timing = Timing {
     operation: HOUR,
     rebalance: Duration::from_secs(30),
     second_purge: HOUR,
+    scan: Duration::from_hours(24),
     grace: Duration::from_secs(7 * 24 * 3600),
 };
 const DELETE: Request = Request::Delete { incarnation: None, purge: false, force: false };

@@ -55,6 +55,8 @@ pub(crate) enum Event<'a> {
     Failed(Error),
     /// A read on behalf of a user has found this head, or failed for an obstacle.
     Read(Result<&'a Head, &'a Obstacle>),
+    /// The scan has found garbage under its tombstone.
+    GarbageFound,
     /// The leader has begun to rely on a revocation of every lower generation.
     Revoked,
     /// A revocation has become effective, or the name's alarm has rung.
@@ -121,6 +123,11 @@ impl Tenant {
                 self.last_failure = Some(why);
             }
             Event::Read(found) => self.doubt_tombstone(found, context),
+            Event::GarbageFound => {
+                if let Deleted(tombstone) = &mut self.state {
+                    tombstone.next_purge_unix_ms = Some(0);
+                }
+            }
             Event::Revoked => self.drop_predecessor(|_| true),
             Event::Tick => self.ring_alarm(context),
             Event::ServerRemoved(server) => {

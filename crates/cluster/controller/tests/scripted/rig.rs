@@ -38,6 +38,7 @@ pub const TIMELESS: Timing = Timing {
     operation: HOUR,
     rebalance: HOUR,
     second_purge: HOUR,
+    scan: Duration::from_hours(24),
     grace: HOUR,
 };
 pub const BRIEF: Duration = Duration::from_millis(50);

@@ -101,6 +101,12 @@ pub async fn inspect(State(server): Shared, body: Body) -> Answer<Outcome> {
     Ok(Json(server.host.inspect(receive(&server, body).await?).await?))
 }
 
+pub async fn needs_purge(State(server): Shared, body: Body) -> Answer<bool> {
+    let name = receive(&server, body).await?;
+    let found = Box::pin(tidewell_index::needs_purge(&server.store, &name)).await;
+    Ok(Json(found.map_err(Error::unavailable)?))
+}
+
 pub async fn check_restore(State(server): Shared, body: Body) -> Answer<Option<Outcome>> {
     Ok(Json(server.host.check_restore(receive(&server, body).await?).await.err()))
 }

@@ -24,8 +24,8 @@ use tidewell_engine::Tenant;
 use tidewell_protocol::control::{
     ATTACH_BATCH_PATH, ATTACH_PATH, BOOT_HEADER, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH,
     HAND_OVER_PATH, INSPECT_PATH, LEND_PATH, LIST_BRANCHES_PATH, LIST_REVOCATIONS_PATH,
-    LOCATE_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
-    STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
+    LOCATE_PATH, NEEDS_PURGE_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
+    REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH, WARM_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_protocol::http::{ClusterQuery, Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
@@ -75,6 +75,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(PURGE_PATH, post(control::purge))
         .route(PROBE_PATH, get("ok\n"))
         .route(INSPECT_PATH, post(control::inspect))
+        .route(NEEDS_PURGE_PATH, post(control::needs_purge))
         .route(CHECK_RESTORE_PATH, post(control::check_restore))
         .route(LOCATE_PATH, post(branches::locate))
         .route(LEND_PATH, post(branches::lend))

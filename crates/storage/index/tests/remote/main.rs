@@ -16,6 +16,7 @@ mod link;
 mod map;
 mod old_indexes;
 mod owner;
+mod put_back;
 mod retention;
 mod revocations;
 mod rollback;
