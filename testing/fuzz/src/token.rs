@@ -55,7 +55,7 @@ fn try_out(header: &str, claims: &[u8]) -> bool {
     assert_eq!(Claims::unverified(&token).as_ref(), Ok(&claims));
 
     let mut grants = Grants::new(VERIFIER.clone());
-    _ = grants.present(&token, |_| Ok(()));
+    _ = grants.present(&token, |_, _| Ok(()));
     let may_write = grants.check(&tenant(), &Operation::Flush { through: Mark::default() }).is_ok();
     let says_so = claims.scope == Scope::Admin || claims.scope == Scope::Write(tenant());
     assert_eq!(may_write, says_so && claims.expiry_unix_seconds > NOW.as_secs());

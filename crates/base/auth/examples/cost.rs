@@ -36,10 +36,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let tokens = tokens.collect::<Result<Vec<_>, _>>()?;
 
     let [mut one, mut many] = [(); 2].map(|()| Grants::new(verifier.clone()));
-    let mut present = |at: usize| many.present(&tokens[at], |_| Ok(())).unwrap();
+    let mut present = |at: usize| many.present(&tokens[at], |_, _| Ok(())).unwrap();
     time("a token that is new to the server", 1, &mut present);
     time("one that it has seen", 20, &mut present);
-    one.present(&tokens[0], |_| Ok(()))?;
+    one.present(&tokens[0], |_, _| Ok(()))?;
     let read = Operation::Read { lsn: Lsn(0), pages: Vec::new() };
     let check = |grants: &Grants, at: usize| _ = black_box(grants.check(&names[at], &read));
     time("a read, with one tenant on the connection", 500, |_| check(&one, black_box(0)));

@@ -30,9 +30,11 @@ pub struct Grants {
     verifier: Arc<Verifier>,
     admin_expiry: u64,
     tenants: HashMap<TenantName, Expiry>,
+    /// What the names in `tenants` take on the heap.
+    name_bytes: usize,
     /// Of its tokens that allow any writing at all, the one that lasts longest.
     last_to_write: Option<Claims>,
-    /// A second, and how many forgeries came in it.
+    /// The second in which the last token came, and how many forgeries came in it.
     forgeries: (u64, u32),
 }
 
@@ -40,18 +42,27 @@ impl Grants {
     /// No rights yet.
     pub fn new(verifier: Arc<Verifier>) -> Grants {
         let tenants = HashMap::default();
-        Grants { verifier, admin_expiry: 0, tenants, last_to_write: None, forgeries: (0, 0) }
+        Grants {
+            verifier,
+            admin_expiry: 0,
+            tenants,
+            name_bytes: 0,
+            last_to_write: None,
+            forgeries: (0, 0),
+        }
     }
 
-    /// Adds what a token allows, provided that `admit` agrees to its claims.
+    /// Adds what a token allows, provided that `admit` agrees to its claims, and to what
+    /// [`Grants::table_bytes`] will then be.
     pub fn present(
         &mut self,
         token: &Token,
-        admit: impl FnOnce(&Claims) -> Result<(), Error>,
+        admit: impl FnOnce(&Claims, usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let now = (self.verifier.clock)();
         if self.forgeries.0 != now.as_secs() {
             self.forgeries = (now.as_secs(), 0);
+            self.forget_expired(now);
         }
         if self.forgeries.1 >= FORGERIES_A_SECOND {
             return Err(Error::overloaded("this connection has sent too many forged tokens"));
@@ -63,13 +74,16 @@ impl Grants {
         match &claims.scope {
             Scope::Metrics => return Err(Error::unauthorized("the token is for metrics alone")),
             Scope::Admin => {
-                admit(&claims)?;
+                admit(&claims, self.table_bytes())?;
                 self.admin_expiry = self.admin_expiry.max(until);
             }
             Scope::Read(tenant) | Scope::Write(tenant) => {
-                self.make_room_for(tenant, now)?;
-                admit(&claims)?;
-                let Expiry { read, write } = self.tenants.entry(tenant.clone()).or_default();
+                admit(&claims, self.table_bytes_with(tenant)?)?;
+                let Expiry { read, write } =
+                    self.tenants.entry(tenant.clone()).or_insert_with(|| {
+                        self.name_bytes += name_bytes(tenant);
+                        Expiry::default()
+                    });
                 (*read, *write) = (until.max(*read), write_until.max(*write));
             }
         }
@@ -79,16 +93,32 @@ impl Grants {
         Ok(())
     }
 
-    fn make_room_for(&mut self, tenant: &TenantName, now: Duration) -> Result<(), Error> {
+    /// The memory that its table of tenants takes.
+    pub fn table_bytes(&self) -> usize {
+        slot_bytes(self.tenants.capacity()) + self.name_bytes
+    }
+
+    /// What the table will take once it has `tenant`. Fails if it may have no more tenants.
+    fn table_bytes_with(&self, tenant: &TenantName) -> Result<usize, Error> {
+        let (length, capacity) = (self.tenants.len(), self.tenants.capacity());
         if self.tenants.contains_key(tenant) {
-            return Ok(());
+            return Ok(self.table_bytes());
         }
-        if self.tenants.len() >= self.tenants.capacity().min(MOST_TENANTS) {
-            self.tenants.retain(|_, expiry| expiry.read > now.as_secs());
+        if length >= MOST_TENANTS {
+            let why = format!("a connection may have tokens for only {MOST_TENANTS} tenants");
+            return Err(Error::overloaded(why));
         }
-        match self.tenants.len() < MOST_TENANTS {
-            true => Ok(()),
-            false => Err(Error::overloaded("this connection has tokens for too many tenants")),
+        let capacity = if length < capacity { capacity } else { 2 * capacity + 3 };
+        Ok(slot_bytes(capacity) + self.name_bytes + name_bytes(tenant))
+    }
+
+    /// Builds the table anew, since removing entries would free none of its memory.
+    fn forget_expired(&mut self, now: Duration) {
+        let length = self.tenants.len();
+        self.tenants.retain(|_, expiry| expiry.read > now.as_secs());
+        if self.tenants.len() < length {
+            self.tenants = self.tenants.drain().collect();
+            self.name_bytes = self.tenants.keys().map(name_bytes).sum();
         }
     }
 
@@ -132,6 +162,16 @@ impl Grants {
     pub fn may_write(&self) -> bool {
         self.writing_scope().is_some()
     }
+}
+
+/// A hash table has a control byte for each slot, and keeps an eighth of its slots empty.
+fn slot_bytes(capacity: usize) -> usize {
+    (size_of::<(TenantName, Expiry)>() + 1) * capacity * 8 / 7
+}
+
+/// A name lies behind two reference counts.
+fn name_bytes(tenant: &TenantName) -> usize {
+    (2 * size_of::<usize>() + tenant.as_str().len()).next_multiple_of(16)
 }
 
 #[cold]

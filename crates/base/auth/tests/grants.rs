@@ -40,7 +40,7 @@ fn shop() -> TenantName {
 }
 
 fn present(grants: &mut Grants, token: &Token) -> Result<(), ErrorCode> {
-    grants.present(token, |_| Ok(())).map_err(|error| error.code)
+    grants.present(token, |_, _| Ok(())).map_err(|error| error.code)
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn a_long_token_to_read_does_not_prolong_a_short_one_to_write() {
 fn a_token_whose_caller_is_not_admitted_gives_no_rights() {
     let keys = Keys::new();
     let (mut grants, full) = (keys.grants(), tidewell_types::Error::overloaded("full"));
-    assert!(grants.present(&keys.token(Scope::Write(shop()), 10), |_| Err(full)).is_err());
+    assert!(grants.present(&keys.token(Scope::Write(shop()), 10), |_, _| Err(full)).is_err());
     assert!(grants.check(&shop(), &READ).is_err() && !grants.may_write());
 }
 

@@ -282,6 +282,12 @@ impl Request {
         })
     }
 
+    /// The tenant that a long frame names, from its unverified `start`. `None` if that is too short.
+    pub fn peek_tenant(start: &[u8]) -> Option<Result<TenantName, Error>> {
+        let (&name_bytes, rest) = start.get(Header::BYTES..)?.split_first()?;
+        Some(String::from_utf8_lossy(rest.get(..name_bytes.into())?).parse())
+    }
+
     /// Reads a request. An error concerns this frame alone; the connection can go on.
     pub fn decode(frame: &Frame) -> Result<Self, Malformed> {
         let mut fields = Cursor::new(&frame.body);

@@ -89,7 +89,7 @@ impl Collector for Gauges {
             ),
             (
                 "socket_buffer_bytes",
-                "Memory that connections keep for unread requests and unsent answers.",
+                "Memory that connections keep for tokens, unread requests and unsent answers.",
                 self.1.used().bytes(WaitKind::Socket),
             ),
             (

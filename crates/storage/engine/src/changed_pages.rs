@@ -2,6 +2,8 @@
 //!
 //! Ingest records nothing for this. Memtables give their pages exactly. For older log the tables of the
 //! deltas give them, and perhaps some more. No block is read.
+//!
+//! One entry can wake thousands of requests, so each borrows the memory for its list before it begins it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,9 +13,10 @@ use futures::future::try_join_all;
 use tidewell_layer::{Layer, Stratum, StratumKind};
 use tidewell_types::{ChangedPages, Error, LogStretch, Lsn, MAX_CHANGED_PAGES, PageNo, Unlisted};
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
-use crate::shared::load_memory::Borrower;
+use crate::shared::context::Context;
+use crate::shared::load_memory::{Borrower, Loan};
 use crate::state::attachment::Attachment;
 use crate::state::view::{Unsaved, View};
 use crate::tenant::Tenant;
@@ -21,6 +24,9 @@ use crate::tenant::Tenant;
 /// One request looks at no more layers than this, nor at more bytes of their tables.
 const MOST_LAYERS: usize = 256;
 const MOST_TABLE_BYTES: u64 = 2 << 20;
+/// What a list takes while it is built: a tree of its pages, and a vector of one memtable's.
+const LIST_BYTES: u64 = 5 * (MAX_CHANGED_PAGES * size_of::<PageNo>()) as u64;
+/// How long a request may wait for its memory and its tables.
 const TABLES_TIMEOUT: Duration = Duration::from_secs(10);
 /// Looking this many pages up in a table takes a few hundred microseconds.
 const PAGES_PER_SLICE: usize = 2048;
@@ -57,53 +63,99 @@ impl Tenant {
         if !self.has_ingested(through) {
             self.wait_for_log(through, Duration::ZERO).await?;
         }
-        // A view has all the log that was ingested before it was loaded.
-        let view = self.0.reader.view.load_full();
-        answer(through, list(&self.0, view, after, through).await?)
+        answer(through, list(&self.0, after, through).await?)
     }
 }
 
 async fn list(
     attachment: &Attachment,
-    view: Arc<View>,
     after: Lsn,
     through: Lsn,
 ) -> Result<Result<Vec<PageNo>, Unlisted>, Error> {
     if after == through {
         return Ok(Ok(Vec::new()));
     }
+    let deadline = Instant::now() + TABLES_TIMEOUT;
+    let no_room = |_| Error::overloaded("too many lists of changed pages are waiting for memory");
+    let (view, stored, _loan) =
+        timeout_at(deadline, admit(attachment, after, through)).await.map_err(no_room)?;
     if after < view.horizon {
         return Ok(Err(Unlisted::BelowHorizon));
     }
-    let recent_start = view.recent.first().map_or(through, |oldest| oldest.start().min(through));
-    let retired = view.open_layers().filter(|memtable| memtable.start() < recent_start);
+    let retired = view.open_layers().filter(|memtable| memtable.start() < stored.end);
     let mut pages = BTreeSet::new();
     for memtable in Vec::from_iter(retired.chain(&view.recent)) {
         if memtable.start() < through && memtable.end().is_none_or(|end| end > after) {
-            pages.extend(memtable.changed_pages(after, through, MAX_CHANGED_PAGES + 1).await);
-        }
-        if pages.len() > MAX_CHANGED_PAGES {
-            return Ok(Err(Unlisted::TooMany));
+            for page in memtable.changed_pages(after, through, MAX_CHANGED_PAGES + 1).await {
+                if pages.insert(page) && pages.len() > MAX_CHANGED_PAGES {
+                    return Ok(Err(Unlisted::TooMany));
+                }
+            }
         }
     }
-    let deltas = deltas_between(&view, after, recent_start);
     // A request that waits for the store must not keep memtables.
     drop(view);
-    let is_merged = deltas.iter().any(|it| it.start() < after || it.end() > through);
-    let layers = deltas.iter().flat_map(|it| {
-        it.tiles().iter().map(move |tile| (&tile.layer, it.end().min(recent_start)))
-    });
-    let layers = Vec::from_iter(layers.take(MOST_LAYERS + 1));
-    let table_bytes: u64 = layers.iter().map(|(layer, _)| u64::from(layer.tail_bytes)).sum();
-    if layers.len() <= MOST_LAYERS && table_bytes <= MOST_TABLE_BYTES {
-        let added = add_from_tables(attachment, &layers, after, &mut pages);
+    if let Some(layers) = &stored.layers {
+        let added = add_from_tables(attachment, layers, after, &mut pages);
         let slow = |_| Error::unavailable("the tables of the layers could not be read in time");
-        timeout(TABLES_TIMEOUT, added).await.map_err(slow)??;
+        timeout_at(deadline, added).await.map_err(slow)??;
         if pages.len() <= MAX_CHANGED_PAGES {
             return Ok(Ok(Vec::from_iter(pages)));
         }
     }
-    Ok(Err(if is_merged { Unlisted::Merged } else { Unlisted::TooMany }))
+    Ok(Err(if stored.is_merged { Unlisted::Merged } else { Unlisted::TooMany }))
+}
+
+/// Waits for one loan that covers the list and the tables which it must load. It keeps no view
+/// meanwhile, so it looks again at what it needs once it has the loan.
+async fn admit(
+    attachment: &Attachment,
+    after: Lsn,
+    through: Lsn,
+) -> (Arc<View>, StoredLog, Option<Loan>) {
+    let Context { cache, load_memory, .. } = &*attachment.context;
+    let borrower = (&attachment.namespace.tenant, Borrower::Request);
+    let mut loan = None::<Loan>;
+    loop {
+        // A view has all the log that was ingested before it was loaded.
+        let view = attachment.reader.view.load_full();
+        let stored = StoredLog::of(&view, after, through);
+        let layers = stored.layers.iter().flatten().map(|(layer, _)| layer);
+        let missing = layers.filter(|layer| cache.table_cached(layer).is_none());
+        let bytes = LIST_BYTES + missing.map(|layer| cache.table_load_bytes(layer)).sum::<u64>();
+        if let Some(loan) = loan.filter(|loan| loan.bytes() >= bytes) {
+            return (view, stored, Some(loan));
+        }
+        if let Ok(loan) = load_memory.try_borrow(borrower, bytes) {
+            return (view, stored, loan);
+        }
+        drop((view, stored));
+        loan = load_memory.borrow(borrower, bytes, || bytes == LIST_BYTES).await;
+    }
+}
+
+/// The part of a stretch that lies below the recent memtables.
+struct StoredLog {
+    end: Lsn,
+    /// Its layers, each with the last position that counts in it. `None` if they are too many.
+    layers: Option<Vec<(Arc<Layer>, Lsn)>>,
+    /// Whether its layers also have log outside the stretch.
+    is_merged: bool,
+}
+
+impl StoredLog {
+    fn of(view: &View, after: Lsn, through: Lsn) -> StoredLog {
+        let end = view.recent.first().map_or(through, |oldest| oldest.start().min(through));
+        let deltas = deltas_between(view, after, end);
+        let is_merged = deltas.iter().any(|it| it.start() < after || it.end() > through);
+        let layers = deltas.iter().flat_map(|it| {
+            it.tiles().iter().map(move |tile| (tile.layer.clone(), it.end().min(end)))
+        });
+        let layers = Vec::from_iter(layers.take(MOST_LAYERS + 1));
+        let table_bytes: u64 = layers.iter().map(|(layer, _)| u64::from(layer.tail_bytes)).sum();
+        let are_few = layers.len() <= MOST_LAYERS && table_bytes <= MOST_TABLE_BYTES;
+        StoredLog { end, layers: are_few.then_some(layers), is_merged }
+    }
 }
 
 /// The strata that have log above `after` and up to `through`, or else over [`MOST_LAYERS`] of them.
@@ -123,18 +175,12 @@ fn deltas_between(view: &View, after: Lsn, through: Lsn) -> Vec<Stratum> {
 /// Each layer comes with the last position that counts in it. Stops once `pages` are too many.
 async fn add_from_tables(
     attachment: &Attachment,
-    layers: &[(&Arc<Layer>, Lsn)],
+    layers: &[(Arc<Layer>, Lsn)],
     after: Lsn,
     pages: &mut BTreeSet<PageNo>,
 ) -> Result<(), Error> {
-    let (context, tenant) = (&attachment.context, &attachment.namespace.tenant);
-    let missing =
-        layers.iter().map(|it| it.0).filter(|layer| context.cache.table_cached(layer).is_none());
-    let _loan = match missing.map(|layer| context.cache.table_load_bytes(layer)).sum() {
-        0 => None,
-        bytes => context.load_memory.borrow((tenant, Borrower::Request), bytes, || false).await,
-    };
-    let loads = Vec::from_iter(layers.iter().map(|(layer, _)| context.cache.table(layer)));
+    let cache = &attachment.context.cache;
+    let loads = Vec::from_iter(layers.iter().map(|(layer, _)| cache.table(layer)));
     let tables = match try_join_all(loads).await {
         Ok(tables) => tables,
         Err(error) => return Err(attachment.explain(error).await),

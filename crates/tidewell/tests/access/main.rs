@@ -1,5 +1,6 @@
 //! Real clusters with keys and certificates, and callers who have no right to what they ask for.
 
+mod charges;
 mod commands;
 mod expiry;
 mod floods;

@@ -27,16 +27,16 @@ pub enum WaitKind {
     /// A read that has not begun, and so has no buffers. It waits for its turn on the processor or the disk.
     QueuedRead,
     /// A read that waits for the disk or the store, a large read from its admission on, or the
-    /// answer of either while that waits for its socket.
+    /// answer of either while that waits for its socket. A long list of changed pages is such an answer.
     ActiveRead,
     /// An append, a flush or a watch. The entries of a large append are not counted here, since one
     /// can be larger than this whole budget. They keep the lease under which they arrived.
     Log,
     /// A read that waits for its position to be ingested, or for its tenant to be attached.
     EarlyRead,
-    /// Whatever else a connection keeps for its socket: answers that were made at once, and requests
-    /// that have yet to be looked at. A holder without room here is not refused, but its connections
-    /// become [frugal](crate::wire::connection).
+    /// Whatever else a connection keeps: answers that were made at once, requests that have yet to be
+    /// looked at, and its table of tokens. A holder without room here is refused only tokens for
+    /// further tenants, and its connections become [frugal](crate::wire::connection).
     Socket,
 }
 
@@ -95,6 +95,12 @@ pub struct Reservation {
     bytes: u64,
 }
 
+impl Reservation {
+    pub fn bytes(&self) -> usize {
+        self.bytes as usize
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         for Holdings(counts) in &self.counted_in {
@@ -129,6 +135,11 @@ impl WaitBudgets {
     pub fn has_room(&self, kind: WaitKind, held_bytes: impl FnOnce() -> u64) -> bool {
         let allow = |bytes| PROCESS_MEMORY.allow(bytes);
         self.has_room_while(PROCESS_MEMORY.awaits_reclaim(), allow, kind, held_bytes)
+    }
+
+    /// Whether a holder may come to have `held_bytes`, for something that may be larger than a budget.
+    pub fn has_room_for(&self, kind: WaitKind, held_bytes: u64) -> bool {
+        held_bytes <= kind.limits(self.usual_bytes)[0] / 2 && self.has_room(kind, || held_bytes)
     }
 
     /// Any room admits a request of any size, so a bound is passed by at most one request for each thread.

@@ -2,7 +2,10 @@
 //!
 //! A connection is charged to the scope of the first token that it presented, such as reading one
 //! tenant, until that token expires. It is then charged to the next scope that it presents or uses.
-//! A request waits at the expense of the connection's widest right to its tenant.
+//! Once it has presented a second scope it is *shared*, and is counted apart from its first scope's
+//! own connections. A request arrives and waits at the expense of the connection's widest right to
+//! its tenant.
+//!
 //! All connections of one scope spend one share of each budget, so opening more gains nothing, and
 //! a tenant's readers cannot spend its writer's share. A connection with a token for
 //! administration, or to a server without keys, may carry the requests of many tenants. It has a
@@ -16,10 +19,22 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidewell_auth::serving::{Budget, ConnectionPermit, Lease, ServerKeys};
 use tidewell_auth::{Claims, Grants, Scope, Token, highest_lsn_for_writer, system_clock};
-use tidewell_protocol::wire::Operation;
+use tidewell_protocol::wire::{Operation, Request};
 use tidewell_types::{Error, Lsn, TenantName};
 
-use crate::admission::budget::{Holdings, WaitBudgets, WaitKind};
+use crate::admission::budget::{Holdings, Reservation, WaitBudgets, WaitKind};
+
+/// A table of tokens up to this size, which holds 28 tenants, is within the bound on connections.
+const UNCHARGED_TABLE_BYTES: usize = 5 << 10;
+
+/// Who has a share of each budget.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Holder {
+    /// A scope's requests, and the connections that have shown no other scope.
+    Scope(Scope),
+    /// The tables of tokens and the buffers of the shared connections that this scope pays for.
+    SharedConnections(Scope),
+}
 
 /// What all callers are checked by and charged to.
 pub struct Admission {
@@ -34,7 +49,7 @@ pub struct Admission {
     pub expired_reads: Counter,
     /// Reads that had to queue before they could ask the disk.
     pub reads_queued_for_disk: Counter,
-    shares: Mutex<HashMap<Scope, Weak<Holdings>>>,
+    shares: Mutex<HashMap<Holder, Weak<Holdings>>>,
 }
 
 impl Admission {
@@ -56,15 +71,19 @@ impl Admission {
     }
 
     fn share_of(&self, scope: &Scope) -> Arc<Holdings> {
+        self.share_for(Holder::Scope(scope.clone()))
+    }
+
+    fn share_for(&self, holder: Holder) -> Arc<Holdings> {
         let mut shares = self.shares.lock();
-        if let Some(share) = shares.get(scope).and_then(Weak::upgrade) {
+        if let Some(share) = shares.get(&holder).and_then(Weak::upgrade) {
             return share;
         }
         if shares.len() == shares.capacity() {
             shares.retain(|_, share| share.strong_count() > 0);
         }
         let share = Arc::default();
-        shares.insert(scope.clone(), Arc::downgrade(&share));
+        shares.insert(holder, Arc::downgrade(&share));
         share
     }
 }
@@ -74,6 +93,8 @@ enum Shares {
     /// Together with those on all other connections of the same scope.
     Scope {
         payer: Arc<Holdings>,
+        /// Where the connection's own memory is counted in place of `payer`, if it is shared.
+        shared: Option<Arc<Holdings>>,
         /// The shares of the connection's other scopes. One that has nothing waiting may be absent.
         others: foldhash::HashMap<Scope, Arc<Holdings>>,
     },
@@ -92,6 +113,10 @@ struct Account {
     payer: Option<Claims>,
     permit: ConnectionPermit,
     shares: Shares,
+    /// Whether it has presented tokens of several scopes.
+    is_shared: bool,
+    /// Pays for the table of its tokens.
+    table: Option<Reservation>,
 }
 
 impl Account {
@@ -105,13 +130,81 @@ impl Account {
         if self.payer.as_ref().is_none_or(|payer| payer.scope != claims.scope) {
             self.shares = match &claims.scope {
                 Scope::Admin => Shares::ByTenant(Default::default()),
-                scope => {
-                    Shares::Scope { payer: admission.share_of(scope), others: Default::default() }
-                }
+                scope => Shares::Scope {
+                    payer: admission.share_of(scope),
+                    shared: None,
+                    others: Default::default(),
+                },
             };
         }
         self.payer = Some(claims);
+        if self.is_shared {
+            self.mark_shared(admission);
+        }
+        self.charge_table(admission, self.table_bytes());
         Ok(())
+    }
+
+    /// Takes in a token, unless there is no room for a table of `table_bytes`.
+    fn admit(
+        &mut self,
+        admission: &Admission,
+        claims: &Claims,
+        table_bytes: usize,
+    ) -> Result<(), Error> {
+        let growth = table_bytes.saturating_sub(self.table_bytes()) as u64;
+        let held_bytes =
+            self.held_for_connection(WaitKind::Socket).max(self.table_bytes() as u64) + growth;
+        if table_bytes > UNCHARGED_TABLE_BYTES
+            && growth > 0
+            && !admission.waiting.has_room_for(WaitKind::Socket, held_bytes)
+        {
+            return Err(Error::overloaded(
+                "this connection's tokens have filled its share of the server's memory for connections",
+            ));
+        }
+        let is_another = self.payer.as_ref().is_some_and(|payer| payer.scope != claims.scope);
+        match self.valid_payer() {
+            Some(payer)
+                if is_another || payer.expiry_unix_seconds >= claims.expiry_unix_seconds => {}
+            _ => self.charge_to(admission, claims.clone())?,
+        }
+        if is_another {
+            self.mark_shared(admission);
+        }
+        Ok(())
+    }
+
+    fn mark_shared(&mut self, admission: &Admission) {
+        self.is_shared = true;
+        if let (Shares::Scope { shared: shared @ None, .. }, Some(payer)) =
+            (&mut self.shares, &self.payer)
+        {
+            *shared = Some(admission.share_for(Holder::SharedConnections(payer.scope.clone())));
+        }
+    }
+
+    fn table_bytes(&self) -> usize {
+        self.table.as_ref().map_or(0, Reservation::bytes)
+    }
+
+    fn charge_table(&mut self, admission: &Admission, bytes: usize) {
+        self.table = (bytes > UNCHARGED_TABLE_BYTES).then(|| {
+            let holder = self.connection_holdings().cloned().unwrap_or_default();
+            admission.waiting.reserve(WaitKind::Socket, &holder, bytes)
+        });
+    }
+
+    /// Where the memory that belongs to no one tenant is counted. An administrator has no such share.
+    fn connection_holdings(&self) -> Option<&Holdings> {
+        match &self.shares {
+            Shares::Scope { payer, shared, .. } => Some(shared.as_ref().unwrap_or(payer)),
+            Shares::ByTenant(_) => None,
+        }
+    }
+
+    fn held_for_connection(&self, kind: WaitKind) -> u64 {
+        self.connection_holdings().map_or(0, |holdings| holdings.bytes(kind))
     }
 }
 
@@ -122,7 +215,10 @@ impl Caller {
             _ = permit.claim(&Scope::Admin, Duration::MAX);
         }
         let shares = Shares::ByTenant(Default::default());
-        Caller { grants, account: Account { payer: None, permit, shares } }
+        Caller {
+            grants,
+            account: Account { payer: None, permit, shares, is_shared: false, table: None },
+        }
     }
 
     pub fn permit(&self) -> &ConnectionPermit {
@@ -131,11 +227,10 @@ impl Caller {
 
     pub fn present(&mut self, admission: &Admission, token: &Token) -> Result<(), Error> {
         let Caller { grants: Some(grants), account } = self else { return Ok(()) };
-        grants.present(token, |claims| match account.valid_payer() {
-            Some(payer) if payer.scope != claims.scope => Ok(()),
-            Some(payer) if payer.expiry_unix_seconds >= claims.expiry_unix_seconds => Ok(()),
-            _ => account.charge_to(admission, claims.clone()),
-        })
+        let presented =
+            grants.present(token, |claims, bytes| account.admit(admission, claims, bytes));
+        account.charge_table(admission, grants.table_bytes());
+        presented
     }
 
     /// Fails unless it may make this request. Cuts the wait short to end with the token, or a read
@@ -167,13 +262,17 @@ impl Caller {
         }
     }
 
-    /// What its requests for `tenant` hold of one budget.
+    /// What its requests for `tenant` hold of one budget. The unsent answers of a shared connection
+    /// count against each tenant on it, and not against those tenants' other connections.
     pub fn held_bytes(&self, admission: &Admission, tenant: &TenantName, kind: WaitKind) -> u64 {
         match &self.account.shares {
-            Shares::Scope { payer, .. } => match self.other_scope_for(tenant) {
-                None => payer.bytes(kind),
-                Some(scope) => admission.share_of(&scope).bytes(kind),
-            },
+            Shares::Scope { payer, shared, .. } => {
+                let own_bytes = match self.other_scope_for(tenant) {
+                    None => payer.bytes(kind),
+                    Some(scope) => admission.share_of(&scope).bytes(kind),
+                };
+                own_bytes + shared.as_ref().map_or(0, |shared| shared.bytes(kind))
+            }
             Shares::ByTenant(all) => all.get(tenant).map_or(0, |holdings| holdings.bytes(kind)),
         }
     }
@@ -185,26 +284,29 @@ impl Caller {
 
     /// Whether its connection may keep more than the least for its socket.
     pub fn has_room_for_buffers(&self, admission: &Admission) -> bool {
-        let held_bytes = || match &self.account.shares {
-            Shares::Scope { payer, .. } => payer.bytes(WaitKind::Socket),
-            Shares::ByTenant(_) => 0,
-        };
+        let held_bytes = || self.account.held_for_connection(WaitKind::Socket);
         !self.is_stranger() && admission.waiting.has_room(WaitKind::Socket, held_bytes)
     }
 
     /// Where to count answers that wait for the socket. They are no longer told apart by tenant.
     pub fn holdings_for_answers(&self) -> Holdings {
-        match &self.account.shares {
-            Shares::Scope { payer, .. } => Holdings::clone(payer),
-            Shares::ByTenant(_) => Holdings::default(),
-        }
+        self.account.connection_holdings().cloned().unwrap_or_default()
+    }
+
+    /// What a request for `tenant` needs to pay for its answer later, on another thread.
+    pub fn answer_share(&mut self, admission: &Admission, tenant: &TenantName) -> AnswerShare {
+        let shared = match &self.account.shares {
+            Shares::Scope { shared, .. } => shared.clone(),
+            Shares::ByTenant(_) => None,
+        };
+        AnswerShare { own: self.holdings(admission, tenant).clone(), shared }
     }
 
     /// Where to count a waiting request for `tenant`.
     pub fn holdings(&mut self, admission: &Admission, tenant: &TenantName) -> &Holdings {
         let other = self.other_scope_for(tenant);
         match &mut self.account.shares {
-            Shares::Scope { payer, others } => {
+            Shares::Scope { payer, others, .. } => {
                 let Some(scope) = other else { return payer };
                 if others.len() == others.capacity() {
                     others.retain(|_, holdings| !holdings.is_empty());
@@ -236,13 +338,39 @@ impl Caller {
 
     /// An empty lease for a large frame, which only an append can rightly be. It is always charged to a
     /// token for writing, or a writer could get a second share by showing a token for reading first.
-    pub fn lease(&self, admission: &Admission) -> Result<Lease, Error> {
-        let refusal = || Error::unauthorized("a frame this large takes a token for writing");
-        let scope = match (&self.grants, self.account.valid_payer().map(|payer| &payer.scope)) {
-            (None, _) => &Scope::Admin,
-            (_, Some(scope @ (Scope::Admin | Scope::Write(_)))) => scope,
-            (Some(grants), _) => grants.writing_scope().ok_or_else(refusal)?,
+    ///
+    /// On a shared connection that is the token for the frame's tenant, so there is no lease until
+    /// `start` is long enough to hold a name. The name has no checksum yet, so it refuses nothing.
+    pub fn lease(&self, admission: &Admission, start: &[u8]) -> Option<Result<Lease, Error>> {
+        let lease = |scope| admission.arriving.lease(scope, self.account.permit.eviction());
+        let payer = self.account.valid_payer().map(|payer| &payer.scope);
+        let Some(grants) = self.grants.as_ref().filter(|_| payer != Some(&Scope::Admin)) else {
+            return Some(Ok(lease(&Scope::Admin)));
         };
-        Ok(admission.arriving.lease(scope, self.account.permit.eviction()))
+        let tenant = if self.account.is_shared { Request::peek_tenant(start)?.ok() } else { None };
+        let named = tenant.and_then(|tenant| self.other_scope_for(&tenant));
+        let mut scopes = named.iter().chain(payer).filter(|scope| matches!(scope, Scope::Write(_)));
+        let refusal = || Error::unauthorized("a frame this large takes a token for writing");
+        Some(scopes.next().or(grants.writing_scope()).map(lease).ok_or_else(refusal))
+    }
+}
+
+/// The share that pays for an answer whose size was not known when its request was admitted.
+pub struct AnswerShare {
+    own: Holdings,
+    shared: Option<Arc<Holdings>>,
+}
+
+impl AnswerShare {
+    /// Reserves `bytes` in the budget for active reads, if the share has room there.
+    pub fn reserve(&self, admission: &Admission, bytes: usize) -> Result<Reservation, Error> {
+        let kind = WaitKind::ActiveRead;
+        let held_bytes =
+            || self.own.bytes(kind) + self.shared.as_ref().map_or(0, |it| it.bytes(kind));
+        if !admission.waiting.has_room(kind, held_bytes) {
+            admission.refused[kind.refusal().0].inc();
+            return Err(Error::overloaded("too many of this tenant's answers have yet to be sent"));
+        }
+        Ok(admission.waiting.reserve(kind, &self.own, bytes))
     }
 }

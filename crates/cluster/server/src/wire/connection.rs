@@ -245,7 +245,7 @@ impl Connection {
             let (was_over, unsent) = (self.requests.is_turn_over(), self.requests.outbox.bytes());
             let mut is_read = false;
             let Requests { server, caller, outbox, .. } = &mut self.requests;
-            match self.inbox.next(|| caller.lease(&server.admission)) {
+            match self.inbox.next(|start| caller.lease(&server.admission, start)) {
                 Ok(Arrival::Frame(frame, lease)) => {
                     let named = ClusterQuery { cluster: frame.named_cluster() };
                     if named.cluster.is_some()

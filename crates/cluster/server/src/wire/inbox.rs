@@ -44,11 +44,12 @@ pub enum Arrival {
 }
 
 impl Inbox {
-    /// `lease` is asked for an empty lease, to pay for a large frame.
+    /// `lease` is asked for an empty lease, to pay for a large frame. It is given the start of
+    /// the frame, and answers `None` if it must see more of that.
     #[inline]
     pub fn next(
         &mut self,
-        lease: impl FnOnce() -> Result<Lease, Error>,
+        lease: impl FnOnce(&[u8]) -> Option<Result<Lease, Error>>,
     ) -> Result<Arrival, FrameError> {
         if self.skipping > 0 {
             let skipped = self.skipping.min(self.received.len());
@@ -69,7 +70,8 @@ impl Inbox {
         if bytes <= self.small_frame_bytes() || self.lease.is_some() {
             return Ok(Arrival::Nothing);
         }
-        if let Err(error) = lease().and_then(|it| self.refused.insert(it).grow(bytes as u64)) {
+        let Some(lease) = lease(&self.received) else { return Ok(Arrival::Nothing) };
+        if let Err(error) = lease.and_then(|it| self.refused.insert(it).grow(bytes as u64)) {
             self.skipping = bytes - self.received.len();
             self.received.clear();
             self.decoder = FrameDecoder::default();
@@ -161,7 +163,7 @@ mod tests {
             let mut arrivals = Vec::new();
             for piece in [large.encode(), small.encode()].concat().chunks(piece_bytes) {
                 inbox.received.put_slice(piece);
-                match inbox.next(|| Err(Error::overloaded("full"))).unwrap() {
+                match inbox.next(|_| Some(Err(Error::overloaded("full")))).unwrap() {
                     Arrival::Frame(frame, _) => arrivals.push(Ok(frame)),
                     Arrival::Refused(id, _) => arrivals.push(Err(id)),
                     Arrival::Nothing => {}
@@ -185,7 +187,9 @@ mod tests {
         seconds: usize,
     ) -> (Inbox, CancellationToken) {
         let (mut inbox, eviction) = (Inbox::default(), CancellationToken::new());
-        let lease = || Ok(budget.lease(&Scope::Write(tenant.parse().unwrap()), eviction.clone()));
+        let lease = |_: &[u8]| {
+            Some(Ok(budget.lease(&Scope::Write(tenant.parse().unwrap()), eviction.clone())))
+        };
         inbox.received.put_slice(&Header { body_bytes: 64 << 20, ..Header::default() }.encode());
         inbox.next(lease).unwrap();
         for _ in 0..seconds {

@@ -70,6 +70,15 @@ impl Outbox {
         self.push_answer(Answer { kept_bytes: frame.len(), frame }, false);
     }
 
+    /// Pushes a long response that was admitted to the budget for active reads. It gets a buffer of
+    /// its own, since the buffer of small frames stays with an idle connection.
+    pub fn push_long(&mut self, id: u64, response: Response) {
+        let mut head = BytesMut::new();
+        let rest = response.encode(id, &mut head);
+        let frame = Bytes::from([&head[..], &rest].concat());
+        self.push_answer(Answer { kept_bytes: frame.len(), frame }, true);
+    }
+
     /// Answers a ping.
     pub fn push_pong(&mut self, id: u64, boot: u64) {
         let frame = Bytes::from(Frame::pong(id, boot).encode());

@@ -16,6 +16,7 @@
 //! once, and it begins no reads while its socket is full. Every wait is charged to a
 //! [budget](crate::admission::budget) before it begins.
 
+mod log;
 #[cfg(test)]
 mod tests;
 
@@ -27,7 +28,6 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -39,12 +39,13 @@ use tidewell_types::{Error, PageNo, TenantName};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+use self::log::LogAnswer;
 use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;
 use crate::admission::read_queue::{Next, ReadQueue, TenantQueue};
 use crate::server::ServerRef;
 use crate::wire::buffer::Answer;
-use crate::wire::handler::{Read, answer_log_request, refusal};
+use crate::wire::handler::{Read, refusal};
 use crate::wire::outbox::{self, Outbox};
 use crate::wire::prefetch::Prefetched;
 
@@ -57,10 +58,6 @@ const SHORTEST_QUEUE_DEADLINE: Duration = Duration::from_secs(1);
 /// A tenant's queue for the disk gets a turn at least this often, in which it finds out whether
 /// reads have expired or the attachment has ended.
 const LONGEST_DISK_TURN: Duration = Duration::from_millis(250);
-/// A larger append would keep the connection's other tenants waiting for too long.
-const INLINE_APPEND_BYTES: usize = 256 << 10;
-/// The same on a thread that answers reads.
-const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
 /// What the future of a waiting request takes, and that of each page which it is building.
 const FUTURE_BYTES: usize = 2 << 10;
 
@@ -118,7 +115,7 @@ pub struct Requests {
     disk_queues: HashMap<TenantName, TenantQueue<QueuedRead>>,
     disk_turns: VecDeque<TenantName>,
     waiting_reads: FuturesUnordered<BoxFuture<'static, Resumed>>,
-    log_tasks: JoinSet<(u64, Response, Reservation)>,
+    log_tasks: JoinSet<(u64, LogAnswer, Reservation)>,
     steps: Steps,
 }
 
@@ -201,8 +198,8 @@ impl Requests {
     /// turn is over. If it is not over on return, then `context` is woken when there is more to do.
     pub fn work(&mut self, context: &mut Context, now: Instant) -> std::io::Result<()> {
         while let Poll::Ready(Some(finished)) = self.log_tasks.poll_join_next(context) {
-            let (id, response, _reservation) = finished?;
-            self.outbox.push(id, response);
+            let (id, answer, _reservation) = finished?;
+            answer.push_to(&mut self.outbox, id);
         }
         let mut prefetched = Prefetched::default();
         while !self.is_turn_over() {
@@ -421,51 +418,6 @@ impl Requests {
             Resumed::DiskTurn(tenant) => self.disk_turns.push_back(tenant),
         }
         true
-    }
-
-    fn start_log_request(
-        &mut self,
-        id: u64,
-        target: Target,
-        wait: Duration,
-        mut operation: Operation,
-        lease: Option<Lease>,
-    ) -> Result<(), Error> {
-        // This is the only look at the budget. Even a first poll can apply an append, so only a
-        // request that may be dropped half way is tried without room.
-        let has_room = self.has_room(WaitKind::Log, &target.tenant);
-        if !has_room && operation.takes_effect() {
-            return Err(self.no_room(WaitKind::Log));
-        }
-        let (mut bytes, mut unleased_bytes) = (0, 0);
-        if let Operation::Append { entries, .. } = &mut operation {
-            bytes = entries.len();
-            if lease.is_none() {
-                // If it has to wait, it must not keep the whole buffer that it was received in.
-                (*entries, unleased_bytes) = (Bytes::copy_from_slice(entries), bytes);
-            }
-        }
-        let inline_bytes =
-            if self.is_among_reads { INLINE_APPEND_BYTES_AMONG_READS } else { INLINE_APPEND_BYTES };
-        let tenant = target.tenant.clone();
-        let (server, highest_lsn) = (self.server.clone(), self.caller.highest_lsn(&operation));
-        let mut answer = Box::pin(answer_log_request(server, target, wait, highest_lsn, operation));
-        if bytes <= inline_bytes
-            && let Some(response) = answer.as_mut().now_or_never()
-        {
-            self.outbox.push(id, response);
-            return Ok(());
-        }
-        if !has_room {
-            return Err(self.no_room(WaitKind::Log));
-        }
-        let reservation = self.reserve(WaitKind::Log, &tenant, unleased_bytes + FUTURE_BYTES);
-        let task = async move {
-            let _lease = lease;
-            (id, answer.await, reservation)
-        };
-        self.log_tasks.spawn_on(task, &self.server.threads.ingest);
-        Ok(())
     }
 
     fn has_room(&self, kind: WaitKind, tenant: &TenantName) -> bool {

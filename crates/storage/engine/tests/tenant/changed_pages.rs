@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use tidewell_types::{ErrorCode, LogStretch, Lsn, MAX_CHANGED_PAGES, PageNo, Unlisted};
 use tokio::time::{Instant, sleep};
 
@@ -91,5 +93,24 @@ fn it_says_why_it_cannot_list_the_pages() {
         assert_eq!(list(&checked, since(Lsn(0))).await, Err(Unlisted::TooMany));
         checked.tenant.raise_horizon(late, WAIT).await.unwrap();
         assert_eq!(list(&checked, since(start)).await, Err(Unlisted::BelowHorizon));
+    });
+}
+
+#[test]
+fn only_as_many_lists_are_built_at_once_as_there_is_memory_for() {
+    simulate(async {
+        let server = Server::new(Setup::manual().with(|config| config.load_memory_bytes = 2 << 20));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.touch(0..8000).await;
+        let lists = join_all((0..30).map(|_| list(&checked, since(Lsn(0))))).await;
+        assert!(lists.iter().all(|pages| pages.as_ref().is_ok_and(|pages| pages.len() == 8000)));
+
+        // Only the lists that have begun by now can still reach below the new horizon.
+        let mut lists = Vec::from_iter((0..30).map(|_| Box::pin(list(&checked, since(Lsn(0))))));
+        assert!(lists.iter_mut().all(|list| list.now_or_never().is_none()));
+        checked.flush().await;
+        checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+        let begun = join_all(lists).await.iter().flatten().count();
+        assert!((1..=6).contains(&begun), "{begun} lists were being built at once");
     });
 }

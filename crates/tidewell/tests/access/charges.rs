@@ -1,0 +1,134 @@
+//! Tokens, lists of pages and the buffers of shared connections are charged, and to the right caller.
+
+use tidewell_auth::{Claims, Scope, Signer};
+use tidewell_protocol::wire::{Header, Operation, Request, Response};
+use tidewell_types::{Change, Entry, ErrorCode, LogStretch, Lsn, PageNo};
+
+use crate::floods::large_append;
+use crate::memory::{next_append, padding, start_small};
+use crate::rig::{AN_HOUR, Rig, eventually, name};
+use crate::wire::{Wire, code, encoded};
+
+/// The most tenants for which the Rust client shares a connection.
+const TENANTS: usize = 4096;
+
+/// The frames that present a token for each of so many tenants.
+fn token_frames(rig: &Rig, tenants: usize) -> Vec<Vec<u8>> {
+    let signer = Signer::read(&rig.keyring().signing_key()).unwrap();
+    Vec::from_iter((0..tenants).map(|number| {
+        let claims = Claims::lasting(Scope::Read(name(&format!("t{number}"))), AN_HOUR);
+        encoded(&Request::Token(signer.sign(&claims).unwrap())).to_vec()
+    }))
+}
+
+/// Presents the tokens, and returns the last refusal.
+async fn present_all(wire: &mut Wire, frames: &[Vec<u8>]) -> Option<Response> {
+    let mut refusal = None;
+    for batch in frames.chunks(256) {
+        wire.send(&batch.concat()).await;
+        for _ in batch {
+            refusal = Some(wire.next().await).filter(|it| *it != Response::Pong).or(refusal);
+        }
+    }
+    refusal
+}
+
+/// Opens connections that `shop` pays for and fills them with tokens, until one token is refused.
+async fn fill_tables(rig: &Rig) -> (Vec<Wire>, Response) {
+    let (frames, mut pool) = (token_frames(rig, TENANTS), Vec::new());
+    loop {
+        assert!(pool.len() < 30, "the tables of tokens have no bound");
+        let mut wire = Wire::with(rig, &rig.token(Scope::Read(name("shop")))).await;
+        let refusal = present_all(&mut wire, &frames).await;
+        pool.push(wire);
+        if let Some(refusal) = refusal {
+            return (pool, refusal);
+        }
+    }
+}
+
+#[tokio::test]
+async fn tokens_beyond_a_callers_share_of_memory_are_refused_and_its_other_tokens_go_on_working() {
+    let rig = start_small().await;
+    let (mut pool, refusal) = fill_tables(&rig).await;
+    assert!(pool.len() > 4, "only {} connections got their tokens", pool.len() - 1);
+    assert_eq!(code(&refusal), Some(ErrorCode::Overloaded));
+    assert!(format!("{refusal:?}").contains("memory"), "{refusal:?}");
+
+    let full = pool.last_mut().unwrap();
+    assert_eq!(full.present(&rig.token(Scope::Read(name("shop")))).await, None);
+    assert_eq!(code(&full.ask(&rig.read("shop", 1, 1).await).await), None);
+    let mut other = Wire::with(&rig, &rig.token(Scope::Read(name("bank")))).await;
+    assert_eq!(present_all(&mut other, &token_frames(&rig, 1000)).await, None);
+
+    drop((pool, other));
+    eventually("it was given back", async || rig.metric("socket_buffer_bytes").await == 0).await;
+}
+
+#[tokio::test]
+async fn shared_connections_leave_their_first_tenant_its_own_share_of_buffers() {
+    let rig = start_small().await;
+    let (_pool, _) = fill_tables(&rig).await;
+    let [shop, bank] = ["shop", "bank"].map(|tenant| rig.token(Scope::Read(name(tenant))));
+    // A connection that has no room for buffers takes a frame of this size only from a writer.
+    let (frame, mut unfinished) = (padding(60 << 10), Vec::new());
+    loop {
+        let mut shared = Wire::with(&rig, &shop).await;
+        assert_eq!(shared.present(&bank).await, None);
+        shared.send(&[&frame[..], &frame[..1000]].concat()).await;
+        if code(&shared.next().await) == Some(ErrorCode::Unauthorized) {
+            break;
+        }
+        unfinished.push(shared);
+    }
+    let mut own = Wire::with(&rig, &shop).await;
+    own.send(&frame).await;
+    assert_eq!(code(&own.next().await), Some(ErrorCode::Invalid));
+}
+
+#[tokio::test]
+async fn a_large_frame_on_a_shared_connection_spends_the_share_of_the_tenant_that_it_names() {
+    let rig = Rig::start().await;
+    let [shop, bank] = ["shop", "bank"].map(|tenant| rig.token(Scope::Write(name(tenant))));
+    let for_shop = large_append(&rig, 64 << 20).await;
+    let mut shared = Wire::with(&rig, &bank).await;
+    assert_eq!(shared.present(&shop).await, None);
+    // The pong shows that the server has seen the header without the name.
+    shared.send(&[&encoded(&Request::Ping), &for_shop[..Header::BYTES]].concat()).await;
+    assert_eq!(shared.next().await, Response::Pong);
+    shared.send(&for_shop[Header::BYTES..100]).await;
+    eventually("it had come", async || rig.metric("arriving_bytes").await > 0).await;
+
+    let mut of_shop = Wire::with(&rig, &shop).await;
+    of_shop.send(&for_shop[..100]).await;
+    assert_eq!(of_shop.try_next().await.map(|it| code(&it)), Some(Some(ErrorCode::Overloaded)));
+    let mut of_bank = Wire::with(&rig, &bank).await;
+    assert_eq!(code(&of_bank.ask(&next_append(&rig, "bank", 100).await).await), None);
+}
+
+#[tokio::test]
+async fn long_lists_of_changed_pages_that_are_not_taken_are_refused_beyond_their_callers_share() {
+    const LISTS: usize = 1000;
+    let rig = start_small().await;
+    let stretch = LogStretch { after: Lsn(1), after_generation: None, through: None };
+    let request = rig.request("shop", Operation::ChangedPages(stretch)).await;
+    let mut replica = Wire::with(&rig, &rig.token(Scope::Read(name("shop")))).await;
+    replica.send(&encoded(&request).repeat(LISTS)).await;
+    assert_eq!(replica.ask(&Request::Ping).await, Response::Pong);
+
+    let patch = |page: u64| (PageNo(page << 50), Change::Patch { offset: 0, data: vec![1] });
+    let entry = Entry { lsn: Lsn(2), changes: (0..8000).map(patch).collect() };
+    let writer = rig.client.tenant(&name("shop")).open_writer(Default::default()).await.unwrap();
+    writer.append(&entry).await.unwrap();
+    let refused = "refused_active_read_requests_total";
+    eventually("a list was refused", async || rig.metric(refused).await > 0).await;
+
+    // The lists have 64 MB, and the budget for active reads has 18 MB.
+    assert!(rig.metric("waiting_bytes").await < 25_000_000);
+    for _ in 0..LISTS {
+        let answer = replica.next().await;
+        assert!(matches!(code(&answer), None | Some(ErrorCode::Overloaded)), "{answer:?}");
+    }
+    let Response::ChangedPages(changed) = replica.ask(&request).await else { panic!("no list") };
+    assert_eq!(changed.pages.unwrap().len(), 8000);
+}
