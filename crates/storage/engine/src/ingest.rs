@@ -35,7 +35,7 @@ use crate::state::reader::Progress;
 use crate::state::writer::AppendTurn;
 use crate::write::admission::{Admission, Need, is_very_large, try_admit};
 use crate::write::backpressure::{Decision, WritePressure, decide};
-use crate::write::limits::{charge_log, check_size, limits_of, wait_for_rate};
+use crate::write::limits::{charge_log, check_limits, limits_of};
 use crate::write::write_through::{self, Offer, Waiter};
 use crate::write::{flush, inline_image};
 
@@ -77,12 +77,18 @@ pub async fn append(
     if entries.is_empty() {
         return Ok(progress);
     }
+    let whole = CheckedPart {
+        part: Part { number: 0, after: previous.digest, is_last: true },
+        end: reached,
+        pages: [PageNo(0); 2],
+        last_dropped,
+        has_only_drops,
+        unix_ms: None,
+        log_bytes,
+    };
     if !limits_of(attachment).is_unlimited() {
         let deadline = Instant::now() + wait;
-        Box::pin(wait_for_rate(attachment, deadline)).await?;
-        if !has_only_drops {
-            Box::pin(check_size(attachment, previous, deadline)).await?;
-        }
+        check_limits(attachment, previous, &whole, false, deadline).await?;
         wait = deadline - Instant::now();
     }
     // A large append has been parsed for so long that back-pressure has to be asked again.
@@ -91,18 +97,10 @@ pub async fn append(
         Some(Ok(admission)) => admission,
         _ => {
             only_batch = None;
-            let (marks, deadline) = ([previous, reached], Instant::now() + wait);
-            match Box::pin(wait_for_admission(
-                attachment,
-                marks,
-                &entries,
-                need,
-                last_dropped,
-                last_dropped.is_some(),
-                wait,
-            ))
-            .await?
-            {
+            let (deadline, has_drop) = (Instant::now() + wait, last_dropped.is_some());
+            let route =
+                wait_for_admission(attachment, previous, &whole, &entries, need, has_drop, wait);
+            match Box::pin(route).await? {
                 Route::Memtable(admission) => {
                     wait = deadline - Instant::now();
                     admission
@@ -119,7 +117,7 @@ pub async fn append(
     let turn = take_turn(attachment, &mut wait).await?;
     if turn.strong_count() > 0 {
         drop((turn, undurable, memory, only_batch));
-        return Box::pin(save_first(attachment, [previous, reached], entries, need, wait)).await;
+        return Box::pin(save_first(attachment, previous, &whole, entries, need, wait)).await;
     }
     if let Some((batch, times)) = only_batch {
         let open = attachment.writer.log.lock().open.as_ref().map(|open| open.layer.clone());
@@ -170,13 +168,14 @@ async fn take_turn(attachment: &Attachment, wait: &mut Duration) -> Result<Appen
 /// Writes an append through that a memtable could have taken.
 async fn save_first(
     attachment: &Arc<Attachment>,
-    marks: [Mark; 2],
+    previous: Mark,
+    whole: &CheckedPart,
     entries: Bytes,
     need: Need,
     wait: Duration,
 ) -> Result<Progress, Error> {
     let deadline = Instant::now() + wait;
-    let route = wait_for_admission(attachment, marks, &entries, need, None, true, wait).await?;
+    let route = wait_for_admission(attachment, previous, whole, &entries, need, true, wait).await?;
     let Route::Store(waiter) = route else { unreachable!("it must be written through") };
     drop(entries);
     waiter.wait(attachment, deadline).await
@@ -344,21 +343,19 @@ async fn throttle(
 /// Holds an append until it is admitted, or until another copy of it has been, or for `wait`.
 async fn wait_for_admission(
     attachment: &Arc<Attachment>,
-    [previous, end]: [Mark; 2],
+    previous: Mark,
+    whole: &CheckedPart,
     entries: &Bytes,
     need @ Need { log_bytes, .. }: Need,
-    last_dropped: Option<PageNo>,
     must_write_through: bool,
     wait: Duration,
 ) -> Result<Route, Error> {
     let (began, mut is_counted) = (Instant::now(), false);
     let entries = &(entries.clone(), attachment.context.store.unix_ms());
-    let part = Part { number: 0, after: previous.digest, is_last: true };
-    let only_part =
-        CheckedPart { part, end, pages: [PageNo(0); 2], last_dropped, unix_ms: None, log_bytes };
     let may_write_through = || must_write_through || is_very_large(&attachment.context, need);
     loop {
         check_continues(attachment, previous, attachment.progress().ingested)?;
+        check_limits(attachment, previous, whole, may_write_through(), began + wait).await?;
         let admitted = match decide(&WritePressure::on(attachment), log_bytes) {
             Decision::Hold(cause) => Err(cause),
             _ if must_write_through => Err(ThrottleCause::UndurableLog),
@@ -367,7 +364,7 @@ async fn wait_for_admission(
         let cause = match admitted {
             Ok(admission) => return Ok(Route::Memtable(admission)),
             Err(cause) if !may_write_through() => cause,
-            Err(_) => match write_through::offer(attachment, previous, only_part, entries)? {
+            Err(_) => match write_through::offer(attachment, previous, *whole, entries)? {
                 Offer::Held(cause) => cause,
                 Offer::Complete(waiter) => return Ok(Route::Store(waiter)),
                 Offer::Taken => unreachable!("the only part is the last"),

@@ -200,3 +200,21 @@ async fn an_entry_in_parts_can_be_withdrawn_only_if_its_last_part_was_refused() 
     eventually("it was saved", async || writer.append_in_parts(entry, page).await.is_ok()).await;
     assert!(writer.withdraw());
 }
+
+#[tokio::test]
+async fn an_entry_in_parts_is_slowed_to_the_limit_and_outlasts_the_deadline_of_each_part() {
+    let rig = Rig::start(1).await;
+    let shop = rig.create("shop", 0).await;
+    limit(&shop, [0, 1, 0]).await;
+    let deadline = Duration::from_secs(5);
+    let tenant = shop.tenant.clone().with_deadline(deadline);
+    let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
+    let entry = LargeEntry { part_bytes: 1, ..LargeEntry::new(Lsn(1)) };
+    let pages = || (0..2).map(|n| Ok((PageNo(n), Change::Image { data: noise(n) })));
+    let mut append = std::pin::pin!(writer.append_in_parts(entry, pages));
+    // The second part is due in over two hours.
+    let early = tokio::time::timeout(deadline * 3 / 2, &mut append).await;
+    assert!(early.is_err(), "{early:?}");
+    limit(&shop, [0, 0, 0]).await;
+    assert_eq!(append.await.unwrap().lsn, Lsn(1));
+}

@@ -50,8 +50,11 @@ impl LogWriter {
     /// It is called again if the server has lost the parts, as in a crash or a move.
     /// A drop counts as a change to its first page, and no part ends inside its range.
     ///
-    /// Each part is retried for the tenant's [deadline](crate::Tenant::with_deadline). After `invalid` the
-    /// entry is not in the log. After a retryable error, or if the future is dropped, it may be: repeat
+    /// Each part is retried for the tenant's [deadline](crate::Tenant::with_deadline). Once the first is
+    /// taken, the others wait for as long as the tenant's `log_bytes_per_second` demands.
+    ///
+    /// After `invalid` the entry is not in the log.
+    /// After a retryable error, or if the future is dropped, it may be: repeat
     /// the call to settle that. Any other entry would stop the writer with `conflict` if this one is there.
     pub async fn append_in_parts<D, Changes>(
         &self,
@@ -121,7 +124,6 @@ impl LogWriter {
 
     async fn send_part(&self, append: Operation) -> Result<Marks, Error> {
         let (tenant, append) = (&self.tenant, &append);
-        let deadline = Instant::now() + tenant.context.deadline;
         // Only the last part can change the log.
         let continued = match append {
             Operation::Append { previous, part: Some(part), .. } if part.is_last => {
@@ -140,7 +142,16 @@ impl LogWriter {
             }
             answer
         };
-        tenant.persist(Retries::Unbudgeted, deadline, send).await.0
+        // The earlier parts have been charged, so an entry that gave up here would do so at every attempt.
+        let is_begun =
+            matches!(append, Operation::Append { part: Some(part), .. } if part.number > 0);
+        loop {
+            let deadline = Instant::now() + tenant.context.deadline;
+            match tenant.persist(Retries::Unbudgeted, deadline, send).await.0 {
+                Err(error) if is_begun && error.code == ErrorCode::RateLimited => {}
+                answer => return answer,
+            }
+        }
     }
 }
 

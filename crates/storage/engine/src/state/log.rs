@@ -7,12 +7,13 @@ use parking_lot::Mutex;
 use tidewell_cache::{Provisional, Staged};
 use tidewell_index::Uploaded;
 use tidewell_layer::Stratum;
-use tidewell_resources::{Charge, Reservation};
-use tidewell_types::{Error, Lsn, Mark, TenantName};
+use tidewell_resources::Charge;
+use tidewell_types::{Error, Lsn, Mark};
 use tokio::time::Instant;
 
 use crate::memtable::{CarryOver, Memtable};
-use crate::state::pending_append::PendingAppend;
+use crate::state::drop_run::DropRun;
+use crate::state::pending_append::{PendingAppend, QueuePlace};
 use crate::state::size_limit::SizeLimit;
 
 /// What an open memtable takes beside its records and its directory.
@@ -60,6 +61,9 @@ impl ActiveMemtable {
 pub struct Log {
     pub ingested: Mark,
     pub size_limit: SizeLimit,
+    pub drop_run: DropRun,
+    /// How many appends have been given up under a limit on stored bytes, and wait for their sweep.
+    pub unswept_appends: u32,
     /// The end of every append that is not durable, oldest first.
     pub marks: VecDeque<Mark>,
     /// The stretch that appends go to. There is none while the tenant is idle.
@@ -75,8 +79,8 @@ pub struct Log {
     pub is_flush_queued: bool,
     /// The append that is being [written through](crate::write::write_through), until it is ingested.
     pub written_through: Option<PendingAppend>,
-    /// Its place in the queue for the memory to write one through, with that memory once it is granted.
-    pub write_through_turn: Weak<Mutex<Option<Reservation<TenantName>>>>,
+    /// Its place in the queue for the memory to write one through.
+    pub write_through_turn: Weak<Mutex<QueuePlace>>,
     /// Whether such an upload has stalled in another tenant's way, and the store has taken no layer since.
     pub has_stalled_upload: bool,
     /// When it was last flushed for want of memory, until the flush timer has taken note.

@@ -4,6 +4,7 @@ pub mod attachment;
 pub mod cancel_flag;
 pub mod damage;
 pub mod depth_limits;
+pub mod drop_run;
 pub mod heat;
 pub mod heat_tally;
 pub mod lag;

@@ -1,12 +1,13 @@
 //! The state of an append that is being [written through](crate::write::write_through).
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewell_index::Uploaded;
 use tidewell_layer::Stratum;
-use tidewell_types::{Error, Mark, PageNo, Part};
+use tidewell_resources::{Charge, Reservation};
+use tidewell_types::{Error, Mark, PageNo, Part, TenantName};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -15,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 /// An entry in parts keeps other appends out for this long after each request of its writer.
 const HOLDS_LOG_FOR: Duration = Duration::from_secs(10);
 
-/// What is known of a part once its records have been checked.
+/// What is known of a part once its records have been checked. A whole append is its own only part.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct CheckedPart {
     pub part: Part,
@@ -25,6 +26,7 @@ pub struct CheckedPart {
     pub pages: [PageNo; 2],
     /// The highest page that it drops.
     pub last_dropped: Option<PageNo>,
+    pub has_only_drops: bool,
     /// The time that its writer has given it, which matters likewise.
     pub unix_ms: Option<u64>,
     pub log_bytes: u64,
@@ -35,6 +37,15 @@ pub struct UploadedPart {
     pub stratum: Stratum,
     pub uploaded: Vec<Uploaded>,
     pub has_long_chain: bool,
+    /// Counts the layers against the memory for indexes until the index has them.
+    pub index_memory: Charge,
+}
+
+/// A tenant's place in the queue for the memory to write an append through.
+pub struct QueuePlace {
+    /// When its writer last asked for that memory.
+    pub asked_at: Instant,
+    pub granted: Option<Reservation<TenantName>>,
 }
 
 /// A part with its upload, which gives `None` if it has been given up.
@@ -47,13 +58,15 @@ pub struct PendingAppend {
     pub uploads: UnboundedSender<PartUpload>,
     /// Each upload that has not ended has a clone.
     pub uploading: Arc<()>,
-    /// When its writer last made a request.
+    /// How many layers those uploads have ended.
+    pub layers: Arc<AtomicUsize>,
+    /// When its writer last made a request. This lies ahead while a part waits for the tenant's rate.
     pub heard_at: Instant,
-    /// Whether it lacks only a request that waits for it.
-    pub is_ready: bool,
+    /// What it would commit, once it lacks only a request that waits for it.
+    pub ready: Option<Stratum>,
     /// The one request that waits for the commit has a clone. It changes only under the log's lock.
     pub is_committing: Arc<AtomicBool>,
-    /// Why the pages that it drops could not be found.
+    /// Why the pages that it drops could not be found, or why its drops were refused.
     pub failure: Arc<OnceLock<Error>>,
     /// Cancelled when this is dropped.
     pub ended: CancellationToken,
@@ -67,8 +80,9 @@ impl PendingAppend {
             parts: Vec::new(),
             uploads,
             uploading: Arc::default(),
+            layers: Arc::default(),
             heard_at: Instant::now(),
-            is_ready: false,
+            ready: None,
             is_committing: Arc::default(),
             failure: Arc::default(),
             _guard: ended.clone().drop_guard(),
@@ -79,6 +93,15 @@ impl PendingAppend {
     /// The mark that it leads to, once its commit has begun.
     pub fn committing(&self) -> Option<Mark> {
         self.parts.last().map(|last| last.end).filter(|_| self.is_committing.load(Relaxed))
+    }
+
+    pub fn has_only_drops(&self) -> bool {
+        self.parts.iter().all(|part| part.has_only_drops)
+    }
+
+    /// Notes that its writer is not silent before `until`.
+    pub fn hear(&mut self, until: Instant) {
+        self.heard_at = self.heard_at.max(until);
     }
 
     pub fn is_awaited(&self) -> bool {

@@ -1,34 +1,113 @@
 //! Holds appends to the tenant's own limits: on log a second, and on stored bytes.
+//!
+//! Every append and every part passes [`check_limits`] just before it is taken, by whichever route, and
+//! is [charged](charge_log) when it is taken. Only drops need a [second check](crate::state::drop_run),
+//! since what they store is not known until they have been written.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_types::{Error, Mark, TenantLimits};
 use tokio::time::{Instant, sleep_until};
 
 use crate::state::attachment::Attachment;
+use crate::state::log::Log;
+use crate::state::pending_append::CheckedPart;
 use crate::state::rate_limit::over_rate;
 use crate::write::flush::flush_through;
+
+/// No append begins an upload while those of so many that were given up are still in the bucket.
+const MOST_UNSWEPT_APPENDS: u32 = 2;
+const SWEEP_POLL: Duration = Duration::from_millis(50);
 
 pub fn limits_of(attachment: &Attachment) -> TenantLimits {
     attachment.reader.view.load().index_load.limits
 }
 
-/// Waits until the tenant has earned the log that it was [charged](charge_log) for.
-pub async fn wait_for_rate(attachment: &Attachment, deadline: Instant) -> Result<(), Error> {
-    let Some(limit) = limits_of(attachment).log_bytes_per_second else { return Ok(()) };
+/// Waits until the tenant's limits allow `part` of an append after `previous`, or refuses it by
+/// `deadline`. A part that will not be taken passes: a copy, or one that continues nothing.
+/// `may_upload` tells whether it may be [written through](crate::write::write_through).
+pub async fn check_limits(
+    attachment: &Arc<Attachment>,
+    previous: Mark,
+    part: &CheckedPart,
+    may_upload: bool,
+    deadline: Instant,
+) -> Result<(), Error> {
+    if limits_of(attachment).is_unlimited() {
+        return Ok(());
+    }
+    Box::pin(async {
+        // Anything may have changed during a wait, so each is followed by all checks again.
+        while is_next(&attachment.writer.log.lock(), previous, part) {
+            if !part.has_only_drops {
+                check_size_after_parts(attachment, part)?;
+                check_size(attachment, previous, deadline).await?;
+            }
+            if !(wait_for_rate(attachment, part, deadline).await?
+                || may_upload
+                    && part.part.number == 0
+                    && wait_for_sweep(attachment, deadline).await?)
+            {
+                break;
+            }
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// Whether `part` is new, and continues the log or the entry that is pending.
+fn is_next(log: &Log, previous: Mark, part: &CheckedPart) -> bool {
+    let pending = log.written_through.as_ref();
+    log.ingested == previous
+        && match part.part.number {
+            0 => !pending.is_some_and(|it| it.has(part)),
+            _ => pending.is_some_and(|it| it.part_before(part.part).is_some()),
+        }
+}
+
+/// Waits until the tenant has earned the log that it was [charged](charge_log) for, and tells whether
+/// that took any time.
+async fn wait_for_rate(
+    attachment: &Attachment,
+    part: &CheckedPart,
+    deadline: Instant,
+) -> Result<bool, Error> {
+    let Some(limit) = limits_of(attachment).log_bytes_per_second else { return Ok(false) };
     let delay = attachment.log_rate.delay();
     if delay.is_zero() {
-        return Ok(());
+        return Ok(false);
     }
     attachment.context.metrics.rate_limited_appends.inc();
     // Even a wait that is too short is made, or the writer would send its append again at once.
     let due = Instant::now() + delay;
+    if let Some(pending) = &mut attachment.writer.log.lock().written_through
+        && pending.part_before(part.part).is_some()
+    {
+        pending.hear(due.min(deadline));
+    }
     attachment.ended.run_until_cancelled(sleep_until(due.min(deadline))).await;
     attachment.check_live()?;
     if due > deadline {
         return Err(over_rate("log_bytes_per_second", limit, due - deadline));
     }
-    Ok(())
+    Ok(true)
+}
+
+/// Pauses if the uploads of too many abandoned appends are still stored, and tells whether it did.
+async fn wait_for_sweep(attachment: &Attachment, deadline: Instant) -> Result<bool, Error> {
+    if attachment.writer.log.lock().unswept_appends < MOST_UNSWEPT_APPENDS {
+        return Ok(false);
+    }
+    attachment.check_live()?;
+    if Instant::now() >= deadline {
+        return Err(Error::overloaded(
+            "under the limit stored_bytes, the uploads of unfinished appends must be deleted first",
+        ));
+    }
+    sleep_until(deadline.min(Instant::now() + SWEEP_POLL)).await;
+    Ok(true)
 }
 
 /// Only log that is taken is charged, so a retry costs the tenant nothing.
@@ -38,9 +117,19 @@ pub fn charge_log(attachment: &Attachment, log_bytes: u64) {
     }
 }
 
+/// Gives up the entry that `part` continues, if its earlier parts have used up the tenant's room.
+fn check_size_after_parts(attachment: &Attachment, part: &CheckedPart) -> Result<(), Error> {
+    let Log { written_through, size_limit, .. } = &mut *attachment.writer.log.lock();
+    let given_up = written_through.take_if(|pending| {
+        let taken_bytes = pending.parts.iter().map(|it| it.log_bytes).sum();
+        pending.part_before(part.part).is_some() && !size_limit.has_room_after(taken_bytes)
+    });
+    given_up.map_or(Ok(()), |_| Err(full(attachment)))
+}
+
 /// Refuses an append after `previous` if the tenant is full. Only a flush tells how much room the
 /// earlier log takes, so all of that is durable by then. A log that has moved on is left to the caller.
-pub async fn check_size(
+async fn check_size(
     attachment: &Arc<Attachment>,
     previous: Mark,
     deadline: Instant,
@@ -72,7 +161,8 @@ pub fn full(attachment: &Attachment) -> Error {
     attachment.context.metrics.full_appends.inc();
     Error::full(format!(
         "the tenant stores {} bytes, and its limit stored_bytes of {limit} leaves no room for this \
-         append; retry only once it has shrunk, by drops or a higher horizon, or the limit is raised",
+         append; retry only once it has shrunk, by drops of pages that it stores or a higher \
+         horizon, or the limit is raised",
         view.index.map().bytes()
     ))
 }

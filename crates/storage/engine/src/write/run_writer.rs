@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::FutureExt;
 use tidewell_cache::{EXTENT_BYTES, Provisional, Staged, Staging};
@@ -71,6 +72,8 @@ pub struct RunWriter<'a> {
     current: Option<Box<Current>>,
     bytes_this_turn: usize,
     tiles: Vec<Tile>,
+    /// How many layers the whole stratum has, if other writers add to it too.
+    shared_layers: Option<&'a AtomicUsize>,
     /// The range of the times in its first layer.
     times: Option<TimeRange>,
     /// See [`Stratum::dropped_pages`].
@@ -97,6 +100,7 @@ impl<'a> RunWriter<'a> {
             current: None,
             bytes_this_turn: 0,
             tiles: Vec::new(),
+            shared_layers: None,
             times: None,
             dropped_pages: 0,
             begun: Vec::new(),
@@ -108,6 +112,11 @@ impl<'a> RunWriter<'a> {
         }
     }
 
+    /// Makes it the writer of one part of a stratum, all of whose writers count their `layers` together.
+    pub fn for_part(self, layers: &'a AtomicUsize) -> Self {
+        RunWriter { shared_layers: Some(layers), ..self }
+    }
+
     /// Bounds the output that it keeps in memory, and the layers that it uploads behind the current
     /// one, from its next layer on.
     pub fn hold_at_most(&mut self, bytes: u64, layers: usize) {
@@ -117,7 +126,7 @@ impl<'a> RunWriter<'a> {
     /// Makes sure that a new layer covers `page`, which must be above all that were added.
     /// This comes before the first version of each page, and before anything else for page 0.
     pub async fn reach(&mut self, page: PageNo) {
-        if self.tiles.len() >= MAX_SMALL_LAYERS {
+        if self.shared_layers.map_or(self.tiles.len(), |it| it.load(Relaxed)) >= MAX_SMALL_LAYERS {
             self.layer_bytes = self.layer_bytes.max(self.attachment.context.config.layer_bytes);
         }
         if self.current.as_ref().is_some_and(|it| it.is_full_before(page, self.layer_bytes)) {
@@ -272,6 +281,9 @@ impl<'a> RunWriter<'a> {
             return;
         };
         self.bytes_this_turn = 0;
+        if let Some(layers) = self.shared_layers {
+            layers.fetch_add(1, Relaxed);
+        }
         let finished = writer.finish();
         let rest = finished.rest.clone();
         let layer = match staging {

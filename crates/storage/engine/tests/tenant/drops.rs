@@ -1,6 +1,8 @@
 //! Dropped pages read as zeros at once, and their bytes leave the bucket when the horizon passes.
 //! `random.rs` mixes drops with everything else.
 
+mod full;
+
 use tidewell_types::{
     Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo, Part, Retention, TenantSettings,
 };

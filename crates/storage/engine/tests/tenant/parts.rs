@@ -1,5 +1,7 @@
 //! An entry that is sent in parts is whole or absent, and leaves no object behind if it is absent.
 
+mod limited;
+
 use std::ops::Range;
 use std::time::Duration;
 

@@ -8,16 +8,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_index::Edit;
-use tidewell_layer::Tile;
+use tidewell_layer::{Stratum, Tile};
 use tidewell_types::Error;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::abandoned::remove_uploads;
 use crate::compact::uncut;
 use crate::state::attachment::Attachment;
+use crate::state::log::Log;
 use crate::state::pending_append::{CheckedPart, PartUpload, UploadedPart};
-use crate::write::limits::charge_log;
+use crate::write::limits::full;
 
 const POLL: Duration = Duration::from_millis(10);
 /// Uploads are kept this long for their writer's next request, beside the time that it may take to arrive.
@@ -31,11 +33,12 @@ pub async fn collect_and_commit(
     ended: CancellationToken,
 ) -> Result<(), Error> {
     let ready = async {
-        let (whole, uploaded) = collect(uploads).await?;
+        let (whole, uploaded) = collect(&attachment, uploads).await?;
         while !attachment.reader.view.load().recent.is_empty() {
             sleep(POLL).await;
         }
-        _ = timeout(kept_for(&whole.last), wait_for_request(&attachment, &ended)).await;
+        let requested = wait_for_request(&attachment, &uploaded.stratum, &ended);
+        _ = timeout(kept_for(&whole.last), requested).await;
         Some((whole, uploaded))
     };
     let ready = ended.run_until_cancelled(ready).await.flatten();
@@ -44,10 +47,10 @@ pub async fn collect_and_commit(
         log.written_through.take_if(|own| !ended.is_cancelled() && own.committing().is_none());
     }
     let Some((Whole { last, log_bytes }, all)) = ready.filter(|_| !ended.is_cancelled()) else {
-        attachment.wake.sweeper.notify_one();
+        Box::pin(remove_uploads(&attachment)).await;
         return Ok(());
     };
-    let UploadedPart { stratum, uploaded, has_long_chain } = all;
+    let UploadedPart { stratum, uploaded, has_long_chain, index_memory: _until_committed } = all;
     if has_long_chain {
         uncut::cut_later(&attachment, &stratum);
     }
@@ -59,7 +62,6 @@ pub async fn collect_and_commit(
     metrics.flushed_bytes.inc_by(stratum.bytes());
     metrics.ingested_bytes.inc_by(log_bytes);
     attachment.reader.traffic.record_log(log_bytes as usize);
-    charge_log(&attachment, log_bytes);
     let mut edit = Edit { add: vec![stratum], uploaded, marks: vec![last.end], ..Edit::default() };
     edit.used.log_bytes = log_bytes;
     attachment.commit(edit).await
@@ -72,14 +74,22 @@ struct Whole {
 }
 
 /// Gives `None` if an upload is given up, or the writer falls silent.
-async fn collect(mut uploads: UnboundedReceiver<PartUpload>) -> Option<(Whole, UploadedPart)> {
+async fn collect(
+    attachment: &Attachment,
+    mut uploads: UnboundedReceiver<PartUpload>,
+) -> Option<(Whole, UploadedPart)> {
     let (mut last, upload) = uploads.recv().await?;
     let mut all = upload.await.ok()??;
     let (mut tiles, mut log_bytes) = (all.stratum.tiles().to_vec(), last.log_bytes);
     let mut dropped_pages = all.stratum.dropped_pages();
     while !last.part.is_last {
-        let (part, upload) = timeout(kept_for(&last), uploads.recv()).await.ok()??;
-        let UploadedPart { stratum, uploaded, has_long_chain } = upload.await.ok()??;
+        let (part, upload) = tokio::select! {
+            biased;
+            next = uploads.recv() => next?,
+            () = wait_for_silence(attachment, kept_for(&last)) => return None,
+        };
+        let UploadedPart { stratum, uploaded, has_long_chain, index_memory } =
+            upload.await.ok()??;
         tiles.extend(stratum.tiles().iter().map(|tile| Tile {
             first_page: tile.first_page.max(part.pages[0]),
             layer: tile.layer.clone(),
@@ -87,6 +97,7 @@ async fn collect(mut uploads: UnboundedReceiver<PartUpload>) -> Option<(Whole, U
         dropped_pages += stratum.dropped_pages();
         // The last part dates the entry, of which nothing can be read before.
         all.stratum = all.stratum.with_times(stratum.times());
+        all.index_memory.absorb(index_memory);
         all.uploaded.extend(uploaded);
         all.has_long_chain |= has_long_chain;
         (last, log_bytes) = (part, log_bytes + part.log_bytes);
@@ -101,18 +112,46 @@ fn kept_for(part: &CheckedPart) -> Duration {
     KEPT_FOR + Duration::from_secs(part.log_bytes / SLOWEST_BYTES_PER_SECOND)
 }
 
-/// Returns once a request has waited for the commit, from when on the append cannot be given up.
-async fn wait_for_request(attachment: &Attachment, ended: &CancellationToken) {
+/// Returns once `period` has passed, both from now and since the writer was last heard.
+async fn wait_for_silence(attachment: &Attachment, period: Duration) {
+    let mut since = Some(Instant::now());
+    while let Some(heard_at) = since.filter(|it| it.elapsed() < period) {
+        sleep_until(heard_at + period).await;
+        since = attachment.writer.log.lock().written_through.as_ref().map(|it| it.heard_at);
+    }
+}
+
+/// Returns once a request has waited for the commit of `stratum`, or the append has `ended`.
+async fn wait_for_request(attachment: &Attachment, stratum: &Stratum, ended: &CancellationToken) {
     loop {
-        if let Some(own) = attachment.writer.log.lock().written_through.as_mut()
-            && !ended.is_cancelled()
         {
-            own.is_ready = true;
-            own.is_committing.fetch_or(own.is_awaited(), Relaxed);
-            if own.committing().is_some() {
-                return;
+            let log = &mut *attachment.writer.log.lock();
+            let own = log.written_through.as_mut().filter(|_| !ended.is_cancelled());
+            let Some(own) = own.filter(|own| own.committing().is_none()) else { return };
+            own.ready.get_or_insert_with(|| stratum.clone());
+            if own.is_awaited() {
+                return begin_if_ready(attachment, log);
             }
         }
         sleep(10 * POLL).await;
     }
+}
+
+/// Decides a pending append that is ready and awaited. Either it can no longer be given up, or it
+/// ends because its drops would [waste](crate::state::drop_run) too much.
+pub fn begin_if_ready(attachment: &Attachment, log: &mut Log) {
+    let Some(pending) = &log.written_through else { return };
+    let Some(stratum) = pending.ready.as_ref().filter(|_| pending.committing().is_none()) else {
+        return;
+    };
+    if pending.has_only_drops() {
+        let is_full = !log.size_limit.has_room();
+        if is_full && !log.drop_run.allows(stratum) {
+            _ = pending.failure.set(full(attachment));
+            log.written_through = None;
+            return;
+        }
+        log.drop_run.extend(stratum, is_full);
+    }
+    pending.is_committing.store(true, Relaxed);
 }

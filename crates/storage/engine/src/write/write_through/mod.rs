@@ -12,6 +12,7 @@
 //! - Any other append ends a [pending](PendingAppend) one that is idle, and is otherwise held.
 //! - A part that continues no pending append is a `conflict`, and its writer starts again.
 
+mod abandoned;
 mod commit;
 mod drops;
 mod parts;
@@ -38,6 +39,7 @@ use crate::state::pending_append::{CheckedPart, PendingAppend};
 use crate::state::reader::Progress;
 use crate::write::backpressure::{Decision, WritePressure, decide};
 use crate::write::flush;
+use crate::write::limits::charge_log;
 
 /// How many parts of one entry are uploaded at once.
 const CONCURRENT_PARTS: usize = 4;
@@ -83,17 +85,17 @@ pub fn offer(
         }
     }
     let pending = log.written_through.as_mut().expect("it has the part");
-    pending.heard_at = Instant::now();
+    pending.hear(Instant::now());
     if !part.part.is_last {
         return Ok(Offer::Taken);
     }
     if pending.is_awaited() {
         return Ok(Offer::Held(ThrottleCause::UndurableLog));
     }
-    // If it is ready, even a copy that cannot wait begins the commit.
-    pending.is_committing.fetch_or(pending.is_ready, Relaxed);
     let (is_committing, ended) = (pending.is_committing.clone(), pending.ended.clone());
     let failure = pending.failure.clone();
+    // If it is ready, even a copy that cannot wait begins the commit.
+    commit::begin_if_ready(attachment, log);
     Ok(Offer::Complete(Waiter { is_committing, ended, failure, marks: [previous, part.end] }))
 }
 
@@ -147,12 +149,15 @@ fn take(
     let upload = upload::upload(
         attachment.clone(),
         previous.lsn,
+        log.drop_run.start_before(previous.lsn),
         part,
         entries.clone(),
         pending.failure.clone(),
+        pending.layers.clone(),
     );
     let upload = attachment.context.background.spawn(async move { (upload.await, held).0 });
     pending.parts.push(part);
+    charge_log(attachment, part.log_bytes);
     // The receiver is gone only if the attachment has ended.
     _ = pending.uploads.send((part, AbortOnDropHandle::new(upload)));
     Ok(())
@@ -172,7 +177,7 @@ impl Waiter {
                 if let Some(own) =
                     log.written_through.as_mut().filter(|_| !self.ended.is_cancelled())
                 {
-                    own.heard_at = Instant::now();
+                    own.hear(Instant::now());
                 }
                 if let Some(failure) = self.failure.get() {
                     return Err(failure.clone());
@@ -214,6 +219,6 @@ fn check_next(log: &mut Log, next: &CheckedPart) -> Result<(), Error> {
              and the one before it page {highest_before}"
         )));
     }
-    pending.heard_at = Instant::now();
+    pending.hear(Instant::now());
     Ok(())
 }

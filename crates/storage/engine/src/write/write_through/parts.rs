@@ -13,12 +13,10 @@ use super::sorted_log::BYTES_PER_SLICE;
 use super::{Offer, offer};
 use crate::ingest::{check_end, check_record, hold};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
-use crate::state::attachment::Attachment;
-use crate::state::log::Log;
 use crate::state::pending_append::CheckedPart;
 use crate::state::reader::Progress;
 use crate::tenant::Tenant;
-use crate::write::limits::{check_size, full, wait_for_rate};
+use crate::write::limits::check_limits;
 
 impl Tenant {
     /// Takes one `part` of an entry that continues `previous`, and returns the digest that it leads to. The
@@ -34,27 +32,14 @@ impl Tenant {
         wait: Duration,
     ) -> Result<(Progress, Digest), Error> {
         let (attachment, began) = (&self.0, Instant::now());
-        let (checked, has_only_drops) =
-            check(&*attachment.context.redo, previous, part, &entry).await?;
+        let checked = check(&*attachment.context.redo, previous, part, &entry).await?;
         // Later parts must have the position of the first.
         check_end(checked.end, end_digest, if part.number == 0 { highest } else { Lsn(u64::MAX) })?;
-        let pending_has_it =
-            |log: &Log| log.written_through.as_ref().is_some_and(|it| it.has(&checked));
-        if !pending_has_it(&attachment.writer.log.lock())
-            && attachment.progress().ingested == previous
-        {
-            // An entry that was paced between its parts could outlast every deadline.
-            if part.number == 0 {
-                wait_for_rate(attachment, began + wait).await?;
-            }
-            if !has_only_drops {
-                check_size_after_parts(attachment, part)?;
-                check_size(attachment, previous, began + wait).await?;
-            }
-        }
-        let entry = (entry, attachment.context.store.unix_ms());
         let progress = loop {
-            match offer(attachment, previous, checked, &entry)? {
+            check_limits(attachment, previous, &checked, true, began + wait).await?;
+            let now_ms = attachment.context.store.unix_ms();
+            let offered = offer(attachment, previous, checked, &(entry.clone(), now_ms))?;
+            match offered {
                 Offer::Held(cause) => {
                     hold(attachment, cause, checked.log_bytes, began, wait).await?
                 }
@@ -69,25 +54,12 @@ impl Tenant {
     }
 }
 
-/// Gives up the entry that `part` continues, if its earlier parts have used up the tenant's room.
-fn check_size_after_parts(attachment: &Attachment, part: Part) -> Result<(), Error> {
-    let Log { written_through, size_limit, .. } = &mut *attachment.writer.log.lock();
-    let given_up = written_through.take_if(|pending| {
-        let taken_bytes = pending.parts.iter().map(|it| it.log_bytes).sum();
-        pending.committing().is_none()
-            && pending.part_before(part).is_some()
-            && !size_limit.has_room_after(taken_bytes)
-    });
-    given_up.map_or(Ok(()), |_| Err(full(attachment)))
-}
-
-/// Also tells whether the part has only drops.
 async fn check(
     redo: &dyn Redo,
     previous: Mark,
     part: Part,
     entry: &[u8],
-) -> Result<(CheckedPart, bool), Error> {
+) -> Result<CheckedPart, Error> {
     if u32::from(part.number) + u32::from(!part.is_last) >= MAX_PARTS.into() {
         return Err(Error::invalid(format!("an entry may have at most {MAX_PARTS} parts")));
     }
@@ -115,5 +87,5 @@ async fn check(
     pages[1] = pages[1].max(last_dropped.unwrap_or(PageNo(0)));
     let (end, unix_ms) = (scanner.mark(), scanner.unix_ms());
     let log_bytes = entry.len() as u64;
-    Ok((CheckedPart { part, end, pages, last_dropped, unix_ms, log_bytes }, has_only_drops))
+    Ok(CheckedPart { part, end, pages, last_dropped, has_only_drops, unix_ms, log_bytes })
 }

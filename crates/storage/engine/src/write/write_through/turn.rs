@@ -9,13 +9,17 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_resources::Reservation;
 use tidewell_types::TenantName;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use crate::state::attachment::Attachment;
 use crate::state::log::Log;
+use crate::state::pending_append::QueuePlace;
 
 /// Memory that has been granted waits this long for the append to be sent again.
 const HELD_OPEN_FOR: Duration = Duration::from_secs(10);
+/// It waits no longer than this after the writer last asked for it. So however many writers have gone,
+/// they hold up the others for this long in all.
+const PLACE_KEPT_FOR: Duration = Duration::from_secs(30);
 
 /// Reserves `bytes` if there is room or the tenant's turn has come. Otherwise the tenant has a place.
 pub fn reserve_or_queue(
@@ -24,7 +28,8 @@ pub fn reserve_or_queue(
     bytes: u64,
 ) -> Option<Reservation<TenantName>> {
     if let Some(turn) = log.write_through_turn.upgrade() {
-        let mut granted = turn.lock().take()?;
+        turn.lock().asked_at = Instant::now();
+        let mut granted = turn.lock().granted.take()?;
         log.write_through_turn = Weak::new();
         if granted.bytes() >= bytes {
             granted.shrink_to(bytes);
@@ -34,13 +39,14 @@ pub fn reserve_or_queue(
     let reserved =
         attachment.context.write_through_memory.try_reserve(&attachment.namespace.tenant, bytes);
     if reserved.is_none() {
-        let turn = Arc::new(Mutex::new(None));
+        let turn = Arc::new(Mutex::new(QueuePlace { asked_at: Instant::now(), granted: None }));
         log.write_through_turn = Arc::downgrade(&turn);
         drop(attachment.spawn(|attachment| async move {
             let pool = &attachment.context.write_through_memory;
             let granted = pool.reserve(&attachment.namespace.tenant, bytes).await;
-            *turn.lock() = Some(granted);
-            sleep(HELD_OPEN_FOR).await;
+            turn.lock().granted = Some(granted);
+            let lapses_at = turn.lock().asked_at + PLACE_KEPT_FOR;
+            sleep_until(lapses_at.min(Instant::now() + HELD_OPEN_FOR)).await;
             Ok(())
         }));
     }

@@ -1,6 +1,6 @@
 //! Turns one part into layers in the store.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ const STALLED_AFTER: Duration = Duration::from_secs(60);
 const REVIEW_PERIOD: Duration = Duration::from_secs(5);
 /// A full layer of zeros takes 5 MiB while it is written, and the one before it 2.5 MiB while it is uploaded.
 const ZEROS_BYTES: u64 = 8 << 20;
+/// What a layer takes in memory until its commit: its tile, the proof of its upload, and its name's claim.
+const UNCOMMITTED_LAYER_BYTES: u64 = 384;
 
 /// The most that the upload of a part takes: the log itself, 4 bytes for each 14 to sort its records, and
 /// one layer's table and the extents on their way. Drops add their zeros, and the set of those that
@@ -37,34 +39,50 @@ pub fn memory_bytes(&CheckedPart { log_bytes, last_dropped, .. }: &CheckedPart) 
 }
 
 /// Uploads the `entries` of a part whose stratum begins at `start`. Gives `None` if it has stalled in
-/// somebody's way, has ended the attachment, or has set `failure`.
+/// somebody's way, has ended the attachment, or has set `failure`. The log has only drops between
+/// `drops_start` and `start`, and `layers` counts the layers of all parts.
 pub async fn upload(
     attachment: Arc<Attachment>,
     start: Lsn,
+    drops_start: Lsn,
     part: CheckedPart,
     (entries, received_ms): (Bytes, u64),
     failure: Arc<OnceLock<Error>>,
+    layers: Arc<AtomicUsize>,
 ) -> Option<UploadedPart> {
     let (context, has_advanced) = (&attachment.context, AtomicBool::new(false));
     let upload = async {
         let previous = Mark { lsn: start, digest: part.part.after };
         let sorted = SortedLog::of(context, previous, &entries, received_ms).await;
         loop {
-            let (Written { stratum, uploaded, .. }, has_long_chain) =
-                match write(&attachment, &sorted, start, &part, &has_advanced).await {
-                    Ok(written) => written,
-                    Err(error) => {
-                        _ = failure.set(attachment.explain(error).await);
-                        return None;
-                    }
-                };
+            let (Written { stratum, uploaded, .. }, has_long_chain) = match write(
+                &attachment,
+                &sorted,
+                start,
+                drops_start,
+                &part,
+                &layers,
+                &has_advanced,
+            )
+            .await
+            {
+                Ok(written) => written,
+                Err(error) => {
+                    _ = failure.set(attachment.explain(error).await);
+                    return None;
+                }
+            };
             // A later part has no time list, so only its stratum can tell its time.
             let unix_ms = part.unix_ms.unwrap_or(received_ms);
             let own = TimeRange { lowest_ms: unix_ms, highest_ms: unix_ms };
             let stratum =
                 if part.part.number > 0 { stratum.with_times(Some(own)) } else { stratum };
             match uploaded.into_iter().collect() {
-                Ok(uploaded) => return Some(UploadedPart { stratum, uploaded, has_long_chain }),
+                Ok(uploaded) => {
+                    let bytes = stratum.tiles().len() as u64 * UNCOMMITTED_LAYER_BYTES;
+                    let index_memory = context.index_memory.charge(bytes);
+                    return Some(UploadedPart { stratum, uploaded, has_long_chain, index_memory });
+                }
                 // Its bytes are gone, so the part is written again. A sweep removes the other layers.
                 Err(UploadError::PartsLost(_)) => {}
                 Err(error) => {
@@ -114,11 +132,14 @@ async fn write(
     attachment: &Attachment,
     sorted: &SortedLog<'_>,
     start: Lsn,
+    drops_start: Lsn,
     part: &CheckedPart,
+    layers: &AtomicUsize,
     has_advanced: &AtomicBool,
 ) -> Result<(Written, bool), tidewell_cache::Error> {
     let (context, mut packed) = (&attachment.context, Vec::new());
-    let mut output = RunWriter::new(attachment, Destination::Store, part.log_bytes);
+    let mut output =
+        RunWriter::new(attachment, Destination::Store, part.log_bytes).for_part(layers);
     output.reach(PageNo(0)).await;
     // A stratum's times are in its first layer.
     for runs in sorted.times().take_while(|_| part.part.number == 0) {
@@ -127,7 +148,7 @@ async fn write(
     }
     let (mut reached, mut turn_records, mut turn_bytes) = (None, 0, 0);
     let (mut chain, mut has_long_chain) = (0u8, false);
-    let stored = StoredPages::new(attachment, part.last_dropped.unwrap_or(PageNo(0)));
+    let stored = StoredPages::new(attachment, part.last_dropped.unwrap_or(PageNo(0)), drops_start);
     let (mut expansion, mut zeros) = (Expansion::new(sorted, sorted.records(), stored), Vec::new());
     pack(&context.redo.base_of(&[0; PAGE_BYTES]), &mut zeros);
     while let Some((LogRecord { lsn, page, record }, is_dropped)) = expansion.next().await? {
