@@ -5,6 +5,9 @@
 //! which takes a few microseconds. So the account is never off by more than that eighth, it includes
 //! what the allocator wastes, and it costs nothing in an idle process.
 //!
+//! A reply cannot be paused once it has been asked for. So its memory is [expected](MemoryAccount::expect)
+//! from then on, and counts as if it were resident.
+//!
 //! The rest follows the watermarks of Linux's page allocator. With less than the margin free, the
 //! *reclaimer* thread is woken to shrink the cache. With less than half of it free, memory is *short*,
 //! and work that allocates in bulk [waits](MemoryAccount::wait_for_room) for the reclaimer.
@@ -14,7 +17,7 @@
 
 use std::cell::Cell;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -35,7 +38,7 @@ pub struct MemoryAccount {
     budget: OnceLock<Budget>,
     /// The charges since the last measurement.
     unmeasured_bytes: PaddedCounter,
-    is_measuring: AtomicBool,
+    expected_bytes: PaddedCounter,
     is_short: AtomicBool,
     /// See [`MemoryAccount::report_reclaim`].
     is_exhausted: AtomicBool,
@@ -54,12 +57,25 @@ struct Budget {
     reclaimer: Thread,
 }
 
+/// Memory that counts as resident until this is dropped.
+#[must_use]
+pub struct Expected<'a> {
+    account: &'a MemoryAccount,
+    bytes: u64,
+}
+
+impl Drop for Expected<'_> {
+    fn drop(&mut self) {
+        self.account.expected_bytes.0.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
 impl MemoryAccount {
     const fn new() -> MemoryAccount {
         MemoryAccount {
             budget: OnceLock::new(),
             unmeasured_bytes: PaddedCounter(AtomicU64::new(0)),
-            is_measuring: AtomicBool::new(false),
+            expected_bytes: PaddedCounter(AtomicU64::new(0)),
             is_short: AtomicBool::new(false),
             is_exhausted: AtomicBool::new(false),
             cut_percent: AtomicU64::new(0),
@@ -94,6 +110,18 @@ impl MemoryAccount {
         }
     }
 
+    /// Accounts for `bytes` that will be allocated soon, whether or not there is room then.
+    pub fn expect(&self, bytes: u64) -> Expected<'_> {
+        self.expected_bytes.0.fetch_add(bytes, Relaxed);
+        self.charge(bytes as usize);
+        Expected { account: self, bytes }
+    }
+
+    /// All that is [expected](MemoryAccount::expect) now.
+    pub fn expected_bytes(&self) -> u64 {
+        self.expected_bytes.0.load(Relaxed)
+    }
+
     #[cold]
     fn charge_batch(&self, bytes: u64) {
         let Some(budget) = self.budget.get() else { return };
@@ -105,17 +133,15 @@ impl MemoryAccount {
     }
 
     /// Measures the process, and returns whether less than the margin would be free once
-    /// `coming_bytes` more are resident. It does nothing while another thread is measuring.
+    /// `coming_bytes` more are resident.
+    ///
+    /// Several threads may measure at once. If one measured for all, nobody would while it had lost its core.
     pub fn measure(&self, coming_bytes: u64) -> bool {
         let Some(budget) = self.budget.get() else { return false };
-        if self.is_measuring.swap(true, Acquire) {
-            return false;
-        }
         self.unmeasured_bytes.0.store(0, Relaxed);
-        let free_bytes =
-            budget.limit_bytes.saturating_sub((budget.resident_bytes)() + coming_bytes);
+        let used_bytes = (budget.resident_bytes)() + self.expected_bytes() + coming_bytes;
+        let free_bytes = budget.limit_bytes.saturating_sub(used_bytes);
         self.is_short.store(free_bytes < budget.margin_bytes / 2, Relaxed);
-        self.is_measuring.store(false, Release);
         free_bytes < budget.margin_bytes
     }
 
@@ -168,6 +194,8 @@ impl MemoryAccount {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
+
     use tokio::time::timeout;
 
     use super::*;
@@ -196,6 +224,29 @@ mod tests {
             RESIDENT_BYTES.set(RESIDENT_BYTES.get() + 1000);
         }
         assert!((479..=485).contains(&(RESIDENT_BYTES.get() / MB)), "{}", RESIDENT_BYTES.get());
+    }
+
+    #[test]
+    fn a_thread_that_loses_its_core_while_it_measures_hides_no_growth_from_the_others() {
+        static STOPPED_OR_RESUMED: Barrier = Barrier::new(2);
+        let resident_bytes = || {
+            if RESIDENT_BYTES.get() == 0 {
+                STOPPED_OR_RESUMED.wait();
+                STOPPED_OR_RESUMED.wait();
+            }
+            RESIDENT_BYTES.get()
+        };
+        let account = MemoryAccount::new();
+        assert!(account.enforce(500 * MB, 40 * MB, resident_bytes));
+        RESIDENT_BYTES.set(490 * MB);
+        thread::scope(|scope| {
+            scope.spawn(|| account.measure(0));
+            STOPPED_OR_RESUMED.wait();
+            account.charge(8 * MB as usize);
+            let is_short = account.is_short();
+            STOPPED_OR_RESUMED.wait();
+            assert!(is_short);
+        });
     }
 
     #[test]

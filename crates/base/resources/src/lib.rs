@@ -15,7 +15,7 @@ mod suspend;
 pub mod sync;
 mod token_bucket;
 
-pub use account::{MemoryAccount, PROCESS_MEMORY};
+pub use account::{Expected, MemoryAccount, PROCESS_MEMORY};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool};
 pub use core_yield::{set_background_behind, yield_core, yield_core_unless_behind};
 pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};

@@ -14,5 +14,6 @@ mod wire;
 pub use cluster::directory_note::decode as decode_directory_note;
 pub use config::Config;
 pub use run::{Environment, StartError, run, serve};
-pub use runtime::reclaimer::{Heap, StartReclaimer};
+pub use runtime::heap_trimmer::Heap;
+pub use runtime::reclaimer::StartReclaimer;
 pub use runtime::threads::Threads;

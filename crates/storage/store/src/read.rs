@@ -15,6 +15,8 @@ use crate::metrics::Operation;
 
 /// A larger read is given this much longer for each byte before it counts as slow: 50 MB/s.
 const NANOS_PER_BYTE: u64 = 20;
+/// A connection's buffer grows with the reply, up to this size.
+const CONNECTION_BUFFER_BYTES: u64 = 400 << 10;
 
 /// Who goes first when the link is busy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +72,6 @@ impl Store {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        PROCESS_MEMORY.wait_for_room().await;
         let key = layer.key();
         let request = Request {
             operation: Operation::Get,
@@ -81,6 +82,9 @@ impl Store {
             tries: Tries::Few,
         };
         let get = || async {
+            // Hundreds of replies can be on their way before the first has taken any memory.
+            let _reply =
+                PROCESS_MEMORY.expect(request.bytes + request.bytes.min(CONNECTION_BUFFER_BYTES));
             self.collect(
                 request,
                 self.get_range(&key, range.clone()).await?,
@@ -89,6 +93,7 @@ impl Store {
             .await
         };
         self.0.turns.wait_to_request(request.tenant, request.bytes).await;
+        PROCESS_MEMORY.wait_for_room().await;
         let result = match priority {
             Priority::Reader => self.send(request, || self.hedged(request, &get)).await,
             Priority::Background => self.send(request, &get).await,

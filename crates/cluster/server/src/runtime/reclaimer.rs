@@ -2,9 +2,7 @@
 //!
 //! [`PROCESS_MEMORY`] wakes it when less than the margin is free. If the cache has little left to
 //! give, the reclaimer cuts the budgets of the log, of compaction and of requests too.
-//!
-//! It also trims the heap, but only when memory is short or the heap's free memory has gone unused for
-//! seconds. So a steady load takes no page faults, and the cache regains what a burst took.
+//! It also decides when the heap is [trimmed](super::heap_trimmer).
 
 use std::fs::File;
 use std::io;
@@ -19,6 +17,7 @@ use tidewell_resources::PROCESS_MEMORY;
 use tokio::time::Instant;
 
 use crate::config::LEAST_KEPT_MEMORY_BYTES;
+use crate::runtime::heap_trimmer::{Heap, HeapTrimmer};
 
 /// Nothing signals that memory has been freed, so the process is measured this often while any
 /// budget is cut.
@@ -31,11 +30,6 @@ const LIFTED_PERCENT_PER_SECOND: f64 = 10.0;
 const QUIET_POLL: Duration = Duration::from_millis(500);
 /// A restarted server's backlog of log and reads has filled memory at up to 1.6 GB a second.
 const FASTEST_GROWTH_BYTES_PER_MS: u64 = 2_000_000;
-/// The heap is trimmed when this share of the budget has lain free in it for [`UNUSED_TIME`].
-const UNUSED_SHARE: u64 = 24;
-const UNUSED_TIME: Duration = Duration::from_secs(4);
-/// It is trimmed at once when this share is free, as after an outage, or the cache would make way for it.
-const EXCESS_SHARE: u64 = 10;
 
 /// The most that the process should ever take. The rest of the budget is for the error of the kernel's
 /// counters and for bursts that no workload has shown, since a kernel's limit forgives nothing.
@@ -48,15 +42,6 @@ fn limit_bytes(budget_bytes: u64) -> u64 {
 /// How fast a large process can grow depends on its cores more than on its budget.
 fn margin_bytes(budget_bytes: u64) -> u64 {
     (budget_bytes / 8).min(budget_bytes / 32 + 40_000_000).min(budget_bytes / 128 + 100_000_000)
-}
-
-/// What the reclaimer needs of the allocator, which must not give memory back by itself.
-#[derive(Clone, Copy)]
-pub struct Heap {
-    /// The free memory that it is keeping.
-    pub free_bytes: fn() -> u64,
-    /// Gives that back to the system.
-    pub trim: fn(),
 }
 
 /// Begins to call [`Host::fit_process`] whenever the memory of the process may have changed. It is
@@ -75,41 +60,29 @@ impl Reclaimer {
     /// Starts its thread, which runs until the process ends. It may use any core, and has the
     /// priority of the calling thread, which no other thread of the server exceeds.
     pub fn start(self) -> io::Result<()> {
+        let trimmer = HeapTrimmer::start(self.heap, self.budget_bytes)?;
         let run = move || {
             let (limit, margin) = (limit_bytes(self.budget_bytes), margin_bytes(self.budget_bytes));
             if PROCESS_MEMORY.enforce(limit, margin, || resident_bytes().unwrap_or(0)) {
-                self.run();
+                self.run(trimmer);
             }
         };
         thread::Builder::new().name("reclaimer".into()).spawn(run).map(drop)
     }
 
-    fn run(&self) {
-        let [mut cut_percent, mut shortage] = [0.0; 2];
-        let [mut looked_at, mut heap_full_at, mut last_round_at] = [Instant::now(); 3];
+    fn run(&self, mut trimmer: HeapTrimmer) {
+        let (mut cut_percent, mut fit, mut last_round_at) = (0.0, self.fit(), Instant::now());
         loop {
             let was_short = PROCESS_MEMORY.is_short();
-            if looked_at.elapsed() >= SHORTAGE_POLL {
-                let free_bytes = (self.heap.free_bytes)();
-                if free_bytes < self.budget_bytes / UNUSED_SHARE {
-                    heap_full_at = Instant::now();
-                }
-                let is_wasted = free_bytes > self.budget_bytes / EXCESS_SHARE
-                    || heap_full_at.elapsed() >= UNUSED_TIME;
-                // Trimming frees memory much faster than evicting does, so under pressure it comes first.
-                if was_short || shortage > 0.0 || is_wasted {
-                    (self.heap.trim)();
-                    heap_full_at = Instant::now();
-                }
-                looked_at = Instant::now();
-            }
-            let fit = self.fit();
-            shortage = fit.shortage;
+            // Memory is not exhausted before the trim that follows the cache's last step.
+            let was_drained = was_short && !fit.is_shrinking;
+            trimmer.review(was_short, fit);
+            fit = self.fit();
             let elapsed = std::mem::replace(&mut last_round_at, Instant::now()).elapsed();
             cut_percent = next_cut(cut_percent, fit.shortage, elapsed);
             PROCESS_MEMORY.measure(0);
             let is_short = PROCESS_MEMORY.is_short();
-            let is_exhausted = was_short && is_short && !fit.is_shrinking;
+            let is_exhausted = was_drained && is_short && !fit.is_shrinking;
             PROCESS_MEMORY.report_reclaim(is_exhausted, cut_percent as u64);
             // A smaller server may be short for ever, and would then refuse large appends for ever.
             if self.budget_bytes >= LEAST_KEPT_MEMORY_BYTES {
@@ -127,7 +100,8 @@ impl Reclaimer {
     }
 
     fn fit(&self) -> Fit {
-        let used_bytes = resident_bytes().unwrap_or(0) + self.arriving.unfilled();
+        let coming_bytes = self.arriving.unfilled() + PROCESS_MEMORY.expected_bytes();
+        let used_bytes = resident_bytes().unwrap_or(0) + coming_bytes;
         let aim_bytes = limit_bytes(self.budget_bytes) - margin_bytes(self.budget_bytes);
         self.host.fit_process(used_bytes, aim_bytes)
     }

@@ -4,6 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewell_resources::PROCESS_MEMORY;
 use tokio::time::Instant;
 
 use crate::shared::config::Config;
@@ -25,6 +26,9 @@ pub const TAIL_SHARE: u64 = 2;
 const KEPT_TAIL_SHARE: u64 = 3;
 /// The cache shrinks by at most this much before memory goes back to the system. That takes about 3 ms.
 const LARGEST_STEP_BYTES: u64 = 4 << 20;
+/// A shortage is complete when the cache has shrunk all it can, and the process is still this far above
+/// its aim. That is under half of the smallest server's margin.
+const LARGEST_EXCESS_BYTES: u64 = 30_000_000;
 
 /// How far one step of the division has come.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +37,9 @@ pub struct Fit {
     pub is_shrinking: bool,
     /// Rises from 0 to 1 as the room for the cache falls from three times its floor to the floor.
     /// Work that has been admitted goes on growing, so admission must tighten while some is left.
+    ///
+    /// That room includes tails and tables, which cannot be freed while reads or jobs use them. So
+    /// it also rises with what remains above the aim once the cache has stopped shrinking.
     pub shortage: f64,
     /// How much more the log and the rest of the process can take before a shortage begins.
     pub slack_bytes: u64,
@@ -105,16 +112,20 @@ impl MemorySplit {
 
         let used = self.other_bytes + context.log_memory_bytes() + cache.cache_taken_bytes();
         let room = self.aim_bytes.saturating_sub(used + tails);
-        let ready = if log == 0 { 0 } else { self.aim_bytes / READY_SHARE };
+        // While memory is short appends wait, and the chunks that are ready for them are the quickest to free.
+        let ready =
+            if log == 0 || PROCESS_MEMORY.is_short() { 0 } else { self.aim_bytes / READY_SHARE };
         // A growing log takes the chunks that the cache gives up. If those went back to the system
         // first, each would cost an interrupt of every core and then page faults.
         let most_spare = room.max(ready);
         cache.chunks().keep_spare(room.min(ready), most_spare);
         let left = self.aim_bytes.saturating_sub(self.other_bytes + log);
         let floors = left as f64 / (self.aim_bytes / FLOOR_SHARE) as f64;
+        let excess = if has_more { 0 } else { (used + tails).saturating_sub(self.aim_bytes) };
+        let overdraft = excess as f64 / LARGEST_EXCESS_BYTES as f64;
         Fit {
             is_shrinking: has_more || cache.chunks().spare_bytes() > most_spare,
-            shortage: ((3.0 - floors) / 2.0).clamp(0.0, 1.0),
+            shortage: ((3.0 - floors) / 2.0).max(overdraft).clamp(0.0, 1.0),
             slack_bytes: left.saturating_sub(3 * (self.aim_bytes / FLOOR_SHARE)),
         }
     }

@@ -160,3 +160,23 @@ async fn reads_are_exact_while_large_layers_and_the_cache_trade_memory_on_other_
     tasks.join_all().await;
     checked.check_at(checked.tip()).await;
 }
+
+#[test]
+fn a_table_that_cannot_be_evicted_counts_towards_a_shortage() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        // Scattered pages make a table that does not compress.
+        let pages = Vec::from_iter((0..20_000).map(|_| checked.random.u64(..)));
+        checked.touch(pages).await;
+        checked.flush().await;
+        let (cold, layer) =
+            (server.neighbour(), Arc::new(checked.tenant.layers()[0].layer.clone()));
+        let in_use = cold.cache.table(&layer).await.unwrap().value;
+        let bytes = cold.cache.cache_taken_bytes();
+        assert!(cold.host.fit_process(bytes, bytes / 2).shortage > 0.0);
+        drop(in_use);
+        settle().await;
+        assert_eq!(cold.host.fit_process(0, bytes / 2).shortage, 0.0);
+    });
+}
