@@ -37,8 +37,8 @@ const MOST_RUNS: usize = 4;
 const MERGE_LIMIT: Duration = Duration::from_secs(10);
 /// A run that has not grown for this long is released.
 const QUIET_PERIOD: Duration = Duration::from_secs(2);
-/// What a merge takes beside three times its input: a table and a task for each layer.
-const MERGE_OVERHEAD_BYTES: u64 = 256 << 10;
+/// What a merge takes beside three times its input: a table, a task and a decoded block for each layer.
+const OVERHEAD_BYTES_PER_LAYER: u64 = 24 << 10;
 
 #[derive(Debug, PartialEq, Eq)]
 enum Step {
@@ -149,11 +149,14 @@ async fn wait_until_overtaken(attachment: &Attachment, inputs: usize) {
 /// needs more memory than it can have here.
 async fn write_merged(attachment: &Attachment, inputs: &[Stratum]) -> Option<Written> {
     let input_bytes: u64 = inputs.iter().map(Stratum::bytes).sum();
-    let usual_bytes = 3 * input_bytes + MERGE_OVERHEAD_BYTES;
+    let mut memory_bytes = 3 * input_bytes + inputs.len() as u64 * OVERHEAD_BYTES_PER_LAYER;
     let share_bytes = attachment.context.inline_merge_share_bytes();
-    let mut written = write_within(attachment, inputs, usual_bytes).await;
-    if matches!(written, Err(Halt::Outgrown)) && usual_bytes < share_bytes {
-        written = write_within(attachment, inputs, share_bytes).await;
+    let mut written = write_within(attachment, inputs, memory_bytes).await;
+    while matches!(written, Err(Halt::Outgrown)) && memory_bytes < share_bytes {
+        // A tenant with small layers may have uploaded some.
+        attachment.wake.sweeper.notify_one();
+        memory_bytes = share_bytes.min(4 * memory_bytes);
+        written = write_within(attachment, inputs, memory_bytes).await;
     }
     written.ok().filter(|written| written.uploaded.iter().all(Result::is_ok))
 }

@@ -200,8 +200,8 @@ impl<'a> Job<'a> {
             let outcome = self.take_turn().await;
             let reached = match (self.output.stop(), &outcome) {
                 (Some(unsaved), _) => unsaved,
-                (None, Some(Ok(None))) => return Ok(()),
-                (None, Some(Ok(Some(next)))) => *next,
+                (None, Some(Ok(()))) => return Ok(()),
+                (None, Some(Err(Halt::Paused(next)))) => *next,
                 (None, _) => self.next_page,
             };
             self.output.rewind(reached);
@@ -212,12 +212,12 @@ impl<'a> Job<'a> {
             }
             self.stalls = if outcome.is_none() { self.stalls + 1 } else { 0 };
             let pause = match outcome {
-                Some(Ok(next)) if next == Some(reached) => {
+                Some(Err(Halt::Paused(next))) if next == reached => {
                     tracing::debug!(page = %reached, "a compaction gives way to another");
                     continue;
                 }
                 // The store has lost the parts of a layer.
-                Some(Ok(_)) => RETRY_AFTER,
+                Some(Ok(()) | Err(Halt::Paused(_))) => RETRY_AFTER,
                 Some(Err(Halt::Unreadable(failure))) => self.pause_after(failure)?,
                 Some(Err(Halt::Outgrown)) => continue,
                 Some(Err(halt @ Halt::TooManyRuns)) => return Err(halt),
@@ -232,8 +232,8 @@ impl<'a> Job<'a> {
         }
     }
 
-    /// Gives the page at which the turn stopped, if that is not the end. `None` if it stalled.
-    async fn take_turn(&mut self) -> Option<Result<Option<PageNo>, Halt>> {
+    /// `None` if the turn has stalled.
+    async fn take_turn(&mut self) -> Option<Result<(), Halt>> {
         let mut permit = self.admit().await;
         // A slow link looks like a stall, so the patience must grow for the job to end at all.
         let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
@@ -243,23 +243,25 @@ impl<'a> Job<'a> {
         let (output, from) = (&mut self.output, self.next_page);
         let tails = self.tails.as_deref();
         let work = Box::pin(async {
-            let next = match self.plan {
+            let outcome = match self.plan {
                 Plan::Image { base, deltas } => {
                     let images =
                         image::write_images(turn, output, base.as_ref(), deltas, tails, from);
-                    LATE_WEIGHT.scope(IMAGE_WEIGHT, images).await.map_err(Halt::from)
+                    let next = LATE_WEIGHT.scope(IMAGE_WEIGHT, images).await?;
+                    next.map_or(Ok(()), |page| Err(Halt::Paused(page)))
                 }
                 plan => {
                     let deltas = Vec::from_iter(plan.inputs());
                     merge::write_merged(turn, output, self.view, &deltas, from).await
                 }
             };
-            if matches!(next, Err(Halt::Outgrown)) || turn.is_outgrown_by(output) {
+            if matches!(outcome, Err(Halt::Outgrown)) || turn.is_outgrown_by(output) {
                 self.wanted_bytes = FULL_JOB_BYTES;
             }
-            let next = next?;
-            output.upload_all().await;
-            Ok(next)
+            if matches!(outcome, Ok(()) | Err(Halt::Paused(_))) {
+                output.upload_all().await;
+            }
+            outcome
         });
         tokio::select! {
             biased;

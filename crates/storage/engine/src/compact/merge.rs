@@ -22,14 +22,14 @@ const MAX_CHAIN: u32 = LONG_CHAIN as u32 + 8;
 /// How many inputs load the start of their time list at once.
 const CONCURRENT_TIME_LISTS: usize = 16;
 
-/// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
+/// Writes the pages from `from` on.
 pub async fn write_merged(
     turn: &Turn<'_>,
     output: &mut RunWriter<'_>,
     view: &View,
     deltas: &[&Stratum],
     from: PageNo,
-) -> Result<Option<PageNo>, Halt> {
+) -> Result<(), Halt> {
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
     let mut scan = Scan::open(turn, layers, from, turn.buffers.windows_bytes).await?;
     let mut beneath = Beneath::new(turn, view, deltas[0].start());
@@ -39,14 +39,17 @@ pub async fn write_merged(
         Box::pin(copy_times(turn, output, deltas, scan.take_times())).await?;
     }
     while let Some(page) = scan.next_page() {
+        if turn.is_outgrown_by(output) {
+            return Err(Halt::Outgrown);
+        }
         if page > from && turn.ends_before(output, page) {
-            return Ok(Some(page));
+            return Err(Halt::Paused(page));
         }
         output.reach(page).await;
         turn.note_page();
         merge_page(turn, deltas, &mut beneath, page, &mut scan, output).await?;
     }
-    Ok(None)
+    Ok(())
 }
 
 /// Joins the time lists of `deltas`, some of which have been `loaded` already.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewell_cache::{CachedIndex, Error, TableExcerpt};
 use tidewell_layer::{Block, Layer, Stratum, TimeWindow, Version};
-use tidewell_resources::PROCESS_MEMORY;
+use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_store::Priority;
 use tidewell_types::{Lsn, Malformed, PageNo, Record};
 use tokio_util::task::AbortOnDropHandle;
@@ -140,6 +140,8 @@ struct Input<'a> {
     /// Whether the first of `versions` is a packed base.
     is_next_packed: bool,
     scratch: Vec<u8>,
+    /// For `versions`, `records` and `scratch`.
+    decoded: Charge,
     /// A block of the smallest records has thousands, so blocks alone do not measure the work.
     versions_this_turn: usize,
 }
@@ -167,6 +169,7 @@ impl<'a> Input<'a> {
             records: Vec::new(),
             is_next_packed: false,
             scratch: Vec::new(),
+            decoded: turn.decoded.charge(0),
             versions_this_turn: 0,
         };
         if let Some(loaded) = loaded
@@ -319,6 +322,11 @@ impl<'a> Input<'a> {
             self.is_next_packed |= matches!(record, Record::PackedBase(_));
             self.records.extend_from_slice(record.stored());
             self.versions.push_back((page, lsn, start..self.records.len()));
+        }
+        let version_bytes = self.versions.capacity() * size_of::<(PageNo, Lsn, Range<usize>)>();
+        let bytes = version_bytes + self.records.capacity() + self.scratch.capacity();
+        if let more @ 1.. = bytes as u64 - self.decoded.bytes() {
+            self.decoded.add(more);
         }
         Ok(())
     }

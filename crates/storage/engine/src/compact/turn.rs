@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use tidewell_cache::Error;
 use tidewell_layer::{Layer, ObjectName};
+use tidewell_resources::Meter;
 use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
@@ -56,9 +57,11 @@ impl Unreadable {
     }
 }
 
-/// Why a turn has ended in the middle of a layer, which is then lost.
+/// Why a turn has ended before the job's last page. Its output is incomplete, and must not be committed.
 #[derive(Debug)]
 pub enum Halt {
+    /// The output has all the pages below this one, where the next turn can go on.
+    Paused(PageNo),
     Unreadable(Unreadable),
     /// Its output needs more memory than it was admitted for.
     Outgrown,
@@ -75,6 +78,8 @@ impl From<Unreadable> for Halt {
 pub struct Turn<'a> {
     pub attachment: &'a Attachment,
     pub buffers: Buffers,
+    /// The block that each input has decoded. It can be hundreds of times as large as the input.
+    pub decoded: Meter,
     requester: Requester,
     memory_bytes: u64,
     /// `None` if its memory covers its buffers, however much it writes.
@@ -106,6 +111,7 @@ impl<'a> Turn<'a> {
             buffers: Buffers::within(share_bytes, job.input_bytes),
             output_allowance: is_small
                 .then(|| Buffers::output_allowance(memory_bytes, job.input_bytes)),
+            decoded: Meter::default(),
             requester,
             memory_bytes,
             began: Instant::now(),
@@ -142,9 +148,10 @@ impl<'a> Turn<'a> {
         may_end && !self.is_finishing() || self.is_outgrown_by(output)
     }
 
-    /// Whether `output` has passed the [allowance](super::buffers) of a small job.
+    /// Whether `output` and the decoded blocks have passed the [allowance](super::buffers) of a small job.
     pub fn is_outgrown_by(&self, output: &RunWriter) -> bool {
-        self.output_allowance.is_some_and(|bytes| output.held_bytes() > bytes)
+        self.output_allowance
+            .is_some_and(|bytes| output.held_bytes() + self.decoded.bytes() > bytes)
     }
 
     /// Whether it reads fast enough to get through all of the job's inputs in [`FINISHING_TURN`].
@@ -164,10 +171,11 @@ impl<'a> Turn<'a> {
         self.working_since.get().is_some_and(|since| since.elapsed() >= time)
     }
 
-    /// Whether it is keeping another job from its turn.
+    /// Whether it is keeping another job from its turn. The merge of an inline run has memory of its own.
     fn is_over(&self) -> bool {
         let scheduler = &self.attachment.context.compactions;
-        self.elapsed() >= SHORTEST_TURN
+        self.requester != Requester::InlineRun
+            && self.elapsed() >= SHORTEST_TURN
             && scheduler.has_waiter_before(self.requester.handicap(self.attachment))
     }
 

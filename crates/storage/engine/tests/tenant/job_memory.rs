@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use tidewell_engine::Config;
 use tidewell_layer::{StratumKind, Table};
-use tidewell_types::{Change, Entry, Lsn, PageNo};
+use tidewell_types::{Change, Entry, Lsn, PageNo, TenantSettings};
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, read};
 use crate::footprint::ALLOCATED_BYTES;
-use crate::long_jobs::ask_to_compact;
+use crate::long_jobs::{ask_to_compact, delay_requests};
 use crate::model::{Changes, image};
 use crate::server::{SECOND, Server, Setup, is_layer_write, settle, simulate};
 use crate::timed_disk::TimedDisk;
@@ -103,6 +103,65 @@ fn images_that_multiply_their_small_inputs_stay_within_the_memory_for_compaction
             let found = read(&checked.tenant, &pages, Lsn(1)).await.unwrap();
             assert!(found.iter().all(|page| page.starts_with(&data)));
         }
+    });
+}
+
+#[test]
+fn a_merge_of_inline_layers_that_outgrows_its_memory_loses_no_page() {
+    simulate(async {
+        let mut server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..400).await;
+        checked.compact().await;
+        // No memtable sees a long chain, so the merge cuts that of every page.
+        for _ in 0..100 {
+            checked.append(vec![(0..400).map(|page| (PageNo(page), ADD)).collect()]).await;
+        }
+        checked.flush().await;
+        checked.reattach(&server).await;
+        for _ in 0..32 {
+            checked.append(vec![(0..400).map(|page| (PageNo(page), ADD)).collect()]).await;
+            checked.flush().await;
+        }
+        settle().await;
+        assert_eq!(server.metric("inline_merges_total"), 1);
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn a_slow_merge_of_inline_layers_loses_no_page_while_another_job_waits_for_its_turn() {
+    simulate(async {
+        let mut server = Server::new(Setup { compacts: true, ..small_server() });
+        let mut others = Vec::new();
+        for number in 0..40 {
+            let mut other = Checked::create(&server, &format!("other{number}")).await;
+            other.fill([0]).await;
+            other.flush().await;
+            others.push(other);
+        }
+        let _stuck = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("other"));
+        let jobs = Vec::from_iter(others.iter().map(ask_to_compact));
+
+        // The merge's output is a hundred layers, whose uploads take seconds.
+        let mut checked = Checked::create(&server, "a").await;
+        let settings = TenantSettings { layer_bytes: Some(16 << 10), ..TenantSettings::default() };
+        for commit in 0..31 {
+            checked.fill(commit * 10..commit * 10 + 10).await;
+            checked.flush().await;
+        }
+        checked.tenant.configure(settings, None).await.unwrap();
+        checked.touch([0]).await;
+        delay_requests(&server, 500);
+        checked.flush().await;
+        sleep(60 * SECOND).await;
+
+        jobs.iter().for_each(|job| job.abort());
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_at(checked.tip()).await;
     });
 }
 
