@@ -67,6 +67,8 @@ pub(crate) struct Shared {
 pub(crate) struct Setbacks {
     failures: u32,
     timeouts: u32,
+    /// How many other parts of the same object may share the link with it.
+    other_parts: u64,
 }
 
 fn environment() -> impl Iterator<Item = (String, String)> {
@@ -193,11 +195,29 @@ impl Store {
     }
 
     /// Sends what `send` makes until the store answers or `request.tries` are used up.
-    pub async fn send<T, F>(&self, request: Request<'_>, send: impl Fn() -> F) -> Result<T, Failure>
+    pub fn send<T, F>(
+        &self,
+        request: Request<'_>,
+        send: impl Fn() -> F,
+    ) -> impl Future<Output = Result<T, Failure>>
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let mut setbacks = Setbacks::default();
+        self.send_part(request, 0, send)
+    }
+
+    /// The same for a part that is in flight beside up to `other_parts` of its object. They end at
+    /// about the same time on a slow link, so each gets the time for all.
+    pub async fn send_part<T, F>(
+        &self,
+        request: Request<'_>,
+        other_parts: u64,
+        send: impl Fn() -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let mut setbacks = Setbacks { other_parts, ..Setbacks::default() };
         let watched = self.0.write_watch.begin(request);
         loop {
             let slot = self.admit(request, setbacks).await?;
@@ -262,7 +282,7 @@ impl Store {
         // A request that vanished into an outage must not keep its long deadline afterwards.
         let overtaken = async {
             outage.ended().await;
-            sleep(self.deadline(request.bytes, Setbacks::default())).await;
+            sleep(self.deadline(request.bytes, Setbacks { timeouts: 0, ..setbacks })).await;
         };
         let result = tokio::select! {
             biased;
@@ -285,6 +305,7 @@ impl Store {
 
     pub(crate) fn deadline(&self, bytes: u64, setbacks: Setbacks) -> Duration {
         let options = &self.0.options;
+        let bytes = bytes.saturating_add(setbacks.other_parts * options.part_bytes as u64);
         let millis = bytes.saturating_mul(1000) / options.slowest_bytes_per_second.max(1);
         // Many transfers may share a slow link, so the time for the bytes goes on doubling.
         options.timeout * (1 << setbacks.timeouts.min(4))

@@ -101,6 +101,23 @@ async fn a_modest_upload_passes_the_backlog_of_bulk_writers_on_a_slow_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn parts_that_share_the_slowest_link_are_sent_once() {
+    let bucket = TestBucket::new(1);
+    let (part_bytes, slowest_bytes_per_second) = (8000, 2000);
+    let options = StoreOptions { part_bytes, slowest_bytes_per_second, ..bucket.options() };
+    let store = Store::new(bucket.clone(), options);
+    let (object, body) = (create(&store, 0).await.committer.names().next(), noise(32_000));
+    let parts = bucket.hold(|it| it.kind == Kind::PutPart);
+    let carry = async move {
+        sleep(Duration::from_secs(16)).await;
+        parts.count()
+    };
+    let (uploaded, sent_parts) = tokio::join!(upload(&store, object, &body), carry);
+    uploaded.unwrap();
+    assert_eq!(sent_parts, 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn uploads_that_keep_timing_out_leave_connections_to_the_others() {
     let bucket = TestBucket::new(1);
     let (store, mut stuck) = (bucket.store(), JoinSet::new());
