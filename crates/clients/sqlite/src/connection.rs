@@ -269,7 +269,7 @@ impl Connection {
     /// Makes sure of the write lock, while it is not too late to say "busy".
     pub fn renew_lock(&mut self) -> Result<(), Failure> {
         self.check()?;
-        self.runtime.block_on(self.database.renew_lock())
+        self.runtime.block_on(self.database.renew_lock()).map(drop)
     }
 
     pub fn sync(&mut self, turn: Turn, has_journal: bool) -> Result<(), Failure> {

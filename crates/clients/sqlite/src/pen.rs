@@ -10,7 +10,7 @@ use tidewell_protocol::wire::Marks;
 use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, MAX_PARTS, PAGE_BYTES, PageNo};
 use tokio::time::{sleep, timeout};
 
-use crate::layout::{STAMP_PAGE, Stamp, drop_from, next_commit};
+use crate::layout::{STAMP_PAGE, Stamp, attachment_id, drop_from, next_commit};
 use crate::snapshot::Witness;
 use crate::spill::Spill;
 
@@ -19,6 +19,7 @@ const REFUSAL_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Pen {
     id: u64,
+    tenant: Tenant,
     writer: LogWriter,
     /// The position that its first entry continues.
     start: Lsn,
@@ -68,6 +69,7 @@ impl Pen {
         let writer = tenant.open_writer_at(marks, WriterOptions::default());
         Ok(Pen {
             id: random()?,
+            tenant: tenant.clone(),
             writer,
             start: marks.ingested.lsn,
             confirmed_early: Lsn(0),
@@ -115,7 +117,9 @@ impl Pen {
     }
 
     fn stamp(&self, lsn: Lsn) -> Vec<u8> {
-        Stamp { pen: self.id, lsn, confirmed_early: self.confirmed_early.min(lsn) }.encode()
+        let attachment = attachment_id(self.tenant.name(), self.tenant.generation());
+        let confirmed_early = self.confirmed_early.min(lsn);
+        Stamp { pen: self.id, lsn, confirmed_early, attachment }.encode()
     }
 
     /// Commits all the pages in `spill`. Once the entry may be on its way, this returns its position,

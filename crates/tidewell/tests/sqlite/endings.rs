@@ -56,3 +56,22 @@ async fn a_writer_whose_commit_has_expired_unheard_is_told_to_open_the_database_
     let why = sleeper.ok("PRAGMA tidewell_error;").await;
     assert!(why.contains("open the database again"), "{why}");
 }
+
+#[tokio::test]
+async fn a_commit_that_is_resent_does_not_undo_a_later_one_that_changed_nothing() {
+    let rig = Rig::for_sqlite(1).await;
+    let (mut sleeper, mut other) = (rig.open("shop").await, rig.open("shop").await);
+    other.ok("CREATE TABLE t(x);").await;
+    sleeper.ok("PRAGMA synchronous=NORMAL; INSERT INTO t VALUES (1);").await;
+    sleeper.process().pause();
+    rig.restart(SERVER).await;
+    // Only the first such transaction on the new owner makes an entry.
+    let delete = "DELETE FROM t WHERE x = 1; PRAGMA tidewell_lsn;";
+    let lsn = other.ok(delete).await;
+    assert_eq!(other.ok(delete).await, lsn);
+    assert_eq!(rig.open("shop").await.ok(delete).await, lsn);
+
+    sleeper.process().signal(Signal::CONT);
+    sleeper.fails(ROWS, "disk I/O error").await;
+    assert_eq!(other.ok("SELECT count(*) FROM t;").await, "0");
+}

@@ -47,7 +47,7 @@ pub struct Database {
     pub snapshot: Snapshot,
     /// The end of the snapshot's history, and who reported it, while there is no pen.
     seen: (Generation, Mark),
-    /// The last stamp that was read above durable, with the end of its entry.
+    /// The last stamp that was read at the end of the log, with the end of its entry.
     tip: Option<(Mark, Stamp)>,
     lock: WriteLock,
     /// When a transaction that began as a reader was last refused as a writer.

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Database, durable};
 use crate::draft::Draft;
 use crate::failure::Failure;
-use crate::layout::HEADER_PAGE;
+use crate::layout::{HEADER_PAGE, attachment_id};
 use crate::pen::{Confirm, Fate, Pen, may_pass, random};
 
 /// Past this many pages that only memory holds for us, a commit waits until they are saved.
@@ -74,23 +74,27 @@ impl Database {
 
     /// Takes the write lock unless it is held, provided that the snapshot is still the newest.
     pub async fn lock(&mut self) -> Result<(), Failure> {
-        if self.lock.is_held() && self.pen.is_some() { Ok(()) } else { self.renew_lock().await }
+        if self.lock.is_held() && self.pen.is_some() {
+            Ok(())
+        } else {
+            self.renew_lock().await.map(drop)
+        }
     }
 
     /// Makes sure of the write lock, and that the snapshot is still the newest.
-    pub async fn renew_lock(&mut self) -> Result<(), Failure> {
+    pub async fn renew_lock(&mut self) -> Result<Marks, Failure> {
         if self.is_past {
             return Err(Failure::ReadOnly);
         }
         let renew = async {
             let marks = self.lock.acquire(Duration::ZERO).await?.ok_or(Failure::Locked)?;
-            if self.pen.as_ref().is_some_and(|pen| pen.progress().appended == marks.ingested) {
-                return Ok(());
+            if self.pen.as_ref().is_none_or(|pen| pen.progress().appended != marks.ingested)
+                && let Some(marks) = self.leave_own_log(marks).await?
+            {
+                self.pick_up_pen(marks).await?;
+                return Ok(marks);
             }
-            match self.leave_own_log(marks).await? {
-                Some(marks) => self.pick_up_pen(marks).await,
-                None => Ok(()),
-            }
+            Ok(marks)
         };
         let outcome = renew.await;
         if let Err(failure) = &outcome {
@@ -117,7 +121,7 @@ impl Database {
         if !draft.has_changes() {
             return Ok(false);
         }
-        self.renew_lock().await.map(|()| true)
+        self.renew_lock().await.map(|_| true)
     }
 
     pub async fn release_lock(&mut self) {
@@ -127,16 +131,26 @@ impl Database {
     /// Ends a write transaction that changed no byte. On a newer snapshot it might have changed
     /// some, so it too fails if it was overtaken.
     pub async fn commit_nothing(&mut self) -> Result<(), Failure> {
-        self.renew_lock().await?;
+        let marks = self.renew_lock().await?;
+        let present = attachment_id(self.link.tenant.name(), marks.generation);
+        if self.tip_stamp(marks).await.is_none_or(|stamp| stamp.attachment != present) {
+            // An earlier owner may have confirmed a further commit, and lost it. If that were resent
+            // later, it would undo this transaction. So an entry takes its place.
+            return self.append(Draft::default(), Confirm::Durable).await;
+        }
         self.lock.release().await;
         Ok(())
     }
 
     /// Makes the draft one entry, and gives up the write lock. Returns whether it needed an entry.
-    pub async fn commit(&mut self, draft: Draft, mut confirm: Confirm) -> Result<bool, Failure> {
+    pub async fn commit(&mut self, draft: Draft, confirm: Confirm) -> Result<bool, Failure> {
         if !draft.has_changes() {
             return Ok(false);
         }
+        self.append(draft, confirm).await.map(|()| true)
+    }
+
+    async fn append(&mut self, draft: Draft, mut confirm: Confirm) -> Result<(), Failure> {
         // After a crash, a writer in the queue would displace an early confirmation before it was resent.
         if self.is_contended
             || draft.dropped_from.is_some()
@@ -199,7 +213,7 @@ impl Database {
         self.snapshot.apply(lsn, draft.into_pages());
         self.snapshot.note_saved(saved);
         self.note_saved_by_pen();
-        Ok(true)
+        Ok(())
     }
 
     /// No later call could repeat the wait, so this one outlasts refusals that may pass.
