@@ -24,7 +24,4 @@ lock.
 
 Such a connection reads its schema once more.
 
-## What remains
-
-That connection's own `PRAGMA schema_version` is still higher than others', which is what makes SQLite drop a
-schema that was given up.
+That connection's own `PRAGMA schema_version` [was too high as well](sqlite-showed-a-shifted-schema-version.md).

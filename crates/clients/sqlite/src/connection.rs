@@ -185,6 +185,16 @@ impl Connection {
         if self.has_own_header { 0 } else { self.database.cookie_shift }
     }
 
+    pub fn shifts_cookie(&self) -> bool {
+        self.database.cookie_shift != 0
+    }
+
+    /// To be called as a shared lock is granted, if SQLite holds no schema.
+    pub fn end_cookie_shift(&mut self) {
+        self.database.cookie_shift = 0;
+        self.drop_cache_of_sqlite();
+    }
+
     /// Fills `buffer` as far as the file goes, and returns how far that is.
     pub fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Failure> {
         let is_version = (offset, buffer.len()) == (VERSION_OFFSET, VERSION_BYTES);

@@ -17,6 +17,17 @@ pub fn mentions_locking_mode(sql: &[u8]) -> bool {
     sql.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME))
 }
 
+/// Whether this is a `BEGIN` or a `PRAGMA schema_version`. Neither uses a schema, or checks its cookie.
+pub fn may_precede_schema_check(mut sql: &[u8]) -> bool {
+    const NAME: &[u8] = b"schema_version";
+    let first = take_word(&mut sql);
+    let rest = sql.trim_ascii_end();
+    let name = rest.strip_suffix(b";").unwrap_or(rest).rsplit(|&byte| byte == b'.').next();
+    first.eq_ignore_ascii_case(b"begin")
+        || first.eq_ignore_ascii_case(b"pragma")
+            && name.is_some_and(|name| name.trim_ascii().eq_ignore_ascii_case(NAME))
+}
+
 /// Skips spaces and comments. The word is empty if anything else comes first.
 fn take_word<'a>(sql: &mut &'a [u8]) -> &'a [u8] {
     loop {

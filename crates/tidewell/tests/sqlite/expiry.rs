@@ -298,6 +298,42 @@ async fn a_connection_that_is_paused_across_a_rollback_as_it_moves_forgets_its_s
     shell.fails("DELETE FROM notes;", "no such table").await;
 }
 
+/// After a rollback, one survivor runs each of `firsts`, and then reads the schema version.
+async fn assert_survivors_read_the_stored_schema_version(firsts: &[&str]) {
+    let (rig, mut author) = start().await;
+    let earlier = rig.head_key("shop").await;
+    author.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
+    let mut survivors = Vec::new();
+    for first in firsts {
+        let mut survivor = rig.open("shop").await;
+        survivor.ok("SELECT * FROM notes;").await;
+        survivors.push((first, survivor));
+    }
+    roll_back(&rig, earlier).await;
+    let create = "CREATE TABLE payments AS SELECT 500 AS x; PRAGMA schema_version;";
+    let stored = rig.open("shop").await.ok(create).await;
+    for (first, mut survivor) in survivors {
+        survivor.ok(first).await;
+        assert_eq!(survivor.ok("PRAGMA main.schema_version;").await, stored, "a shifted version");
+        survivor.fails("DELETE FROM notes;", "no such table").await;
+        assert_eq!(survivor.ok("SELECT * FROM payments;").await, "500");
+        survivor.quit().await;
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_outlives_a_rollback_reads_the_stored_schema_version() {
+    assert_survivors_read_the_stored_schema_version(&["", ROWS, "BEGIN;", "BEGIN IMMEDIATE;"])
+        .await;
+}
+
+/// An open bug: see `journal/bugs/sqlite-showed-a-shifted-schema-version.md`.
+#[tokio::test]
+#[should_panic(expected = "a shifted version")]
+async fn so_it_does_within_a_transaction_that_began_with_a_query() {
+    assert_survivors_read_the_stored_schema_version(&[&format!("BEGIN; {ROWS}")]).await;
+}
+
 #[tokio::test]
 async fn a_restart_of_the_server_changes_no_schema_version() {
     let (rig, mut shell) = start().await;

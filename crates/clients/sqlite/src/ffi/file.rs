@@ -16,13 +16,14 @@ use super::locking_mode::{self, LockingMode};
 use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
 use super::schema::Schema;
-use super::{authorizer, host, pragma, statement_hook, super_journal};
+use super::{authorizer, host, pragma, schema_version, statement_hook, super_journal};
 use crate::connection::{Connection, Lock, Turn};
 use crate::database::Intent;
 use crate::failure::Failure;
 
-/// Our own operation for `xFileControl`. SQLite reserves the numbers below 100.
+/// Our own operations for `xFileControl`. SQLite reserves the numbers below 100.
 const FCNTL_RESET_LOCKING_MODE: c_int = 0x7477_0001;
+const FCNTL_END_COOKIE_SHIFT: c_int = 0x7477_0002;
 
 #[repr(C)]
 pub struct File {
@@ -33,6 +34,8 @@ pub struct File {
     handle: *const *mut sqlite3,
     locking_mode: LockingMode,
     is_locked: bool,
+    /// SQLite has shown, as it took the present lock, that it holds no schema of the tenant.
+    has_lost_schema: bool,
 }
 
 static METHODS: sqlite3_io_methods = method_table!();
@@ -50,6 +53,7 @@ impl File {
             handle: null(),
             locking_mode: LockingMode::Unknown,
             is_locked: false,
+            has_lost_schema: false,
         };
         // SAFETY: as above; SQLite aligns it to eight bytes.
         unsafe { at.cast::<File>().write(file) }
@@ -124,6 +128,25 @@ unsafe fn watch_lock(file: *mut sqlite3_file) {
         });
     }
     statement_hook::install(&schema, is_reset_due);
+}
+
+/// To be called as a shared lock is granted.
+unsafe fn try_to_end_cookie_shift(file: *mut sqlite3_file) {
+    // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
+    unsafe {
+        let own = file.cast::<File>();
+        if (*own).guarded.call(SQLITE_IOERR_LOCK, |it| Ok(it.shifts_cookie())) != Ok(true) {
+            return;
+        }
+        (*own).has_lost_schema = false;
+        _ = schema(file).map(|it| it.control_own_file(FCNTL_END_COOKIE_SHIFT));
+        if (*own).has_lost_schema {
+            _ = (*own).guarded.call(SQLITE_IOERR_LOCK, |connection| {
+                connection.end_cookie_shift();
+                Ok(())
+            });
+        }
+    }
 }
 
 /// # Safety
@@ -270,6 +293,7 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         });
         if (code, level) == (SQLITE_OK, SQLITE_LOCK_SHARED) {
             watch_lock(file);
+            try_to_end_cookie_shift(file);
         }
         code
     }
@@ -338,6 +362,15 @@ unsafe extern "C" fn file_control(
                 Some(Err(code)) => code,
                 None => SQLITE_OK,
             },
+            FCNTL_END_COOKIE_SHIFT => {
+                let Some(schema) = schema(file) else { return SQLITE_OK };
+                if schema_version::is_schema_being_loaded(&schema) {
+                    (*file.cast::<File>()).has_lost_schema = true;
+                } else {
+                    schema_version::forget_schemas_if_unused(&schema);
+                }
+                SQLITE_OK
+            }
             _ => SQLITE_NOTFOUND,
         }
     })
@@ -389,8 +422,10 @@ unsafe fn on_pragma(
         let Some(schema) = schema(file) else { return SQLITE_NOTFOUND };
         let name = host::text(*name).unwrap_or_default();
         let pragma = pragma::read(&schema, &name, host::text(*value).as_deref());
-        if let Ok(Pragma::Declined) = pragma {
-            pragma::turn_into_query(*value);
+        match pragma {
+            Ok(Pragma::Declined) => pragma::turn_into_query(*value),
+            Ok(Pragma::ResetSchemas) => (*file.cast::<File>()).has_lost_schema = true,
+            _ => {}
         }
         pragma.and_then(|pragma| pragma.answer(&mut (*file.cast::<File>()).guarded))
     };

@@ -16,6 +16,7 @@ pub enum Pragma {
     Synchronous(Confirm),
     /// The setting is not allowed, and SQLite is to report the present one instead.
     Declined,
+    ResetSchemas,
     LeftToSqlite,
 }
 
@@ -32,6 +33,7 @@ pub fn read(schema: &Schema, name: &str, value: Option<&str>) -> Result<Pragma, 
         }
         ("tidewell_fetched", _) => Pragma::Fetched,
         ("tidewell_error", _) => Pragma::Error,
+        ("writable_schema", Some("reset")) => Pragma::ResetSchemas,
         ("journal_mode", None | Some("memory")) => Pragma::LeftToSqlite,
         // As for a database in memory, asking for another mode is harmless, and gives this one.
         // A pragma that names no database is shown only to the main one, and may have changed ours.
@@ -88,7 +90,7 @@ impl Pragma {
                 connection.confirm = confirm;
                 Ok(None)
             })?,
-            Pragma::Declined | Pragma::LeftToSqlite => None,
+            Pragma::Declined | Pragma::ResetSchemas | Pragma::LeftToSqlite => None,
         })
     }
 }

@@ -161,22 +161,25 @@ impl Schema {
     /// the schema that may have nothing to do counts only after a `BEGIN`. A transaction that began
     /// with it as a reader could not wait for the write lock at its next statement.
     pub fn is_about_to_be_written(&self) -> bool {
-        let Routines { next_stmt, stmt_busy, stmt_readonly, db_readonly, sql, .. } = self.routines;
+        let is_in_doubt = |sql: &[u8]| self.is_between_transactions() && may_only_read(sql);
+        self.every_running_statement(|sql, is_query| !is_query && !is_in_doubt(sql))
+            // SAFETY: see `new`.
+            && unsafe { (self.routines.db_readonly)(self.handle, c"main".as_ptr()) } == 0
+            && self.all().all(|database| database.file == self.file)
+    }
+
+    /// Whether a statement is running, and `holds` for each. That gets its text, and whether it only reads.
+    pub fn every_running_statement(&self, holds: impl Fn(&[u8], bool) -> bool) -> bool {
+        let Routines { next_stmt, stmt_busy, stmt_readonly, sql, .. } = self.routines;
         // SAFETY: see `new`. No statement is finalized while SQLite is calling the file.
-        let all_write = unsafe {
+        unsafe {
             let after = |&last: &_| Some(next_stmt(self.handle, last)).filter(|it| !it.is_null());
             let statements = iter::successors(after(&null_mut()), after);
             let mut running = statements.filter(|&it| stmt_busy(it) != 0).peekable();
-            let is_in_doubt = |text: Text| {
-                self.is_between_transactions()
-                    && !text.is_null()
-                    && may_only_read(CStr::from_ptr(text).to_bytes())
-            };
+            let text = |text: Text| if text.is_null() { c"" } else { CStr::from_ptr(text) };
             running.peek().is_some()
-                && running.all(|it| stmt_readonly(it) == 0 && !is_in_doubt(sql(it)))
-                && db_readonly(self.handle, c"main".as_ptr()) == 0
-        };
-        all_write && self.all().all(|database| database.file == self.file)
+                && running.all(|it| holds(text(sql(it)).to_bytes(), stmt_readonly(it) != 0))
+        }
     }
 
     fn main_file(&self) -> *mut sqlite3_file {
