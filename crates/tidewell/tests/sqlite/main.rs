@@ -9,6 +9,7 @@ mod exclusive;
 mod expiry;
 mod full;
 mod garbled;
+mod hosts;
 mod kept_locks;
 mod large;
 mod libraries;

@@ -18,7 +18,9 @@ const END: &str = "-- end of answer --";
 
 /// Cargo builds it beside this test, as a dependency.
 pub fn extension() -> PathBuf {
-    std::env::current_exe().unwrap().with_file_name("libtidewell_sqlite")
+    // `scripts/check-sqlite` names the library that is shipped.
+    let beside_the_tests = std::env::current_exe().unwrap().with_file_name("libtidewell_sqlite");
+    std::env::var_os("CHECK_EXTENSION").map_or(beside_the_tests, PathBuf::from)
 }
 
 pub struct Shell {

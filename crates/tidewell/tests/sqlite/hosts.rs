@@ -1,0 +1,30 @@
+//! What a program may do to its own process beside the extension.
+
+use crate::python;
+use crate::rig::Rig;
+
+#[tokio::test]
+#[ignore = "needs the extension as it is shipped, which scripts/check-sqlite builds"]
+async fn a_daemon_opens_a_database_and_keeps_its_descriptors_to_itself() {
+    const PROGRAM: &str = r#"
+import os, socket
+def query():
+    db = connect("file:shop?vfs=tidewell")
+    db.execute("SELECT * FROM sqlite_schema")
+    db.close()
+def descriptors_of(one):
+    paths = filter(os.path.exists, (f"/proc/self/fd/{name}" for name in os.listdir("/proc/self/fd")))
+    return sum(os.path.samestat(os.stat(path), os.fstat(one.fileno())) for path in paths)
+query()
+for pairs in 0, 20:
+    if os.fork() == 0:
+        os.closerange(3, 1024)
+        sockets = [one for _ in range(pairs) for one in socket.socketpair()]
+        query()
+        print(sum(map(descriptors_of, sockets)), flush=True)
+        os._exit(0)
+    os.wait()
+"#;
+    let rig = Rig::for_sqlite(1).await;
+    assert_eq!(python::run(&rig, PROGRAM).await, "0\n40");
+}
