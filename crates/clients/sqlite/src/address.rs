@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{self, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
@@ -37,6 +37,14 @@ pub struct Address {
 pub enum TokenSource {
     Given(Token),
     File(PathBuf),
+}
+
+impl TokenSource {
+    /// The program may change its directory. Links stay unresolved, since a renewal often swaps one.
+    fn file(name: String) -> Result<TokenSource, Failure> {
+        let unfit = |why| Failure::BadAddress(format!("the token file {name:?}: {why}"));
+        path::absolute(&name).map(TokenSource::File).map_err(unfit)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,9 +97,9 @@ impl Address {
         let is_token_file_withheld = token_file.is_some() && !is_meant;
         let token = match (token_file, environment("TIDEWELL_TOKEN")) {
             _ if !is_meant => None,
-            (Some(file), _) => Some(TokenSource::File(file.into())),
+            (Some(file), _) => Some(TokenSource::file(file)?),
             (_, Some(text)) => Some(TokenSource::Given(text.trim().parse()?)),
-            (_, None) => environment("TIDEWELL_TOKEN_FILE").map(|it| TokenSource::File(it.into())),
+            (_, None) => environment("TIDEWELL_TOKEN_FILE").map(TokenSource::file).transpose()?,
         };
         Ok(Address {
             tenant: name.parse()?,
@@ -156,6 +164,18 @@ mod tests {
     fn the_name_wins_over_the_environment() {
         assert_eq!(parse("vfs=tidewell").unwrap().url, "http://far");
         assert_eq!(parse("url=http://near").unwrap().url, "http://near");
+    }
+
+    #[test]
+    fn a_relative_token_file_stays_in_the_directory_of_the_opening() {
+        let variable = |name: &str| (name == "TIDEWELL_TOKEN_FILE").then(|| "shop.token".into());
+        let expected = std::env::current_dir().unwrap().join("shop.token");
+        for address in
+            [parse("token_file=shop.token"), Address::parse("shop", &[], variable, UNIX_EPOCH)]
+        {
+            let token = address.unwrap().token;
+            assert!(matches!(&token, Some(TokenSource::File(it)) if *it == expected), "{token:?}");
+        }
     }
 
     #[test]
