@@ -28,3 +28,12 @@ for pairs in 0, 20:
     let rig = Rig::for_sqlite(1).await;
     assert_eq!(python::run(&rig, PROGRAM).await, "0\n40");
 }
+
+#[tokio::test]
+async fn a_program_can_choose_its_directory_for_temporary_files() {
+    let rig = Rig::for_sqlite(1).await;
+    let (mut shell, directory) = (rig.open("shop").await, rig.dir.path().display().to_string());
+    let pragma = "PRAGMA temp_store_directory";
+    shell.fails(&format!("{pragma}='{directory}/missing';"), "not a writable directory").await;
+    assert_eq!(shell.ok(&format!("{pragma}='{directory}'; {pragma};")).await, directory);
+}

@@ -188,16 +188,21 @@ unsafe extern "C" fn delete(_: *mut sqlite3_vfs, _: *const c_char, _: c_int) -> 
 
 /// The only path that SQLite looks for is a super-journal's, which it has read from a tenant's
 /// journal. It plays that back only if the file exists, and no such journal outlives a commit.
+/// Any other question is about a local directory, for temporary files.
 unsafe extern "C" fn access(
-    _: *mut sqlite3_vfs,
+    vfs: *mut sqlite3_vfs,
     name: *const c_char,
     question: c_int,
-    exists: *mut c_int,
+    answer: *mut c_int,
 ) -> c_int {
-    // SAFETY: `name` is a C string, and SQLite passes a place for the answer.
+    // SAFETY: `vfs` is ours, `name` is a C string, and SQLite passes a place for the answer.
     unsafe {
-        let is_path = CStr::from_ptr(name).to_bytes().contains(&b'/');
-        *exists = (question == SQLITE_ACCESS_EXISTS && is_path).into();
+        let default = (*vfs.cast::<Vfs>()).default;
+        if question != SQLITE_ACCESS_EXISTS {
+            let ask = (*default).xAccess;
+            return ask.map_or(SQLITE_IOERR_ACCESS, |ask| ask(default, name, question, answer));
+        }
+        *answer = CStr::from_ptr(name).to_bytes().contains(&b'/').into();
     }
     SQLITE_OK
 }
