@@ -1,6 +1,7 @@
 //! A branch and a restored tenant are databases like any other.
 
 use tidewell_protocol::http::Point;
+use tidewell_types::Lsn;
 
 use crate::rig::Rig;
 
@@ -32,4 +33,29 @@ async fn a_branch_and_a_restore_are_writable_at_once_although_the_lock_was_held_
     assert_eq!(restored.ok(all).await, "tea,milk");
     rig.client.undo_restore(&name).await.unwrap();
     assert_eq!(rig.open("shop").await.ok(all).await, "tea,cake");
+}
+
+#[tokio::test]
+async fn a_branch_and_a_restore_from_before_the_first_commit_are_writable() {
+    let rig = Rig::for_sqlite(1).await;
+    let (name, child) = ("shop".parse().unwrap(), "trial".parse().unwrap());
+    rig.open("shop").await.ok("CREATE TABLE a(x); CREATE TABLE b(x);").await;
+    rig.client.branch_tenant(&name, &child, Point::Lsn(Lsn(99)), None).await.unwrap();
+    rig.client.restore_tenant_to(&name, Point::Lsn(Lsn(99))).await.unwrap();
+    for tenant in ["trial", "shop"] {
+        rig.open(tenant).await.ok("CREATE TABLE c(x);").await;
+        assert_eq!(rig.open(tenant).await.ok("SELECT name FROM sqlite_schema;").await, "c");
+    }
+}
+
+/// An open bug: see `journal/bugs/sqlite-branch-before-the-first-commit.md`.
+#[tokio::test]
+#[should_panic(expected = "not a database")]
+async fn so_is_such_a_branch_whose_horizon_has_risen() {
+    let rig = Rig::for_sqlite(1).await;
+    let (name, child) = ("shop".parse().unwrap(), "trial".parse().unwrap());
+    rig.open("shop").await.ok("CREATE TABLE a(x);").await;
+    rig.client.branch_tenant(&name, &child, Point::Lsn(Lsn(99)), None).await.unwrap();
+    rig.tenant("trial").raise_horizon(Lsn(99)).await.unwrap();
+    rig.open("trial").await.ok("CREATE TABLE c(x);").await;
 }

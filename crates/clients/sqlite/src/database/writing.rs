@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tidewell_client::{Progress, WriteLock};
+use tidewell_client::{Position, Progress, WriteLock};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn};
 use tokio::time::{Instant, sleep, timeout};
@@ -255,7 +255,15 @@ impl Database {
             None => self.snapshot.read_witness(durable(marks)).await?,
         };
         if ingested.lsn > Lsn(0) && witness.entry.is_none() {
-            return Err(Failure::NotADatabase);
+            // A branch or a restore from before the first commit has a log, but no page.
+            let end = durable(marks);
+            let changed =
+                self.link.tenant.changed_pages(Position { lsn: Lsn(0), ..end }, end).await;
+            match changed.map(|changed| changed.pages) {
+                Ok(Ok(pages)) if pages.is_empty() => {}
+                Err(error) if error.code != ErrorCode::BelowHorizon => return Err(error.into()),
+                _ => return Err(Failure::NotADatabase),
+            }
         }
         self.pen = Some(Pen::open(&self.link.tenant, marks, self.timeout)?);
         Ok(())
