@@ -224,3 +224,24 @@ async fn a_writer_that_is_refused_at_every_try_gives_up_after_its_busy_timeout()
         shell.fails(&format!(".timeout 1000\n{setup} {}", admit("never")), BUSY).await;
     }
 }
+
+#[tokio::test]
+async fn a_query_after_a_busy_write_does_not_need_another_writers_put() {
+    let (rig, mut first) = start().await;
+    let mut second = rig.open("inn").await;
+    second.ok(NAMES).await;
+    let hold = rig.store().hold(Hold::before(Method::Put, "index/")).await.unwrap();
+    first.send(&admit("bo")).await;
+    let is_ingested = async || {
+        let marks = rig.tenant("inn").marks().await.unwrap();
+        marks.ingested != marks.durable
+    };
+    eventually("the commit is ingested", is_ingested).await;
+    for query in [NAMES, &format!("BEGIN; {NAMES} COMMIT;")] {
+        let refused = format!("BEGIN; {NAMES} {}", admit("never"));
+        let answers = second.run(&format!("{refused}\nROLLBACK; {query}")).await.unwrap_err();
+        assert!(answers.contains(BUSY) && answers.ends_with("\nann"), "{answers}");
+    }
+    rig.store().release(hold).await.unwrap();
+    first.answer().await.unwrap();
+}

@@ -102,7 +102,7 @@ impl Database {
         self.is_contended = false;
         match intent {
             _ if self.is_past => Ok(()),
-            Intent::Write => self.begin_writing().await,
+            Intent::Write => self.begin_writing(Duration::MAX).await,
             Intent::Unknown if self.begin_retry().await? => Ok(()),
             _ => self.begin_reading().await,
         }

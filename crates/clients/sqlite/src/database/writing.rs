@@ -38,8 +38,9 @@ impl Database {
         self.lock.is_held()
     }
 
-    /// Waits for the write lock, has the whole log saved, and moves the snapshot to its end.
-    pub(super) async fn begin_writing(&mut self) -> Result<(), Failure> {
+    /// Waits for the write lock, has the whole log saved, and moves the snapshot to its end. It is busy
+    /// if that save takes longer than `save_limit`.
+    pub(super) async fn begin_writing(&mut self, save_limit: Duration) -> Result<(), Failure> {
         let begin = async {
             if self.in_doubt.is_some() {
                 self.put_down_pen().await?;
@@ -47,7 +48,8 @@ impl Database {
             let marks = self.lock.acquire(PATIENCE).await?.ok_or(Failure::Locked)?;
             let Some(marks) = self.leave_own_log(marks).await? else { return Ok(()) };
             self.is_contended = marks.durable != marks.ingested;
-            let marks = self.save_through(marks.ingested.lsn, marks).await?;
+            let save = timeout(save_limit, self.save_through(marks.ingested.lsn, marks));
+            let marks = save.await.map_err(|_| Failure::Locked)??;
             self.move_to_durable(marks).await?;
             self.pick_up_pen(marks).await
         };
@@ -64,7 +66,8 @@ impl Database {
         if self.refused_at.take().is_none_or(|at| at.elapsed() > RETRY_WINDOW) {
             return Ok(false);
         }
-        match self.begin_writing().await {
+        // It may be a mere reader, which must not depend on the store.
+        match self.begin_writing(RETRY_WINDOW).await {
             Ok(()) => self.lock.release_after(RETRY_HEAD_START).await,
             Err(Failure::Locked | Failure::Overtaken) => return Ok(false),
             Err(failure) => return Err(failure),

@@ -281,11 +281,10 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         if let (Err(code), SQLITE_LOCK_SHARED) = (keep_normal_mode(file), level) {
             return code;
         }
-        let will_write = level == SQLITE_LOCK_SHARED
-            && schema(file).is_some_and(|it| it.is_about_to_be_written());
+        let beginning = schema(file).filter(|_| level == SQLITE_LOCK_SHARED);
+        let intent = beginning.map_or(Intent::Unknown, |it| it.intent());
         let code = with(file, SQLITE_IOERR_LOCK, |connection| {
-            connection
-                .lock(lock_of(level), if will_write { Intent::Write } else { Intent::Unknown })?;
+            connection.lock(lock_of(level), intent)?;
             if is_last_chance {
                 connection.renew_lock()?;
             }

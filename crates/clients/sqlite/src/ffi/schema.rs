@@ -13,6 +13,7 @@ use libsqlite3_sys::*;
 use super::library::{Library, PerLibrary};
 use super::{discarded_journal, file, host, kept_journal, large_journal};
 use crate::connection::Turn;
+use crate::database::Intent;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 use crate::statement::may_only_read;
 
@@ -156,11 +157,24 @@ impl Schema {
         unsafe { (self.routines.get_autocommit)(self.handle) != 0 }
     }
 
+    /// What the transaction that is locking this database will do.
+    pub fn intent(&self) -> Intent {
+        if self.is_about_to_be_written() {
+            Intent::Write
+        } else if self.is_between_transactions()
+            && self.every_running_statement(|_, is_query| is_query)
+        {
+            Intent::Read
+        } else {
+            Intent::Unknown
+        }
+    }
+
     /// Whether the statement that is locking this database is sure to write to it: every running
     /// statement writes, and the connection has only this database open, for writing. A change of
     /// the schema that may have nothing to do counts only after a `BEGIN`. A transaction that began
     /// with it as a reader could not wait for the write lock at its next statement.
-    pub fn is_about_to_be_written(&self) -> bool {
+    fn is_about_to_be_written(&self) -> bool {
         let is_in_doubt = |sql: &[u8]| self.is_between_transactions() && may_only_read(sql);
         self.every_running_statement(|sql, is_query| !is_query && !is_in_doubt(sql))
             // SAFETY: see `new`.
