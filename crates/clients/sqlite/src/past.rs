@@ -39,7 +39,7 @@ async fn by_position(link: &Link, lsn: Lsn) -> Result<Position, Failure> {
         return Err(Failure::BadAddress(format!("the log ends at {end}, before {lsn}")));
     }
     if lsn > marks.durable.lsn {
-        marks = link.tenant.save(marks.ingested).await?;
+        marks = link.tenant.save_seen(marks).await?;
     }
     Ok(Position { lsn, generation: marks.generation })
 }
@@ -56,7 +56,7 @@ async fn by_time(link: &Link, unix_ms: u64) -> Result<(Position, bool), Error> {
         if last_commit(lsn) <= marks.durable.lsn {
             return Ok((Position { lsn: lsn.min(marks.durable.lsn), generation }, exact));
         }
-        match link.tenant.save(marks.ingested).await {
+        match link.tenant.save_seen(marks).await {
             Err(error) if error.code == ErrorCode::Unauthorized && link.has_read_token() => {
                 sleep(POLL).await;
             }

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use tidewell_client::WriteLock;
 use tidewell_emulator::{Faults, Hold, HoldId, Method};
 use tidewell_local::Node;
-use tidewell_types::Lsn;
+use tidewell_types::{ErrorCode, Lsn};
 use tokio_util::sync::CancellationToken;
 
 use crate::rig::{Rig, eventually, outage};
@@ -244,4 +244,17 @@ async fn a_query_after_a_busy_write_does_not_need_another_writers_put() {
     }
     rig.store().release(hold).await.unwrap();
     first.answer().await.unwrap();
+}
+
+/// These are the calls of a reader that is held up between its two requests.
+#[tokio::test]
+async fn saving_a_log_whose_mark_the_server_has_forgotten_needs_no_controller() {
+    let (rig, mut writer) = start().await;
+    writer.ok(&format!("PRAGMA synchronous=NORMAL; {}", admit("bo"))).await;
+    let tenant = rig.tenant("inn");
+    let seen = tenant.marks().await.unwrap();
+    writer.ok(&format!("PRAGMA synchronous=FULL; {}", admit("cy").repeat(40))).await;
+    assert_eq!(tenant.save(seen.ingested).await.unwrap_err().code, ErrorCode::Conflict);
+    rig.cluster.kill(Node::Controller).await;
+    assert!(tenant.save_seen(seen).await.unwrap().durable.lsn > seen.ingested.lsn);
 }

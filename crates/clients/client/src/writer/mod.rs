@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::read::Position;
 use crate::routes::Owner;
-use crate::tenant::{Retries, Tenant, Timing};
+use crate::tenant::{Retries, Setback, Tenant, Timing};
 pub use budget::LogBudget;
 pub use lock::WriteLock;
 pub use parts::LargeEntry;
@@ -95,6 +95,27 @@ impl Tenant {
         let flush = |owner: Arc<Owner>, timing| async move {
             let marks = ask_for_marks(self, &owner, Operation::Flush { through }, timing).await?;
             Ok(self.check_marks(&owner, marks, deadline).await?)
+        };
+        self.persist(Retries::Unbudgeted, deadline, flush).await.0
+    }
+
+    /// Makes durable all the log that `seen` reported, and returns the marks then. Unlike
+    /// [`save`](Tenant::save), it succeeds however long ago the same generation saved that log.
+    pub async fn save_seen(&self, seen: Marks) -> Result<Marks, Error> {
+        let deadline = Instant::now() + self.context.deadline;
+        let flush = |owner: Arc<Owner>, timing| async move {
+            let flush = Operation::Flush { through: seen.ingested };
+            let mut outcome = ask_for_marks(self, &owner, flush, timing).await;
+            // A server forgets a mark soon after it has saved it. To confirm that conflict would
+            // take a controller.
+            if let Err(Setback::Refused(Error { code: ErrorCode::Conflict, .. }, _)) = outcome {
+                let timing = Timing { wait: Duration::ZERO, ..timing };
+                let marks = ask_for_marks(self, &owner, READ_MARKS, timing).await?;
+                if marks.generation == seen.generation && marks.durable.lsn >= seen.ingested.lsn {
+                    outcome = Ok(marks);
+                }
+            }
+            Ok(self.check_marks(&owner, outcome?, deadline).await?)
         };
         self.persist(Retries::Unbudgeted, deadline, flush).await.0
     }

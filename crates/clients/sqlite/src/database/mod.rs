@@ -7,7 +7,6 @@
 
 mod writing;
 
-use std::mem;
 use std::time::Duration;
 
 use tidewell_client::{Position, WriteLock};
@@ -261,15 +260,11 @@ impl Database {
     async fn save_through(&self, lsn: Lsn, mut marks: Marks) -> Result<Marks, Error> {
         let deadline = Instant::now() + self.timeout;
         while marks.durable.lsn < lsn.min(marks.ingested.lsn) {
-            match self.link.tenant.save(marks.ingested).await {
+            match self.link.tenant.save_seen(marks).await {
                 Err(error) if error.code == ErrorCode::Conflict && Instant::now() < deadline => {}
                 saved => return saved,
             }
-            let asked = mem::replace(&mut marks, self.link.tenant.marks().await?);
-            // A server forgets a mark soon after it has saved it.
-            if marks.generation == asked.generation && marks.durable.lsn >= asked.ingested.lsn {
-                break;
-            }
+            marks = self.link.tenant.marks().await?;
         }
         Ok(marks)
     }
