@@ -1,15 +1,16 @@
 //! Decides which sessions may share a connection of the binary protocol.
 //!
 //! A server lets a connection do whatever any token that was presented on it allows, until that
-//! token expires. So connections belong to *groups*, and within a group at most one token ever
-//! covers a tenant. The tokens of different tenants can share a group. A token that is not for one
+//! token expires. So connections belong to *groups*, and within a group at most one token
+//! covers a tenant at a time: a token gives way to its renewal once it has expired and is out of use.
+//! The tokens of different tenants can share a group. A token that is not for one
 //! tenant has a group to itself, and so have all sessions without a token.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tidewell_auth::{Claims, Token};
+use tidewell_auth::{Claims, Token, system_clock};
 use tidewell_types::TenantName;
 
 /// A group never forgets a tenant, so this bounds its memory, here and on the servers.
@@ -18,7 +19,8 @@ const MOST_TENANTS: usize = 4096;
 #[derive(Debug)]
 enum Tokens {
     Only(Option<Token>),
-    ByTenant(Mutex<HashMap<TenantName, Token>>),
+    /// Each member holds a reference to its token.
+    ByTenant(Mutex<HashMap<TenantName, Arc<Token>>>),
 }
 
 #[derive(Debug)]
@@ -30,26 +32,44 @@ struct Group {
 
 impl Group {
     /// Takes a token in if it can. `tenant` is the one that the token is confined to.
-    fn admit(&self, token: Option<&Token>, tenant: Option<&TenantName>) -> bool {
-        match (&self.tokens, token.zip(tenant)) {
-            (Tokens::Only(only), _) => only.as_ref() == token,
-            (Tokens::ByTenant(_), None) => false,
+    fn admit(
+        self: Arc<Self>,
+        token: Option<&Token>,
+        tenant: Option<&TenantName>,
+    ) -> Option<Membership> {
+        let token = match (&self.tokens, token.zip(tenant)) {
+            (Tokens::Only(only), _) if only.as_ref() == token => token.cloned().map(Arc::new),
             (Tokens::ByTenant(tokens), Some((token, tenant))) => {
                 let mut tokens = tokens.lock();
-                if tokens.len() < MOST_TENANTS {
-                    tokens.entry(tenant.clone()).or_insert_with(|| token.clone());
+                let has_room = match tokens.get(tenant) {
+                    Some(old) => Arc::strong_count(old) == 1 && has_given_way(old, token),
+                    None => tokens.len() < MOST_TENANTS,
+                };
+                if has_room {
+                    tokens.insert(tenant.clone(), Arc::new(token.clone()));
                 }
-                tokens.get(tenant) == Some(token)
+                Some(tokens.get(tenant).filter(|held| ***held == *token)?.clone())
             }
-        }
+            _ => return None,
+        };
+        Some(Membership { group: self, token })
     }
+}
+
+/// Whether `old` has expired, and `new` claims the same rights. So no valid token gains by the old
+/// one's, even on a server whose clock is behind.
+fn has_given_way(old: &Token, new: &Token) -> bool {
+    let (Ok(old), Ok(new)) = (Claims::unverified(old), Claims::unverified(new)) else {
+        return false;
+    };
+    old.scope == new.scope && old.time_left(system_clock()).is_err()
 }
 
 /// The right to use a group's connections, and to present one token on them.
 #[derive(Debug)]
 pub(crate) struct Membership {
     group: Arc<Group>,
-    token: Option<Token>,
+    token: Option<Arc<Token>>,
 }
 
 impl Membership {
@@ -58,7 +78,7 @@ impl Membership {
     }
 
     pub fn is_for(&self, token: &Token) -> bool {
-        self.token.as_ref() == Some(token)
+        self.token.as_deref() == Some(token)
     }
 }
 
@@ -77,16 +97,48 @@ impl TokenGroups {
         let tenant = claims.as_ref().and_then(|claims| claims.scope.tenant());
         self.groups.retain(|group| group.strong_count() > 0);
         let mut groups = self.groups.iter().filter_map(Weak::upgrade);
-        if let Some(group) = groups.find(|group| group.admit(token.as_ref(), tenant)) {
-            return Membership { group, token };
+        if let Some(membership) = groups.find_map(|group| group.admit(token.as_ref(), tenant)) {
+            return membership;
         }
-        let tokens = match tenant.cloned().zip(token.clone()) {
+        let held = token.clone().map(Arc::new);
+        let tokens = match tenant.cloned().zip(held.clone()) {
             Some(entry) => Tokens::ByTenant(Mutex::new([entry].into())),
-            None => Tokens::Only(token.clone()),
+            None => Tokens::Only(token),
         };
         self.last_id += 1;
         let group = Arc::new(Group { id: self.last_id, tokens });
         self.groups.push(Arc::downgrade(&group));
-        Membership { group, token }
+        Membership { group, token: held }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_auth::{Keyring, Scope};
+
+    use super::*;
+
+    #[test]
+    fn a_token_gives_way_only_to_its_renewal_once_it_has_expired_and_is_out_of_use() {
+        let directory = tempfile::tempdir().unwrap();
+        let keyring = Keyring::at(directory.path());
+        keyring.generate().unwrap();
+        let token = |scope: fn(TenantName) -> Scope, tenant: &str, expiry_unix_seconds| {
+            let claims = Claims::lasting(scope(tenant.parse().unwrap()), Default::default());
+            Some(keyring.issue(&Claims { expiry_unix_seconds, ..claims }).unwrap())
+        };
+        let (expired, valid) = (1, 1 << 40);
+        let mut groups = TokenGroups::default();
+        let neighbour = groups.join(token(Scope::Write, "inn", valid));
+        let old = groups.join(token(Scope::Write, "shop", expired));
+        let mut joins_neighbour = |token| groups.join(token).group_id() == neighbour.group_id();
+        assert!(!joins_neighbour(token(Scope::Write, "shop", valid)), "the old one is in use");
+        drop(old);
+        assert!(!joins_neighbour(token(Scope::Read, "shop", valid)), "the rights differ");
+        assert!(joins_neighbour(token(Scope::Write, "shop", valid)));
+        assert!(
+            !joins_neighbour(token(Scope::Write, "shop", valid + 1)),
+            "the last is still valid"
+        );
     }
 }
