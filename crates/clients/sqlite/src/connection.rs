@@ -305,10 +305,7 @@ impl Connection {
     pub fn commit_prepared(&mut self) -> Result<(), Failure> {
         self.change(|this| {
             this.commit()?;
-            if !this.has_entry {
-                this.runtime.block_on(this.database.commit_nothing())?;
-                this.has_entry = true;
-            }
+            this.commit_if_unchanged()?;
             this.stage = Stage::Committed;
             if this.confirm == Confirm::Ingested {
                 return Ok(());
@@ -316,6 +313,16 @@ impl Connection {
             this.runtime.block_on(this.database.save_confirmed())
         })
         .map_err(Failure::after_others)
+    }
+
+    /// Commits a transaction that has changed no byte. SQLite has no sync for one.
+    pub fn commit_if_unchanged(&mut self) -> Result<(), Failure> {
+        self.check()?;
+        if !self.has_entry && self.draft.is_empty() {
+            self.runtime.block_on(self.database.commit_nothing())?;
+            self.has_entry = true;
+        }
+        Ok(())
     }
 
     /// SQLite ends every commit, also one that changed nothing and so had no sync.

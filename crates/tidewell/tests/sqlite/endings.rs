@@ -5,7 +5,8 @@ use tidewell_local::Node;
 use tidewell_types::Lsn;
 use tokio::process::Command;
 
-use crate::rig::{Rig, outage};
+use crate::rig::{Rig, eventually, outage};
+use crate::shell::BUSY;
 use crate::shell::extension;
 
 const SERVER: Node = Node::Server(0);
@@ -74,4 +75,52 @@ async fn a_commit_that_is_resent_does_not_undo_a_later_one_that_changed_nothing(
     sleeper.process().signal(Signal::CONT);
     sleeper.fails(ROWS, "disk I/O error").await;
     assert_eq!(other.ok("SELECT count(*) FROM t;").await, "0");
+}
+
+#[tokio::test]
+async fn a_commit_that_changed_nothing_and_was_overtaken_is_busy() {
+    assert_overtaken_idle_commit_is_busy("IMMEDIATE").await;
+}
+
+/// An open bug: see `journal/bugs/sqlite-idle-commit-gave-an-io-error.md`.
+#[tokio::test]
+#[should_panic(expected = "disk I/O error")]
+async fn so_is_one_that_began_exclusive() {
+    assert_overtaken_idle_commit_is_busy("EXCLUSIVE").await;
+}
+
+async fn assert_overtaken_idle_commit_is_busy(kind: &str) {
+    let rig = Rig::for_sqlite(1).await;
+    let (mut idle, mut other) = (rig.open("shop").await, rig.open("shop").await);
+    idle.ok(&format!("CREATE TABLE t(x); BEGIN {kind}; DELETE FROM t WHERE x = 1;")).await;
+    idle.process().pause();
+    rig.restart(SERVER).await;
+    other.ok("INSERT INTO t VALUES (1);").await;
+    idle.process().signal(Signal::CONT);
+    for _ in 0..2 {
+        idle.fails("COMMIT;", BUSY).await;
+    }
+    assert_eq!(idle.ok("ROLLBACK; DELETE FROM t WHERE x = 1 RETURNING x;").await, "1");
+}
+
+#[tokio::test]
+async fn so_is_such_a_statement_outside_a_transaction() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut idle = rig.open("shop").await;
+    idle.ok("CREATE TABLE t AS SELECT 0 AS x;").await;
+    // The statement holds the write lock as it runs this "editor", which waits for a file.
+    let [begun, released] = ["begun", "released"].map(|name| rig.dir.path().join(name));
+    let wait = format!(
+        "touch {begun:?}; while [ -e {begun:?} -a ! -e {released:?} ]; do sleep 0.1; done; :"
+    );
+    idle.send(&format!("DELETE FROM t WHERE edit(x, '{wait}') = '1';")).await;
+    eventually("the statement runs", async || begun.exists()).await;
+    idle.process().pause();
+    rig.restart(SERVER).await;
+    rig.open("shop").await.ok("INSERT INTO t VALUES (1);").await;
+    std::fs::write(released, "").unwrap();
+    idle.process().signal(Signal::CONT);
+    let answer = idle.answer().await.unwrap_err();
+    assert!(answer.contains(BUSY), "{answer}");
+    assert_eq!(idle.ok("DELETE FROM t WHERE x = 1 RETURNING x;").await, "1");
 }

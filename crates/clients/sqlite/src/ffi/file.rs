@@ -277,6 +277,11 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         // one, it is too late to say "busy".
         let is_last_chance = level == SQLITE_LOCK_EXCLUSIVE
             && schema(file).is_some_and(|it| it.is_between_transactions() && it.follows_another());
+        // It is the last chance too for a `COMMIT` that has nothing to sync. That statement only reads.
+        let is_idle_commit = level == SQLITE_LOCK_EXCLUSIVE
+            && schema(file).is_some_and(|it| {
+                !it.has_journal() && it.intent() == Intent::Read && it.turn() == Turn::Only
+            });
         // In exclusive mode, this would be SQLite's last request for a lock.
         if let (Err(code), SQLITE_LOCK_SHARED) = (keep_normal_mode(file), level) {
             return code;
@@ -287,6 +292,8 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
             connection.lock(lock_of(level), intent)?;
             if is_last_chance {
                 connection.renew_lock()?;
+            } else if is_idle_commit {
+                connection.commit_if_unchanged()?;
             }
             Ok(SQLITE_OK)
         });
@@ -332,12 +339,7 @@ unsafe extern "C" fn file_control(
     shield(SQLITE_IOERR, || unsafe {
         match op {
             SQLITE_FCNTL_SYNC => on_sync(file, argument.cast()),
-            SQLITE_FCNTL_COMMIT_PHASETWO => {
-                _ = keep_normal_mode(file);
-                let code = with(file, SQLITE_IOERR_FSYNC, |it| it.end_commit().map(ok));
-                schema(file).filter(|_| code == SQLITE_OK).inspect(Schema::doubt_later_files);
-                code
-            }
+            SQLITE_FCNTL_COMMIT_PHASETWO => on_end_of_commit(file),
             SQLITE_FCNTL_PRAGMA => on_pragma(file, &mut *argument.cast()),
             SQLITE_FCNTL_OVERWRITE => with(file, SQLITE_IOERR, |connection| {
                 connection.overwrites_file = true;
@@ -399,6 +401,25 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
             }
             Ok(SQLITE_OK)
         })
+    }
+}
+
+unsafe fn on_end_of_commit(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: see the top.
+    unsafe {
+        _ = keep_normal_mode(file);
+        // At "busy" SQLite rolls back a statement that commits by itself. After a `COMMIT` it would
+        // leave a transaction open that its pager has ended.
+        let may_be_busy = schema(file)
+            .is_some_and(|it| it.is_between_transactions() && it.intent() == Intent::Write);
+        let code = with(file, SQLITE_IOERR_FSYNC, |connection| {
+            if may_be_busy {
+                connection.commit_if_unchanged()?;
+            }
+            connection.end_commit().map(ok)
+        });
+        schema(file).filter(|_| code == SQLITE_OK).inspect(Schema::doubt_later_files);
+        code
     }
 }
 
