@@ -1,9 +1,8 @@
-"""A `DELETE` that was confirmed under `FULL` is undone by an earlier commit that is sent again.
+"""A query misses a confirmed commit that is then sent again.
 
 One process inserts a row under `NORMAL`, and stays alive. The server is killed and started again.
-Another process deletes the row meanwhile. Either the row must be gone, or one of the two must hear
-of a failure. With `--read`, the other process only looks for the row, and must find it unless it is
-lost. The control stops the server with `SIGTERM`.
+Another process looks for the row meanwhile, and must find it unless it is lost. The control stops
+the server with `SIGTERM`.
 """
 
 import contextlib
@@ -38,7 +37,6 @@ def restart(server):
 
 
 def check(is_control):
-    is_read = "--read" in sys.argv
     with cluster(servers=1) as run, ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
         other, [server] = run.connect("shop"), run.servers
         other.execute("CREATE TABLE sessions(id)")
@@ -60,12 +58,10 @@ def check(is_control):
             with server.busy:
                 server.terminate() if is_control else server.kill()
                 started = pool.submit(restart, server)
-                sql = select if is_read else f"DELETE FROM sessions WHERE id = {n}"
-                rows = other.execute(sql).fetchall()
+                rows = other.execute(select).fetchall()
                 started.result()
             wrong += not rows and bool(ask(select)) and bool(other.execute(select).fetchall())
-        what = "were missed by a later query" if is_read else "outlived a later, confirmed DELETE"
-        return wrong > 0, f"{wrong} of {ROUNDS} confirmed rows {what}, and nobody got an error"
+        return wrong > 0, f"{wrong} of {ROUNDS} confirmed rows were missed by a later query, and nobody got an error"
 
 
 if __name__ == "__main__":

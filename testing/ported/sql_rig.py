@@ -1,0 +1,1 @@
+../known-issues/sql/sql_rig.py
