@@ -18,4 +18,4 @@ After an unanswered attempt, no refusal of a branch is final.
 
 ## What it cost
 
-Such a call ends as `unavailable`, with the reason in its message. A late branch at a position or a time still names no incarnation of the parent, so it can branch a new tenant of that name.
+Such a call ends as `unavailable`, with the reason in its message. [Another fix](a-late-branch-took-a-namesake.md) keeps a late branch from a new tenant of the parent's name.

@@ -16,11 +16,11 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
     AppendLog, Branch, BranchInfo, ClusterInfo, CommitInfo, CommitsQuery, Compaction, CreateTenant,
-    DeleteQuery, Deleted, DeletedTenant, ErrorBody, Explanation, Flush, JsonChangedPages,
-    LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
-    Migrate, MigrateQuery, NameVersion, NameVersionQuery, PageQuery, PinnedIndex, Precondition,
-    RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus,
-    TenantState, TenantUsage, Undelete, UsageList, UsageQuery, VersionQuery,
+    CreationQuery, DeleteQuery, Deleted, DeletedTenant, DutyQuery, ErrorBody, Explanation, Flush,
+    JsonChangedPages, LayerInfo, LayersQuery, Leader, Located, Lock, LsnAt, LsnAtQuery, MarkBefore,
+    MarkBeforeQuery, Migrate, MigrateQuery, NameVersion, NameVersionQuery, PageQuery, PinnedIndex,
+    Precondition, RaiseHorizon, Removed, Restore, Route, RouteAnswer, RoutesQuery, ServerInfo,
+    ServerStatus, TenantState, TenantUsage, Undelete, UsageList, UsageQuery, VersionQuery,
 };
 use crate::listing::{Gaps, ListQuery};
 use crate::survey::{Portrait, Survey, SurveyQuery};
@@ -53,7 +53,7 @@ fn tenants(api: &mut Api) {
     api.tag = "tenants";
     api.add(Get, "/v1/tenants", "listTenants", "Every tenant's route").lists_cluster::<Route>();
     api.add(Put, "/v1/tenants/{tenant}", "createTenant", "Creates a tenant, unless it exists")
-        .query::<VersionQuery>().may_take::<CreateTenant>().answers::<TenantState>();
+        .query::<CreationQuery>().may_take::<CreateTenant>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}", "showTenant", "A tenant as its owner sees it")
         .answers::<TenantState>();
     api.add(Delete, "/v1/tenants/{tenant}", "deleteTenant", "Deletes a tenant, with a grace period")
@@ -77,7 +77,7 @@ fn tenants(api: &mut Api) {
     api.add(Post, "/v1/tenants/{tenant}/restore", "restore", "Takes it back, or to a backup")
         .query::<Precondition>().takes::<Restore>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/branch", "branch", "Makes it, as a branch of another")
-        .query::<VersionQuery>().takes::<Branch>().answers::<TenantState>();
+        .query::<CreationQuery>().takes::<Branch>().answers::<TenantState>();
     api.add(Get, "/v1/branches", "listBranches", "Every branch, with its parent")
         .lists_cluster::<BranchInfo>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")
@@ -141,11 +141,11 @@ fn cluster(api: &mut Api) {
         .answers::<ClusterInfo>();
     api.add(Get, "/v1/servers", "listServers", "Every server").lists::<ServerInfo>();
     api.add(Post, "/v1/servers/{server}/drain", "drain", "Moves all of a server's tenants away")
-        .answers::<ServerInfo>();
+        .query::<DutyQuery>().answers::<ServerInfo>();
     api.add(Post, "/v1/servers/{server}/fill", "fill", "Ends a drain, and gives it its share")
-        .answers::<ServerInfo>();
+        .query::<DutyQuery>().answers::<ServerInfo>();
     api.add(Delete, "/v1/servers/{server}", "removeServer", "Drains a server, and forgets it")
-        .answers::<Removed>();
+        .query::<DutyQuery>().answers::<Removed>();
     api.tag = "a server's own address";
     api.add(Get, "/v1/status", "status", "How this server is doing").answers::<ServerStatus>();
     api.add(Put, "/v1/compaction", "pauseCompaction", "Pauses or resumes its own compactions")

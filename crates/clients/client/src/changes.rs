@@ -90,7 +90,25 @@ impl Client {
             (branch.incarnation, branch.lsn) =
                 (Some(flushed.incarnation), Some(flushed.durable_lsn));
         }
-        self.make_tenant(child, Verb::Branch, &branch).await
+        let meant = match branch.incarnation {
+            Some(flushed) => flushed,
+            None => self.incarnation_to_branch(parent).await?,
+        };
+        let options = format!("&parent_incarnation={meant}");
+        self.make_tenant_with(child, Verb::Branch, &options, &branch).await
+    }
+
+    /// The incarnation that `parent` has now. If it has none that can be branched, this is 0, which
+    /// no tenant ever has. The request is then still sent, since it may find its branch made.
+    async fn incarnation_to_branch(&self, parent: &TenantName) -> Result<Incarnation, Error> {
+        let deadline = Instant::now() + self.context.work_deadline;
+        match self.tenant(parent).confirmed_owner(deadline).await {
+            Ok(owner) => Ok(owner.route.incarnation),
+            Err(why) if matches!(why.code, ErrorCode::NoSuchTenant | ErrorCode::Corrupt) => {
+                Ok(Incarnation(0))
+            }
+            Err(why) => Err(why),
+        }
     }
 
     /// Takes a tenant back to a position or a time, and copies no data. The result is a new
@@ -195,7 +213,18 @@ impl Client {
         verb: Verb,
         body: &impl Serialize,
     ) -> Result<TenantState, Error> {
-        let call = |named: &str| verb.call(name, named).with_body(body);
+        self.make_tenant_with(name, verb, "", body).await
+    }
+
+    /// The same, with more parameters at the end of the query.
+    async fn make_tenant_with(
+        &self,
+        name: &TenantName,
+        verb: Verb,
+        options: &str,
+        body: &impl Serialize,
+    ) -> Result<TenantState, Error> {
+        let call = |named: &str| verb.call(name, &format!("{named}{options}")).with_body(body);
         let state: TenantState = self.change(name, verb, call, None).await?;
         let whereabouts = self.context.router.whereabouts(name);
         // The handles of a tenant that existed already need its route while no controller answers.
@@ -216,14 +245,15 @@ impl Client {
     ) -> Result<T, Error> {
         let Context { router, backoff, work_deadline, .. } = &self.context;
         let mut deadline = Instant::now() + *work_deadline;
-        let NameVersion { precondition: mut named, cluster, .. } =
+        let NameVersion { precondition: mut named, cluster, ticket, .. } =
             self.version_of(name, verb, "", deadline).await?;
         let cluster = &cluster.map_or_else(String::new, |cluster| format!("&cluster={cluster}"));
+        let ticket = &ticket.map_or_else(String::new, |ticket| format!("&ticket={ticket}"));
         let present =
             || self.version_of(name, verb, cluster, Instant::now() + self.context.deadline);
         let attempts = Attempts::default();
         let error = loop {
-            let call = call(&(named.to_query() + cluster));
+            let call = call(&(named.to_query() + cluster + ticket));
             let attempt = || attempts.make(router.controllers.ask(&call));
             let error = match backoff.retry(&router.controllers.name, deadline, attempt).await {
                 Ok(answer) => return Ok(answer),

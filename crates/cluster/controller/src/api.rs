@@ -1,6 +1,7 @@
 //! The leader's HTTP paths. Every refusal, of a bad path, name or body too, is a JSON error.
 
 mod changes;
+mod duties;
 mod lists;
 mod registrations;
 mod routes;
@@ -9,8 +10,6 @@ mod state;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::Path;
-use axum::extract::rejection::PathRejection;
 use axum::http::header::LOCATION;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
@@ -21,9 +20,9 @@ use serde::de::DeserializeOwned;
 use tidewell_protocol::control::{
     Admission, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register, STARTING_PATH,
 };
-use tidewell_protocol::http::{ClusterInfo, Leader, Removed, ServerInfo};
+use tidewell_protocol::http::{ClusterInfo, Leader, ServerInfo};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
-use tidewell_types::{Error, ServerId};
+use tidewell_types::Error;
 use tokio::time::Instant;
 
 pub(crate) use self::registrations::Registrations;
@@ -37,8 +36,6 @@ const MOST_BODY_BYTES: usize = 8 << 20;
 /// Enough for a registration with the receipts of 300,000 names.
 const MOST_REGISTRATION_BYTES: usize = 64 << 20;
 
-type Numbered = Result<Path<ServerId>, PathRejection>;
-
 pub(crate) fn router(api: Api) -> Router {
     Router::new()
         .route("/readyz", get(ready))
@@ -48,9 +45,9 @@ pub(crate) fn router(api: Api) -> Router {
         .route(HEARTBEAT_PATH, post(heartbeat))
         .route("/v1/cluster", get(cluster))
         .route("/v1/servers", get(servers))
-        .route("/v1/servers/{server}", axum::routing::delete(remove))
-        .route("/v1/servers/{server}/drain", post(drain))
-        .route("/v1/servers/{server}/fill", post(fill))
+        .route("/v1/servers/{server}", axum::routing::delete(duties::remove))
+        .route("/v1/servers/{server}/drain", post(duties::drain))
+        .route("/v1/servers/{server}/fill", post(duties::fill))
         .route("/v1/routes", post(routes::routes))
         .route("/v1/tenants", get(lists::tenants))
         .route("/v1/usage", get(lists::usage))
@@ -115,24 +112,6 @@ async fn cluster(api: Shared) -> Answer<ClusterInfo> {
 async fn servers(api: Shared) -> Answer<Vec<ServerInfo>> {
     let servers = api.lifecycle.ledger.with(|placement| placement.servers(Instant::now()));
     Ok(Json(servers.await?))
-}
-
-async fn drain(api: Shared, server: Numbered) -> Answer<ServerInfo> {
-    Ok(Json(api.lifecycle.drain(number(server)?).await?))
-}
-
-async fn fill(api: Shared, server: Numbered) -> Answer<ServerInfo> {
-    Ok(Json(api.lifecycle.fill(number(server)?).await?))
-}
-
-async fn remove(api: Shared, server: Numbered) -> Answer<Removed> {
-    let server = number(server)?;
-    api.lifecycle.remove(server).await?;
-    Ok(Json(Removed { server, removed: true }))
-}
-
-fn number(server: Numbered) -> Result<ServerId, Error> {
-    server.map(|Path(server)| server).map_err(Error::invalid)
 }
 
 async fn redirect(

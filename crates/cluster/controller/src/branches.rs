@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_protocol::control::{LEND_PATH, LOCATE_PATH, Lend, Locate};
-use tidewell_protocol::http::{Branch, BranchSource, Point, Route, TenantState};
+use tidewell_protocol::http::{Branch, BranchSource, CreationQuery, Point, Route, TenantState};
 use tidewell_types::{Error, Generation, Incarnation, Receipt, TenantName};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -25,7 +25,7 @@ impl Lifecycle {
         self: &Arc<Self>,
         name: &TenantName,
         request: &Branch,
-        version: Option<u64>,
+        named: CreationQuery,
     ) -> Result<Created, Error> {
         let Branch { parent, incarnation, lsn, unix_ms, server } = request;
         let deadline = Instant::now() + self.timing.operation;
@@ -33,7 +33,8 @@ impl Lifecycle {
         if name == parent {
             return Err(Error::invalid("a branch needs another name than its parent's"));
         }
-        let source = match self.locate(parent, *incarnation, point, deadline).await {
+        let meant = incarnation.or(named.parent_incarnation);
+        let source = match self.locate(parent, meant, point, deadline).await {
             Ok(source) => source,
             Err(why) if why.code.is_retryable() => return Err(why),
             // An earlier try may have made the branch before the parent changed.
@@ -54,8 +55,7 @@ impl Lifecycle {
                 .any(|it| is_branch(state, parent, Some(incarnation), it));
             (!is_meant).then(|| format!("and is not a branch of {parent} at {lsn}"))
         };
-        self.ensure_exists(name, Request::Branch(source), *server, version, deadline, mismatch)
-            .await
+        self.ensure_exists(name, Request::Branch(source), *server, named, deadline, mismatch).await
     }
 
     /// Has a tenant's owner find the position that `point` means, and make it durable.

@@ -116,7 +116,6 @@ impl Candidate {
         });
         let held_lookups = Semaphore::new(self.most_held_lookups);
         let api = router(Api {
-            move_tickets: Default::default(),
             cluster: self.policy.cluster_id,
             registrations: Registrations::default(),
             url: self.url.clone(),

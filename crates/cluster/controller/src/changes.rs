@@ -4,12 +4,12 @@
 //! of the head. Only one that passes becomes a job, which checks it again after its attach.
 
 use tidewell_protocol::control::{CheckRestore, Obstacle};
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{Error, ErrorCode, TenantName};
 use tokio::time::{Instant, timeout};
 
 use crate::lifecycle::Lifecycle;
 use crate::lookup::{Reading, is_vacant};
-use crate::placement::Placement;
+use crate::placement::{Placement, Ticketed};
 use crate::tenant::{Expected, Job, JobId, Request, Retirement, Tenant, obstacle_error};
 
 /// How a request for a change has ended, unless it was refused.
@@ -119,7 +119,12 @@ impl Lifecycle {
             Ok(head) => {
                 let present = Expected::Version(head.as_ref().map_or(0, |head| head.version));
                 let expected = named.unwrap_or(&present);
-                request.plan(name, expected, head.as_ref(), None, self.timing.grace)?;
+                let plan = request.plan(name, expected, head.as_ref(), None, self.timing.grace);
+                let is_denial = plan.as_ref().is_err_and(|it| it.code == ErrorCode::NoSuchTenant);
+                if is_denial {
+                    placement.tickets.void(Ticketed::Creation(name));
+                }
+                plan?;
                 present
             }
         };

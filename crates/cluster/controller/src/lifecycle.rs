@@ -7,7 +7,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_protocol::http::{CreateTenant, Route, TenantState};
+use tidewell_protocol::http::{CreateTenant, CreationQuery, Route, TenantState};
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -15,7 +15,7 @@ use crate::config::Timing;
 use crate::ledger::Ledger;
 use crate::lookup::{Lookups, is_vacant};
 use crate::metrics::Metrics;
-use crate::placement::Placement;
+use crate::placement::{Placement, Ticketed};
 use crate::servers::Servers;
 use crate::tenant::{Expected, JobId, Request, Retirement};
 
@@ -32,8 +32,8 @@ pub(crate) struct Lifecycle {
 /// How a creation or a branch has ended, unless it was refused.
 pub(crate) enum Created {
     Exists(Box<TenantState>),
-    /// It has changed nothing, and must be sent again with this version.
-    MustName(u64),
+    /// It has changed nothing, and must be sent again with this query.
+    MustName(CreationQuery),
 }
 
 /// What a creation or a branch does next.
@@ -42,6 +42,7 @@ enum Step {
     Exists,
     /// The name has been deleted while the request waited.
     ReadAgain,
+    NeedsTicket,
 }
 
 impl Lifecycle {
@@ -50,31 +51,43 @@ impl Lifecycle {
         self: &Arc<Self>,
         name: &TenantName,
         &CreateTenant { server, settings }: &CreateTenant,
-        version: Option<u64>,
+        named: CreationQuery,
     ) -> Result<Created, Error> {
         let deadline = Instant::now() + self.timing.operation;
         let mismatch = |state: &TenantState| {
             let present = serde_json::to_string(&state.settings).unwrap_or_default();
             (state.settings != settings).then(|| format!("with other settings: {present}"))
         };
-        self.ensure_exists(name, Request::Create(settings), server, version, deadline, mismatch)
-            .await
+        self.ensure_exists(name, Request::Create(settings), server, named, deadline, mismatch).await
     }
 
     /// Carries out a creation or a branch at the `named` version, unless the name has a tenant.
     /// `mismatch` says how a tenant differs from the one that is asked for, if it does.
     ///
-    /// A request that names no version can act at once only on a name that has never been used.
+    /// A request begins a job only if it has the present ticket. One that names no version can act
+    /// only on a name that has never been used.
     pub(crate) async fn ensure_exists(
         self: &Arc<Self>,
         name: &TenantName,
         request: Request,
         server: Option<ServerId>,
-        named: Option<u64>,
+        CreationQuery { version: named, ticket, .. }: CreationQuery,
         deadline: Instant,
         mismatch: impl Fn(&TenantState) -> Option<String>,
     ) -> Result<Created, Error> {
         let version = named.unwrap_or(0);
+        let must_name = |version| {
+            let ticket =
+                self.ledger.without_waiting(|it| it.tickets.present(Ticketed::Creation(name)))?;
+            Ok(Created::MustName(CreationQuery {
+                version,
+                ticket: Some(ticket),
+                parent_incarnation: match &request {
+                    Request::Branch(source) => Some(source.incarnation),
+                    _ => None,
+                },
+            }))
+        };
         let may_have_made_it = loop {
             // The attach decides. This read only spares a tombstone the attach for a stale request.
             let has_tombstone = |it: &mut Placement| {
@@ -84,7 +97,7 @@ impl Lifecycle {
                 let reading = self.read_head(name, deadline).await?;
                 if let (true, Ok(head)) = (is_vacant(&reading), reading) {
                     match head.map_or(0, |head| head.version) {
-                        present @ 1.. if named.is_none() => return Ok(Created::MustName(present)),
+                        present @ 1.. if named.is_none() => return must_name(Some(present)),
                         present => Expected::Version(version).check(name, present)?,
                     }
                 }
@@ -95,6 +108,10 @@ impl Lifecycle {
                     return Ok(Some(Step::ReadAgain));
                 }
                 let was_vacant = placement.seems_vacant(name);
+                let present = placement.tickets.present(Ticketed::Creation(name));
+                if was_vacant && ticket != Some(present) {
+                    return Ok(Some(Step::NeedsTicket));
+                }
                 let creation = placement.create(name, &request, server, version, Instant::now())?;
                 if let (true, Some(job), Request::Branch(source)) = (was_vacant, creation, &request)
                 {
@@ -108,6 +125,7 @@ impl Lifecycle {
                 Step::WaitFor(job) => job,
                 Step::Exists => break false,
                 Step::ReadAgain => continue,
+                Step::NeedsTicket => return must_name(named),
             };
             let Err(why) = self.wait_for_job(name, job, deadline).await? else { break true };
             // The next attach shows whether an interrupted creation was made.
@@ -119,7 +137,7 @@ impl Lifecycle {
                 && named.is_none()
                 && let Expected::Version(present @ 1..) = self.expectation(name).await?
             {
-                return Ok(Created::MustName(present));
+                return must_name(Some(present));
             }
             return Err(why);
         };

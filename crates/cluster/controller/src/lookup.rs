@@ -134,7 +134,7 @@ impl Lifecycle {
     }
 
     /// Whether a read that begins now finds a released tombstone or no index. If it finds anything
-    /// else, the name's state machine takes over.
+    /// else, the name's state machine takes over. After `true`, no abandoned creation can begin.
     pub(crate) async fn confirm_vacant(
         &self,
         name: &TenantName,
@@ -143,7 +143,9 @@ impl Lifecycle {
         // Every request that waits for a tenant would otherwise have room for this future.
         let read = Box::pin(async { Ok(is_vacant(&self.read_head(name, deadline).await?)) });
         let shared = timeout_at(deadline, self.lookups.share(name, read)).await;
-        shared.unwrap_or_else(|_| Err(still_looking(name, "other requests for it come first")))
+        let is_vacant =
+            shared.map_err(|_| still_looking(name, "other requests for it come first"))??;
+        Ok(is_vacant && self.ledger.without_waiting(|placement| placement.deny(name))?)
     }
 
     /// Has one server after another read a name's head, and shows the result to its state machine.

@@ -20,6 +20,7 @@ mod sessions;
 mod standby_table;
 mod standbys;
 mod survey;
+mod tickets;
 mod weighing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -42,6 +43,8 @@ use self::revocations::Revocations;
 use self::room::Room;
 use self::saving::Unsaved;
 use self::standby_table::Standbys;
+pub(crate) use self::tickets::Ticketed;
+use self::tickets::Tickets;
 use crate::config::Policy;
 use crate::records::{Life, Records};
 use crate::roster::Roster;
@@ -64,6 +67,7 @@ pub(crate) struct Placement {
     revocations: Revocations,
     unsaved: Unsaved,
     census: Census,
+    pub(crate) tickets: Tickets,
     /// Each [`Preparation`] holds a copy of its tenant's entry.
     preparations: HashMap<TenantName, Arc<()>>,
 
@@ -97,6 +101,7 @@ impl Placement {
         saved.keep_only(policy.cluster_id);
         let mut placement = Placement {
             random: fastrand::Rng::with_seed(policy.seed),
+            tickets: Tickets::new(fastrand::Rng::with_seed(policy.seed).u64(..)),
             claims_end: now + policy.timing.silence,
             roster: Roster::new(saved.servers, policy.timing, now),
             policy,

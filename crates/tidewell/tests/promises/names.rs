@@ -1,6 +1,7 @@
 //! A name that is deleted and used again is a new tenant, which nothing old can reach.
 
 mod kept_states;
+mod late_requests;
 mod put_back;
 mod relay;
 mod repeats;

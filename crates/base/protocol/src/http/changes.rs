@@ -10,7 +10,40 @@ use utoipa::{IntoParams, ToSchema};
 use super::Point;
 use crate::control::{RestoreSource, RetiredIndex};
 
-/// The query of a creation, a branch, an undelete and a change of settings.
+/// The query of a creation and of a branch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct CreationQuery {
+    /// The version that the name must have, or the answer is `conflict`. A request without it is
+    /// redirected to one that names the present version, unless the name has never been used.
+    pub version: Option<u64>,
+    /// A request that would make a tenant is redirected unless it has the present ticket. A ticket is
+    /// void once the name has got `no_such_tenant`, or the leader has changed.
+    pub ticket: Option<u64>,
+    /// A new branch is made only of this incarnation of its parent. The redirect adds it. Unlike the
+    /// body's `incarnation`, it says nothing of a branch that exists already.
+    pub parent_incarnation: Option<Incarnation>,
+}
+
+impl CreationQuery {
+    /// The parameters that it has, as in a URL.
+    pub fn to_query(&self) -> String {
+        let parent = self.parent_incarnation.map(|it| it.0);
+        let pairs =
+            [("version", self.version), ("ticket", self.ticket), ("parent_incarnation", parent)];
+        let pairs = pairs.into_iter().filter_map(|(key, value)| Some(format!("{key}={}", value?)));
+        Vec::from_iter(pairs).join("&")
+    }
+}
+
+/// The query of a drain, a fill and the removal of a server.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct DutyQuery {
+    /// A request is redirected unless it has the present ticket. A ticket is void once the leader has
+    /// taken any of these requests for the server.
+    pub ticket: Option<u64>,
+}
+
+/// The query of an undelete and of a change of settings.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 pub struct VersionQuery {
     /// The version that the name must have, or the answer is `conflict`. A request without it is
@@ -99,6 +132,9 @@ pub struct NameVersion {
     /// Whose version it is. A change names this too, since another cluster may have the same version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<ClusterId>,
+    /// With `for_creation`, the ticket that spares the creation a redirect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ticket: Option<u64>,
 }
 
 /// What a change must name, and the query of `POST /v1/tenants/T/restore`.

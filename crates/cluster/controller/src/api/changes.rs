@@ -3,8 +3,6 @@
 //! A request that names no version may have been delayed past the tenant that its sender meant. It
 //! is redirected to one that names the present version, so it acts only if its sender is still waiting.
 
-use std::collections::btree_map::Entry;
-
 use axum::Json;
 use axum::body::Body;
 use axum::extract::Query;
@@ -24,6 +22,7 @@ use super::state::{Answer, Api, Shared};
 use super::{moved_to, parse};
 use crate::changes::Changed;
 use crate::lifecycle::Created;
+use crate::placement::Ticketed;
 use crate::tenant::{Expected, Request};
 
 pub(super) async fn create(
@@ -34,8 +33,8 @@ pub(super) async fn create(
     body: Body,
 ) -> Result<Response, Refusal> {
     let request = parse(body).await?;
-    let Query(VersionQuery { version }) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
-    Ok(answer_creation(api.lifecycle.create(&name, &request, version).await?, &api, &uri, &headers))
+    let Query(named) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    Ok(answer_creation(api.lifecycle.create(&name, &request, named).await?, &api, &uri, &headers))
 }
 
 pub(super) async fn branch(
@@ -46,14 +45,14 @@ pub(super) async fn branch(
     body: Body,
 ) -> Result<Response, Refusal> {
     let request = parse_body(body, SMALL_BODY_BYTES).await?;
-    let Query(VersionQuery { version }) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
-    Ok(answer_creation(api.lifecycle.branch(&name, &request, version).await?, &api, &uri, &headers))
+    let Query(named) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    Ok(answer_creation(api.lifecycle.branch(&name, &request, named).await?, &api, &uri, &headers))
 }
 
 fn answer_creation(created: Created, api: &Api, uri: &Uri, headers: &HeaderMap) -> Response {
     match created {
         Created::Exists(state) => Json(state).into_response(),
-        Created::MustName(it) => moved_to(url_naming(&format!("version={it}"), api, uri, headers)),
+        Created::MustName(it) => moved_to(url_naming(&it.to_query(), api, uri, headers)),
     }
 }
 
@@ -77,16 +76,11 @@ pub(super) async fn migrate(
         Ok(present)
     });
     let (incarnation, generation) = present.await?;
-    let fresh = api.lifecycle.ledger.without_waiting(|placement| placement.draw_ticket())?;
     let is_current = named.incarnation.is_some() && named.generation == Some(generation);
-    let needed = match api.move_tickets.lock().entry(name.clone()) {
-        Entry::Occupied(it) if is_current && named.ticket == Some(*it.get()) => {
-            it.remove();
-            None
-        }
-        entry => Some(*entry.or_insert(fresh)),
-    };
-    if let Some(ticket) = needed {
+    let (subject, shown) = (Ticketed::Move(&name), named.ticket.filter(|_| is_current));
+    if let Err(ticket) =
+        api.lifecycle.ledger.without_waiting(|it| it.tickets.redeem(subject, shown))?
+    {
         let query = format!("incarnation={incarnation}&generation={generation}&ticket={ticket}");
         return Ok(moved_to(url_naming(&query, &api, &uri, &headers)));
     }
@@ -97,6 +91,9 @@ pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer
     let Query(NameVersionQuery { for_creation }) =
         Query::try_from_uri(&uri).map_err(Error::invalid)?;
     let cluster = Some(api.cluster);
+    let creation = Ticketed::Creation(&name);
+    let ticket = Some(api.lifecycle.ledger.without_waiting(|it| it.tickets.present(creation))?);
+    let ticket = ticket.filter(|_| for_creation == Some(true));
     if for_creation == Some(true)
         && api.lifecycle.ledger.with(|it| it.settled_route(&name).is_some()).await?
     {
@@ -104,6 +101,7 @@ pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer
             precondition: precondition(Expected::Version(0)),
             is_changing: false,
             cluster,
+            ticket,
         }));
     }
     // During a job it is what the job has named, so that a user who has lost that can still wait.
@@ -114,7 +112,7 @@ pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer
         Some(expected) => expected,
         None => api.lifecycle.expectation(&name).await?,
     };
-    Ok(Json(NameVersion { precondition: precondition(expected), is_changing, cluster }))
+    Ok(Json(NameVersion { precondition: precondition(expected), is_changing, cluster, ticket }))
 }
 
 pub(super) async fn delete(
@@ -215,7 +213,7 @@ fn precondition(expected: Expected) -> Precondition {
 
 /// The request's own URL, with the parameters in `present`. The sender has reached this host, and
 /// sends its token to no other.
-fn url_naming(present: &str, api: &Api, uri: &Uri, headers: &HeaderMap) -> String {
+pub(super) fn url_naming(present: &str, api: &Api, uri: &Uri, headers: &HeaderMap) -> String {
     let host = headers.get(HOST).and_then(|host| host.to_str().ok());
     let mut url = match api.url.split_once("://").zip(host) {
         Some(((scheme, _), host)) => format!("{scheme}://{host}{}?", uri.path()),

@@ -1,13 +1,11 @@
 //! What every handler is given, and what it returns.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use parking_lot::Mutex;
 use tidewell_protocol::serving::Refusal;
-use tidewell_types::{ClusterId, TenantName};
+use tidewell_types::ClusterId;
 use tokio::sync::Semaphore;
 
 use super::registrations::Registrations;
@@ -21,8 +19,6 @@ pub(crate) struct Api {
     /// Bounds the lookups that wait for a new route, since each takes a connection.
     pub(crate) held_lookups: Semaphore,
     pub(crate) registrations: Registrations,
-    /// What the next migration of each name must present, if one has been redirected.
-    pub(crate) move_tickets: Mutex<BTreeMap<TenantName, u64>>,
 }
 
 pub(super) type Shared = State<Arc<Api>>;

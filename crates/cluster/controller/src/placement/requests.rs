@@ -67,11 +67,6 @@ impl Placement {
         Ok(id)
     }
 
-    /// A number that no other term has given out.
-    pub(crate) fn draw_ticket(&mut self) -> u64 {
-        self.random.u64(..)
-    }
-
     pub(crate) fn is_ready_for_job(&self, name: &TenantName) -> bool {
         self.tenant(name).is_none_or(Tenant::is_ready_for_job)
     }

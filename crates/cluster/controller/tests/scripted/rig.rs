@@ -181,8 +181,8 @@ impl Rig {
 
     /// Starts a request, which runs whether or not it is awaited. A null body is none.
     pub fn start(&self, method: &str, path: &str, body: Value) -> JoinHandle<Reply> {
-        // A creation or a move is what its test is about only once it has named its target.
-        if method == "PUT" || path.ends_with("/migrate") {
+        // A request that needs a ticket is what its test is about only once it has that.
+        if method == "PUT" || path.ends_with("/migrate") || path.starts_with("/v1/servers/") {
             return self.follow(method, path, body);
         }
         let url = format!("http://{}{path}", self.address);

@@ -17,12 +17,12 @@ use super::relay::Fault::{DelayRequest, LoseAnswer, LoseRequest};
 use super::relay::Relay;
 use crate::rig::{PATIENCE, Rig, TIDEWELL, outage, refusal};
 
-fn name() -> TenantName {
+pub(super) fn name() -> TenantName {
     "shop".parse().unwrap()
 }
 
 /// A cluster, and a second client that reaches the controller through a relay.
-async fn with_relayed_client(servers: u32) -> (Rig, Relay, Client) {
+pub(super) async fn with_relayed_client(servers: u32) -> (Rig, Relay, Client) {
     let rig = Rig::start(servers).await;
     let relay = Relay::start(TcpListener::bind("127.0.0.1:0").await.unwrap(), &rig.cluster.url());
     let client = Client::new(&relay.url, ClientOptions::default()).unwrap().with_deadline(PATIENCE);
@@ -38,7 +38,7 @@ async fn with_relayed_server() -> (Rig, Relay) {
 }
 
 /// Delivers a copy of each request that began with `start`. Its sender has gone, and follows no redirect.
-async fn deliver_late_copies(rig: &Rig, relay: &Relay, start: &str, body: Value) {
+pub(super) async fn deliver_late_copies(rig: &Rig, relay: &Relay, start: &str, body: Value) {
     let gone = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build().unwrap();
     let method: Method = start.split(' ').next().unwrap().parse().unwrap();
     for target in relay.targets(start) {
@@ -273,7 +273,7 @@ async fn the_command_that_created_a_tenant_does_not_deny_that_when_it_is_deleted
 }
 
 /// Makes `call`, whose sender gives up while its `nth` request that begins with `start` is on its way.
-async fn abandon(relay: &Relay, nth: usize, start: &'static str, call: impl Future) {
+pub(super) async fn abandon(relay: &Relay, nth: usize, start: &'static str, call: impl Future) {
     let gives_up = tokio::sync::Notify::new();
     let give_up = async {
         gives_up.notify_one();
@@ -295,17 +295,6 @@ async fn a_late_migration_does_not_undo_a_later_one_that_left_the_tenant_in_plac
     rig.migrate(&shop, 0, false).await;
     deliver_late_copies(&rig, &relay, start, json!(away)).await;
     assert_eq!(shop.state().await.server, ServerId(0));
-}
-
-/// This is expected to fail. See journal/bugs/a-creation-lands-after-a-denial.md.
-#[tokio::test]
-#[should_panic(expected = "the late creation was made")]
-async fn a_creation_that_timed_out_does_not_land_after_a_deletion_found_no_tenant() {
-    let (rig, relay, client) = with_relayed_client(1).await;
-    abandon(&relay, 1, "PUT", client.create_tenant(&name(), &Default::default())).await;
-    assert_eq!(refusal(rig.client.purge_tenant(&name()).await), ErrorCode::NoSuchTenant);
-    deliver_late_copies(&rig, &relay, "PUT", json!({})).await;
-    assert!(rig.client.route(&name()).await.is_err(), "the late creation was made");
 }
 
 #[tokio::test]

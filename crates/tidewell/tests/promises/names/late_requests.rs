@@ -1,0 +1,82 @@
+//! A late request undoes no later answer, even one that left the name's version as it was.
+
+use serde_json::json;
+use tidewell_local::Node;
+use tidewell_protocol::http::{Duty, Point};
+use tidewell_types::{ErrorCode, Lsn, ServerId};
+
+use super::relay::Fault::DelayRequest;
+use super::repeats::{abandon, deliver_late_copies, name, with_relayed_client};
+use crate::rig::refusal;
+
+#[tokio::test]
+async fn a_creation_that_timed_out_does_not_land_after_a_deletion_found_no_tenant() {
+    let (rig, relay, client) = with_relayed_client(1).await;
+    abandon(&relay, 1, "PUT", client.create_tenant(&name(), &Default::default())).await;
+    assert_eq!(refusal(rig.client.purge_tenant(&name()).await), ErrorCode::NoSuchTenant);
+    deliver_late_copies(&rig, &relay, "PUT", json!({})).await;
+    assert!(rig.client.route(&name()).await.is_err(), "the late creation was made");
+}
+
+#[tokio::test]
+async fn nor_does_a_plain_put_land_after_a_lookup_found_no_tenant_under_any_leader() {
+    for is_new_leader in [false, true] {
+        let (rig, relay, _) = with_relayed_client(1).await;
+        let curl = reqwest::Client::builder().no_proxy().build().unwrap();
+        let put = || curl.put(format!("{}/v1/tenants/shop", relay.url)).send();
+        // The request that is lost has followed its redirect, and copies of both arrive late.
+        abandon(&relay, 2, "PUT", put()).await;
+        assert_eq!(refusal(rig.client.route(&name()).await), ErrorCode::NoSuchTenant);
+        if is_new_leader {
+            rig.restart(Node::Controller).await;
+            rig.create("other", 0).await;
+        }
+        deliver_late_copies(&rig, &relay, "PUT", json!({})).await;
+        assert_eq!(refusal(rig.client.route(&name()).await), ErrorCode::NoSuchTenant);
+    }
+}
+
+#[tokio::test]
+async fn a_late_branch_does_not_take_the_next_tenant_of_its_parents_name() {
+    let point = Point::Lsn(Lsn(0));
+    for has_parent in [true, false] {
+        let (rig, relay, client) = with_relayed_client(1).await;
+        let (parent, child) = (name(), "copy".parse().unwrap());
+        if has_parent {
+            rig.create("shop", 0).await;
+        }
+        let reuse = async {
+            assert_eq!(rig.client.delete_tenant(&parent).await.is_ok(), has_parent);
+            rig.create("shop", 0).await;
+        };
+        let branch = client.branch_tenant(&parent, &child, point, None);
+        let branched = relay.interrupt("POST /v1/tenants/copy/branch", DelayRequest, branch, reuse);
+        assert_eq!(refusal(branched.await), ErrorCode::Conflict);
+        assert_eq!(refusal(rig.client.route(&child).await), ErrorCode::NoSuchTenant);
+        // A new call means the new tenant.
+        client.branch_tenant(&parent, &child, point, None).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_late_drain_removal_or_fill_does_not_undo_a_later_one() {
+    let (rig, relay, client) = with_relayed_client(2).await;
+    let server = ServerId(1);
+    let duty = async || {
+        let servers = rig.client.servers().await.unwrap();
+        servers.iter().find(|it| it.server == server).expect("it was removed").duty
+    };
+    client.drain(server).await.unwrap();
+    client.fill(server).await.unwrap();
+    deliver_late_copies(&rig, &relay, "POST /v1/servers/1/drain", json!({})).await;
+    assert_eq!(duty().await, Duty::Serving);
+
+    abandon(&relay, 2, "DELETE", client.remove_server(server)).await;
+    rig.client.fill(server).await.unwrap();
+    deliver_late_copies(&rig, &relay, "DELETE", json!({})).await;
+    assert_eq!(duty().await, Duty::Serving);
+
+    rig.client.drain(server).await.unwrap();
+    deliver_late_copies(&rig, &relay, "POST /v1/servers/1/fill", json!({})).await;
+    assert_eq!(duty().await, Duty::Draining);
+}
