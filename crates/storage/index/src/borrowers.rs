@@ -137,6 +137,22 @@ impl Indexes<'_> {
 }
 
 impl Header {
+    /// Whether a commit can list `borrower`. The branches of the name's other tenants do not count.
+    pub fn can_lend_to(&self, borrower: &Borrower) -> bool {
+        !self.lacks_room_for(borrower) || self.displaced_by(borrower).is_some()
+    }
+
+    /// The branch of another tenant of the name that leaves a full list, so that `borrower` fits.
+    /// Its key stands for it from then on (rule B7).
+    pub(crate) fn displaced_by(&self, borrower: &Borrower) -> Option<&Borrower> {
+        let other = self.borrowers.iter().find(|it| it.lender != borrower.lender);
+        other.filter(|_| self.lacks_room_for(borrower))
+    }
+
+    fn lacks_room_for(&self, borrower: &Borrower) -> bool {
+        self.borrowers.len() >= MOST_BORROWERS && !self.borrowers.contains(borrower)
+    }
+
     /// Lists these borrowers too. If they do not all fit, their keys must be consulted from then on.
     pub(crate) fn add_borrowers(&mut self, borrowers: Vec<Borrower>) {
         for borrower in borrowers {

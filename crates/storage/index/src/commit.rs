@@ -14,6 +14,7 @@ use tidewell_resources::Charge;
 use tidewell_store::{Found, MOST_INDEX_BYTES, Payload, Store, Tries, Version};
 use tidewell_types::{Generation, Lsn, Malformed, Mark, TenantSettings, TimeRun, UsageCounts};
 
+use crate::borrowers::write_borrower_key;
 use crate::clock::Tenure;
 use crate::dropped::{Dropped, SpentIndexes};
 use crate::errors::Corruption;
@@ -185,6 +186,12 @@ impl Committer {
     /// that first, and its answer includes what the earlier edit dropped.
     pub async fn commit(&mut self, edit: Edit) -> Result<Committed, CommitError> {
         self.settle_open().await?;
+        // A borrower is listed before its key is known to be stored, so the key may be missing.
+        if let Some(displaced) =
+            edit.lend.as_ref().and_then(|it| self.index.header().displaced_by(it))
+        {
+            Box::pin(write_borrower_key(&self.store, displaced)).await;
+        }
         self.open = Some(Box::new(self.propose(edit)?));
         self.settle().await
     }

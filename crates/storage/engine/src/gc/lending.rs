@@ -70,8 +70,7 @@ impl Context {
 /// It commits even for a borrower that is listed, so that the index is fresh when the branch reads it.
 async fn list(attachment: &Attachment, borrower: &Borrower) -> Result<Receipt, Error> {
     let mut committer = attachment.writer.committer.lock().await;
-    let listed = &committer.index().header().borrowers;
-    if listed.len() >= MOST_BORROWERS && !listed.contains(borrower) {
+    if !committer.index().header().can_lend_to(borrower) {
         return Err(Error::conflict(format!(
             "{} already lends to {MOST_BORROWERS} branches; purge some, and then sweep it",
             attachment.namespace.tenant

@@ -218,8 +218,12 @@ fn next_header(header: &Header, change: &Change<'_>) -> Result<Header, Rejection
     }
     next.borrowers.retain(|borrower| !change.returned.contains(borrower));
     if let Some(borrower) = change.lend.filter(|it| !next.borrowers.contains(it)) {
-        if next.borrowers.len() >= MOST_BORROWERS {
+        if !next.can_lend_to(borrower) {
             return Err(Rejection::TooManyBorrowers);
+        }
+        if let Some(displaced) = next.displaced_by(borrower).cloned() {
+            next.borrowers.retain(|it| *it != displaced);
+            next.has_unknown_lists = true;
         }
         next.borrowers.push(borrower.clone());
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tidewell_index::testing::{Kind, TestBucket, take_over};
 use tidewell_index::{
-    AttachOptions, Attached, Borrower, ChangeError, Committer, DEFAULT_GRACE, Edit, Rewind,
-    ScrubOptions, TenantChange, attach, check_restorable, keys, scrub, write_borrower_key,
+    AttachOptions, Attached, Borrower, ChangeError, Committer, DEFAULT_GRACE, Edit, MOST_BORROWERS,
+    Rewind, ScrubOptions, TenantChange, attach, check_restorable, keys, scrub, write_borrower_key,
 };
 use tidewell_layer::Namespace;
 use tidewell_types::{ErrorCode, Generation, Lsn, TenantName, UsageCounts};
@@ -415,4 +415,38 @@ async fn usage_is_kept_for_exactly_as_long_as_the_tenant_keeps_its_namespace() {
     assert_eq!(after(TenantChange::Undelete(None)).await, (true, used));
     after(DELETE).await;
     assert_eq!(after(restore()).await, (false, UsageCounts::default()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_tenant_of_a_name_can_have_the_most_branches() {
+    let bucket = TestBucket::new(1);
+    let mut former = Owner::attach(bucket.store(), 1).await;
+    former.flush(1).await;
+    // Loans whose branches are never made fill the list just as well.
+    let lend_to = async |parent: &mut Owner, number: usize| {
+        let child = Arc::new(Namespace { tenant: name("x"), created: Generation(number as u64) });
+        let borrower = Borrower { lender: parent.committer.index().namespace().clone(), child };
+        parent.commit(Edit { lend: Some(Box::new(borrower)), ..Edit::default() }).await.map(drop)
+    };
+    branch(&bucket, &mut former, "old", 10).await;
+    for number in 1..MOST_BORROWERS {
+        lend_to(&mut former, number).await.unwrap();
+    }
+    change(&bucket, "t", PURGE).await;
+    let is_borrower = |key: &&String| keys::parse_borrower(key).is_some();
+    bucket.keys().iter().filter(is_borrower).for_each(|key| bucket.lose(key));
+
+    let mut next = Owner::attach(bucket.store(), 3).await;
+    for number in 0..MOST_BORROWERS {
+        lend_to(&mut next, number).await.unwrap();
+    }
+    lend_to(&mut next, MOST_BORROWERS).await.unwrap_err();
+    let settled = Generation(2 * MOST_BORROWERS as u64);
+    attach(&bucket.store(), &name("x"), settled, AttachOptions::default()).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(sweep(&next.committer).await, 0);
+        next.commit(Edit::default()).await.unwrap();
+    }
+    sweep(&change(&bucket, "t", PURGE).await.committer).await;
+    assert_whole(&bucket);
 }
