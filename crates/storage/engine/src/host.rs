@@ -9,6 +9,7 @@
 //! | [`departures`] | Ends attachments as planned, after a last flush. |
 //! | [`leases`] | Renews and checks the leases of all attachments. |
 //! | [`standby`] | Keeps the hot data of other servers' tenants on the disk. |
+//! | [`warming`] | Fetches a tenant's hot data before it moves here. |
 //! | [`memory`] | Balances memory between the cache and the log. |
 
 mod alone;
@@ -25,19 +26,19 @@ mod registry;
 mod slot;
 mod standby;
 mod usage;
+mod warming;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use crossbeam_utils::sync::ShardedLock;
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
-use tidewell_protocol::control::{Ended, Obstacle};
+use tidewell_protocol::control::Ended;
 use tidewell_store::Store;
-use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
+use tidewell_types::{Generation, Incarnation, Redo, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
@@ -78,6 +79,7 @@ pub struct Host {
     last_opened: Mutex<HashMap<TenantName, Generation>>,
     memory_split: Mutex<MemorySplit>,
     standbys: Mutex<Standbys>,
+    warmed: Mutex<HashMap<TenantName, warming::Warmed>>,
     stopped: CancellationToken,
 }
 
@@ -127,6 +129,7 @@ impl Host {
             awaiting_lease: watch::Sender::new(0),
             unreported_ends: Mutex::default(),
             hand_overs: Mutex::default(),
+            warmed: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
             last_opened: Mutex::default(),
             standbys: Mutex::default(),
@@ -162,18 +165,6 @@ impl Host {
             let attachments = || host.tenants().into_iter().map(|tenant| tenant.0).collect();
             heat::publish_in_rounds(&host.context, attachments).await;
         });
-    }
-
-    /// Brings what is hot in another server's tenant onto the disk, for at most `limit`.
-    /// It tells if an attach of that tenant would find no room.
-    pub async fn warm(
-        &self,
-        tenant: TenantName,
-        incarnation: Incarnation,
-        limit: Duration,
-    ) -> Result<Option<Obstacle>, Error> {
-        let no_room = heat::warm(&self.context, &tenant, incarnation, limit).await?;
-        Ok(no_room.map(|it| Obstacle::NoRoom { why: it.to_string() }))
     }
 
     /// Whether no earlier run had left anything on the disk.

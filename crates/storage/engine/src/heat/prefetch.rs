@@ -65,11 +65,13 @@ async fn prefetch_attached(attachment: &Attachment) {
 
 /// Fetches what is hot in a tenant that is attached elsewhere, for at most `limit`. It fails if the
 /// tenant could not be attached here, so that its move ends while its owner still has it.
+/// `note` is shown each layer before any of it is fetched.
 pub async fn warm(
     context: &Context,
     tenant: &TenantName,
     incarnation: Incarnation,
     limit: Duration,
+    note: impl Fn(Vec<Arc<Layer>>),
 ) -> Result<Option<NoRoom>, Error> {
     let store = &context.store;
     let warm = async {
@@ -82,6 +84,10 @@ pub async fn warm(
         }
         let index = Arc::new(read_index(store, tenant).await.map_err(Error::unavailable)?);
         if index.incarnation() == incarnation {
+            for &(zone, _) in &zones {
+                note(layers_of(&index, zone));
+                tokio::task::coop::consume_budget().await;
+            }
             let called_off = CancellationToken::new();
             let _when_dropped = called_off.drop_guard_ref();
             fetch_zones(context, || index.clone(), zones, PrefetchFor::Owner, &called_off).await;

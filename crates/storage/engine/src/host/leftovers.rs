@@ -51,31 +51,36 @@ impl Host {
         let job = async move {
             reads.close();
             reads.wait().await;
-            let cache = &host.context.cache;
-            // The layers no longer count as an index, so only those with copies wait for a successor.
-            let has_copy = |layer: &Arc<Layer>| {
-                cache.local_bytes(layer) > 0 || cache.locate_table(layer) != Location::Store
-            };
-            let (mut layers, mut local) = (layers.into_iter(), Vec::new());
-            while layers.len() > 0 {
-                let some = Vec::from_iter(layers.by_ref().take(EVICTED_AT_ONCE));
-                while some.iter().any(|layer| cache.is_in_transit(layer)) {
-                    sleep(ARRIVAL_POLL).await;
-                }
-                local.extend(some.into_iter().filter(has_copy));
-                yield_now().await;
-            }
-            drop(layers);
-            let wanted = host.layers_in_use(&name).await;
-            for some in local.chunks(EVICTED_AT_ONCE) {
-                let unwanted = some.iter().filter(|layer| {
-                    !wanted.contains(&layer.id) && !host.context.is_lent_here(layer, &name)
-                });
-                join_all(Vec::from_iter(unwanted.map(|layer| cache.evict(layer)))).await;
-                yield_now().await;
-            }
+            host.evict_unused(&name, layers).await;
         };
         self.spawn(job);
+    }
+
+    /// Evicts those of `layers` that no attachment of the name uses, once their fetches have ended.
+    pub(super) async fn evict_unused(&self, name: &TenantName, layers: Vec<Arc<Layer>>) {
+        let cache = &self.context.cache;
+        // The layers no longer count as an index, so only those with copies wait for a successor.
+        let has_copy = |layer: &Arc<Layer>| {
+            cache.local_bytes(layer) > 0 || cache.locate_table(layer) != Location::Store
+        };
+        let (mut layers, mut local) = (layers.into_iter(), Vec::new());
+        while layers.len() > 0 {
+            let some = Vec::from_iter(layers.by_ref().take(EVICTED_AT_ONCE));
+            while some.iter().any(|layer| cache.is_in_transit(layer)) {
+                sleep(ARRIVAL_POLL).await;
+            }
+            local.extend(some.into_iter().filter(has_copy));
+            yield_now().await;
+        }
+        drop(layers);
+        let wanted = self.layers_in_use(name).await;
+        for some in local.chunks(EVICTED_AT_ONCE) {
+            let unwanted = some.iter().filter(|layer| {
+                !wanted.contains(&layer.id) && !self.context.is_lent_here(layer, name)
+            });
+            join_all(Vec::from_iter(unwanted.map(|layer| cache.evict(layer)))).await;
+            yield_now().await;
+        }
     }
 
     /// The layers of the name's attachment, if it has one once the attaches under way have ended.

@@ -470,3 +470,28 @@ fn the_first_read_after_a_restart_takes_tiny_layers_with_their_blocks_a_bundle_a
         assert!((1..=5).contains(&reads), "{reads}");
     });
 }
+
+#[test]
+fn warmed_files_stay_only_on_the_server_to_which_the_tenant_moves() {
+    simulate(async {
+        let first = Server::new(setup());
+        let mut subject = spread_out(&first, "t").await;
+        make_hot(&subject, &[0, 20_480]).await;
+        let (passed_over, target) = (first.neighbour(), first.neighbour());
+        for server in [&passed_over, &target] {
+            let name = subject.tenant.namespace().tenant.clone();
+            server.host.warm(name, subject.tenant.incarnation(), MINUTE).await.unwrap();
+        }
+        sleep(MINUTE).await;
+        let layers = subject.tenant.index();
+        let local_bytes = || -> u64 {
+            let tiles = layers.map().iter().flat_map(|stratum| stratum.tiles());
+            tiles.map(|tile| passed_over.cache.local_bytes(&tile.layer)).sum()
+        };
+        assert!(local_bytes() > 0);
+        subject.reattach(&target).await;
+        sleep(2 * MINUTE).await;
+        assert_eq!(local_bytes(), 0);
+        assert_eq!(warm_places(&target, &subject, subject.tip()).await, [0, 20_480]);
+    });
+}

@@ -1,0 +1,66 @@
+//! Fetches a tenant's hot data before a planned move, and evicts what no attachment then takes.
+//!
+//! Nobody tells the target that a move was called off, or that the tenant was purged afterwards.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_layer::{Layer, LayerId};
+use tidewell_protocol::control::{Obstacle, WARM_LIMIT};
+use tidewell_types::{Error, Incarnation, TenantName};
+use tokio::time::{Instant, sleep_until};
+
+use super::Host;
+use crate::heat;
+
+/// This allows for the warming and a slow last flush. A move that takes longer starts colder.
+const ATTACH_PATIENCE: Duration = WARM_LIMIT.saturating_mul(6);
+
+/// The layers that may have been fetched for one tenant's move.
+pub(super) struct Warmed {
+    layers: BTreeMap<LayerId, Arc<Layer>>,
+    expires: Instant,
+}
+
+impl Host {
+    /// Brings what is hot in another server's tenant onto the disk, for at most `limit`.
+    /// It tells if an attach of that tenant would find no room.
+    pub async fn warm(
+        self: &Arc<Self>,
+        tenant: TenantName,
+        incarnation: Incarnation,
+        limit: Duration,
+    ) -> Result<Option<Obstacle>, Error> {
+        let note = |layers| self.note_warmed(&tenant, layers);
+        let no_room = heat::warm(&self.context, &tenant, incarnation, limit, note).await?;
+        Ok(no_room.map(|it| Obstacle::NoRoom { why: it.to_string() }))
+    }
+
+    fn note_warmed(self: &Arc<Self>, tenant: &TenantName, layers: Vec<Arc<Layer>>) {
+        let expires = Instant::now() + ATTACH_PATIENCE;
+        let mut all = self.warmed.lock();
+        let warmed = all.entry(tenant.clone()).or_insert_with(|| {
+            self.spawn(self.clone().expire_warmed(tenant.clone()));
+            Warmed { layers: BTreeMap::new(), expires }
+        });
+        warmed.expires = expires;
+        warmed.layers.extend(layers.into_iter().map(|layer| (layer.id, layer)));
+    }
+
+    async fn expire_warmed(self: Arc<Self>, tenant: TenantName) {
+        let expired = loop {
+            // Warming has made ordinary files of a standby's copies, which the standby still wants.
+            let is_standby = self.standing_by().contains(&tenant);
+            let expires = match self.warmed.lock().entry(tenant.clone()) {
+                _ if is_standby => Instant::now() + ATTACH_PATIENCE,
+                Entry::Occupied(it) if it.get().expires > Instant::now() => it.get().expires,
+                Entry::Occupied(it) => break it.remove(),
+                Entry::Vacant(_) => return,
+            };
+            sleep_until(expires).await;
+        };
+        self.evict_unused(&tenant, expired.layers.into_values().collect()).await;
+    }
+}
