@@ -8,7 +8,6 @@ the server with `SIGTERM`.
 import contextlib
 import multiprocessing
 import sqlite3
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 

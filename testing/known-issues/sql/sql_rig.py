@@ -56,7 +56,7 @@ def main(check):
     """`check(is_control)` returns whether it saw the bug, and what it saw."""
     try:
         is_bug, saw = check("--control" in sys.argv)
-    except Exception as error:  # noqa: BLE001
+    except Exception as error:
         traceback.print_exc()
         is_bug, saw = 2, f"could not tell: {error!r}"
     print(saw, flush=True)
