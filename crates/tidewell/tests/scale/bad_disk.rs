@@ -266,10 +266,9 @@ async fn files_that_were_deleted_while_their_disk_was_unmounted_leave_it_once_it
     rig.cluster.kill(SERVER).await;
 }
 
-/// Still open: on the other disk a removal finds nothing, which counts as success.
+/// On the other disk a removal finds nothing, so the files leave the accounts.
 #[tokio::test]
-#[should_panic(expected = "files that are still there left the accounts")]
-async fn files_that_were_deleted_while_another_disk_stood_in_are_counted_when_theirs_is_back() {
+async fn files_that_were_deleted_while_another_disk_stood_in_go_before_their_room_is_used_again() {
     let rig = Rig::launch().await;
     let (_disk, aside) = restart_on_a_disk(&rig, |_| ()).await;
     let tenant = rig.create("shop", None).await;
@@ -277,15 +276,22 @@ async fn files_that_were_deleted_while_another_disk_stood_in_are_counted_when_th
     eventually("the layer was written", async || !rig.files().is_empty()).await;
     rig.finish_writes().await;
 
+    let old_files = rig.files();
     let other = tempfile::tempdir_in("/dev/shm").unwrap();
     fs::remove_dir(&aside).and_then(|()| std::os::unix::fs::symlink(other.path(), &aside)).unwrap();
     exchange(&rig, &aside);
     rig.client.delete_tenant(tenant.name()).await.unwrap();
     eventually("the removal was tried", async || rig.metric("disk_bytes").await == 0).await;
     exchange(&rig, &aside);
-    let is_counted = rig.files().is_empty() || rig.metric("disk_bytes").await > 0;
+    assert_eq!(rig.files(), old_files);
+    let next = rig.create("next", None).await;
+    let has_a_new_file = async || {
+        save_one_more(&next).await;
+        rig.files().iter().any(|file| !old_files.contains(file))
+    };
+    eventually("the disk was used again", has_a_new_file).await;
     rig.cluster.kill(SERVER).await;
-    assert!(is_counted, "files that are still there left the accounts");
+    assert!(!rig.files().iter().any(|file| old_files.contains(file)), "uncounted files remain");
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use crate::disk::extent_table::Site;
 use crate::extent::{ExtentFile, ExtentKey, padded, size_class};
 use crate::io::aligned::{ALIGNMENT, AlignedBuffer, aligned_buffer};
-use crate::io::file_system::{FileSystem, OpenFile};
+use crate::io::file_system::{DirectoryId, FileSystem, OpenFile};
 use crate::io::queue::{DiskQueue, Turn};
 use crate::io::uring::{self, Opener, Outcome, Transfer};
 
@@ -76,6 +76,8 @@ pub struct Disk {
     descriptors: SharedMap<Inode, Arc<dyn OpenFile>>,
     /// Temporary files that a failed write could not remove, as on a disk that is unmounted.
     leftovers: Mutex<Vec<PathBuf>>,
+    /// The [identity](FileSystem::identity) of the directory whose files are all accounted for.
+    identity: Mutex<Option<DirectoryId>>,
     queue: Arc<DiskQueue>,
 }
 
@@ -102,8 +104,8 @@ impl Disk {
             }
         }
         let (root, descriptors) = (root.to_owned(), shared_map(open_files));
-        let leftovers = Mutex::default();
-        Ok((Disk { root, files, descriptors, leftovers, queue }, found))
+        let (leftovers, identity) = (Mutex::default(), Mutex::new(files.identity()));
+        Ok((Disk { root, files, descriptors, leftovers, identity, queue }, found))
     }
 
     /// `range` counts from the start of the extent, and may go on into the rest of its bundle.
@@ -138,6 +140,7 @@ impl Disk {
 
     /// Writes an extent, or leaves nothing. It gets its name last.
     pub fn write(&self, site: &Site, data: &Payload, turn: &mut Turn) -> io::Result<()> {
+        self.empty_if_swapped()?;
         let Site { file, neighbour, spare } = site;
         if let Some(neighbour) = neighbour {
             return self.write_beside(neighbour, file, data, turn);
@@ -161,6 +164,22 @@ impl Disk {
             self.leftovers.lock().push(temporary);
         }
         written
+    }
+
+    /// Removes the files of a disk that has taken another's place, since no account covers them. That
+    /// includes a disk which has come back: removals that found nothing meanwhile counted as done.
+    fn empty_if_swapped(&self) -> io::Result<()> {
+        let Some(now) = self.files.identity() else { return Ok(()) };
+        let mut known = self.identity.lock();
+        if known.is_some_and(|known| known != now) {
+            tracing::warn!(directory = ?self.root, "emptying a directory that has replaced the cache's");
+            self.descriptors.clear();
+            remove_all(&*self.files, &self.root)?;
+            // Listing it may have made the directory.
+            *known = self.files.identity().or(Some(now));
+        }
+        known.get_or_insert(now);
+        Ok(())
     }
 
     pub fn has_leftovers(&self) -> bool {
@@ -204,7 +223,7 @@ impl Disk {
 
     fn unlink(&self, path: &Path) -> io::Result<()> {
         match self.files.remove(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.empty_if_swapped(),
             removed => removed,
         }
     }

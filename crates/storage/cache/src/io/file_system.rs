@@ -6,9 +6,10 @@ use std::fmt::Debug;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustix::fs::{
     AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, fcntl_setfl, openat2, statx,
@@ -23,6 +24,9 @@ use crate::io::mount::Mount;
 const FILE_MODE: u32 = 0o600;
 const DIRECTORY_MODE: u32 = 0o700;
 
+/// A directory's device, and its time of birth if that is kept. Two disks can get one device number in turn.
+pub type DirectoryId = (u64, Option<SystemTime>);
+
 /// A file system.
 pub trait FileSystem: Debug + Send + Sync {
     /// Runs work that blocks, soon, without holding up the runtime's tasks.
@@ -35,6 +39,12 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Everything in these directories. Those that do not exist are made, if they can be.
     fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>>;
+
+    /// Tells apart the directories that the cache's path may lead to as disks are mounted there.
+    /// `None` if that is not known now.
+    fn identity(&self) -> Option<DirectoryId> {
+        None
+    }
 
     /// Opens a file for reading.
     fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
@@ -86,6 +96,7 @@ pub struct LocalFiles {
     flags: OFlags,
     sector_bytes: usize,
     pool: Option<Handle>,
+    directory: PathBuf,
     mount: Mount,
 }
 
@@ -108,7 +119,13 @@ impl LocalFiles {
         }
         let probe = directory.join("probe.tmp");
         let (flags, mount) = (OFlags::DIRECT | OFlags::NOATIME, Mount::of(directory));
-        let mut files = LocalFiles { flags, sector_bytes: ALIGNMENT, pool, mount };
+        let mut files = LocalFiles {
+            flags,
+            sector_bytes: ALIGNMENT,
+            pool,
+            directory: directory.to_owned(),
+            mount,
+        };
         let opened = files.options().append(true).create(true).open(&probe);
         if let Ok(status) = statx(CWD, &probe, AtFlags::empty(), StatxFlags::DIOALIGN)
             && status.stx_dio_offset_align > 0
@@ -159,6 +176,15 @@ impl FileSystem for LocalFiles {
             listings.collect::<io::Result<Vec<_>>>()
         })?;
         Ok(listings.into_iter().flatten().collect())
+    }
+
+    fn identity(&self) -> Option<DirectoryId> {
+        let found = self.directory.ancestors().find_map(|it| match it.metadata() {
+            Err(error) if error.kind() == NotFound => None,
+            found => Some(found),
+        });
+        let found = found?.ok()?;
+        (!self.mount.is_beneath(found.dev())).then(|| (found.dev(), found.created().ok()))
     }
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::directory::remove_all;
-use crate::io::file_system::{FileSystem, OpenFile};
+use crate::io::file_system::{DirectoryId, FileSystem, OpenFile};
 
 /// Writes wait for an attempt until it is this old, which is well within the watchdog's limit.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -123,6 +123,10 @@ impl FileSystem for LateFiles {
 
     fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
         self.0.disk.get().map_or(Ok(Vec::new()), |disk| disk.list(directories))
+    }
+
+    fn identity(&self) -> Option<DirectoryId> {
+        self.0.disk.get()?.identity()
     }
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {

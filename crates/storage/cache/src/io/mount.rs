@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
 
-/// What a directory's disk was mounted over. Both calls block.
+/// What a directory's disk was mounted over. Making and checking it both block.
 #[derive(Debug)]
 pub struct Mount {
     directory: PathBuf,
@@ -28,9 +28,14 @@ impl Mount {
         Mount { directory, beneath }
     }
 
+    /// Whether the disk was mounted over `device`.
+    pub fn is_beneath(&self, device: u64) -> bool {
+        self.beneath.contains(&device)
+    }
+
     /// Fails while the disk is unmounted. Another that is mounted in its place will do.
     pub fn check(&self) -> io::Result<()> {
-        let is_beneath = |device| self.beneath.contains(&device);
+        let is_beneath = |device| self.is_beneath(device);
         match !self.beneath.is_empty() && devices(&self.directory).next().is_some_and(is_beneath) {
             true => Err(io::Error::other("the disk is no longer mounted")),
             false => Ok(()),
