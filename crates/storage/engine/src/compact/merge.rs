@@ -2,11 +2,12 @@
 //!
 //! Ingest cuts the chains of busy pages. A page that gets a few records in each of many flushes
 //! grows one unnoticed, until they are brought together here. A chain stays uncut if its start
-//! [cannot be had](super::beneath): the merge needs only its own inputs.
+//! [cannot be had](super::beneath): the merge needs only its own inputs. It also stays uncut if the
+//! tenant's [limit](crate::state::size_limit) leaves no room.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer::{Stratum, TimeWindow, Version};
-use tidewell_types::{PAGE_BYTES, PageNo, Record};
+use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record};
 
 use super::beneath::Beneath;
 use super::page_history::{self, MAX_PAGE_HISTORY_BYTES, MAX_PAGE_RUNS};
@@ -103,7 +104,23 @@ async fn merge_page(
     // A chain that cannot be cut is not collected, since nothing would bound it.
     let mut may_cut = true;
     let (most_runs, mut has_most_runs) = (output.runs_in_layer() + MAX_PAGE_RUNS as usize, false);
-    while let Some((version, layer)) = scan.next_of(page).await? {
+    // The page as it is within an entry that has made the chain long. No read can ask for it before
+    // that entry's last record, so the cut waits for that.
+    let mut due: Option<(Lsn, Box<Page>)> = None;
+    loop {
+        let next = scan.next_of(page).await?;
+        let next_lsn = next.as_ref().map(|(version, _)| version.lsn);
+        if let Some((lsn, contents)) = due.take_if(|(lsn, _)| Some(*lsn) != next_lsn) {
+            may_cut = output.reserve_cut();
+            if may_cut {
+                let base = redo.base_of(&contents);
+                let record = Record::Plain(&base);
+                output.add(Version { page, lsn, record });
+                (chain, below) = (chain.cleared(), None);
+                chain.push(record);
+            }
+        }
+        let Some((version, layer)) = next else { return Ok(()) };
         if !has_most_runs && output.runs_in_layer() >= most_runs {
             // Every input that has this page is open, so its runs are known by now.
             if !page_history::fits(deltas) {
@@ -112,12 +129,14 @@ async fn merge_page(
             has_most_runs = true;
         }
         if version.record.is_base(redo) {
-            (chain, below, may_cut) = (chain.cleared(), None, true);
+            (chain, below, may_cut, due) = (chain.cleared(), None, true, None);
         } else if chain.ends.is_empty() {
             below = Some(beneath.records(page).await);
         }
         let mut base = None;
-        if may_cut {
+        if let Some((_, contents)) = &mut due {
+            version.record.apply(redo, contents).map_err(|why| Unreadable::corrupt(layer, why))?;
+        } else if may_cut {
             chain.push(version.record);
             if below.unwrap_or(0).saturating_add(chain.ends.len() as u32) > MAX_CHAIN {
                 base = match below {
@@ -131,20 +150,14 @@ async fn merge_page(
         if let Some(mut contents) = base {
             (chain.iter().try_for_each(|record| record.apply(redo, &mut contents)))
                 .map_err(|why| Unreadable::corrupt(layer, why))?;
-            let base = redo.base_of(&contents);
-            let record = Record::Plain(&base);
-            output.add(Version { record, ..version });
-            (chain, below) = (chain.cleared(), None);
-            chain.push(record);
-        } else {
-            output.add(version);
+            due = Some((version.lsn, contents));
         }
+        output.add(version);
         if output.is_turn_over() && turn.is_outgrown_by(output) {
             return Err(Halt::Outgrown);
         }
         output.drain().await;
     }
-    Ok(())
 }
 
 /// Records, end to end in one buffer. Only the first can be a base.

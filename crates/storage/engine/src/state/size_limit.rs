@@ -6,10 +6,19 @@
 //! A commit can lower the end while log above it is acknowledged and not durable, as when compaction
 //! adds images. So each index records the end that was in force when it was proposed, and the next
 //! owner takes log up to there, whatever the tenant's size is by then.
+//!
+//! A [cut](crate::write::inline_image) stores a whole page for a little log, so it takes room too, from
+//! when it is made until its commit. Cuts change no answer, and are left out when room is short.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use tidewell_index::{Edit, Index};
+use tidewell_resources::{Charge, Meter};
+use tidewell_types::{Lsn, PAGE_BYTES};
+
+/// The most that a cut stores: a page, in a block of its own.
+const CUT_BYTES: u64 = PAGE_BYTES as u64 + 128;
 
 #[derive(Default)]
 pub struct SizeLimit {
@@ -17,6 +26,11 @@ pub struct SizeLimit {
     end_offset: Option<u64>,
     /// Earlier owners may have acknowledged appends that begin below this.
     inherited_offset: u64,
+    /// What the cuts that are not committed may take.
+    cuts: Meter,
+    /// The memtables' part of that, by the position that each starts from.
+    memtable_cuts: BTreeMap<Lsn, Charge>,
+    durable: Lsn,
 }
 
 impl SizeLimit {
@@ -39,7 +53,34 @@ impl SizeLimit {
 
     /// Whether there would still be room after so much more log.
     pub fn has_room_after(&self, log_bytes: u64) -> bool {
-        self.end_offset.is_none_or(|end| self.ingested_offset.saturating_add(log_bytes) < end)
+        let offset = self.ingested_offset.saturating_add(log_bytes);
+        self.end_offset.is_none_or(|end| {
+            offset < end.saturating_sub(self.cuts.bytes()).max(self.inherited_offset)
+        })
+    }
+
+    /// Whether only the room that is reserved for cuts is lacking after so much more log.
+    pub fn waits_for_cuts(&self, log_bytes: u64) -> bool {
+        !self.has_room_after(log_bytes)
+            && Some(self.ingested_offset.saturating_add(log_bytes)) < self.end_offset
+    }
+
+    /// Cuts may take half of the room, so that they rarely hold up an append.
+    pub fn has_room_for_cut(&self) -> bool {
+        let needed_bytes = 2 * (self.cuts.bytes() + CUT_BYTES);
+        self.end_offset.is_none_or(|end| self.ingested_offset.saturating_add(needed_bytes) < end)
+    }
+
+    /// Reserves the room for one cut. The charge must be kept until that is committed or given up.
+    pub fn reserve_cut(&self) -> Option<Charge> {
+        self.has_room_for_cut().then(|| self.cuts.charge(CUT_BYTES))
+    }
+
+    /// The same for the memtable that begins at `start`, whose commit ends the reservation.
+    pub fn reserve_cut_in_memtable(&mut self, start: Lsn) -> bool {
+        let Some(cut) = self.reserve_cut().filter(|_| start >= self.durable) else { return false };
+        self.memtable_cuts.entry(start).or_insert_with(|| self.cuts.charge(0)).absorb(cut);
+        true
     }
 
     pub fn record_append(&mut self, log_bytes: u64) {
@@ -63,6 +104,8 @@ impl SizeLimit {
 
     /// Takes note of a committed index.
     pub fn follow(&mut self, index: &Index) {
+        self.durable = index.durable().lsn;
+        self.memtable_cuts.retain(|&start, _| start >= self.durable);
         self.ingested_offset = self.ingested_offset.max(index.header().usage.log_bytes);
         self.end_offset = index.settings().limits.stored_bytes.map(|it| self.end_under(index, it));
     }

@@ -29,7 +29,6 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::memtable::{LONG_CHAIN, Memtable};
 use crate::read::{peek_cached, read_from_layers, stale_view};
 use crate::shared::config::Config;
-use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
@@ -116,7 +115,7 @@ fn cut_or_defer(
     overdue: &mut OverdueCuts,
 ) {
     // Chains grow without bound while there is no room, so even looking at them would be dear.
-    if !has_room_for_cut(&attachment.context, layer) {
+    if !has_room_for_cut(attachment, layer) {
         return;
     }
     if let Some(records) = short_chain_above_images(&attachment.reader.view.load(), page) {
@@ -233,7 +232,7 @@ pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
 async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
     slice.yield_if_spent().await;
     let context = &attachment.context;
-    let is_wanted = || has_room_for_cut(context, layer) && !layer.ends_with_base(page, lsn);
+    let is_wanted = || has_room_for_cut(attachment, layer) && !layer.ends_with_base(page, lsn);
     if !is_wanted() {
         return;
     }
@@ -254,7 +253,11 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
             built = build(attachment, &view, layer, (page, lsn), &mut contents, slice) => built,
             () = wait_until_in_the_way(attachment, &view) => continue,
         };
-        if built.is_ok() && is_wanted() {
+        if built.is_ok()
+            && is_wanted()
+            && (!has_size_limit(attachment)
+                || attachment.writer.log.lock().size_limit.reserve_cut_in_memtable(layer.start()))
+        {
             layer.cut(page, lsn, &context.redo.base_of(&contents));
             context.metrics.inline_images.inc();
             context.metrics.cold_cuts.inc_by(is_cold.into());
@@ -280,10 +283,17 @@ async fn wait_until_in_the_way(attachment: &Attachment, view: &View) {
 }
 
 /// Nothing has reserved memory for cuts, and they go on after their appends have been answered.
-fn has_room_for_cut(context: &Context, layer: &Memtable) -> bool {
+fn has_room_for_cut(attachment: &Attachment, layer: &Memtable) -> bool {
+    let context = &attachment.context;
     let log_bytes = context.needed_log_memory_bytes() + context.reserved_memory.bytes();
     layer.cut_bytes() < context.config.most_cut_bytes()
         && log_bytes < Config::log_memory_that_stops_cuts(context.log_limit_bytes())
+        && (!has_size_limit(attachment)
+            || attachment.writer.log.lock().size_limit.has_room_for_cut())
+}
+
+fn has_size_limit(attachment: &Attachment) -> bool {
+    attachment.reader.view.load().index_load.limits.stored_bytes.is_some()
 }
 
 /// Builds the page from the nearest base.

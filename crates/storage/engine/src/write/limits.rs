@@ -120,11 +120,22 @@ pub fn charge_log(attachment: &Attachment, log_bytes: u64) {
 /// Gives up the entry that `part` continues, if its earlier parts have used up the tenant's room.
 fn check_size_after_parts(attachment: &Attachment, part: &CheckedPart) -> Result<(), Error> {
     let Log { written_through, size_limit, .. } = &mut *attachment.writer.log.lock();
-    let given_up = written_through.take_if(|pending| {
-        let taken_bytes = pending.parts.iter().map(|it| it.log_bytes).sum();
-        pending.part_before(part.part).is_some() && !size_limit.has_room_after(taken_bytes)
-    });
-    given_up.map_or(Ok(()), |_| Err(full(attachment)))
+    let pending = written_through.as_ref().filter(|it| it.part_before(part.part).is_some());
+    let Some(pending) = pending else { return Ok(()) };
+    let taken_bytes = pending.parts.iter().map(|it| it.log_bytes).sum();
+    if size_limit.has_room_after(taken_bytes) {
+        return Ok(());
+    }
+    if size_limit.waits_for_cuts(taken_bytes) {
+        return Err(merge_must_end());
+    }
+    *written_through = None;
+    Err(full(attachment))
+}
+
+/// A merge's cuts may take far less than it has reserved, so the tenant need not be full.
+fn merge_must_end() -> Error {
+    Error::overloaded("near the limit stored_bytes, a compaction must end first")
 }
 
 /// Refuses an append after `previous` if the tenant is full. Only a flush tells how much room the
@@ -147,7 +158,8 @@ async fn check_size(
             ));
         }
         if lacks_room() {
-            return Err(full(attachment));
+            let waits = attachment.writer.log.lock().size_limit.waits_for_cuts(0);
+            return Err(if waits { merge_must_end() } else { full(attachment) });
         }
     }
     Ok(())

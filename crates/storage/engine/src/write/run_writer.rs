@@ -10,7 +10,7 @@ use futures::FutureExt;
 use tidewell_cache::{EXTENT_BYTES, Provisional, Staged, Staging};
 use tidewell_index::{Upload, UploadError, Uploaded};
 use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, TimeRange, Version};
-use tidewell_resources::PROCESS_MEMORY;
+use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{Lsn, PageNo, TimeRun};
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
@@ -45,6 +45,8 @@ pub struct Written {
     pub waiting: Vec<(Staged, Upload)>,
     /// The cache's copies of the new layers, for [`Attachment::keep_copies`].
     pub copies: Vec<Provisional>,
+    /// The room under the tenant's limit that its cuts have reserved, to be kept until the commit.
+    pub cuts: Option<Charge>,
 }
 
 struct Current {
@@ -78,6 +80,7 @@ pub struct RunWriter<'a> {
     times: Option<TimeRange>,
     /// See [`Stratum::dropped_pages`].
     pub dropped_pages: u64,
+    cuts: Option<Charge>,
     /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
     begun: Vec<PageNo>,
     /// The ends of the last layers' uploads, which go on while the next is made. Each comes with the
@@ -103,6 +106,7 @@ impl<'a> RunWriter<'a> {
             shared_layers: None,
             times: None,
             dropped_pages: 0,
+            cuts: None,
             begun: Vec::new(),
             finishing: VecDeque::new(),
             most_finishing: 1,
@@ -173,6 +177,14 @@ impl<'a> RunWriter<'a> {
         let is_base = version.record.is_base(&*self.attachment.context.redo);
         self.current.as_mut().expect("its page was reached").writer.add(version, is_base);
         self.bytes_this_turn += version.record.stored().len();
+    }
+
+    /// Reserves the room for one more cut, if the tenant's limit on stored bytes leaves it.
+    pub fn reserve_cut(&mut self) -> bool {
+        let cut = self.attachment.writer.log.lock().size_limit.reserve_cut();
+        let Some(cut) = cut else { return false };
+        self.cuts.get_or_insert_with(|| cut.meter().charge(0)).absorb(cut);
+        true
     }
 
     /// Adds the newest segment of `list`, which has versions of that page in a memtable.
@@ -271,7 +283,13 @@ impl<'a> RunWriter<'a> {
         self.upload_all().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
         let stratum = stratum.with_times(self.times).with_dropped_pages(self.dropped_pages);
-        Written { stratum, uploaded: self.uploaded, waiting: self.waiting, copies: self.copies }
+        Written {
+            stratum,
+            uploaded: self.uploaded,
+            waiting: self.waiting,
+            copies: self.copies,
+            cuts: self.cuts,
+        }
     }
 
     async fn end_layer(&mut self) {
