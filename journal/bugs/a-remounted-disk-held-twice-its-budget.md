@@ -30,9 +30,4 @@ One `stat` for each change of the directory, if that is on a mount of its own. O
 
 ## Attempts to break it
 
-Another independent tester unmounted a disk 233 times under load. All 132,840 reads were exact, and the budget held. It found that [a spare file could stay](a-spare-outlasted-an-unmount.md), and the gap below.
-
-## What remains
-
-If another disk is mounted in the first one's place, removals find nothing there and count as done. When the first comes back, it still has those files, and held 190 MB of a budget of 100. A restart counts them again.
-A fix would list the directory anew whenever its device changes, beside writes that are under way. That was not built. `files_that_were_deleted_while_another_disk…` is expected to fail.
+Another independent tester unmounted a disk 233 times under load. All 132,840 reads were exact, and the budget held. It found that [a spare file could stay](a-spare-outlasted-an-unmount.md), and that [a disk which was swapped out and back](a-swapped-disk-held-twice-its-budget.md) kept its files. Both are fixed.
