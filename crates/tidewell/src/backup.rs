@@ -1,20 +1,21 @@
 //! `tidewell backup`: copies a cluster's bucket. It needs the cluster only for very busy tenants,
 //! and to notice that the bucket has lost a tenant's newest index.
 
+mod witness;
+
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use async_trait::async_trait;
 use tidewell_client::{Client, Tenant};
-use tidewell_index::{
-    Backup, BackupProgress, BackupReport, ConfirmedHead, Pinner, Witness, read_label,
-};
+use tidewell_index::{Backup, BackupProgress, BackupReport, Pinner};
 use tidewell_store::{Store, StoreOptions};
-use tidewell_types::{ClusterId, Error, ErrorCode, TenantName};
+use tidewell_types::{Error, TenantName};
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use self::witness::ClusterWitness;
 use crate::advice::one_line;
 use crate::bucket_args::{BucketArgs, store_options};
 use crate::operator::connect::Connect;
@@ -23,8 +24,6 @@ use crate::output::{bar, fields, size, table};
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 /// Long enough for a failover. One tenant without an owner must not stall the whole backup.
 const PIN_DEADLINE: Duration = Duration::from_secs(30);
-/// A backup goes on without a cluster that is silent for this long.
-const QUESTION_DEADLINE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,8 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let from_url = args.bucket.url()?;
     let from = &Store::open(from_url, options()?)?;
-    let witness =
-        ClusterWitness { connect: &args.connect, from, from_url, cluster: OnceCell::new() };
+    let witness = ClusterWitness::new(&args.connect, from, from_url);
     let backup = Backup {
         from,
         from_url,
@@ -125,62 +123,6 @@ fn describe(report: &BackupReport) -> String {
     }
     parts.push(totals);
     parts.join("\n\n")
-}
-
-/// Asks the owners, if the cluster answers when it is first needed.
-struct ClusterWitness<'a> {
-    connect: &'a Connect,
-    from: &'a Store,
-    from_url: &'a str,
-    cluster: OnceCell<Option<(Client, ClusterId)>>,
-}
-
-impl ClusterWitness<'_> {
-    /// Waiting for the cluster must not look like a stalled copy.
-    fn deadline(&self) -> Duration {
-        QUESTION_DEADLINE.min(self.connect.patience() / 4)
-    }
-
-    async fn reach(&self) -> Option<(Client, ClusterId)> {
-        let reached = async {
-            let client = timeout(self.deadline(), self.connect.client()).await??;
-            let label = read_label(self.from, self.from_url).await?;
-            anyhow::Ok((client.with_deadline(self.deadline()), label.id))
-        };
-        let warn = |error: &anyhow::Error| {
-            eprintln!("warning: no index is compared with what its owner has confirmed: {error}");
-        };
-        reached.await.inspect_err(warn).ok()
-    }
-}
-
-#[async_trait]
-impl Witness for ClusterWitness<'_> {
-    async fn confirmed_head(&self, name: &TenantName) -> Result<Option<ConfirmedHead>, Error> {
-        let Some((client, id)) = self.cluster.get_or_init(|| self.reach()).await else {
-            return Ok(None);
-        };
-        let tenant = client.tenant(name);
-        let state = async {
-            if tenant.route().await?.cluster.is_some_and(|it| it != *id) {
-                return Err(Error::invalid("--url leads to another cluster than --store"));
-            }
-            tenant.state().await
-        };
-        match state.await {
-            Ok(it) => Ok(Some(ConfirmedHead {
-                generation: it.generation,
-                version: it.version,
-                durable: it.durable_lsn,
-            })),
-            Err(error) if error.code == ErrorCode::Corrupt => Err(error),
-            Err(error) if error.code == ErrorCode::NoSuchTenant => Ok(None),
-            Err(error) => {
-                eprintln!("warning: the index of {name} is not compared with its owner's: {error}");
-                Ok(None)
-            }
-        }
-    }
 }
 
 /// Connects to the cluster when the first pin is needed.

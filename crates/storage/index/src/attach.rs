@@ -12,7 +12,7 @@ use tidewell_types::{Generation, IndexState, Nonce, Receipt, TenantName};
 use crate::clock::Tenure;
 use crate::commit::Committer;
 use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
-use crate::index::{Header, Index, IndexBudget, LayerMap, NoRoom, Root};
+use crate::index::{Header, Index, IndexBudget, LayerMap, NoRoom, Root, first_number_after_loss};
 use crate::lookup::Examined;
 use crate::ownership::Ownership;
 use crate::stored::{Creation, Head, Indexes};
@@ -20,6 +20,9 @@ use crate::stored::{Creation, Head, Indexes};
 /// How far a forced attach's generation may be behind this server's clock, which is read some time
 /// after the leader chose the generation by its own.
 const FORCED_GENERATION_SLACK_SECONDS: u64 = 60;
+/// The room that a forced attach leaves above a name that is ahead of the clock. It covers ten million
+/// lost indexes, and is far less than the room that an adoption leaves for it.
+const FORCED_GENERATION_ROOM: u64 = 10_000;
 
 /// How to attach. The default knows no receipt, has no limit on memory, and forces nothing.
 #[derive(Clone, Copy, Default)]
@@ -171,7 +174,7 @@ async fn read_base(
     };
     let mut stored = root.header.generation;
     if options.force.is_some() {
-        stored = stored.max(highest_lost_generation(indexes, options.receipts, generation).await);
+        stored = highest_lost_generation(indexes, &root.header, options.receipts, generation).await;
     }
     if stored >= generation {
         return Err(AttachError::Superseded { stored });
@@ -220,8 +223,10 @@ fn admit(examined: &Examined, force: Option<Force<'_>>) -> Result<(), AttachErro
 ///
 /// Receipts and objects show only some of them. No name uses up a generation in each millisecond, so
 /// the time is above the rest. It counts here unless `proposed` was evidently taken from a clock.
+/// An adoption can leave a name ahead of the clock, so the known numbers count too, with a margin.
 async fn highest_lost_generation(
     indexes: Indexes<'_>,
+    head: &Header,
     receipts: &[Receipt],
     proposed: Generation,
 ) -> Generation {
@@ -229,8 +234,12 @@ async fn highest_lost_generation(
     let seconds = indexes.store.latest_wall_seconds();
     let is_a_time = proposed.0 / 1000 + FORCED_GENERATION_SLACK_SECONDS >= seconds;
     let time = (!is_a_time).then(|| Generation(seconds.saturating_add(1).saturating_mul(1000)));
+    let number = receipts.iter().map(|receipt| receipt.number).fold(head.number, u64::max);
     let receipts = receipts.iter().map(|receipt| receipt.generation);
-    receipts.chain(newest_object).chain(time).max().unwrap_or_default()
+    let known = receipts.chain(newest_object).fold(head.generation, Ord::max);
+    let by_number = Generation(number / first_number_after_loss(Generation(1)));
+    let room = if by_number.0 / 1000 > seconds { FORCED_GENERATION_ROOM } else { 0 };
+    known.max(Generation(by_number.0 + room)).max(time.unwrap_or_default())
 }
 
 pub(crate) fn reserve(budget: Option<IndexBudget<'_>>, bytes: u64) -> Result<Charge, NoRoom> {

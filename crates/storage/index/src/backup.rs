@@ -9,6 +9,7 @@ mod announcement;
 mod error;
 pub(crate) mod manifest;
 mod needed;
+mod provenance;
 mod tenant_copy;
 mod witness;
 
@@ -19,20 +20,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use tidewell_store::{Store, Tries};
-use tidewell_types::{ClusterId, Error, Lsn, TenantName};
+use tidewell_types::{Error, Lsn, Nonce, TenantName};
 use tokio::sync::Semaphore;
 
-pub(crate) use self::adopt::has_been_served;
 pub use self::adopt::{AdoptOptions, adopt, adopt_with};
 use self::announcement::check_writable;
 pub use self::error::BackupError;
 use self::manifest::{Entry, Manifest};
 pub use self::manifest::{backup_url, find_in_backup};
 use self::needed::KeptObjects;
-use self::tenant_copy::{Copied, TenantCopy};
+pub(crate) use self::provenance::has_been_served;
+use self::tenant_copy::{Copied, Outcome, TenantCopy};
 pub use self::witness::{ConfirmedHead, Witness};
 use crate::keys;
-use crate::label::{LABELS, LabelError, has_keys, label_as_backup, read_label};
+use crate::label::{LABELS, Label, LabelError, has_keys, label_as_backup, read_label};
 use crate::name_key::list_names_by_any_key;
 
 const TENANTS_IN_FLIGHT: usize = 64;
@@ -111,12 +112,13 @@ impl Backup<'_> {
     /// Copies at least what each tenant had made durable when this was called.
     pub async fn run(&self) -> Result<BackupReport, BackupError> {
         let started_unix_ms = self.to.unix_ms();
-        let cluster = Some(self.claim_destination().await?);
-        let earlier = Manifest::read(self.to, self.to_url).await?.unwrap_or_default();
+        let label = self.claim_destination().await?;
+        let (cluster, series) = (Some(label.id), Some(label.series.unwrap_or_default()));
+        let (earlier, number) = Manifest::read_with_next_number(self.to, self.to_url).await?;
+        let earlier = Manifest { number, cluster, series, ..earlier.unwrap_or_default() };
         let abandoned_uploads = self.to.list_uploads(None, keys::OBJECTS, Tries::Few).await;
 
-        let mut manifest =
-            Manifest { number: earlier.number + 1, started_unix_ms, cluster, ..earlier.clone() };
+        let mut manifest = Manifest { started_unix_ms, ..earlier.clone() };
         let mut report = self.copy_tenants(&earlier, &mut manifest).await?;
         report.replaced.extend(manifest.replaced.iter().map(|(tenant, entry)| ReplacedTenant {
             tenant: tenant.clone(),
@@ -136,8 +138,8 @@ impl Backup<'_> {
         Ok(report)
     }
 
-    /// Labels an empty destination, and returns the cluster's id. It writes nothing to one that it refuses.
-    async fn claim_destination(&self) -> Result<ClusterId, BackupError> {
+    /// Labels an empty destination, and returns its label. It writes nothing to one that it refuses.
+    async fn claim_destination(&self) -> Result<Label, BackupError> {
         let source = read_label(self.from, self.from_url).await?;
         source.check_url(self.from_url)?;
         source.check_endpoint(self.from)?;
@@ -151,11 +153,20 @@ impl Backup<'_> {
             true => Ok(of),
             false => Err(BackupError::OtherCluster { url: url.clone(), of }),
         };
-        let copied_cluster = match read_label(self.to, self.to_url).await {
-            Ok(label) => check_writable(&label, &url).map(|()| Some(label.id))?,
-            Err(LabelError::Empty { .. }) => None,
+        // A label that is lost, or is of an earlier version, is written again for the same series.
+        let (copied_cluster, series) = match read_label(self.to, self.to_url).await {
+            Ok(label) => {
+                check_writable(&label, &url)?;
+                let series = match label.series {
+                    None => Manifest::read(self.to, &url).await?.and_then(|it| it.series),
+                    series => series,
+                };
+                (Some(label.id), series)
+            }
+            Err(LabelError::Empty { .. }) => (None, None),
             Err(LabelError::UnlabelledBackup { .. }) => {
-                Manifest::read_required(self.to, &url).await?.cluster
+                let manifest = Manifest::read_required(self.to, &url).await?;
+                (manifest.cluster, manifest.series)
             }
             Err(LabelError::Unlabelled { .. }) => return Err(BackupError::InUse { url }),
             Err(error) => return Err(error.into()),
@@ -166,19 +177,23 @@ impl Backup<'_> {
             return Err(BackupError::InUse { url });
         }
         self.to.probe().await?;
-        let label = label_as_backup(self.to, &url, &source).await?;
+        let series = series.unwrap_or_else(|| Nonce(self.to.nonce()));
+        let label = label_as_backup(self.to, &url, &source, series).await?;
         check_writable(&label, &url)?;
-        check_cluster(label.id)
+        check_cluster(label.id).map(|_| label)
     }
 
     async fn copy_tenants(
         &self,
         earlier: &Manifest,
-        Manifest { entries, replaced, .. }: &mut Manifest,
+        Manifest { entries, replaced, other_names, .. }: &mut Manifest,
     ) -> Result<BackupReport, BackupError> {
         let kept = &KeptObjects::new(self.to, earlier);
         let mut names = list_names_by_any_key(self.from).await?;
-        names.extend(entries.keys().cloned());
+        names.extend(entries.keys().chain(other_names.keys()).cloned());
+        if let Some(witness) = self.witness {
+            names.extend(witness.tenants().await);
+        }
         self.progress.names.store(names.len() as u64, Relaxed);
         let jobs = Vec::from_iter(names.iter().map(|name| (name, entries.get(name).copied())));
         let index_memory = &Semaphore::new(self.to.options().copy_memory_bytes as usize);
@@ -188,31 +203,43 @@ impl Backup<'_> {
         let mut copies = stream::iter(jobs).map(copy).buffer_unordered(TENANTS_IN_FLIGHT);
 
         let mut report = BackupReport::default();
-        while let Some((name, outcome)) = copies.next().await {
+        while let Some((name, (outcome, reached))) = copies.next().await {
+            let reached = other_names.remove(name).map_or(reached, |it| it.max(reached));
+            if !matches!(outcome, Outcome::Copied(_)) {
+                other_names.insert(name.clone(), reached);
+            }
             match outcome {
-                Ok(Some(Copied { entry, is_another_tenant })) => {
+                Outcome::Copied(Copied { entry, is_another_tenant }) => {
                     let former = entries.insert(name.clone(), entry).filter(|_| is_another_tenant);
                     replaced
                         .extend(former.map(|it| (name.clone(), Entry { is_deleted: true, ..it })));
                     report.tenants += 1;
                 }
-                Ok(None) => {
+                Outcome::Vacant => {
                     if let Some(entry) = entries.get_mut(name) {
                         entry.is_deleted = true;
                         report.deleted += 1;
                     }
                 }
-                Err(
-                    error @ (BackupError::Label(_)
-                    | BackupError::InUse { .. }
-                    | BackupError::Claimed { .. }),
-                ) => return Err(error),
-                Err(error) if self.from.seems_down() || self.to.seems_down() => return Err(error),
-                Err(error) => _ = report.failed.insert(name.clone(), error.to_string()),
+                Outcome::Failed { error, .. } if self.is_ended_by(&error) => return Err(error),
+                Outcome::Failed { error, is_deleted } => {
+                    if let Some((entry, is_deleted)) = entries.get_mut(name).zip(is_deleted) {
+                        entry.is_deleted = is_deleted;
+                    }
+                    report.failed.insert(name.clone(), error.to_string());
+                }
             }
             self.progress.names_done.fetch_add(1, Relaxed);
         }
         Ok(report)
+    }
+
+    /// Whether the failure of one tenant's copy is that of the whole run.
+    fn is_ended_by(&self, error: &BackupError) -> bool {
+        use BackupError::{Claimed, InUse, Label, Overtaken};
+        matches!(error, Label(_) | InUse { .. } | Claimed { .. } | Overtaken { .. })
+            || self.from.seems_down()
+            || self.to.seems_down()
     }
 }
 

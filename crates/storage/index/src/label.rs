@@ -48,6 +48,9 @@ pub struct Label {
     /// Set in a backup whose adoption has begun. It identifies that run of the adoption.
     #[serde(skip)]
     pub claim: Option<Nonce>,
+    /// Tells a backup from the others that have been in its prefix. Earlier versions wrote none.
+    #[serde(skip)]
+    pub series: Option<Nonce>,
     /// A former cluster may have used the generations up to this one, so no attach uses them again.
     #[serde(skip)]
     pub generation_floor: Generation,
@@ -74,8 +77,14 @@ impl Label {
             endpoints: store.endpoint().into_iter().map(str::to_owned).collect(),
             is_backup: false,
             claim: None,
+            series: None,
             generation_floor: Generation(0),
         }
+    }
+
+    /// Whether `url` is the cluster's bucket, or for a backup the bucket that it copies.
+    pub(crate) fn has_url(&self, url: &str) -> bool {
+        self.url == normal_url(url)
     }
 
     /// Fails if the label was written for another bucket than `url`, as in a copy or a backup.
@@ -83,7 +92,7 @@ impl Label {
         if self.is_backup {
             return Err(LabelError::Backup { url: url.to_owned(), original: self.url.clone() });
         }
-        if self.url == normal_url(url) {
+        if self.has_url(url) {
             return Ok(());
         }
         Err(LabelError::Copy { url: url.to_owned(), original: self.url.clone() })
@@ -187,8 +196,10 @@ pub(crate) async fn label_as_backup(
     store: &Store,
     url: &str,
     source: &Label,
+    series: Nonce,
 ) -> Result<Label, LabelError> {
-    let new = Label { is_backup: true, endpoints: Vec::new(), ..source.clone() };
+    let new =
+        Label { is_backup: true, series: Some(series), endpoints: Vec::new(), ..source.clone() };
     let newest = read_newest(store).await?;
     // Earlier versions gave a backup's label the key of a cluster's first.
     let must_move = matches!(&newest, Some(Newest { number: 1, label: Ok(label) })
@@ -200,6 +211,13 @@ pub(crate) async fn label_as_backup(
         store.delete(None, &[key_of(1)]).await;
     }
     read_label(store, url).await
+}
+
+/// The series in a backup's own label, whichever label is in force. It is zero if that label names
+/// none, and `None` if that label is lost.
+pub(crate) async fn read_backup_series(store: &Store) -> Result<Option<Nonce>, ReadError> {
+    let label = read_number(store, BACKUP_NUMBER).await?.and_then(|it| it.label.ok());
+    Ok(label.map(|label| label.series.unwrap_or_default()))
 }
 
 /// The name in the label of the old format, if there is such a label and it can be read.

@@ -11,7 +11,7 @@
 //!
 //! No server starts before step 5, so a run may be paused or killed at any step, and repeated.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer::Layer;
@@ -21,15 +21,16 @@ use tidewell_types::{Generation, Incarnation, IndexState, Nonce, TenantName};
 use super::BackupError;
 use super::announcement::read_announced;
 use super::manifest::{Entry, Manifest};
+use super::provenance::{check_copied_heads, find_servers_head, has_been_served};
 use crate::borrowers::write_borrower_key;
 use crate::errors::{Corruption, IndexError};
 use crate::index::{Borrower, Header, Root, first_number_after_loss};
 use crate::keys;
 use crate::label::{self, Label, LabelError, Succession, UNSEEN_GENERATIONS, has_keys};
-use crate::name_key::{list_names, list_names_by_any_key};
+use crate::name_key::list_names_by_any_key;
 use crate::stored::Indexes;
 
-const NAMES_IN_FLIGHT: usize = 128;
+pub(super) const NAMES_IN_FLIGHT: usize = 128;
 
 /// What an operator has told an adoption.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,10 +58,12 @@ pub async fn adopt_with(
 ) -> Result<Label, BackupError> {
     let mut succession = Succession::begin(store, url).await?;
     // An idle cluster writes nothing, so only the lock can show that this bucket's has stopped.
+    // An endpoint that the label does not list may well lead to the same store.
     if let Ok(label) = &succession.former
-        && label.check_url(url).and(label.check_endpoint(store)).is_ok()
+        && label.check_url(url).is_ok()
         && !holds_leader_lock
-        && (has_been_served(store, url).await? || find_uncopied_head(store, url).await?.is_some())
+        && (has_been_served(store, url).await?
+            || find_servers_head(store, url, Some(label)).await?.is_some())
     {
         return Err(BackupError::MayBeRunning { url: url.to_owned(), owner: label.id });
     }
@@ -68,98 +71,22 @@ pub async fn adopt_with(
     let may_be_backup = match &succession.former {
         Ok(label) if label.is_backup => true,
         // This is a backup that was copied to a labelled prefix, or a cluster without its name keys.
-        Ok(_) if has_manifests && !has_keys(store, keys::NAMES).await? => {
-            if let Some(tenant) = find_uncopied_head(store, url).await? {
-                return Err(BackupError::Mixed { url: url.to_owned(), tenant });
-            }
-            true
-        }
-        Ok(_) => false,
+        Ok(_) => has_manifests && !has_keys(store, keys::NAMES).await?,
         Err(LabelError::UnlabelledBackup { .. }) => true,
         Err(LabelError::Damaged { .. }) => has_manifests,
         Err(LabelError::Unlabelled { .. }) if has_manifests => true,
         Err(error) => return Err(error.clone().into()),
     };
     if may_be_backup && !has_been_served(store, url).await? {
+        if let Some(tenant) = find_servers_head(store, url, succession.former.as_ref().ok()).await?
+        {
+            return Err(BackupError::Mixed { url: url.to_owned(), tenant });
+        }
         Box::pin(Adoption { store, url, given_up }.apply_manifest(&mut succession)).await?;
     } else if has_manifests {
-        check_heads_are_own(store, url).await?;
+        check_copied_heads(store, url).await?;
     }
     Ok(succession.finish(name).await?)
-}
-
-/// Whether a server has written to the bucket, whose manifests are then out of date.
-///
-/// The label cannot tell, since it may have been deleted or overwritten. A backup has no name keys,
-/// and an adoption writes one only for a name whose head is its own.
-pub(crate) async fn has_been_served(store: &Store, url: &str) -> Result<bool, ReadError> {
-    let names = list_names(store).await?;
-    let entries = &read_entries(store, url).await?;
-    let check = |tenant| async move {
-        let indexes = Indexes { store, tenant, tries: Tries::Many };
-        let is_as_copied = match indexes.read_head(None).await?.map(|head| head.root) {
-            Some(Ok(root)) if is_by_adoption(&root.header) => return Ok(false),
-            Some(Ok(root)) => {
-                entries.get(tenant).is_some_and(|entry| entry.receipt == root.header.receipt())
-            }
-            Some(Err(_)) => false,
-            None => true,
-        };
-        // The adoptions of earlier versions wrote a plain name key before their index.
-        Ok(!(is_as_copied && indexes.has_plain_name_key().await?))
-    };
-    let checks = stream::iter(Vec::from_iter(names.iter().map(check)));
-    checks.buffered(NAMES_IN_FLIGHT).try_any(std::future::ready).await
-}
-
-/// A name whose head is beyond its copy in the manifest, and was not written by an adoption. To apply
-/// the manifest would set that name back.
-async fn find_uncopied_head(store: &Store, url: &str) -> Result<Option<TenantName>, ReadError> {
-    let entries = &read_entries(store, url).await?;
-    let check = |tenant: TenantName| async move {
-        let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
-        let is_uncopied = Box::pin(indexes.read_head(None)).await?.is_some_and(|head| {
-            entries.get(&tenant).is_none_or(|entry| entry.receipt.number < head.number)
-                && !head.root.is_ok_and(|root| is_by_adoption(&root.header))
-        });
-        Ok::<_, ReadError>(is_uncopied.then_some(tenant))
-    };
-    let checks = stream::iter(list_names_by_any_key(store).await?).map(check);
-    let found: Vec<_> = checks.buffered(NAMES_IN_FLIGHT).try_collect().await?;
-    Ok(found.into_iter().flatten().next())
-}
-
-/// The entries of the newest manifest. There are none if that is missing or damaged.
-async fn read_entries(store: &Store, url: &str) -> Result<BTreeMap<TenantName, Entry>, ReadError> {
-    match Manifest::read(store, url).await {
-        Err(BackupError::Index(IndexError::Unavailable(why))) => Err(why),
-        manifest => Ok(manifest.ok().flatten().unwrap_or_default().entries),
-    }
-}
-
-/// Fails if a head has come from a backup, where it may be incomplete or a deleted tenant's. A cluster
-/// keeps each name's key and attach indexes, and a backup does not copy them.
-async fn check_heads_are_own(store: &Store, url: &str) -> Result<(), BackupError> {
-    let with_key = &BTreeSet::from_iter(list_names(store).await?);
-    let check = |tenant: TenantName| async move {
-        let indexes = Indexes { store, tenant: &tenant, tries: Tries::Many };
-        let Some(Ok(root)) = indexes.read_head(None).await?.map(|head| head.root) else {
-            return Ok(());
-        };
-        let mut is_own = with_key.contains(&tenant);
-        for ancestor in root.header.ancestry.iter().rev().take(2) {
-            is_own &= !matches!(indexes.read(ancestor.attach_number).await?, Found::Missing);
-        }
-        if is_own { Ok(()) } else { Err(BackupError::Mixed { url: url.to_owned(), tenant }) }
-    };
-    let names = stream::iter(list_names_by_any_key(store).await?);
-    names.map(Ok).try_for_each_concurrent(NAMES_IN_FLIGHT, check).await
-}
-
-fn is_by_adoption(header: &Header) -> bool {
-    header.is_released
-        && header.is_attach_index()
-        && header.number >= first_number_after_loss(header.generation)
 }
 
 /// The generation and the number of the index with which a name begins in the new cluster.
@@ -197,10 +124,12 @@ impl<'a> Adoption<'a> {
         names.extend(
             manifest.entries.keys().chain(borrowers.keys()).chain(announced.keys()).cloned(),
         );
+        names.extend(manifest.other_names.keys().cloned());
         let floor = succession.generation_floor;
         let choose = |tenant| {
             let copied = manifest.entries.get(tenant).map(|entry| entry.receipt.generation);
-            self.choose_place(tenant, announced.get(tenant).copied().max(copied), floor)
+            let reached = announced.get(tenant).max(manifest.other_names.get(tenant));
+            self.choose_place(tenant, reached.copied().max(copied), floor)
         };
         let choices = stream::iter(Vec::from_iter(names.iter().map(choose)));
         let places: Vec<_> = choices.buffered(NAMES_IN_FLIGHT).try_collect().await?;
@@ -240,16 +169,17 @@ impl<'a> Adoption<'a> {
         Ok(borrowers)
     }
 
+    /// It reads the chunks of every tenant, so that none is found damaged only after the adoption.
     async fn find_lenders(
         self,
         tenant: &TenantName,
         entry: &Entry,
     ) -> Result<Vec<Borrower>, BackupError> {
         let root = self.read_copy(tenant, Some(entry)).await?;
-        let Some(source) = &root.header.source else { return Ok(Vec::new()) };
         let child = root.header.namespace.clone();
         // The parent always lists it, so that a damaged chunk stops that parent's sweeps.
-        let mut lenders = vec![child.clone(), source.namespace.clone()];
+        let mut lenders = vec![child.clone()];
+        lenders.extend(root.header.source.iter().map(|source| source.namespace.clone()));
         let note = |layer: &Layer| {
             if !lenders.contains(&layer.object.namespace) {
                 lenders.push(layer.object.namespace.clone());

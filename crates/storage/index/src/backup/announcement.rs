@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewell_store::{Lane, ReadError, Store, Tries};
-use tidewell_types::{Generation, TenantName};
+use tidewell_types::{Generation, Nonce, TenantName};
 
 use super::BackupError;
 use crate::keys::ANNOUNCED;
@@ -19,13 +19,28 @@ use crate::label::{Label, read_label};
 pub(super) async fn announce(
     store: &Store,
     url: &str,
+    series: Nonce,
     names: BTreeMap<&TenantName, Generation>,
 ) -> Result<(), BackupError> {
     for (tenant, generation) in names {
         let key = format!("{ANNOUNCED}{tenant}/{generation}");
         store.put(Lane::Index, tenant, &key, Bytes::from_static(b"\n").into()).await;
     }
-    check_writable(&read_label(store, url).await?, url)
+    check_series(store, url, series).await
+}
+
+/// Fails unless the destination is still the backup on which the run began, and may be written.
+pub(super) async fn check_series(
+    store: &Store,
+    url: &str,
+    series: Nonce,
+) -> Result<(), BackupError> {
+    let label = read_label(store, url).await?;
+    check_writable(&label, url)?;
+    match label.series.unwrap_or_default() == series {
+        true => Ok(()),
+        false => Err(BackupError::Overtaken { url: url.to_owned() }),
+    }
 }
 
 /// Fails unless `label` is that of a backup whose adoption has not begun.

@@ -16,7 +16,7 @@ pub enum BackupError {
     OtherCluster { url: String, of: ClusterId },
     #[error("the keys of {url} would mix with the cluster's own; give --to another prefix")]
     Overlap { url: String },
-    #[error("another backup to {url} has finished meanwhile; run this one again")]
+    #[error("another backup to {url} has overtaken this one; run this one again")]
     Overtaken { url: String },
     #[error("{url} is now a cluster's bucket, and no longer a backup")]
     Adopted { url: String },
@@ -27,7 +27,7 @@ pub enum BackupError {
     MayBeRunning { url: String, owner: ClusterId },
     #[error(
         "{url} mixes a cluster's keys with a backup's copy of {tenant}; copy the backup to an empty \
-         prefix, and adopt it there"
+         prefix, and adopt it there, which leaves out whatever was written since the backup"
     )]
     Mixed { url: String, tenant: TenantName },
     #[error(

@@ -3,18 +3,18 @@
 //! A name's highest index in a backup may be incomplete, since an index object is also copied for
 //! the sake of its inline layer. So only the manifest says which index can be restored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidewell_store::{Failure, Operation, ReadError, Store, Tries};
-use tidewell_types::{ClusterId, Lsn, Malformed, Receipt, TenantName};
+use tidewell_types::{ClusterId, Generation, Lsn, Malformed, Nonce, Receipt, TenantName};
 
 use super::BackupError;
-use super::announcement::check_writable;
+use super::announcement::check_series;
 use crate::errors::{Corruption, IndexError, Required};
 use crate::index::Root;
 use crate::keys::{self, MANIFESTS};
-use crate::label::{self, Fields, LabelError, read_label};
+use crate::label::{self, Fields, LabelError, read_backup_series, read_label};
 use crate::stored::Indexes;
 
 /// What follows a backup's URL, together with the number of an index, to name one copy of a tenant.
@@ -25,15 +25,20 @@ const MOST_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Manifest {
-    /// Counts the runs that have finished.
+    /// Rises with each manifest in the prefix.
     pub(crate) number: u64,
     pub(crate) started_unix_ms: u64,
     /// The cluster that was copied. Earlier versions did not record it.
     pub(crate) cluster: Option<ClusterId>,
+    /// The series in the label on which the run began. Earlier versions did not record it.
+    pub(crate) series: Option<Nonce>,
     /// The newest tenant of each name.
     pub(crate) entries: BTreeMap<TenantName, Entry>,
     /// The deleted tenants whose names have been used again, oldest first for each name.
     pub(crate) replaced: Vec<(TenantName, Entry)>,
+    /// The source's names of which the run has copied no tenant, each with the generation that it
+    /// had reached. An older backup may have their keys, so an adoption starts them above those too.
+    pub(crate) other_names: BTreeMap<TenantName, Generation>,
 }
 
 /// The newest complete copy of a tenant.
@@ -116,6 +121,15 @@ impl Manifest {
 
     /// Reads the newest manifest, if any run has finished. An unreadable one is never passed over.
     pub(crate) async fn read(store: &Store, url: &str) -> Result<Option<Manifest>, BackupError> {
+        Ok(Manifest::read_with_next_number(store, url).await?.0)
+    }
+
+    /// The same, with the first free number. It passes over the manifests of other series, since a
+    /// paused run can write one after its backup has been deleted, and another has taken the prefix.
+    pub(super) async fn read_with_next_number(
+        store: &Store,
+        url: &str,
+    ) -> Result<(Option<Manifest>, u64), BackupError> {
         let listed = match store.list(None, MANIFESTS, Tries::Few).await {
             // A mistyped bucket should be reported at once.
             Err(why @ Failure::Denied(_)) => {
@@ -125,10 +139,16 @@ impl Manifest {
             listed => listed,
         };
         let listed = listed.map_err(|why| ReadError::unavailable(MANIFESTS, why))?;
-        match listed.iter().filter_map(|object| number_in(&object.key)).max() {
-            Some(number) => Ok(Some(Manifest::read_number(store, number).await?)),
-            None => Ok(None),
+        let numbers = BTreeSet::from_iter(listed.iter().filter_map(|it| number_in(&it.key)));
+        let Some(next) = numbers.last().map(|last| last + 1) else { return Ok((None, 1)) };
+        let series = read_backup_series(store).await?;
+        for number in numbers.into_iter().rev() {
+            let manifest = Manifest::read_number(store, number).await?;
+            if manifest.series.zip(series).is_none_or(|(own, labelled)| own == labelled) {
+                return Ok((Some(manifest), next));
+            }
         }
+        Ok((None, next))
     }
 
     /// The same, for a caller to whom a backup without a manifest is of no use.
@@ -146,20 +166,23 @@ impl Manifest {
 
     /// Stores the manifest, unless another run has taken its number.
     pub(super) async fn create(&self, store: &Store, url: &str) -> Result<(), BackupError> {
-        check_writable(&read_label(store, url).await?, url)?;
+        let series = self.series.unwrap_or_default();
+        check_series(store, url, series).await?;
         let is_stored = label::create(store, &key_of(self.number), self.encode().into()).await?
             || Manifest::read_number(store, self.number).await? == *self;
         if !is_stored {
             return Err(BackupError::Overtaken { url: url.to_owned() });
         }
         // An adoption that has begun meanwhile may have gone by the manifest before this one.
-        check_writable(&read_label(store, url).await?, url)
+        check_series(store, url, series).await
     }
 
     fn encode(&self) -> Bytes {
-        let Manifest { number, started_unix_ms, cluster, entries, replaced } = self;
+        let Manifest { number, started_unix_ms, cluster, series, entries, replaced, other_names } =
+            self;
         let mut text = format!("format {FORMAT}\nnumber {number}\nstarted {started_unix_ms}\n");
         text.extend(cluster.map(|cluster| format!("cluster {cluster}\n")));
+        text.extend(series.map(|series| format!("series {series}\n")));
         let field_of = |entry: &Entry| if entry.is_deleted { "deleted" } else { "tenant" };
         let newest = entries.iter().map(|(name, entry)| (field_of(entry), name, entry));
         let replaced = replaced.iter().map(|(name, entry)| ("replaced", name, entry));
@@ -169,6 +192,7 @@ impl Manifest {
                 "{field} {name} {durable} {generation} {nonce} {attach_number} {number}\n"
             );
         }
+        text.extend(other_names.iter().map(|(name, reached)| format!("name {name} {reached}\n")));
         Fields::seal(&text)
     }
 }
@@ -187,8 +211,15 @@ fn decode(body: &[u8], number: u64) -> Result<Manifest, Malformed> {
     let deleted = fields.values("deleted").map(|line| decode_entry(line, true));
     let replaced = fields.values("replaced").map(|line| decode_entry(line, true));
     let cluster = fields.values("cluster").next().map(str::parse).transpose();
+    let series = fields.values("series").next().map(str::parse).transpose();
+    let other_names = fields.values("name").map(|line| {
+        let (name, generation) = line.split_once(' ')?;
+        Some((name.parse().ok()?, generation.parse().ok()?))
+    });
     Ok(Manifest {
         number,
+        series: series.map_err(|_| invalid)?,
+        other_names: other_names.collect::<Option<_>>().ok_or(invalid)?,
         cluster: cluster.map_err(|_| invalid)?,
         replaced: replaced.collect::<Option<_>>().ok_or(invalid)?,
         started_unix_ms: figure("started").ok_or(invalid)?,

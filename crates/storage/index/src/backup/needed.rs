@@ -4,7 +4,7 @@ use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
 use tidewell_layer::{Layer, Stratum, checksum};
 use tidewell_store::{Store, Tries};
-use tidewell_types::{Generation, Malformed, TenantName};
+use tidewell_types::{Generation, Malformed, Nonce, TenantName};
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -104,6 +104,11 @@ pub(super) struct KeptObjects<'a> {
 impl<'a> KeptObjects<'a> {
     pub(super) fn new(store: &'a Store, manifest: &'a Manifest) -> Self {
         KeptObjects { store, manifest, fingerprints: OnceCell::new() }
+    }
+
+    /// The series of the backup on which the run began.
+    pub(super) fn series(&self) -> Nonce {
+        self.manifest.series.unwrap_or_default()
     }
 
     /// Fails if a copy needs another object than `new` under `key`.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_store::{Found, Lane, Listed, MOST_INDEX_BYTES, Operation, ReadError, Tries};
-use tidewell_types::{Error, IndexState, Malformed, TenantName};
+use tidewell_types::{Error, Generation, IndexState, Malformed, TenantName};
 use tokio::sync::Semaphore;
 
 use super::announcement::{announce, highest_of_each};
@@ -23,6 +23,7 @@ use crate::errors::{Corruption, IndexError, ROLLED_BACK, Required};
 use crate::index::{Header, Index, Root};
 use crate::keys;
 use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer};
+use crate::restore::find_newest_undamaged;
 use crate::stored::Indexes;
 
 const ATTEMPTS_WITHOUT_A_PIN: u32 = 3;
@@ -35,6 +36,18 @@ const BEHIND_THE_BACKUP: Malformed = Malformed(
 );
 const BEHIND_ITS_OWNER: Malformed =
     Malformed("the owner has confirmed a later index, which the bucket no longer has");
+
+/// What has become of a name in a run.
+pub(super) enum Outcome {
+    Copied(Copied),
+    /// The name has no tenant.
+    Vacant,
+    Failed {
+        error: BackupError,
+        /// Whether the name's earlier copy is of a deleted tenant, if the source shows that.
+        is_deleted: Option<bool>,
+    },
+}
 
 /// A complete copy of a tenant.
 pub(super) struct Copied {
@@ -54,6 +67,8 @@ pub(super) struct TenantCopy<'a> {
     index_memory: &'a Semaphore,
     /// The keys whose objects were checked when they were put into the backup.
     verified: HashSet<String>,
+    /// The generation of the last head that was read.
+    reached: Generation,
 }
 
 impl<'a> TenantCopy<'a> {
@@ -66,11 +81,43 @@ impl<'a> TenantCopy<'a> {
     ) -> Self {
         let from = Indexes { store: backup.from, tenant, tries: Tries::Many };
         let to = Indexes { store: backup.to, ..from };
-        TenantCopy { backup, from, to, earlier, kept, index_memory, verified: HashSet::default() }
+        let (verified, reached) = Default::default();
+        TenantCopy { backup, from, to, earlier, kept, index_memory, verified, reached }
+    }
+
+    /// Also returns the generation that the name has reached, as far as that is known.
+    pub(super) async fn run(mut self) -> (Outcome, Generation) {
+        let outcome = match self.copy_head().await {
+            Ok(copied) => copied.map_or(Outcome::Vacant, Outcome::Copied),
+            Err(error) if self.backup.is_ended_by(&error) => {
+                Outcome::Failed { error, is_deleted: None }
+            }
+            Err(error) => Outcome::Failed { error, is_deleted: self.has_successor().await },
+        };
+        (outcome, self.reached)
+    }
+
+    /// Whether the name's live tenant is unrelated to its earlier copy. Though it cannot be copied,
+    /// it may have been undeleted, or have taken the name, since the last run.
+    async fn has_successor(&self) -> Option<bool> {
+        let earlier = self.earlier?.receipt;
+        let number = find_newest_undamaged(self.from.store, self.from.tenant).await.ok()?;
+        let Found::Whole(_, Root { header, .. }) = self.from.read(number).await.ok()? else {
+            return None;
+        };
+        if number <= earlier.number || header.state != IndexState::Live {
+            return None;
+        }
+        let is_another = self.follows_another_tenant(&header).await.ok()?;
+        match header.restored_from {
+            // A purged tenant that is restored has a new namespace too.
+            Some(from) if is_another => (from.nonce == earlier.nonce).then_some(false),
+            _ => Some(is_another),
+        }
     }
 
     /// Returns `None` if the name has no tenant.
-    pub(super) async fn run(mut self) -> Result<Option<Copied>, BackupError> {
+    async fn copy_head(&mut self) -> Result<Option<Copied>, BackupError> {
         let Backup { pinner, .. } = *self.backup;
         let tenant = self.from.tenant;
         let mut lost_before = HashSet::default();
@@ -138,7 +185,7 @@ impl<'a> TenantCopy<'a> {
     }
 
     /// A head that does not descend from the backup's may have other bytes under the same keys.
-    async fn read_live_head(&self) -> Result<Option<Root>, BackupError> {
+    async fn read_live_head(&mut self) -> Result<Option<Root>, BackupError> {
         let confirmed = match self.backup.witness {
             Some(witness) => witness.confirmed_head(self.from.tenant).await,
             None => Ok(None),
@@ -153,10 +200,12 @@ impl<'a> TenantCopy<'a> {
             Some(corruption) => Err(corruption.into()),
             None => {
                 let root = examined.head.map(|head| head.root).transpose()?;
-                if let Some((root, confirmed)) = root.as_ref().zip(confirmed)
-                    && confirmed.is_ahead_of(&root.header)
-                {
-                    return Err(Corruption { key: root.header.key(), why: BEHIND_ITS_OWNER }.into());
+                let unused = Header::unused(self.from.tenant.clone());
+                let header = root.as_ref().map_or(&unused, |root| &root.header);
+                self.reached = header.generation;
+                if confirmed.is_some_and(|confirmed| confirmed.is_ahead_of(header)) {
+                    let key = root.map_or(keys::indexes_of(self.from.tenant), |it| it.header.key());
+                    return Err(Corruption { key, why: BEHIND_ITS_OWNER }.into());
                 }
                 Ok(root.filter(|root| root.header.state == IndexState::Live))
             }
@@ -170,7 +219,7 @@ impl<'a> TenantCopy<'a> {
         if self.earlier.is_none_or(|entry| entry.receipt.generation != index.generation()) {
             let all = needs.iter().map(|it| it.1).chain([Needed::Head(index.header())]);
             let names = highest_of_each(all.map(Needed::writer));
-            announce(self.to.store, self.backup.to_url, names).await?;
+            announce(self.to.store, self.backup.to_url, self.kept.series(), names).await?;
         }
         let (sizes, earlier) = tokio::join!(biased; self.list_sizes(&needs), self.earlier_keys());
         let sizes = sizes?;

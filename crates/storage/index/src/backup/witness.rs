@@ -8,6 +8,9 @@ use crate::index::Header;
 /// Tells a backup what the owners have confirmed.
 #[async_trait]
 pub trait Witness: Sync {
+    /// The tenants that the cluster is known to have. The bucket may have lost every key of one.
+    async fn tenants(&self) -> Vec<TenantName>;
+
     /// It is `None` if the cluster cannot tell, and an error if it knows the tenant to be corrupt.
     async fn confirmed_head(&self, tenant: &TenantName) -> Result<Option<ConfirmedHead>, Error>;
 }

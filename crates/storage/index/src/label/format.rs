@@ -10,12 +10,13 @@ use super::Label;
 const FORMAT: u64 = 2;
 
 pub(super) fn encode(label: &Label, number: u64) -> Bytes {
-    let Label { id, url, name, endpoints, is_backup, claim, generation_floor } = label;
+    let Label { id, url, name, endpoints, is_backup, claim, series, generation_floor } = label;
     let mut text = format!("format {FORMAT}\nnumber {number}\nid {id}\nstore {url}\n");
     text.extend(name.iter().map(|name| format!("name {name}\n")));
     text.extend(endpoints.iter().map(|endpoint| format!("endpoint {endpoint}\n")));
     text.extend(is_backup.then_some("kind backup\n"));
     text.extend(claim.map(|claim| format!("claim {claim}\n")));
+    text.extend(series.map(|series| format!("series {series}\n")));
     text.extend((generation_floor.0 > 0).then(|| format!("floor {generation_floor}\n")));
     Fields::seal(&text)
 }
@@ -33,6 +34,7 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
         return Err(Malformed("its number is not that of its key"));
     }
     let claim = fields.values("claim").next().map(str::parse).transpose();
+    let series = fields.values("series").next().map(str::parse).transpose();
     let floor = fields.values("floor").next().unwrap_or("0").parse();
     Ok(Label {
         id: required("id")?.parse().map_err(|_| Malformed("its id is not valid"))?,
@@ -41,6 +43,7 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
         endpoints: fields.values("endpoint").map(str::to_owned).collect(),
         is_backup: fields.values("kind").any(|kind| kind == "backup"),
         claim: claim.map_err(|_| Malformed("its claim is not valid"))?,
+        series: series.map_err(|_| Malformed("its series is not valid"))?,
         generation_floor: floor.map_err(|_| Malformed("its floor is not valid"))?,
     })
 }

@@ -1,6 +1,9 @@
 //! No backup or adoption overwrites the only copy of something, or sets live data back.
 
+mod generations;
 mod open_bugs;
+mod provenance;
+mod runs;
 
 use tidewell_index::{AdoptOptions, Membership, adopt_with, check_label, read_label, upgrade};
 

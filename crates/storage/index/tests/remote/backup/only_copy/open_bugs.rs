@@ -39,16 +39,3 @@ async fn an_earlier_versions_backup_that_has_had_no_run_since_leaves_the_live_la
     let found = read_label(&site.live.store(), LIVE).await;
     assert_eq!(found, label, "the live label has been replaced");
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the tenant has been set back")]
-async fn a_restored_cluster_that_loses_both_its_labels_and_its_name_keys_is_not_set_back() {
-    let site = Site::new(1, 1).await;
-    site.back_up().await;
-    adopt(&site.vault.store(), VAULT, None).await.unwrap();
-    let newer = serve(&site.vault).await;
-    lose_all(&site.vault, keys::NAMES);
-    lose_all(&site.vault, "label/");
-    _ = adopt(&site.vault.store(), VAULT, None).await;
-    assert_eq!(contents_of(&site.vault).await, newer, "the tenant has been set back");
-}

@@ -1,0 +1,198 @@
+//! Tells the heads that a backup has copied into a bucket from those that a server has written there.
+//!
+//! The label cannot tell, since it may have been deleted or overwritten. Nor can a head's number, since
+//! an interrupted run leaves heads beyond the manifest. The evidence is what no run copies: name keys,
+//! indexes that have no tenant, and an attach index unless it is the head at that moment.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_store::{Found, ReadError, Store, Tries};
+use tidewell_types::{Generation, IndexState, TenantName};
+
+use super::BackupError;
+use super::adopt::NAMES_IN_FLIGHT;
+use super::manifest::{Entry, Manifest};
+use crate::errors::IndexError;
+use crate::index::{Header, first_number_after_loss};
+use crate::label::{Label, LabelError, read_label};
+use crate::name_key::{list_names, list_names_by_any_key};
+use crate::restore::check_objects;
+use crate::stored::Indexes;
+
+/// Whether a name key shows that a server has written to the bucket, whose manifests are then out of
+/// date. An adoption writes such a key only for a name whose head is its own.
+pub(crate) async fn has_been_served(store: &Store, url: &str) -> Result<bool, ReadError> {
+    let names = list_names(store).await?;
+    let manifest = &read_manifest(store, url).await?;
+    let is_source = match read_label(store, url).await {
+        Err(LabelError::Unavailable(why)) => return Err(why),
+        label => label.is_ok_and(|label| label.has_url(url)),
+    };
+    let check = |tenant| async move {
+        let name = Name::new(store, tenant, manifest);
+        let is_as_copied = match name.indexes.read_head(None).await?.map(|head| head.root) {
+            Some(Ok(root)) if is_by_adoption(&root.header) => return Ok(false),
+            Some(Ok(root)) => {
+                name.entry.is_some_and(|entry| entry.receipt == root.header.receipt())
+                    || !is_source && name.looks_copied(&root.header).await?
+            }
+            Some(Err(_)) => false,
+            None => true,
+        };
+        // The adoptions of earlier versions wrote a plain name key before their index.
+        Ok(!(is_as_copied && name.indexes.has_plain_name_key().await?))
+    };
+    let checks = stream::iter(Vec::from_iter(names.iter().map(check)));
+    checks.buffered(NAMES_IN_FLIGHT).try_any(std::future::ready).await
+}
+
+/// A name whose head a server may have written here, so that the manifest would set it back. It needs
+/// no name keys. `label` is the one in force, if that can be read.
+pub(super) async fn find_servers_head(
+    store: &Store,
+    url: &str,
+    label: Option<&Label>,
+) -> Result<Option<TenantName>, ReadError> {
+    let manifest = &read_manifest(store, url).await?;
+    // Only a prefix that `init` has labelled for another cluster may never have had a server.
+    let may_be_unused = |label: &Label| {
+        label.generation_floor == Generation(0) && manifest.cluster.is_some_and(|it| it != label.id)
+    };
+    let check = |tenant: TenantName| async move {
+        let name = Name::new(store, &tenant, manifest);
+        if !name.has_head_beyond_its_copy().await? {
+            return Ok(None);
+        }
+        let head = Box::pin(name.indexes.read_head(None)).await?;
+        let is_servers = match (head.map(|it| it.root), label.filter(|it| !it.is_backup)) {
+            (Some(Ok(root)), _) if is_by_adoption(&root.header) => false,
+            (Some(Ok(root)), None) => name.has_begun_here(&root.header).await?,
+            (Some(Ok(root)), Some(label)) if may_be_unused(label) => {
+                name.has_committed_here(&root.header).await?
+            }
+            (head, label) => head.is_some() && label.is_some(),
+        };
+        Ok::<_, ReadError>(is_servers.then_some(tenant))
+    };
+    let checks = stream::iter(list_names_by_any_key(store).await?).map(check);
+    let found: Vec<_> = checks.buffered(NAMES_IN_FLIGHT).try_collect().await?;
+    Ok(found.into_iter().flatten().next())
+}
+
+/// Fails unless a cluster's bucket may keep the heads that have come from a backup. Each must be
+/// whole, and no deleted tenant's. If no head is newer than the backup, that is the better source.
+pub(super) async fn check_copied_heads(store: &Store, url: &str) -> Result<(), BackupError> {
+    let manifest = &read_manifest(store, url).await?;
+    let with_key = &BTreeSet::from_iter(list_names(store).await?);
+    let mixed = |tenant| BackupError::Mixed { url: url.to_owned(), tenant };
+    let check = |tenant: TenantName| async move {
+        let name = Name::new(store, &tenant, manifest);
+        let Some(Ok(root)) = name.indexes.read_head(None).await?.map(|head| head.root) else {
+            return Ok((false, None));
+        };
+        let is_copied = name.lacks_attach_indexes(&root.header).await?;
+        if !with_key.contains(&tenant) || is_copied && !name.is_fit_to_keep(&root.header).await? {
+            return Err(mixed(tenant));
+        }
+        Ok((root.header.number > name.copied_number(), is_copied.then_some(tenant)))
+    };
+    let checks = stream::iter(list_names_by_any_key(store).await?).map(check);
+    let heads: Vec<_> = checks.buffered(NAMES_IN_FLIGHT).try_collect().await?;
+    if heads.iter().any(|&(is_newer, _)| is_newer) {
+        return Ok(());
+    }
+    heads.into_iter().find_map(|(_, copied)| copied).map_or(Ok(()), |tenant| Err(mixed(tenant)))
+}
+
+/// The newest manifest. It is empty if that is missing or damaged.
+async fn read_manifest(store: &Store, url: &str) -> Result<Manifest, ReadError> {
+    match Manifest::read(store, url).await {
+        Err(BackupError::Index(IndexError::Unavailable(why))) => Err(why),
+        manifest => Ok(manifest.ok().flatten().unwrap_or_default()),
+    }
+}
+
+fn is_by_adoption(header: &Header) -> bool {
+    header.is_released
+        && header.is_attach_index()
+        && header.number >= first_number_after_loss(header.generation)
+}
+
+/// A name's indexes, and what the manifest has of it.
+#[derive(Clone, Copy)]
+struct Name<'a> {
+    indexes: Indexes<'a>,
+    entry: Option<&'a Entry>,
+}
+
+impl<'a> Name<'a> {
+    fn new(store: &'a Store, tenant: &'a TenantName, manifest: &'a Manifest) -> Self {
+        let indexes = Indexes { store, tenant, tries: Tries::Many };
+        Name { indexes, entry: manifest.entries.get(tenant) }
+    }
+
+    fn copied_number(self) -> u64 {
+        self.entry.map_or(0, |entry| entry.receipt.number)
+    }
+
+    async fn has_head_beyond_its_copy(self) -> Result<bool, ReadError> {
+        Ok(self.indexes.list_head().await?.is_some_and(|(number, _)| number > self.copied_number()))
+    }
+
+    async fn has_index(self, number: u64) -> Result<bool, ReadError> {
+        Ok(!matches!(self.indexes.read(number).await?, Found::Missing))
+    }
+
+    /// A cluster never deletes them (rule 7).
+    async fn lacks_attach_indexes(self, head: &Header) -> Result<bool, ReadError> {
+        for ancestor in head.ancestry.iter().rev().take(2) {
+            if !self.has_index(ancestor.attach_number).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn looks_copied(self, head: &Header) -> Result<bool, ReadError> {
+        Ok(self.lacks_attach_indexes(head).await? && !self.has_committed_here(head).await?)
+    }
+
+    /// Whether an attachment that began after the copy has committed, and has its attach index here.
+    async fn has_committed_here(self, head: &Header) -> Result<bool, ReadError> {
+        let mut last = head.number;
+        for ancestor in
+            self.indexes.ancestry_back_to(head, self.copied_number()).await?.iter().rev()
+        {
+            let first = ancestor.attach_number;
+            if self.copied_number() < first && first < last && self.has_index(first).await? {
+                return Ok(true);
+            }
+            last = first.saturating_sub(1);
+        }
+        Ok(false)
+    }
+
+    /// Whether the first index of the head's history is here, although no run can have copied it. A
+    /// run copies only live tenants, and only heads that descend from the name's earlier copy.
+    async fn has_begun_here(self, head: &Header) -> Result<bool, ReadError> {
+        let ancestry = self.indexes.ancestry_back_to(head, 0).await?;
+        let Some(oldest) = ancestry.first() else { return Ok(false) };
+        let Found::Whole(_, root) = self.indexes.read(oldest.attach_number).await? else {
+            return Ok(false);
+        };
+        let Header { ancestry, state, number, .. } = root.header;
+        let follows_copy = self.entry.is_some_and(|entry| entry.receipt.number < number);
+        Ok(ancestry.len() == 1 && (state != IndexState::Live || follows_copy))
+    }
+
+    async fn is_fit_to_keep(self, head: &Header) -> Result<bool, IndexError> {
+        if self.entry.is_some_and(|it| it.is_deleted) && !self.has_committed_here(head).await? {
+            return Ok(false);
+        }
+        match Box::pin(check_objects(self.indexes, head.number)).await {
+            Err(IndexError::Corrupt(_)) => Ok(false),
+            checked => checked.map(|()| true),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! A run that succeeds is whole, and one that fails or is late spoils no other.
+
+use tidewell_index::{ConfirmedHead, TenantChange, Witness};
+
+use super::*;
+
+/// Has the next run fail to copy the tenant.
+async fn lose_a_new_layer(site: &Site, generation: u64) {
+    let mut owner = Owner::attach(site.live.store(), generation).await;
+    owner.flush(1).await;
+    site.live.lose(&owner.strata().last().unwrap().tiles()[0].layer.key());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undeleted_tenant_that_cannot_be_copied_is_adopted_with_its_earlier_copy() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    let copied = site.live_contents().await;
+    delete(&site.live.store(), 2, Some(Duration::from_hours(1))).await;
+    site.back_up().await;
+    change(&site.live.store(), 3, TenantChange::Undelete(None)).await.unwrap();
+    lose_a_new_layer(&site, 4).await;
+    assert_eq!(site.back_up().await.failed.len(), 1);
+    adopt(&site.vault.store(), VAULT, None).await.unwrap();
+    assert_eq!(contents_of(&site.vault).await, copied);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_tenant_is_not_adopted_in_place_of_a_successor_that_cannot_be_copied() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    delete(&site.live.store(), 2, None).await;
+    lose_a_new_layer(&site, 3).await;
+    assert_eq!(site.back_up().await.failed.len(), 1);
+    adopt(&site.vault.store(), VAULT, None).await.unwrap();
+    assert_eq!(head(&site.vault, &[]).await.unwrap().state, IndexState::Tombstone);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_is_paused_at_any_point_does_not_set_a_renewed_destination_back() {
+    for request in 0.. {
+        let site = Site::new(1, 1).await;
+        site.back_up_to(&site.vault.client()).await.unwrap();
+        serve(&site.live).await;
+        let process = site.vault.client();
+        let pause = pause_at(&process, request);
+        let mut slow = pin!(site.back_up_to(&process));
+        tokio::select! { biased; () = pause.caught(1) => {}, _ = &mut slow => return }
+
+        lose_all(&site.vault, "");
+        let newer = serve(&site.live).await;
+        site.back_up_to(&site.vault.client()).await.unwrap();
+        pause.release();
+        _ = slow.await;
+        assert_eq!(site.backed_up_contents().await, newer, "paused at request {request}");
+        let newest = serve(&site.live).await;
+        site.back_up().await;
+        adopt(&site.vault.store(), VAULT, None).await.unwrap();
+        assert_eq!(contents_of(&site.vault).await, newest, "paused at request {request}");
+    }
+}
+
+/// A cluster that serves the one tenant.
+struct Serving(ConfirmedHead);
+
+#[async_trait]
+impl Witness for Serving {
+    async fn tenants(&self) -> Vec<TenantName> {
+        vec![tenant()]
+    }
+
+    async fn confirmed_head(&self, _: &TenantName) -> Result<Option<ConfirmedHead>, Error> {
+        Ok(Some(self.0))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_fails_for_a_served_tenant_of_which_the_bucket_has_no_trace() {
+    let site = Site::new(1, 1).await;
+    let header = head(&site.live, &[]).await.unwrap();
+    for prefix in [keys::INDEXES, keys::NAMES, keys::OBJECTS] {
+        lose_all(&site.live, prefix);
+    }
+    let (generation, version) = (header.generation, header.version);
+    let backup = Backup {
+        from: &site.live.store(),
+        from_url: LIVE,
+        to: &site.vault.store(),
+        to_url: VAULT,
+        pinner: &site,
+        witness: Some(&Serving(ConfirmedHead {
+            generation,
+            version,
+            durable: header.durable().lsn,
+        })),
+        progress: &BackupProgress::default(),
+    };
+    assert!(Box::pin(backup.run()).await.unwrap().failed.contains_key(&tenant()));
+}
