@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, read};
 use crate::footprint::ALLOCATED_BYTES;
-use crate::long_jobs::{ask_to_compact, delay_requests};
+use crate::long_jobs::ask_to_compact;
 use crate::model::{Changes, image};
 use crate::server::{SECOND, Server, Setup, is_layer_write, settle, simulate};
 use crate::timed_disk::TimedDisk;
@@ -145,18 +145,20 @@ fn a_slow_merge_of_inline_layers_loses_no_page_while_another_job_waits_for_its_t
         let _stuck = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("other"));
         let jobs = Vec::from_iter(others.iter().map(ask_to_compact));
 
-        // The merge's output is a hundred layers, whose uploads take seconds.
+        // The merge's output is hundreds of layers, and the first few are slow to upload.
         let mut checked = Checked::create(&server, "a").await;
-        let settings = TenantSettings { layer_bytes: Some(16 << 10), ..TenantSettings::default() };
+        let settings = TenantSettings { layer_bytes: Some(8 << 10), ..TenantSettings::default() };
         for commit in 0..31 {
-            checked.fill(commit * 10..commit * 10 + 10).await;
+            checked.fill(commit * 15..commit * 15 + 15).await;
             checked.flush().await;
         }
         checked.tenant.configure(settings, None).await.unwrap();
         checked.touch([0]).await;
-        delay_requests(&server, 500);
+        let uploads = server.bucket.hold(|it| is_layer_write(it) && !it.key.contains("other"));
         checked.flush().await;
-        sleep(60 * SECOND).await;
+        sleep(6 * SECOND).await;
+        uploads.release();
+        settle().await;
 
         jobs.iter().for_each(|job| job.abort());
         server.wipe();
