@@ -187,11 +187,9 @@ impl Upload {
         self.wait_for_parts(self.most_in_flight.saturating_sub(1)).await;
         let part = self.parts.len();
         self.parts.push(None);
-        let other_parts = self.most_in_flight.saturating_sub(1) as u64;
         self.in_flight.spawn(async move {
             let put = || store.bucket().put_part(&upload, part, payload.clone());
-            let request = request(&tenant, &upload.key, payload.bytes());
-            (part, store.send_part(request, other_parts, put).await.ok())
+            (part, store.send(request(&tenant, &upload.key, payload.bytes()), put).await.ok())
         });
     }
 

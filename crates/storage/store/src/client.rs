@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::bucket::{Bucket, Failure};
 use crate::hedge::Hedging;
-use crate::link::{Link, Request, Slot, Tries};
+use crate::link::{Lane, Link, Request, Slot, Tries};
 use crate::metrics::{Metrics, Operation};
 use crate::options::StoreOptions;
 use crate::outage::{FAILURES_IN_A_DOUBT, Outage};
@@ -22,6 +22,7 @@ use crate::pace::Pace;
 use crate::pins::Pins;
 use crate::request_count::{RequestCount, RequestCounts};
 use crate::s3::S3Bucket;
+use crate::slow_uploads::SlowUploads;
 use crate::turns::Turns;
 use crate::variables::OpenError;
 use crate::write_watch::WriteWatch;
@@ -56,6 +57,7 @@ pub(crate) struct Shared {
     pub(crate) hedging: Mutex<Hedging>,
     pub(crate) metrics: Metrics,
     pins: Pins,
+    slow_uploads: SlowUploads,
     request_counts: RequestCounts,
     /// One permit for each byte of [`StoreOptions::copy_memory_bytes`].
     copy_memory: Semaphore,
@@ -67,8 +69,6 @@ pub(crate) struct Shared {
 pub(crate) struct Setbacks {
     failures: u32,
     timeouts: u32,
-    /// How many other parts of the same object may share the link with it.
-    other_parts: u64,
 }
 
 fn environment() -> impl Iterator<Item = (String, String)> {
@@ -111,6 +111,7 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
+            slow_uploads: SlowUploads::default(),
             request_counts: RequestCounts::default(),
             copy_memory: Semaphore::new(options.copy_memory_bytes as usize),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
@@ -195,29 +196,11 @@ impl Store {
     }
 
     /// Sends what `send` makes until the store answers or `request.tries` are used up.
-    pub fn send<T, F>(
-        &self,
-        request: Request<'_>,
-        send: impl Fn() -> F,
-    ) -> impl Future<Output = Result<T, Failure>>
+    pub async fn send<T, F>(&self, request: Request<'_>, send: impl Fn() -> F) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        self.send_part(request, 0, send)
-    }
-
-    /// The same for a part that is in flight beside up to `other_parts` of its object. They end at
-    /// about the same time on a slow link, so each gets the time for all.
-    pub async fn send_part<T, F>(
-        &self,
-        request: Request<'_>,
-        other_parts: u64,
-        send: impl Fn() -> F,
-    ) -> Result<T, Failure>
-    where
-        F: Future<Output = Result<T, Failure>>,
-    {
-        let mut setbacks = Setbacks { other_parts, ..Setbacks::default() };
+        let mut setbacks = Setbacks::default();
         let watched = self.0.write_watch.begin(request);
         loop {
             let slot = self.admit(request, setbacks).await?;
@@ -282,12 +265,12 @@ impl Store {
         // A request that vanished into an outage must not keep its long deadline afterwards.
         let overtaken = async {
             outage.ended().await;
-            sleep(self.deadline(request.bytes, Setbacks { timeouts: 0, ..setbacks })).await;
+            sleep(self.deadline(request.bytes, Setbacks::default())).await;
         };
         let result = tokio::select! {
             biased;
             result = reply => result,
-            () = sleep(self.deadline(request.bytes, setbacks)) => Err(Failure::TimedOut),
+            () = self.overdue(request, setbacks) => Err(Failure::TimedOut),
             () = overtaken => Err(Failure::TimedOut),
         };
         self.0.metrics.note(request.operation, result.as_ref().err(), started.elapsed());
@@ -303,9 +286,24 @@ impl Store {
         result
     }
 
+    /// Returns once an attempt has had its time, which for an upload includes that of [`SlowUploads`].
+    async fn overdue(&self, request: Request<'_>, setbacks: Setbacks) {
+        let (options, own_time) = (&self.0.options, self.deadline(request.bytes, setbacks));
+        if request.lane != Lane::Upload {
+            return sleep(own_time).await;
+        }
+        let usual_time = options.timeout / 2;
+        sleep(usual_time).await;
+        let slow = self.0.slow_uploads.join(request.bytes);
+        sleep(own_time - usual_time).await;
+        // The others may all have vanished, so they count as no more than one object's parts.
+        let most = options.parts_in_flight.saturating_mul(options.part_bytes) as u64;
+        let millis = slow.others_bytes().min(most) * 1000 / options.slowest_bytes_per_second.max(1);
+        sleep(Duration::from_millis(millis << setbacks.timeouts.min(1))).await;
+    }
+
     pub(crate) fn deadline(&self, bytes: u64, setbacks: Setbacks) -> Duration {
         let options = &self.0.options;
-        let bytes = bytes.saturating_add(setbacks.other_parts * options.part_bytes as u64);
         let millis = bytes.saturating_mul(1000) / options.slowest_bytes_per_second.max(1);
         // Many transfers may share a slow link, so the time for the bytes goes on doubling.
         options.timeout * (1 << setbacks.timeouts.min(4))
