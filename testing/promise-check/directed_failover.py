@@ -10,6 +10,7 @@ import time
 from basics import fingerprint, now
 from directed_load import RETRYABLE, read_body, repeating
 from directed_rig import Tenant, check, cluster, content, keys_under, promise, until
+from index_format import parse_root, split_index
 from wire import READ, WATCH, decode_pages
 
 PAGES = 600
@@ -67,15 +68,20 @@ def refusing_only_the_leader(run, server, name):
     run.wire(opened=server.ports)
 
 
+def head_generation(run, name):
+    head = keys_under(run, f"index/{name}/")[0]
+    _, root = split_index(run.emulator("GET", f"object?key={head}"))
+    return parse_root(root)["generation"]
+
+
 @contextlib.contextmanager
 def back_in_restored_records(run, server, name):
     """As soon as a successor has attached, the records name the old owner again, which is heard."""
     with (controller := run.controllers[0]).busy:
         controller.kill(), controller.copy(), controller.start(), time.sleep(7)
-        head = lambda: keys_under(run, f"index/{name}/")[0]
-        before, deadline = head(), now() + 60
+        before, deadline = head_generation(run, name), now() + 60
         with cut_off(run, server, ["c0"]):
-            while head() == before:
+            while head_generation(run, name) == before:
                 assert now() < deadline, "no successor attached"
                 time.sleep(0.01)
             controller.kill(), controller.wipe(controller.copies[-1])
