@@ -45,8 +45,8 @@ directly before `SQLITE_FCNTL_PRAGMA`, in which the extension has always run the
 ## The cost
 
 SQLite calls the authorizer for each table and column of a statement that it prepares, also on connections without
-tenants. It returns after two comparisons, which was not timed. An `ATTACH` of a tenant has the connection's other
-statements prepared again.
+tenants. It returns after two comparisons, which was not timed. Setting an authorizer expires a connection's
+statements, so the probe [runs only once](bugs/sqlite-attach-expired-statements.md) for each library.
 
 ## What remains
 

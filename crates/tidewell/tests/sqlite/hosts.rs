@@ -37,3 +37,16 @@ async fn a_program_can_choose_its_directory_for_temporary_files() {
     shell.fails(&format!("{pragma}='{directory}/missing';"), "not a writable directory").await;
     assert_eq!(shell.ok(&format!("{pragma}='{directory}'; {pragma};")).await, directory);
 }
+
+#[tokio::test]
+async fn attaching_a_tenant_expires_no_statement() {
+    const PROGRAM: &str = r#"
+from ctypes import CDLL, byref, c_void_p
+sqlite, db, statement = CDLL("libsqlite3.so.0"), c_void_p(), c_void_p()
+assert sqlite.sqlite3_open_v2(b":memory:", byref(db), 0x46, None) == 0
+assert sqlite.sqlite3_prepare(db, b"SELECT 1", -1, byref(statement), None) == 0
+assert sqlite.sqlite3_exec(db, b"ATTACH 'file:shop?vfs=tidewell' AS shop", None, None, None) == 0
+print(sqlite.sqlite3_step(statement) == sqlite3.SQLITE_ROW)
+"#;
+    assert_eq!(python::run(&Rig::for_sqlite(1).await, PROGRAM).await, "True");
+}

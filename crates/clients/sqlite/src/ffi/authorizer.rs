@@ -7,6 +7,7 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem;
 use std::ptr::{self, null_mut};
+use std::sync::OnceLock;
 
 use libsqlite3_sys::*;
 
@@ -23,6 +24,8 @@ type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Tex
 struct Routines {
     set: unsafe extern "C" fn(*mut sqlite3, Option<Authorizer>, *mut c_void) -> c_int,
     allocated_bytes: unsafe extern "C" fn(*mut c_void) -> sqlite3_uint64,
+    /// Which word of a connection holds its authorizer, once [`take`] has found that out.
+    place: OnceLock<usize>,
 }
 
 /// Unset for a SQLite that was built without authorizers.
@@ -34,7 +37,7 @@ static ROUTINES: PerLibrary<Routines> = PerLibrary::new();
 pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) {
     // SAFETY: that table has these fields.
     if let Some((set, allocated_bytes)) = unsafe { (*api).set_authorizer.zip((*api).msize) } {
-        ROUTINES.get_or_set(library, Routines { set, allocated_bytes });
+        ROUTINES.get_or_set(library, Routines { set, allocated_bytes, place: OnceLock::new() });
     }
 }
 
@@ -47,6 +50,10 @@ pub unsafe fn install(library: Library, handle: *mut sqlite3) {
     let Some(routines) = ROUTINES.get(library).filter(|_| !handle.is_null()) else { return };
     // SAFETY: as above. An authorizer that is put back gets the context that it had.
     unsafe {
+        // Setting an authorizer expires the connection's statements.
+        if routines.place.get().is_some_and(|&at| handle.cast::<usize>().add(at).read() != 0) {
+            return;
+        }
         let ours: Authorizer = instance!(authorize, library);
         let (authorizer, context) = take(routines, handle).unwrap_or((ours, handle.cast()));
         (routines.set)(handle, Some(authorizer), context);
@@ -69,9 +76,11 @@ unsafe fn take(routines: &Routines, handle: *mut sqlite3) -> Option<(Authorizer,
         let before = Vec::from_iter(words());
         let (probe, mark) = (deny as Authorizer, ptr::from_ref(routines).cast_mut().cast());
         (routines.set)(handle, Some(probe), mark);
-        let replaced_by = |new| words().position(|word| word == new).map(|at| before[at]);
-        let authorizer = replaced_by(probe as *mut c_void)?;
-        mem::transmute::<*mut c_void, Option<Authorizer>>(authorizer).zip(replaced_by(mark))
+        let place_of = |new| words().position(|word| word == new);
+        let place = place_of(probe as *mut c_void)?;
+        _ = routines.place.set(place);
+        let context = place_of(mark).map(|at| before[at]);
+        mem::transmute::<*mut c_void, Option<Authorizer>>(before[place]).zip(context)
     }
 }
 
