@@ -12,8 +12,11 @@ the whole log was durable.
 
 ## The fix
 
-A query outside a transaction begins as a reader. After `BEGIN`, nothing tells a retry from a reader. So that
-waits for the PUT for at most a second, and then begins as a reader too.
+Nothing tells a retry from a reader. So it waits for the PUT for at most a second, and then begins as a reader.
+
+The first fix let a query outside a transaction begin as a reader at once. An independent test, by a model, showed
+that this starved a retry which updates rows as it loops over a cursor, since Python sends `BEGIN` only at the
+first write. That part was undone.
 
 ## The test
 
@@ -21,4 +24,5 @@ waits for the PUT for at most a second, and then begins as a reader too.
 
 ## What it cost
 
+The first query after a busy write can still wait for a second.
 If a commit takes over a second, a retry that begins by reading can be busy again. `BEGIN IMMEDIATE` still waits.

@@ -286,8 +286,10 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         if let (Err(code), SQLITE_LOCK_SHARED) = (keep_normal_mode(file), level) {
             return code;
         }
-        let beginning = schema(file).filter(|_| level == SQLITE_LOCK_SHARED);
-        let intent = beginning.map_or(Intent::Unknown, |it| it.intent());
+        // A query's open cursor may be the beginning of a transaction that writes.
+        let will_write = level == SQLITE_LOCK_SHARED
+            && schema(file).is_some_and(|it| it.intent() == Intent::Write);
+        let intent = if will_write { Intent::Write } else { Intent::Unknown };
         let code = with(file, SQLITE_IOERR_LOCK, |connection| {
             connection.lock(lock_of(level), intent)?;
             if is_last_chance {

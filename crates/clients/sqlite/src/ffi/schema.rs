@@ -157,7 +157,7 @@ impl Schema {
         unsafe { (self.routines.get_autocommit)(self.handle) != 0 }
     }
 
-    /// What the transaction that is locking this database will do.
+    /// What the running statements tell about their transaction.
     pub fn intent(&self) -> Intent {
         if self.is_about_to_be_written() {
             Intent::Write
