@@ -30,3 +30,12 @@ opens one for each request.
 The stamp grew by eight bytes, which earlier versions ignore, and which are zero in their tenants. A transaction
 that changes nothing reads the stamp if the log has grown. The first in a generation takes a PUT, and so fails if
 the store is down or the tenant is full.
+
+## What remains
+
+An independent test of this fix, by a model, found two cases. Their scripts are in `testing/known-issues/sql/`.
+
+- A `DROP TABLE IF EXISTS` that finds no table takes no write lock. Like
+  [any query](sqlite-query-misses-a-commit-that-is-resent.md), it can miss the commit that is then resent.
+- A full tenant refuses the empty commit. So after a move, even `BEGIN IMMEDIATE; SELECT …; COMMIT` fails as full.
+  The extension cannot tell that from a `DELETE` of no row, and to confirm it would bring this bug back.

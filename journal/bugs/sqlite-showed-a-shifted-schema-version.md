@@ -28,7 +28,8 @@ While the cookie is shifted, each lock prepares up to three small pragmas.
 ## What remains
 
 The pragma is still too high in a transaction that began otherwise, as with `BEGIN; SELECT …`, until one of those
-locks has come. So it is under `writable_schema=ON`, or an authorizer that forbids that pragma.
+locks has come. So it is under `writable_schema=ON`, or an authorizer that forbids that pragma,
+or if a comment keeps the extension from recognising the statement.
 `so_it_does_within_a_transaction_that_began_with_a_query` is expected to fail. SQLite then reloads the schema
 under the same lock, from the same header that answers the pragma. Two ways round were rejected by reading
 SQLite's source:
