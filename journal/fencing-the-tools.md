@@ -10,13 +10,17 @@ the error message had advised the command that lost it.
 ## The rules
 
 1. **The bucket's contents decide whether a manifest applies, and not the label.** A backup has no
-   name keys. If a name key exists whose head no adoption wrote, a server has been there.
+   name keys. If a name key exists whose head no adoption wrote, a server has been there. If the
+   name keys are lost, each head's ancestry tells.
 2. **An adoption claims the label, and ends with exactly the next label.** It reads all that decides
    its generations and numbers before it checks the claim, and writes only afterwards.
 3. **A backup announces a name before it writes under it, and then checks the label.** An adoption
    does the reverse. One of the two therefore sees the other.
-4. **A run replaces no object that a copy in the manifest needs with other bytes.**
-5. **An adopted cluster starts above a floor in its label, and clients name their cluster.**
+4. **A run replaces no object that a copy in the manifest needs with other bytes.** Each write is
+   conditional, and a run that replaces any other object first takes the next manifest's number.
+5. **An adopted cluster starts above a floor in its label, and clients name their cluster.** It starts
+   every name of its source there, even one that has no tenant.
+6. **A manifest counts only under the label on which its run began.**
 
 ## The options
 
@@ -26,6 +30,12 @@ the error message had advised the command that lost it.
 | | Make every write conditional | A late index is still created above the head of a name that the adoption did not see. |
 | | The same, with a floor for new names | A late index under a name that is still unused appears as a tenant. Every reader of heads would need the floor. |
 | | Announce names | Chosen. It costs three requests for each changed generation, and servers know nothing of it. |
+| A run that outlives its backup | Compare a nonce in the label | Needed, but the pause can follow the check. |
+| | Also record it in the manifest | Chosen. Readers pass over a manifest with another. |
+| Two runs around a rollback | Abort the other run's uploads | It stops no single PUT, and no upload that begins later. |
+| | Conditional writes | Chosen, with the manifest's number as a fence. Alone they let the later run replace an object that the earlier one then commits. |
+| A purged tenant in an old backup | Ignore heads below the floor | Every reader of heads would need the floor, and a new tenant's indexes would still be overwritten. |
+| | List every name in the manifest | Chosen. |
 | A paused adoption | Derive every number from the claim's time | A slow clock puts the index below the copied head. |
 | | Plan, check the claim, then write | Chosen. A later run's inputs are never lower, whatever its clock says. |
 | Another cluster at an address | Start every cluster's incarnations at the time | Existing tenants stay exposed, and the documented incarnation 1 changes. |
@@ -40,22 +50,26 @@ None of the options was timed, since they differ in safety.
   `init` and a first backup from both taking one prefix. Each now looks for the other's label.
 - A floor alone looked enough for old handles. It does nothing when an unrelated cluster takes over
   the controller's address, as a second `tidewell up` on the same port does.
+- Announcements looked necessary to tell a run's head from a server's. The ancestry does it, also in
+  the backups of earlier versions.
+- A margin for every forced attach made a repeated forced change outrun the clock. Only a name that is
+  already ahead of the clock gets one.
 - The search for an endpoint's head start first demanded changes of winner at steps of exactly 1 ms.
   With no jitter at all it alternated between 1 and 2 ms, and never counted one.
 
 ## What remains
 
-A run's PUTs are not conditional, and rule 4 goes by the manifest that the run read at its start.
-Under one history a key has only one content, so a late PUT changes nothing. But if the source goes
-back while a run is paused, and a second run finishes meanwhile, the first can overwrite an object of
-the second. `scrub --deep` reports that. Closing it needs conditional completions of multipart uploads.
+Two gaps are known only from reading. A run that is paused just before it replaces an object can
+still spoil a later run, if the source has meanwhile returned to the very history that it had lost.
+And an adoption refuses a cluster's bucket that has manifests and has lost a name key, though it could
+write that key again.
 
-That bug and the first four below each have a test that is marked `should_panic`, in the index's
+The first four bugs below each have a test that is marked `should_panic`, in the index's
 `tests/remote/backup/only_copy/open_bugs.rs` or in the program's `tests/cli/upgrade.rs`.
 
 | Bug | Why no small change fixes it |
 |---|---|
-| An adopted cluster that loses both its label and its name keys is set back by another adoption. | An interrupted run also leaves heads beyond the manifest, and such a backup must stay adoptable. Announcements could tell the two apart, but earlier versions wrote none. |
+| A backup that is later than the adopted one brings in its younger tenants, if it is copied over the bucket. | [The adoption cannot know their names](bugs/a-later-backup-brings-tenants-into-a-restored-cluster.md). |
 | An earlier version's backup that has had no run since replaces the live label, if it is copied over the bucket. | No code of this version runs in between. Servers cannot accept the backup's label instead, since it lists no endpoints. `init --adopt` repairs the bucket, and keeps all data. |
 | The upgrade misses a rollback whose floor is only in a server's note. | The notes are on other machines. Each server would need the reader of old roots. |
 | The upgrade trusts the floors of any `--dir`, so another cluster's records make it mark sound tenants as damaged. | Old records name no cluster. Floors that the bucket cannot explain are exactly what a rollback looks like. |

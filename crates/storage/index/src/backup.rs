@@ -119,7 +119,9 @@ impl Backup<'_> {
         let abandoned_uploads = self.to.list_uploads(None, keys::OBJECTS, Tries::Few).await;
 
         let mut manifest = Manifest { started_unix_ms, ..earlier.clone() };
-        let mut report = self.copy_tenants(&earlier, &mut manifest).await?;
+        let kept = KeptObjects::new(self.to, self.to_url, &earlier);
+        let mut report = self.copy_tenants(&kept, &mut manifest).await?;
+        manifest.number = kept.next_number();
         report.replaced.extend(manifest.replaced.iter().map(|(tenant, entry)| ReplacedTenant {
             tenant: tenant.clone(),
             durable_lsn: entry.durable,
@@ -127,7 +129,7 @@ impl Backup<'_> {
         }));
         report.copied_objects = self.progress.objects.load(Relaxed);
         report.copied_bytes = self.progress.bytes.load(Relaxed);
-        manifest.create(self.to, self.to_url).await?;
+        manifest.create(self.to, self.to_url, kept.series()).await?;
 
         // Any run that began these can no longer write its manifest.
         for upload in abandoned_uploads.unwrap_or_default() {
@@ -185,10 +187,9 @@ impl Backup<'_> {
 
     async fn copy_tenants(
         &self,
-        earlier: &Manifest,
+        kept: &KeptObjects<'_>,
         Manifest { entries, replaced, other_names, .. }: &mut Manifest,
     ) -> Result<BackupReport, BackupError> {
-        let kept = &KeptObjects::new(self.to, earlier);
         let mut names = list_names_by_any_key(self.from).await?;
         names.extend(entries.keys().chain(other_names.keys()).cloned());
         if let Some(witness) = self.witness {

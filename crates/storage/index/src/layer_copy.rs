@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use tidewell_layer::{Layer, LayerPlace, ObjectName};
-use tidewell_store::{Priority, ReadError, Store};
+use tidewell_store::{Condition, Payload, Priority, ReadError, Store};
 
 use crate::errors::{Corruption, IndexError, MISSING, WRONG_CHECKSUM};
 use crate::ledger::NewObject;
@@ -25,6 +25,18 @@ pub(crate) async fn copy_layer(
     name: ObjectName,
 ) -> Result<Arc<Layer>, IndexError> {
     let copy = Arc::new(Layer { object: name, place: LayerPlace::default(), ..layer.clone() });
+    copy_layer_if(from, to, layer, &copy, &Condition::None).await.map(|_| copy.clone())
+}
+
+/// Stores the bytes of `layer` as `copy`. False means that `condition` did not hold, though that may be
+/// because an earlier attempt has landed.
+pub(crate) async fn copy_layer_if(
+    from: &Store,
+    to: &Store,
+    layer: &Layer,
+    copy: &Arc<Layer>,
+    condition: &Condition,
+) -> Result<bool, IndexError> {
     // An upload holds one part that is being sent, and one that is being filled.
     let held_bytes = layer.bytes.min(2 * to.options().part_bytes as u64 + PIECE_BYTES);
     let _memory = to.reserve_for_copy(held_bytes).await;
@@ -32,12 +44,15 @@ pub(crate) async fn copy_layer(
     let mut evidence = from.evidence_against(layer, Priority::Background);
     loop {
         failures += 1;
-        match transfer(from, to, layer, &copy).await {
-            Ok(None) => return Ok(copy),
-            Ok(Some(wrong)) => match evidence.weigh(wrong, WRONG_CHECKSUM).await? {
-                Some(why) => return Err(Corruption { key: layer.key(), why }.into()),
-                None => from.pause(failures.min(3)).await,
-            },
+        match transfer(from, to, layer, copy, condition).await {
+            Ok(Transfer::Stored) => return Ok(true),
+            Ok(Transfer::KeyTaken) => return Ok(false),
+            Ok(Transfer::WrongChecksum(wrong)) => {
+                match evidence.weigh(wrong, WRONG_CHECKSUM).await? {
+                    Some(why) => return Err(Corruption { key: layer.key(), why }.into()),
+                    None => from.pause(failures.min(3)).await,
+                }
+            }
             Err(ReadError::Missing { key }) => return Err(Corruption { key, why: MISSING }.into()),
             Err(error) if failures >= ATTEMPTS => return Err(error.into()),
             Err(_) => from.pause(failures).await,
@@ -45,25 +60,46 @@ pub(crate) async fn copy_layer(
     }
 }
 
-/// Makes one attempt, and returns the checksum of the bytes if that was wrong.
+/// Downloads a layer to find its checksum, for a store that does not tell it.
+pub(crate) async fn checksum_of_stored(store: &Store, layer: &Layer) -> Result<u32, ReadError> {
+    let _memory = store.reserve_for_copy(layer.bytes.min(PIECE_BYTES)).await;
+    let mut download = store.download(layer, 0..layer.bytes, Priority::Background);
+    let mut checksum = 0;
+    for start in (0..layer.bytes).step_by(PIECE_BYTES as usize) {
+        let piece = download.next(PIECE_BYTES.min(layer.bytes - start) as usize).await?;
+        checksum = Payload::from(piece).checksum_after(checksum);
+    }
+    Ok(checksum)
+}
+
+enum Transfer {
+    Stored,
+    KeyTaken,
+    WrongChecksum(u32),
+}
+
+/// Makes one attempt.
 async fn transfer(
     from: &Store,
     to: &Store,
     layer: &Layer,
     copy: &Arc<Layer>,
-) -> Result<Option<u32>, ReadError> {
+    condition: &Condition,
+) -> Result<Transfer, ReadError> {
     let mut download = from.download(layer, 0..layer.bytes, Priority::Background);
-    let mut upload =
-        Upload::new(to, NewObject::unclaimed(copy.object.clone(), copy.id)).sending_at_most(0);
+    let mut upload = Upload::new(to, NewObject::unclaimed(copy.object.clone(), copy.id))
+        .sending_at_most(0)
+        .only_if(condition.clone());
     for start in (0..layer.bytes).step_by(PIECE_BYTES as usize) {
         upload.push(download.next(PIECE_BYTES.min(layer.bytes - start) as usize).await?).await;
     }
     match upload.finish(copy.clone()).await {
         Ok(_) => {
             to.pins().forget(std::slice::from_ref(copy));
-            Ok(None)
+            Ok(Transfer::Stored)
         }
-        Err(UploadError::WrongLayer(_, checksum)) => Ok(Some(checksum)),
+        Err(UploadError::KeyTaken(_)) => Ok(Transfer::KeyTaken),
+        Err(UploadError::WrongLayer(_, checksum)) => Ok(Transfer::WrongChecksum(checksum)),
         Err(lost @ UploadError::PartsLost(_)) => Err(ReadError::unavailable(&layer.key(), lost)),
     }
 }

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_layer::{Layer, ObjectName};
 use tidewell_store::{
-    Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries, UnfinishedUpload,
+    Condition, Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries,
+    UnfinishedUpload,
 };
 use tidewell_types::TenantName;
 use tokio::task::JoinSet;
@@ -74,12 +75,16 @@ pub enum UploadError {
     /// checksum.
     #[error("the layer given for {0} does not describe what was uploaded")]
     WrongLayer(ObjectName, u32),
+    /// The key of a conditional upload has been written, perhaps by an attempt whose reply was lost.
+    #[error("{0} has been written meanwhile")]
+    KeyTaken(ObjectName),
 }
 
 /// See the module's description. After a cancelled call it can only be dropped.
 pub struct Upload {
     store: Store,
     object: NewObject,
+    condition: Condition,
     pushed_bytes: u64,
     /// The CRC-32C of the bytes that have left `unsent`.
     taken_checksum: u32,
@@ -103,6 +108,7 @@ impl Upload {
         Upload {
             store: store.clone(),
             object,
+            condition: Condition::None,
             pushed_bytes: 0,
             taken_checksum: 0,
             unsent: Vec::new(),
@@ -129,6 +135,11 @@ impl Upload {
         let parts = bytes / self.store.options().part_bytes.max(1) as u64;
         self.most_in_flight = parts.min(self.most_in_flight as u64) as usize;
         self
+    }
+
+    /// Stores the layer only if `condition` holds, for a key that others may write too.
+    pub(crate) fn only_if(self, condition: Condition) -> Upload {
+        Upload { condition, ..self }
     }
 
     /// The most that it keeps of what has been pushed.
@@ -160,13 +171,19 @@ impl Upload {
             return Err(UploadError::WrongLayer(name, self.taken_checksum));
         }
         let tenant = &name.namespace.tenant;
-        match self.multipart.clone() {
-            None => self.store.put(Lane::Upload, tenant, &name.to_string(), rest).await,
-            Some(upload) => {
-                if !self.complete(tenant, &upload, rest).await {
-                    return Err(UploadError::PartsLost(self.object));
-                }
+        let is_stored = match self.multipart.clone() {
+            None => {
+                self.store
+                    .put_if(Lane::Upload, tenant, &name.to_string(), rest, &self.condition)
+                    .await
             }
+            Some(upload) => match self.complete(tenant, &upload, rest).await {
+                Some(is_own) => is_own,
+                None => return Err(UploadError::PartsLost(self.object)),
+            },
+        };
+        if !is_stored {
+            return Err(UploadError::KeyTaken(name));
         }
         // From now on readers may ask the store for it, even if it is never committed.
         self.store.pins().watch(std::slice::from_ref(&layer));
@@ -214,35 +231,40 @@ impl Upload {
         }
     }
 
-    /// Whether the object now exists.
+    /// If the object now exists, returns whether it is known to be this upload's.
     async fn complete(
         &mut self,
         tenant: &TenantName,
         upload: &UnfinishedUpload,
         last_part: Payload,
-    ) -> bool {
+    ) -> Option<bool> {
         if last_part.bytes() > 0 {
             self.send_part(last_part).await;
         }
         self.wait_for_parts(0).await;
-        let Some(parts) = self.parts.iter().cloned().collect::<Option<Vec<_>>>() else {
-            return false;
-        };
+        let parts = self.parts.iter().cloned().collect::<Option<Vec<_>>>()?;
         let (store, end) = (&self.store, self.pushed_bytes);
         // The store does a piece of work for each part, so this is given time like a transfer.
         let request = request(tenant, &upload.key, (parts.len() as u64) << 16);
         let complete = || async {
-            match store.bucket().complete_upload(upload, &parts, self.taken_checksum).await {
+            match store
+                .bucket()
+                .complete_upload(upload, &parts, self.taken_checksum, self.condition.clone())
+                .await
+            {
                 // The store holds other parts than it was sent, so asking again cannot succeed.
                 Err(Failure::ChecksumMismatch) => Err(Failure::Missing),
                 outcome => outcome,
             }
         };
-        if store.send(request, complete).await.is_ok() {
-            return true;
+        match store.send(request, complete).await {
+            Ok(()) => return Some(true),
+            Err(Failure::ConditionFailed) => _ = Box::pin(store.abort_upload(tenant, upload)).await,
+            Err(_) => {}
         }
         // An upload is also unknown once an attempt whose reply was lost has completed it.
         let look = Request { operation: Operation::Get, bytes: 0, ..request };
-        store.send(look, || store.get_range(&upload.key, end - 1..end)).await.is_ok()
+        store.send(look, || store.get_range(&upload.key, end - 1..end)).await.ok()?;
+        Some(self.condition == Condition::None)
     }
 }

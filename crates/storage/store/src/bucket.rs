@@ -186,12 +186,13 @@ pub trait Bucket: Send + Sync + 'static {
         payload: Payload,
     ) -> Result<StoredPart, Failure>;
 
-    /// Makes the object out of these parts, if the whole has `checksum`.
+    /// Makes the object out of these parts, if the whole has `checksum` and `condition` holds.
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
         parts: &[StoredPart],
         checksum: u32,
+        condition: Condition,
     ) -> Result<(), Failure>;
 
     /// Discards an upload and its parts.

@@ -347,7 +347,7 @@ impl Store {
         }
         let parts = [stored_part?];
         let complete = || async {
-            match bucket.complete_upload(upload, &parts, parts[0].checksum).await {
+            match bucket.complete_upload(upload, &parts, parts[0].checksum, Condition::None).await {
                 Err(Failure::ChecksumMismatch) => Err(Failure::Missing),
                 outcome => outcome,
             }

@@ -88,12 +88,27 @@ impl Store {
 
     /// Writes an immutable object, however long that takes. Landing twice does no harm.
     pub async fn put(&self, lane: Lane, tenant: &TenantName, key: &str, payload: Payload) {
+        self.put_if(lane, tenant, key, payload, &Condition::None).await;
+    }
+
+    /// The same, if `condition` holds. It may also be refused because an earlier attempt has landed.
+    pub async fn put_if(
+        &self,
+        lane: Lane,
+        tenant: &TenantName,
+        key: &str,
+        payload: Payload,
+        condition: &Condition,
+    ) -> bool {
         let bytes = payload.bytes();
         let (operation, tenant, tries) = (Operation::Put, Some(tenant), Tries::ForEver);
-        self.insist(Request { operation, lane, tenant, key, bytes, tries }, || {
-            self.bucket().put(key, payload.clone(), Condition::None)
-        })
-        .await;
+        let put = || async {
+            match self.bucket().put(key, payload.clone(), condition.clone()).await {
+                Err(Failure::ConditionFailed) if *condition != Condition::None => Ok(false),
+                outcome => outcome.map(|_| true),
+            }
+        };
+        self.insist(Request { operation, lane, tenant, key, bytes, tries }, put).await
     }
 
     /// Sends a request that has no reason to be refused until it succeeds.

@@ -358,9 +358,16 @@ impl Bucket for S3Bucket {
         upload: &UnfinishedUpload,
         parts: &[StoredPart],
         checksum: u32,
+        condition: Condition,
     ) -> Result<(), Failure> {
-        let adding =
-            self.adding(&[(CHECKSUM_HEADER, &encode_checksum(checksum)), FULL_OBJECT]).await?;
+        let checksum = encode_checksum(checksum);
+        let mut headers = vec![(CHECKSUM_HEADER, checksum.as_str()), FULL_OBJECT];
+        match &condition {
+            Condition::None => {}
+            Condition::Absent => headers.push(("if-none-match", "*")),
+            Condition::Matches(Version(tag)) => headers.push(("if-match", tag)),
+        }
+        let adding = self.adding(&headers).await?;
         let amendment = Amendment { body: Some(completion(parts)), ..adding };
         let parts = parts.iter().map(|it| PartId { content_id: it.tag.clone() }).collect();
         let path = self.path(&upload.key)?;

@@ -101,7 +101,10 @@ async fn moto_understands_a_multipart_upload_with_checksums() {
     for (number, part) in parts.into_iter().enumerate() {
         receipts.push(bucket.put_part(&upload, number, part).await.unwrap());
     }
-    bucket.complete_upload(&upload, &receipts, whole.checksum).await.unwrap();
+    bucket
+        .complete_upload(&upload, &receipts, whole.checksum, tidewell_store::Condition::None)
+        .await
+        .unwrap();
     assert_eq!(bucket.head("key").await.unwrap().bytes, whole.bytes());
 }
 

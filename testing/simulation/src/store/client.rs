@@ -238,10 +238,11 @@ impl Bucket for Client {
         upload: &UnfinishedUpload,
         parts: &[StoredPart],
         checksum: u32,
+        condition: Condition,
     ) -> Result<(), Failure> {
         let (upload, parts) = (upload.clone(), parts.to_vec());
         self.ask(Kind::Write, 0, move |contents, by| {
-            contents.complete_upload(by, upload, &parts, checksum)
+            contents.complete_upload(by, upload, &parts, checksum, &condition)
         })
         .await
     }

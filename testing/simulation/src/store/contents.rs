@@ -200,6 +200,7 @@ impl Contents {
         upload: UnfinishedUpload,
         stored: &[StoredPart],
         checksum: u32,
+        condition: &Condition,
     ) -> Result<(), Failure> {
         let parts = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
         let part = |it: &StoredPart| it.tag.parse().ok().and_then(|at| parts.get(&at)).cloned();
@@ -208,7 +209,7 @@ impl Contents {
             .unwrap_or_else(|| fail("Bucket", "a completion names a part that was not sent"))
             .concat();
         verify(&body, checksum)?;
-        self.put(by, upload.key, body.into(), &Condition::None).map(drop)
+        self.put(by, upload.key, body.into(), condition).map(drop)
     }
 
     /// Everything that should not be in the bucket of a cluster that has been calm for a while:

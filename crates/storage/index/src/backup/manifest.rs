@@ -164,9 +164,13 @@ impl Manifest {
         Ok(found.required(|| key)?.1)
     }
 
-    /// Stores the manifest, unless another run has taken its number.
-    pub(super) async fn create(&self, store: &Store, url: &str) -> Result<(), BackupError> {
-        let series = self.series.unwrap_or_default();
+    /// Stores the manifest, unless another run has taken its number or the label's `series` has changed.
+    pub(super) async fn create(
+        &self,
+        store: &Store,
+        url: &str,
+        series: Nonce,
+    ) -> Result<(), BackupError> {
         check_series(store, url, series).await?;
         let is_stored = label::create(store, &key_of(self.number), self.encode().into()).await?
             || Manifest::read_number(store, self.number).await? == *self;

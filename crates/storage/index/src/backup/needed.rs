@@ -8,6 +8,7 @@ use tidewell_types::{Generation, Malformed, Nonce, TenantName};
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::BackupError;
 use super::manifest::{Entry, Manifest};
 use crate::errors::{Corruption, IndexError, WRONG_CHECKSUM};
 use crate::index::{ChunkRef, Header, Index, decode_chunk, decode_root};
@@ -96,14 +97,18 @@ impl<'a> Needed<'a> {
 /// cannot protect them. The indexes are read only once a run is about to replace an object.
 pub(super) struct KeptObjects<'a> {
     store: &'a Store,
+    url: &'a str,
+    /// The newest one, with the first free number and the run's series.
     manifest: &'a Manifest,
+    /// Set once that number has been taken.
+    fence: OnceCell<()>,
     /// The fingerprint of each object, by the hash of its key.
     fingerprints: OnceCell<HashMap<u64, u64>>,
 }
 
 impl<'a> KeptObjects<'a> {
-    pub(super) fn new(store: &'a Store, manifest: &'a Manifest) -> Self {
-        KeptObjects { store, manifest, fingerprints: OnceCell::new() }
+    pub(super) fn new(store: &'a Store, url: &'a str, manifest: &'a Manifest) -> Self {
+        KeptObjects { store, url, manifest, fence: OnceCell::new(), fingerprints: OnceCell::new() }
     }
 
     /// The series of the backup on which the run began.
@@ -111,19 +116,32 @@ impl<'a> KeptObjects<'a> {
         self.manifest.series.unwrap_or_default()
     }
 
-    /// Fails if a copy needs another object than `new` under `key`.
-    pub(super) async fn check_replacement(
+    /// The number for the run's manifest.
+    pub(super) fn next_number(&self) -> u64 {
+        self.manifest.number + u64::from(self.fence.initialized())
+    }
+
+    /// Fails if a copy needs another object than `new` under `key`. If no copy needs the key, a run
+    /// that is still under way may, so all such runs are kept from finishing.
+    pub(super) async fn prepare_replacement(
         &self,
         key: &str,
         new: Needed<'_>,
-    ) -> Result<(), IndexError> {
+    ) -> Result<(), BackupError> {
         let fingerprints = self.fingerprints.get_or_try_init(|| Box::pin(self.read())).await?;
         match fingerprints.get(&xxh3_64(key.as_bytes())) {
             Some(&kept) if kept != new.fingerprint() => {
                 Err(Corruption { key: key.to_owned(), why: KEY_USED_AGAIN }.into())
             }
-            _ => Ok(()),
+            Some(_) => Ok(()),
+            None => self.fence.get_or_try_init(|| Box::pin(self.take_number())).await.copied(),
         }
+    }
+
+    /// Takes the number that other runs are to write, by a manifest that readers pass over.
+    async fn take_number(&self) -> Result<(), BackupError> {
+        let fence = Manifest { series: Some(Nonce(self.store.nonce())), ..self.manifest.clone() };
+        fence.create(self.store, self.url, self.series()).await
     }
 
     async fn read(&self) -> Result<HashMap<u64, u64>, IndexError> {

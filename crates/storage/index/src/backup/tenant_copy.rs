@@ -6,12 +6,15 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_store::{Found, Lane, Listed, MOST_INDEX_BYTES, Operation, ReadError, Tries};
+use tidewell_store::{
+    Condition, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, ReadError, Tries, Version,
+};
 use tidewell_types::{Error, Generation, IndexState, Malformed, TenantName};
 use tokio::sync::Semaphore;
 
@@ -22,7 +25,7 @@ use super::{Backup, BackupError};
 use crate::errors::{Corruption, IndexError, ROLLED_BACK, Required};
 use crate::index::{Header, Index, Root};
 use crate::keys;
-use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer};
+use crate::layer_copy::{COPIES_IN_FLIGHT, checksum_of_stored, copy_layer_if};
 use crate::restore::find_newest_undamaged;
 use crate::stored::Indexes;
 
@@ -36,6 +39,8 @@ const BEHIND_THE_BACKUP: Malformed = Malformed(
 );
 const BEHIND_ITS_OWNER: Malformed =
     Malformed("the owner has confirmed a later index, which the bucket no longer has");
+const WRITTEN_MEANWHILE: Malformed =
+    Malformed("another run has written other bytes under this key");
 
 /// What has become of a name in a run.
 pub(super) enum Outcome {
@@ -221,18 +226,25 @@ impl<'a> TenantCopy<'a> {
             let names = highest_of_each(all.map(Needed::writer));
             announce(self.to.store, self.backup.to_url, self.kept.series(), names).await?;
         }
-        let (sizes, earlier) = tokio::join!(biased; self.list_sizes(&needs), self.earlier_keys());
-        let sizes = sizes?;
+        let (stored, earlier) = tokio::join!(biased; self.list_stored(&needs), self.earlier_keys());
+        let stored = stored?;
         self.verified.extend(earlier);
+        // Each write names what it replaces, since a later run may have written the key by then.
         let ensure = async |(key, needed): &(String, Needed<'_>)| {
-            if let Some(&bytes) = sizes.get(key) {
-                if needed.may_have_size(bytes) && self.is_verified(key, *needed).await {
+            let mut condition = Condition::Absent;
+            if let Some((bytes, version)) = stored.get(key) {
+                if needed.may_have_size(*bytes)
+                    && (self.verified.contains(key) || self.is_stored(key, *needed).await)
+                {
                     return Ok(key.clone());
                 }
-                self.kept.check_replacement(key, *needed).await?;
+                self.kept.prepare_replacement(key, *needed).await?;
+                condition = Condition::Matches(version.clone());
             }
-            self.copy(key, *needed).await?;
-            Ok(key.clone())
+            if self.copy(key, *needed, &condition).await? || self.is_stored(key, *needed).await {
+                return Ok(key.clone());
+            }
+            Err(BackupError::from(Corruption { key: key.clone(), why: WRITTEN_MEANWHILE }))
         };
         let mut copies = stream::iter(&needs).map(&ensure).buffer_unordered(COPIES_IN_FLIGHT);
         let mut copied = Vec::new();
@@ -240,8 +252,8 @@ impl<'a> TenantCopy<'a> {
         while let Some(outcome) = copies.next().await {
             match outcome {
                 Ok(key) => copied.push(key),
-                Err(IndexError::Corrupt(object)) => lost.push(object),
-                Err(error) => return Err(error.into()),
+                Err(BackupError::Index(IndexError::Corrupt(object))) => lost.push(object),
+                Err(error) => return Err(error),
             }
         }
         drop(copies);
@@ -249,28 +261,28 @@ impl<'a> TenantCopy<'a> {
         Ok(lost)
     }
 
-    /// The sizes of those of the objects that the backup has.
-    async fn list_sizes(
+    /// The sizes and ETags of those of the objects that the backup has.
+    async fn list_stored(
         &self,
         needs: &[(String, Needed<'_>)],
-    ) -> Result<HashMap<String, u64>, ReadError> {
+    ) -> Result<HashMap<String, (u64, Version)>, ReadError> {
         let Indexes { store, tenant, .. } = self.to;
         let mut unseen = HashSet::from_iter(needs.iter().map(|(key, _)| key.as_str()));
-        let mut sizes = HashMap::default();
+        let mut stored = HashMap::default();
         let names = BTreeSet::from_iter(needs.iter().map(|(_, needed)| needed.writer().0));
         for prefix in Vec::from_iter(names.into_iter().flat_map(keys::layer_prefixes_of)) {
             let mut pages = pin!(store.list_pages(tenant, &prefix));
             while unseen.iter().any(|key| key.starts_with(&prefix))
                 && let Some(page) = pages.try_next().await?
             {
-                for Listed { key, bytes, .. } in page {
+                for Listed { key, bytes, version } in page {
                     if unseen.remove(key.as_str()) {
-                        sizes.insert(key, bytes);
+                        stored.insert(key, (bytes, version));
                     }
                 }
             }
         }
-        Ok(sizes)
+        Ok(stored)
     }
 
     /// What the last run has verified. If that cannot be read, each object is checked again.
@@ -280,12 +292,15 @@ impl<'a> TenantCopy<'a> {
     }
 
     /// A run that was killed, or the copy of a related branch, may have left the object.
-    async fn is_verified(&self, key: &str, needed: Needed<'_>) -> bool {
+    async fn is_stored(&self, key: &str, needed: Needed<'_>) -> bool {
         match needed {
-            _ if self.verified.contains(key) => true,
             Needed::Layer(layer) if !layer.is_inline() => {
                 let stored = self.to.store.head(self.to.request(Operation::Get, key, 0)).await;
-                stored.is_ok_and(|stored| stored.checksum == Some(layer.checksum))
+                let checksum = match stored.map(|stored| stored.checksum) {
+                    Ok(None) => checksum_of_stored(self.to.store, layer).await.ok(),
+                    checksum => checksum.ok().flatten(),
+                };
+                checksum == Some(layer.checksum)
             }
             _ => {
                 let _memory = self.to.store.reserve_for_copy(needed.bytes()).await;
@@ -297,27 +312,39 @@ impl<'a> TenantCopy<'a> {
         }
     }
 
-    async fn copy(&self, key: &str, needed: Needed<'_>) -> Result<(), IndexError> {
-        let bytes = match needed {
+    /// Returns whether `condition` held.
+    async fn copy(
+        &self,
+        key: &str,
+        needed: Needed<'_>,
+        condition: &Condition,
+    ) -> Result<bool, IndexError> {
+        let (has_held, bytes) = match needed {
             Needed::Layer(layer) if !layer.is_inline() => {
-                copy_layer(self.from.store, self.to.store, layer, layer.object.clone()).await?.bytes
+                let (from, to, copy) = (self.from.store, self.to.store, Arc::new(layer.clone()));
+                (copy_layer_if(from, to, layer, &copy, condition).await?, layer.bytes)
             }
-            _ => self.copy_whole(key, needed).await?,
+            _ => self.copy_whole(key, needed, condition).await?,
         };
         self.backup.progress.objects.fetch_add(1, Relaxed);
         self.backup.progress.bytes.fetch_add(bytes, Relaxed);
-        Ok(())
+        Ok(has_held)
     }
 
-    /// Copies a small object by one GET and one PUT, and returns its size.
-    async fn copy_whole(&self, key: &str, needed: Needed<'_>) -> Result<u64, IndexError> {
+    /// Copies a small object by one GET and one PUT, and also returns its size.
+    async fn copy_whole(
+        &self,
+        key: &str,
+        needed: Needed<'_>,
+        condition: &Condition,
+    ) -> Result<(bool, u64), IndexError> {
         let _memory = self.to.store.reserve_for_copy(2 * needed.bytes()).await;
         let request = self.from.request(Operation::Get, key, needed.bytes());
         let checked = |body: &[u8]| needed.check(body).map(|()| Bytes::copy_from_slice(body));
         let found = self.from.store.get_decoded(request, MOST_INDEX_BYTES, checked).await?;
         let (_, body) = found.required(|| key.to_owned())?;
         let bytes = body.len() as u64;
-        self.to.store.put(Lane::Upload, self.to.tenant, key, body.into()).await;
-        Ok(bytes)
+        let put = self.to.store.put_if(Lane::Upload, self.to.tenant, key, body.into(), condition);
+        Ok((put.await, bytes))
     }
 }

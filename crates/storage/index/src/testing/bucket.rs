@@ -506,12 +506,15 @@ impl Bucket for TestBucket {
         upload: &UnfinishedUpload,
         parts: &[StoredPart],
         checksum: u32,
+        condition: Condition,
     ) -> Result<(), Failure> {
         let (upload, parts) = (upload.clone(), parts.to_vec());
         let checksum = self.unless_ignored(Kind::CompleteUpload, checksum);
         let request = logged(Kind::CompleteUpload, &upload.key, 0);
-        self.serve(request, move |contents| contents.complete_upload(upload, &parts, checksum))
-            .await
+        self.serve(request, move |contents| {
+            contents.complete_upload(upload, &parts, checksum, &condition)
+        })
+        .await
     }
 
     async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure> {

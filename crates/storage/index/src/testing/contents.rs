@@ -101,13 +101,14 @@ impl Contents {
         upload: UnfinishedUpload,
         parts: &[StoredPart],
         expected: Option<u32>,
+        condition: &Condition,
     ) -> Result<(), Failure> {
         let held = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
         let part = |it: &StoredPart| it.tag.parse().ok().and_then(|at| held.get(&at)).cloned();
         let pieces = parts.iter().map(part).collect::<Option<Vec<_>>>();
         let body = pieces.ok_or_else(|| Failure::Denied("no such part".into()))?.concat();
         verify(&body, expected)?;
-        self.put(upload.key, body.into(), &Condition::None).map(drop)
+        self.put(upload.key, body.into(), condition).map(drop)
     }
 
     /// Every object that a readable head reaches, directly or through a retired index.

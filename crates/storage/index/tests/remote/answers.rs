@@ -64,7 +64,9 @@ async fn assert_nothing_is_settled(gateway: Faults) {
     assert_unsettled(bucket.head("key").await);
     assert_unsettled(bucket.begin_upload("large").await);
     assert_unsettled(bucket.put_part(&upload, 1, body()).await);
-    assert_unsettled(bucket.complete_upload(&upload, &parts, body().checksum).await);
+    assert_unsettled(
+        bucket.complete_upload(&upload, &parts, body().checksum, Condition::None).await,
+    );
     assert_unsettled(bucket.abort_upload(&upload).await);
     assert_unsettled(bucket.delete(&["key".into()]).await);
     let index = read_index(&owner.store, &tenant()).await;

@@ -150,12 +150,31 @@ async fn the_store_holds_each_part_and_the_completion_to_their_checksums() {
 
     let parts = [bucket.put_part(&upload, 0, part).await.unwrap()];
     let wrong_receipts = [StoredPart { checksum: !right, ..parts[0].clone() }];
-    let complete = |parts, checksum| bucket.complete_upload(&upload, parts, checksum);
+    let complete =
+        |parts, checksum| bucket.complete_upload(&upload, parts, checksum, Condition::None);
     assert_eq!(complete(&wrong_receipts, right).await, Err(Failure::Missing));
     assert_eq!(complete(&parts, !right).await, Err(Failure::ChecksumMismatch));
     assert_eq!(bucket.head("key").await, Err(Failure::Missing));
     complete(&parts, right).await.unwrap();
     assert_eq!(bucket.head("key").await.unwrap().checksum, Some(right));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_is_completed_only_if_its_condition_holds() {
+    let s3 = S3::start(Faults::default()).await;
+    let store = s3.store("s3://tidewell");
+    let write = async |body: &'static str, condition| {
+        let (bucket, part) = (store.bucket(), Payload::new(vec![body.into()]));
+        let upload = bucket.begin_upload("key").await.unwrap();
+        let parts = [bucket.put_part(&upload, 0, part).await.unwrap()];
+        bucket.complete_upload(&upload, &parts, parts[0].checksum, condition).await
+    };
+    write("first", Condition::Absent).await.unwrap();
+    assert_eq!(write("second", Condition::Absent).await, Err(Failure::ConditionFailed));
+    let listed = store.list(None, "", tidewell_store::Tries::Many).await.unwrap();
+    let first = Condition::Matches(listed[0].version.clone());
+    write("third", first.clone()).await.unwrap();
+    assert_eq!(write("fourth", first).await, Err(Failure::ConditionFailed));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -94,8 +94,9 @@ impl Bucket for SpoiltListings {
         upload: &UnfinishedUpload,
         parts: &[StoredPart],
         checksum: u32,
+        condition: Condition,
     ) -> Reply<()> {
-        self.inner.complete_upload(upload, parts, checksum).await
+        self.inner.complete_upload(upload, parts, checksum, condition).await
     }
 
     async fn abort_upload(&self, upload: &UnfinishedUpload) -> Reply<()> {

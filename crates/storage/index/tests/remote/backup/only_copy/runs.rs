@@ -97,3 +97,86 @@ async fn a_backup_fails_for_a_served_tenant_of_which_the_bucket_has_no_trace() {
     };
     assert!(Box::pin(backup.run()).await.unwrap().failed.contains_key(&tenant()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_backup_leaves_the_objects_of_a_run_that_followed_a_rollback() {
+    let site = Site::new(1, 1).await;
+    let snapshot = owner::Backup::of(&site.live);
+    serve(&site.live).await;
+    let key = site.live.head_key(&tenant());
+    let process = site.vault.client();
+    let pause = process.hold(|it| it.is_write() && it.key.starts_with(keys::INDEXES));
+    let mut slow = pin!(site.back_up_to(&process));
+    until_caught(&pause, &mut slow).await;
+    // It reads all that it will write.
+    assert!(tokio::time::timeout(Duration::from_millis(500), &mut slow).await.is_err());
+
+    snapshot.set_back(&site.live);
+    Owner::attach(site.live.store(), 2).await.flush_inline().await;
+    assert_eq!(site.live.head_key(&tenant()), key);
+    site.back_up().await;
+    assert_eq!(site.backed_up_contents().await, site.live_contents().await);
+
+    pause.release();
+    assert!(slow.await.is_err());
+    let found = find_in_backup(&site.vault.store(), VAULT, &tenant()).await;
+    found.expect("the late PUT has replaced an object");
+}
+
+/// Commits one layer of its own object, whose key depends only on the head.
+async fn commit_layer(site: &Site, body: Bytes) {
+    let mut owner = Owner::attach(site.live.store(), 2).await;
+    let layer =
+        crate::transfer::upload(&owner.store, owner.committer.names().next(), &body).await.unwrap();
+    let end = owner.durable() + 10;
+    let add = vec![owner::stratum(end - 10, end, [layer.layer().clone()])];
+    let edit =
+        Edit { uploaded: vec![layer], add, marks: vec![owner::mark(end)], ..Edit::default() };
+    owner.commit(edit).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_upload_of_any_size_leaves_the_layer_of_a_run_that_followed_a_rollback() {
+    for (parts, last_request) in [(0, Kind::Put), (2, Kind::CompleteUpload)] {
+        let site = Site::new(1, 1).await;
+        let body = |byte| vec![byte; parts * site.vault.options().part_bytes + 100].into();
+        let snapshot = owner::Backup::of(&site.live);
+        commit_layer(&site, body(1)).await;
+        let process = site.vault.client();
+        let pause = process.hold(move |it| it.kind == last_request && it.key == "objects/t/1/2-0");
+        let mut slow = pin!(site.back_up_to(&process));
+        until_caught(&pause, &mut slow).await;
+
+        snapshot.set_back(&site.live);
+        commit_layer(&site, body(2)).await;
+        // A run that has finished aborts the uploads that it found, so it is held just before that.
+        let later = site.vault.client();
+        let end = later.hold(|it| it.kind == Kind::AbortUpload && it.key == "objects/t/1/2-0");
+        tokio::select! { biased; () = end.caught(1) => {}, run = site.back_up_to(&later) => drop(run.unwrap()) }
+        pause.release();
+        // It may start again from the new head, and succeed.
+        _ = slow.await;
+        assert!(site.backed_up_contents().await == site.live_contents().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_does_not_succeed_once_another_has_replaced_one_of_its_objects() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    let (snapshot, first) = (owner::Backup::of(&site.live), site.live_contents().await);
+    commit_layer(&site, "monday".into()).await;
+    let process = site.vault.client();
+    let pause = process.hold(|it| it.is_write() && it.key.starts_with(keys::MANIFESTS));
+    let mut slow = pin!(site.back_up_to(&process));
+    until_caught(&pause, &mut slow).await;
+
+    snapshot.set_back(&site.live);
+    commit_layer(&site, "tuesday".into()).await;
+    site.back_up().await;
+    // That run was killed just before its end.
+    site.vault.lose(site.vault.keys().iter().find(|key| key.starts_with(keys::MANIFESTS)).unwrap());
+    pause.release();
+    assert!(matches!(slow.await, Err(BackupError::Overtaken { .. })));
+    assert_eq!(site.backed_up_contents().await, first);
+}
