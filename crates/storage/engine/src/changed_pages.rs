@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use tidewell_cache::LayerCache;
 use tidewell_layer::{Layer, Stratum, StratumKind};
 use tidewell_types::{ChangedPages, Error, LogStretch, Lsn, MAX_CHANGED_PAGES, PageNo, Unlisted};
 use tokio::task::yield_now;
@@ -24,6 +25,11 @@ use crate::tenant::Tenant;
 /// One request looks at no more layers than this, nor at more bytes of their tables.
 const MOST_LAYERS: usize = 256;
 const MOST_TABLE_BYTES: u64 = 2 << 20;
+/// A decoded table is taken to be this many times its stored size, up to about the most that it can be.
+const TABLE_EXPANSION: u64 = 256;
+const MOST_DECODED_TABLE_BYTES: u64 = 4 << 20;
+/// What the tables that one request holds at a time may take.
+const BATCH_BYTES: u64 = 2 * MOST_DECODED_TABLE_BYTES;
 /// What a list takes while it is built: a tree of its pages, and a vector of one memtable's.
 const LIST_BYTES: u64 = 5 * (MAX_CHANGED_PAGES * size_of::<PageNo>()) as u64;
 /// How long a request may wait for its memory and its tables.
@@ -122,7 +128,8 @@ async fn admit(
         let stored = StoredLog::of(&view, after, through);
         let layers = stored.layers.iter().flatten().map(|(layer, _)| layer);
         let missing = layers.filter(|layer| cache.table_cached(layer).is_none());
-        let bytes = LIST_BYTES + missing.map(|layer| cache.table_load_bytes(layer)).sum::<u64>();
+        let bytes = LIST_BYTES
+            + missing.map(|layer| loaded_bytes(cache, layer)).sum::<u64>().min(BATCH_BYTES);
         if let Some(loan) = loan.filter(|loan| loan.bytes() >= bytes) {
             return (view, stored, Some(loan));
         }
@@ -172,8 +179,34 @@ fn deltas_between(view: &View, after: Lsn, through: Lsn) -> Vec<Stratum> {
         .collect()
 }
 
+/// The memory for loading a layer's table and holding it. Only its stored size is known beforehand.
+fn loaded_bytes(cache: &LayerCache, layer: &Layer) -> u64 {
+    let decoded_bytes = TABLE_EXPANSION * u64::from(layer.tail_bytes);
+    cache.table_load_bytes(layer) + decoded_bytes.min(MOST_DECODED_TABLE_BYTES)
+}
+
 /// Each layer comes with the last position that counts in it. Stops once `pages` are too many.
 async fn add_from_tables(
+    attachment: &Attachment,
+    mut layers: &[(Arc<Layer>, Lsn)],
+    after: Lsn,
+    pages: &mut BTreeSet<PageNo>,
+) -> Result<(), Error> {
+    while !layers.is_empty() && pages.len() <= MAX_CHANGED_PAGES {
+        let mut bytes = 0;
+        let fitting = layers.iter().take_while(|(layer, _)| {
+            bytes += loaded_bytes(&attachment.context.cache, layer);
+            bytes <= BATCH_BYTES
+        });
+        let (batch, rest) = layers.split_at(fitting.count().max(1));
+        add_from_batch(attachment, batch, after, pages).await?;
+        layers = rest;
+    }
+    Ok(())
+}
+
+/// Loads the tables of all these layers at once.
+async fn add_from_batch(
     attachment: &Attachment,
     layers: &[(Arc<Layer>, Lsn)],
     after: Lsn,

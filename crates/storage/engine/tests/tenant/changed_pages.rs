@@ -8,7 +8,7 @@ use tidewell_types::{ErrorCode, LogStretch, Lsn, MAX_CHANGED_PAGES, PageNo, Unli
 use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{MINUTE, SECOND, Server, Setup, simulate};
+use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, simulate};
 
 fn since(after: Lsn) -> LogStretch {
     LogStretch { after, after_generation: None, through: None }
@@ -112,5 +112,33 @@ fn only_as_many_lists_are_built_at_once_as_there_is_memory_for() {
         checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
         let begun = join_all(lists).await.iter().flatten().count();
         assert!((1..=6).contains(&begun), "{begun} lists were being built at once");
+    });
+}
+
+#[test]
+fn a_list_loads_only_a_few_large_tables_at_a_time() {
+    const LAYERS: usize = 24;
+    simulate(async {
+        let server =
+            Server::new(Setup::manual().without_cache().without_disk().without_inline_layers());
+        let mut checked = Checked::create(&server, "a").await;
+        let mut pages = Vec::from_iter((0..1000).map(|_| checked.random.u64(..)));
+        pages.sort_unstable();
+        for _ in 0..LAYERS {
+            checked.touch(pages.clone()).await;
+            checked.flush().await;
+        }
+        checked.reattach(&server).await;
+        checked.tenant.evict().await;
+        let store = server.bucket.hold(is_layer_read);
+        let count_loads = async {
+            sleep(SECOND / 100).await;
+            let loads = store.count();
+            store.release();
+            loads
+        };
+        let (listed, loads) = tokio::join!(list(&checked, since(Lsn(0))), count_loads);
+        assert_eq!(listed, Ok(pages));
+        assert!((1..LAYERS / 2).contains(&loads), "{loads} tables were loaded at once");
     });
 }
