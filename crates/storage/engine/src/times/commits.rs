@@ -60,24 +60,26 @@ impl Tenant {
         let view = attachment.reader.view.load_full();
         let ingested = attachment.progress().ingested.lsn;
         let highest = before.map_or(ingested, |before| Lsn(before.0.saturating_sub(1)));
-        let horizon = view.horizon;
+        let (horizon, index, stretches) = (view.horizon, view.index.clone(), view.unsaved.clone());
+        drop(view);
         let mut newest = Newest { horizon, highest, limit, ..Newest::default() };
-        for unsaved in view.unsaved.iter().rev() {
+        // The memtables come first, and each is let go once it has been read.
+        for unsaved in stretches.into_iter().rev() {
             // A memtable whose first append is still being inserted has times, but no entry yet.
             if unsaved.start() >= ingested {
                 continue;
             }
-            visit_unsaved(attachment, unsaved, ingested, |run| newest.visit(run)).await?;
+            visit_unsaved(attachment, &unsaved, ingested, |run| newest.visit(run)).await?;
             newest.end_stretch();
         }
-        for stratum in view.index.map().downward_from(before.unwrap_or(ingested)) {
+        for stratum in index.map().downward_from(before.unwrap_or(ingested)) {
             if newest.found.len() >= limit || stratum.end() < horizon {
                 break;
             }
             visit_list(attachment, stratum, |run| newest.visit(run)).await?;
             newest.end_stretch();
         }
-        view.index.early_times().iter().for_each(|&run| newest.visit(run));
+        index.early_times().iter().for_each(|&run| newest.visit(run));
         newest.end_stretch();
         attachment.check_live().map(|()| newest.found)
     }

@@ -3,13 +3,17 @@
 //! The times of a tenant's entries lie in three places, oldest first: the early times of its index,
 //! the time list of each delta stratum, and its memtables. The index has each stratum's lowest and
 //! highest time, so a search reads one list if the times are in order, and otherwise at most three.
+//!
+//! A request that waits for the store must not keep memtables, so it reads those first.
 
 mod commits;
 mod list;
 mod search;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_index::Index;
 use tidewell_layer::Stratum;
 use tidewell_types::{Error, Lsn, TimeRun};
 use tokio::task::yield_now;
@@ -39,16 +43,17 @@ pub async fn lsn_at(attachment: &Attachment, unix_ms: u64) -> Result<FoundByTime
     settle_written_through(attachment).await?;
     let view = attachment.reader.view.load_full();
     let has_candidate = |it: &&Stratum| it.times().is_some_and(|times| times.lowest_ms <= unix_ms);
-    let last_candidate = view.strata().filter(has_candidate).last();
-    let mut found = search(attachment, &view, unix_ms, last_candidate.map(Stratum::end)).await?;
+    let last_candidate = view.strata().filter(has_candidate).last().map(|it| it.start()..it.end());
+    let history = History::of(attachment, view, unix_ms).await?;
+    let mut found = history.search(attachment, last_candidate.as_ref().map(|it| it.end)).await?;
     // A stratum that a branch or a restore has shortened may not hold the time that it promises.
-    if last_candidate.is_some_and(|it| it.end() > view.horizon && !found.is_above(it.start())) {
-        found = search(attachment, &view, unix_ms, None).await?;
+    if last_candidate.is_some_and(|it| it.end > history.horizon && !found.is_above(it.start)) {
+        found = history.search(attachment, None).await?;
     }
     attachment.check_live()?;
     let lsn = found.finish()?;
-    let is_early = view.index.early_times().last().is_some_and(|last| lsn <= last.end);
-    Ok(FoundByTime { lsn, is_exact: !(is_early && view.index.has_old_stamps()) })
+    let is_early = history.index.early_times().last().is_some_and(|last| lsn <= last.end);
+    Ok(FoundByTime { lsn, is_exact: !(is_early && history.index.has_old_stamps()) })
 }
 
 /// Waits for the outcome of an append that is being written through. It is the only WAL that the
@@ -64,33 +69,64 @@ async fn settle_written_through(attachment: &Attachment) -> Result<(), Error> {
     Ok(())
 }
 
-/// `last_candidate` is the end of a stratum that has an entry dated at or before the time.
-async fn search(
-    attachment: &Attachment,
-    view: &View,
+/// What the search for one time needs of a view, which is no memtable.
+struct History {
     unix_ms: u64,
-    last_candidate: Option<Lsn>,
-) -> Result<Search, Error> {
-    // A memtable has the times of an append before the append can be read.
-    let ingested = attachment.progress().ingested.lsn;
-    let mut search = Search::new(unix_ms, view.horizon);
-    view.index.early_times().iter().for_each(|&run| search.visit(run));
+    index: Arc<Index>,
+    horizon: Lsn,
+    unsaved: Vec<UnsavedTimes>,
+}
 
-    let needs_list = |search: &mut Search, stratum: &Stratum| {
-        !search.pass(stratum.end(), stratum.times(), Some(stratum.end()) < last_candidate)
-    };
-    for stratum in view.index.map().iter() {
-        if needs_list(&mut search, stratum) {
-            visit_list(attachment, stratum, |run| search.visit(run)).await?;
+enum UnsavedTimes {
+    Flushed(Stratum),
+    /// One of the [essential](Search::essentials) runs of a memtable.
+    Run(TimeRun),
+}
+
+impl History {
+    async fn of(attachment: &Attachment, view: Arc<View>, unix_ms: u64) -> Result<History, Error> {
+        // A memtable has the times of an append before the append can be read.
+        let (ingested, mut unsaved) = (attachment.progress().ingested.lsn, Vec::new());
+        for stretch in &view.unsaved {
+            if let Unsaved::Flushed(stratum) = stretch {
+                unsaved.push(UnsavedTimes::Flushed(stratum.clone()));
+                continue;
+            }
+            let mut search = Search::new(unix_ms, view.horizon);
+            visit_unsaved(attachment, stretch, ingested, |run| search.visit(run)).await?;
+            unsaved.extend(search.essentials().map(UnsavedTimes::Run));
         }
+        Ok(History { unix_ms, index: view.index.clone(), horizon: view.horizon, unsaved })
     }
-    for unsaved in &view.unsaved {
-        match unsaved {
-            Unsaved::Flushed(stratum) if !needs_list(&mut search, stratum) => {}
-            _ => visit_unsaved(attachment, unsaved, ingested, |run| search.visit(run)).await?,
+
+    /// `last_candidate` is the end of a stratum that has an entry dated at or before the time.
+    async fn search(
+        &self,
+        attachment: &Attachment,
+        last_candidate: Option<Lsn>,
+    ) -> Result<Search, Error> {
+        let mut search = Search::new(self.unix_ms, self.horizon);
+        self.index.early_times().iter().for_each(|&run| search.visit(run));
+
+        let needs_list = |search: &mut Search, stratum: &Stratum| {
+            !search.pass(stratum.end(), stratum.times(), Some(stratum.end()) < last_candidate)
+        };
+        for stratum in self.index.map().iter() {
+            if needs_list(&mut search, stratum) {
+                visit_list(attachment, stratum, |run| search.visit(run)).await?;
+            }
         }
+        for unsaved in &self.unsaved {
+            match unsaved {
+                UnsavedTimes::Run(run) => search.visit(*run),
+                UnsavedTimes::Flushed(stratum) if needs_list(&mut search, stratum) => {
+                    visit_list(attachment, stratum, |run| search.visit(run)).await?;
+                }
+                UnsavedTimes::Flushed(_) => {}
+            }
+        }
+        Ok(search)
     }
-    Ok(search)
 }
 
 /// The exact time of the entry at the horizon, if collecting `strata` takes the list that has it.

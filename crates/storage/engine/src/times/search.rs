@@ -13,11 +13,20 @@ pub struct Search {
     /// The position just before the first entry that is dated after the time. Entries at or below the
     /// horizon do not count, so a wrong time does no more harm once its entry has expired.
     before_later: Option<Lsn>,
+    /// The last run, that of `found`, and the two on either side of `before_later`.
+    essentials: [Option<TimeRun>; 4],
 }
 
 impl Search {
     pub fn new(unix_ms: u64, horizon: Lsn) -> Search {
-        Search { unix_ms, horizon, reached: None, found: None, before_later: None }
+        Search {
+            unix_ms,
+            horizon,
+            reached: None,
+            found: None,
+            before_later: None,
+            essentials: [None; 4],
+        }
     }
 
     /// A run that does not end above the one before is empty, and has no effect.
@@ -25,12 +34,14 @@ impl Search {
         if Some(run.end) <= self.reached {
             return;
         }
+        let [last, found, before_later, later] = &mut self.essentials;
         if run.unix_ms <= self.unix_ms {
-            self.found = Some(run.end);
-        } else if run.end > self.horizon {
-            self.before_later.get_or_insert(self.reached.unwrap_or_default().max(self.horizon));
+            (self.found, *found) = (Some(run.end), Some(run));
+        } else if run.end > self.horizon && self.before_later.is_none() {
+            self.before_later = Some(self.reached.unwrap_or_default().max(self.horizon));
+            (*before_later, *later) = (*last, Some(run));
         }
-        self.reached = Some(run.end);
+        (self.reached, *last) = (Some(run.end), Some(run));
     }
 
     /// Visits a whole stratum by the range of its times. If that is not enough it returns false, and
@@ -43,6 +54,13 @@ impl Search {
             self.visit(TimeRun { end, unix_ms: highest_ms });
         }
         is_on_one_side || is_irrelevant
+    }
+
+    /// The few runs that take any search to the same result as all that this one has visited.
+    pub fn essentials(self) -> impl Iterator<Item = TimeRun> {
+        let mut runs = self.essentials;
+        runs.sort_by_key(|run| run.map(|run| run.end));
+        runs.into_iter().flatten()
     }
 
     /// Whether an entry above `lsn` is dated at or before the time.

@@ -112,3 +112,45 @@ fn a_slow_read_that_begins_again_is_refused_only_if_the_horizon_has_passed_its_u
         assert_eq!(unsaved.await.unwrap().unwrap_err().code, ErrorCode::BelowHorizon);
     });
 }
+
+#[test]
+fn requests_for_times_that_wait_for_the_store_keep_no_memtables() {
+    for lists_commits in [false, true] {
+        simulate(async {
+            let server = small_server();
+            let mut slow = Checked::create(&server, "a").await;
+            let mut other = Checked::create(&server, "b").await;
+            slow.fill(0..20).await;
+            let (lsn, unix_ms) = (slow.tip(), server.store.unix_ms());
+            sleep(SECOND).await;
+            slow.fill(0..20).await;
+            slow.flush().await;
+            slow.tenant.evict().await;
+            let (store, mut requests) = (server.bucket.hold(is_layer_read), Vec::new());
+            for _ in 0..16 {
+                slow.fill(100..100 + PAGES / 6).await;
+                let tenant = slow.tenant.clone();
+                requests.push(tokio::spawn(async move {
+                    match lists_commits {
+                        true => tenant
+                            .commits(None, 10_000)
+                            .await
+                            .unwrap()
+                            .iter()
+                            .any(|it| it.end == lsn),
+                        false => tenant.lsn_at(unix_ms).await.unwrap().lsn == lsn,
+                    }
+                }));
+                sleep(SECOND / 100).await;
+                slow.flush().await;
+                let entries = other.deltas([0]);
+                other.try_append(entries, 2 * SECOND).await.expect("the other tenant is held");
+            }
+            assert!(!requests.iter().any(JoinHandle::is_finished), "appends waited for a request");
+            store.release();
+            for request in requests {
+                assert!(request.await.unwrap());
+            }
+        });
+    }
+}
