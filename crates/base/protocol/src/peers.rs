@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidewell_types::Error;
 
-/// Base URLs, written with commas between them. Clones agree on which one is in use.
+/// Base URLs, written with commas or newlines between them. Clones agree on which one is in use.
 #[derive(Clone, Debug)]
 pub struct Peers {
     urls: Arc<[String]>,
@@ -50,7 +50,11 @@ impl FromStr for Peers {
             }
             _ => Err(Error::invalid(format!("{url:?} is not a URL like http://HOST:PORT"))),
         };
-        let urls = text.split(',').map(url).collect::<Result<_, _>>()?;
+        let urls = text
+            .split(',')
+            .flat_map(|lines| lines.trim().split('\n'))
+            .map(url)
+            .collect::<Result<_, _>>()?;
         Ok(Peers { urls, current: Arc::default() })
     }
 }
@@ -79,6 +83,12 @@ mod tests {
         (0..2).for_each(|_| peers.clone().pass_over("http://a"));
         assert_eq!(peers.current(), "http://b");
         assert!(["", "a:1", "http://a,"].iter().all(|text| text.parse::<Peers>().is_err()));
+    }
+
+    #[test]
+    fn a_list_may_have_one_url_on_each_line() {
+        let peers: Peers = "http://a\r\nhttp://b,\nhttp://c\n".parse().unwrap();
+        assert_eq!(peers.urls(), ["http://a", "http://b", "http://c"]);
     }
 
     #[test]
