@@ -54,7 +54,7 @@ fn keys(directory: &Path) -> ServerKeys {
     std::fs::write(&token, ADMINISTRATOR.expose()).unwrap();
     let config =
         AccessConfig { token_keys: Some(keys), token_file: Some(token), ..CONFIG.access.clone() };
-    ServerKeys::open(&config, &[], None).unwrap().0
+    ServerKeys::open(&config, &[]).unwrap().0
 }
 
 fn parse<T: Args + FromArgMatches>(flags: &str) -> T {

@@ -22,4 +22,5 @@ pub use network::Network;
 pub use restart::acquire_when_released;
 pub use stream::{Detached, Stream};
 pub use tls::Session;
+pub use tls::machine_authorities;
 pub use write_timeout::WriteTimeout;

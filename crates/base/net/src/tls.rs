@@ -26,6 +26,11 @@ const FRUGAL_UNSENT_BYTES: usize = 16 << 10;
 #[derive(Debug)]
 pub struct Session(pub(crate) TlsStream<ReadAhead>);
 
+/// Judges certificates as a client does that trusts the machine's authorities.
+pub fn machine_authorities() -> Result<impl ServerCertVerifier, rustls::Error> {
+    rustls_platform_verifier::Verifier::new(default_provider().into())
+}
+
 pub(crate) fn client_config(
     verifier: Option<Arc<dyn ServerCertVerifier>>,
 ) -> Result<ClientConfig, rustls::Error> {

@@ -64,7 +64,7 @@ pub async fn run(
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
     let (keys, network) =
-        ServerKeys::open(&config.access, &[config.listen], config.advertise_url.as_deref())?;
+        ServerKeys::open(&config.access, &[(config.listen, config.advertise_url.as_deref())])?;
     keys.check_urls(&config.advertise_url)?;
     let storage: Box<dyn Storage> = match (config.etcd, &config.dir) {
         (Some(members), None) => {

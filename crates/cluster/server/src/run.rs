@@ -158,8 +158,10 @@ fn this_machine(
 ) -> Result<Environment, StartError> {
     let (keys, network) = ServerKeys::open(
         &config.access,
-        &[config.listen, config.http_listen],
-        config.advertise_url.as_deref(),
+        &[
+            (config.listen, config.advertise.as_deref()),
+            (config.http_listen, config.advertise_url.as_deref()),
+        ],
     )?;
     keys.check_urls(config.controller.urls().iter().chain(&config.advertise_url))?;
     let boot = RandomState::new().hash_one(std::process::id());

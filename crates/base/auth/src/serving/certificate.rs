@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{Error, RootCertStore};
-use tidewell_net::is_about_dates;
+use tidewell_net::{is_about_dates, machine_authorities};
 
 use crate::files::{KeyError, read_pem};
 use crate::scope::system_clock;
@@ -21,7 +22,8 @@ pub(crate) struct Certificate {
     paths: [PathBuf; 2],
     /// The names under which others reach this process.
     hosts: Vec<ServerName<'static>>,
-    /// The file of the authorities that this process trusts, as its peers are likely to.
+    /// The file of the authorities that this process trusts, as its peers are likely to. Without one,
+    /// it trusts the machine's.
     authorities: Option<PathBuf>,
     current: RwLock<Arc<CertifiedKey>>,
 }
@@ -57,7 +59,12 @@ impl Certificate {
             return Err(flaw);
         }
         let mut covered = self.hosts.iter().filter(|host| check_host(current, host).is_ok());
-        covered.try_for_each(|host| check_host(fresh, host))
+        covered.try_for_each(|host| {
+            if self.authorities.is_none() && check_by_machine(current, host).is_ok() {
+                check_by_machine(fresh, host)?;
+            }
+            check_host(fresh, host)
+        })
     }
 }
 
@@ -67,6 +74,13 @@ fn check_chain(key: &CertifiedKey, roots: &RootCertStore) -> Result<(), Error> {
     let algorithms = default_provider().signature_verification_algorithms.all;
     let now = UnixTime::since_unix_epoch(system_clock());
     verify_server_cert_signed_by_trust_anchor(&own, roots, &key.cert[1..], now, algorithms)
+}
+
+fn check_by_machine(key: &CertifiedKey, host: &ServerName) -> Result<(), Error> {
+    let now = UnixTime::since_unix_epoch(system_clock());
+    machine_authorities()?
+        .verify_server_cert(key.end_entity_cert()?, &key.cert[1..], host, &[], now)
+        .map(drop)
 }
 
 fn check_host(key: &CertifiedKey, host: &ServerName) -> Result<(), Error> {

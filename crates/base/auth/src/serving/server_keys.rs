@@ -40,21 +40,18 @@ pub struct ServerKeys {
 }
 
 impl ServerKeys {
-    /// Reads the keys of a process that is about to listen on `addresses`, unless they are too few.
-    /// HTTP requests may name the host of `advertised_url`. Also returns the network on which the
-    /// process is to call the others.
+    /// Reads the keys of a process that is about to listen on `ports`, unless they are too few. Each
+    /// port comes with the address or URL that it is advertised as, and HTTP requests may name those
+    /// hosts. Also returns the network on which the process is to call the others.
     pub fn open(
         config: &AccessConfig,
-        addresses: &[SocketAddr],
-        advertised_url: Option<&str>,
+        ports: &[(SocketAddr, Option<&str>)],
     ) -> Result<(ServerKeys, Network), AccessError> {
-        config.check(addresses)?;
+        config.check(&Vec::from_iter(ports.iter().map(|(address, _)| *address)))?;
         let mut keys =
             ServerKeys { token_file: config.token_file.clone(), ..ServerKeys::default() };
-        let advertised: Option<String> =
-            advertised_url.and_then(|url| Some(url.parse::<Uri>().ok()?.host()?.into()));
-        keys.allowed_hosts =
-            config.allowed_hosts.iter().cloned().chain(advertised.clone()).collect();
+        let advertised = ports.iter().filter_map(|(_, advertised)| advertised.and_then(host_of));
+        keys.allowed_hosts = config.allowed_hosts.iter().cloned().chain(advertised).collect();
         if let Some(path) = &config.token_keys {
             keys.verifier = Some(Arc::new(Verifier::read(path, system_clock)?));
         }
@@ -64,10 +61,12 @@ impl ServerKeys {
         let Some(paths) = config.tls_cert.clone().zip(config.tls_key.clone()) else {
             return Ok((keys, Network::default()));
         };
-        let hosts = match advertised {
-            Some(host) => Vec::from_iter(host.trim_matches(['[', ']']).to_owned().try_into().ok()),
-            None => addresses.iter().map(|address| ServerName::from(address.ip())).collect(),
-        };
+        let hosts = Vec::from_iter(ports.iter().filter_map(|(address, advertised)| {
+            match advertised.and_then(host_of) {
+                Some(host) => host.trim_matches(['[', ']']).to_owned().try_into().ok(),
+                None => Some(ServerName::from(address.ip())),
+            }
+        }));
         let certificate = Arc::new(Certificate::read(paths.into(), hosts, config.tls_ca.clone())?);
         let tls = ServerConfig::builder_with_provider(default_provider().into());
         let tls = tls.with_safe_default_protocol_versions().map_err(KeyError::Tls)?;
@@ -149,5 +148,77 @@ impl ServerKeys {
             self.credentials.add(token)
         };
         take().map_err(|why: Error| AccessError::OwnToken(path.into(), why.message))
+    }
+}
+
+/// The host in a URL, or in `HOST:PORT`.
+fn host_of(address: &str) -> Option<String> {
+    Some(address.parse::<Uri>().ok()?.host()?.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{env, fs, process};
+
+    use super::*;
+    use crate::keyring::Keyring;
+
+    /// Makes the certificate `shown` in `directory`, and gives the settings of a process that shows it.
+    fn install(directory: &Keyring, authority: &Keyring, hosts: &[&str]) -> AccessConfig {
+        let hosts = Vec::from_iter(hosts.iter().map(|&host| host.to_owned()));
+        authority.certify("next", &hosts, Duration::from_hours(1)).unwrap();
+        let (chain, key) = (directory.certificate("shown"), directory.certificate_key("shown"));
+        fs::rename(authority.certificate("next"), &chain).unwrap();
+        fs::rename(authority.certificate_key("next"), &key).unwrap();
+        AccessConfig { tls_cert: Some(chain), tls_key: Some(key), ..AccessConfig::default() }
+    }
+
+    fn generate(directory: &Path) -> Keyring {
+        let keyring = Keyring::at(directory);
+        keyring.generate().unwrap();
+        keyring
+    }
+
+    #[test]
+    fn a_renewal_must_cover_the_host_of_each_port() {
+        let directory = tempfile::tempdir().unwrap();
+        let (keyring, address) = (generate(directory.path()), "127.0.0.1:1".parse().unwrap());
+        for (advertised, host) in [(Some("pages:1"), "pages"), (None, "127.0.0.1")] {
+            let config = install(&keyring, &keyring, &["web", host, "spare"]);
+            let ports = [(address, advertised), (address, Some("https://web:2"))];
+            let (keys, _) = ServerKeys::open(
+                &AccessConfig { tls_ca: Some(keyring.authority()), ..config },
+                &ports,
+            )
+            .unwrap();
+            for (hosts, is_taken) in
+                [(&["web"][..], false), (&[host], false), (&["web", host], true)]
+            {
+                install(&keyring, &keyring, hosts);
+                assert_eq!(keys.renew().is_ok(), is_taken, "{hosts:?}");
+            }
+        }
+    }
+
+    /// The environment names the machine's authorities, so the test runs itself again in another one.
+    #[test]
+    fn without_an_authority_of_its_own_a_renewal_must_satisfy_the_machines() {
+        const KEYS: &str = "TIDEWELL_TEST_MACHINE_KEYS";
+        let directory = tempfile::tempdir().unwrap();
+        let fresh = generate(directory.path());
+        let Some(trusted) = env::var_os(KEYS).map(Keyring::at) else {
+            let mut again = process::Command::new(env::current_exe().unwrap());
+            again.arg("without_an_authority_of_its_own").env(KEYS, directory.path());
+            let output = again.env("SSL_CERT_FILE", fresh.authority()).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stdout);
+            return assert!(said.contains("ok. 1 passed"), "{said}");
+        };
+        let config = install(&trusted, &trusted, &["127.0.0.1"]);
+        let (keys, _) =
+            ServerKeys::open(&config, &[("127.0.0.1:1".parse().unwrap(), None)]).unwrap();
+        for (authority, is_taken) in [(&fresh, false), (&trusted, true)] {
+            install(&trusted, authority, &["127.0.0.1"]);
+            assert_eq!(keys.renew().is_ok(), is_taken);
+        }
     }
 }

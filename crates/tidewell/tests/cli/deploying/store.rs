@@ -124,7 +124,7 @@ async fn serve_with_tls(keyring: &Keyring, plain_url: String) -> String {
         ..AccessConfig::default()
     };
     let address = "127.0.0.1:0".parse().unwrap();
-    let (keys, network) = ServerKeys::open(&access, &[address], None).unwrap();
+    let (keys, network) = ServerKeys::open(&access, &[(address, None)]).unwrap();
     let mut listener = network.listen(address).unwrap();
     let url = format!("https://{}", listener.address());
     tokio::spawn(async move {
