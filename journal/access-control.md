@@ -63,7 +63,8 @@ that is meant for each fault.
 ## What it does not do
 
 - A token cannot be withdrawn, other than by replacing the key and restarting. Keep them short.
-- A token is for a name, and not for one incarnation.
+- A token is for a name, and not for one incarnation. Its [time of issue](charging-at-the-front.md)
+  was added later, to keep it from the next tenant of that name.
 - Servers and controllers have tokens for administration, so a server that is broken into is an
   administrator. It has the bucket's credentials in any case.
 - etcd is reached without a client certificate or a password.

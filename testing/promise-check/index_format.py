@@ -129,7 +129,8 @@ def parse_root(data):
         r.take(1),
         [r.varint() for _ in range(2 * r.varint())],
     )  # the timeline
-    for _ in range(3 * bool(flags & 16) + 4 * bool(flags & 32)):  # usage and limits
+    # Usage, limits and succession.
+    for _ in range(3 * bool(flags & 16) + 4 * bool(flags & 32) + 2 * bool(flags & 64)):
         r.varint()
     for _ in range(r.varint()):
         key = f"objects/{root['tenant']}/{root['created']}/{r.varint()}-{r.varint()}.chunk"

@@ -12,7 +12,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
 use tempfile::TempDir;
-use tidewell_auth::{Claims, Grants, Scope, Token, Verifier};
+use tidewell_auth::{Claims, Grants, IssueTime, Scope, Token, Verifier};
 use tidewell_protocol::wire::Operation;
 use tidewell_types::Mark;
 
@@ -64,7 +64,12 @@ fn try_out(header: &str, claims: &[u8]) -> bool {
 
 /// A token that the key of [`write_public_key`] has signed, and that never expires.
 pub fn issue(scope: Scope) -> Token {
-    let claims = serde_json::to_vec(&Claims { scope, expiry_unix_seconds: u64::MAX }).unwrap();
+    let claims = serde_json::to_vec(&Claims {
+        scope,
+        expiry_unix_seconds: u64::MAX,
+        issued: IssueTime::ANY_TENANT,
+    })
+    .unwrap();
     sign(&message(HEADER, &claims), &TRUSTED).parse().unwrap()
 }
 

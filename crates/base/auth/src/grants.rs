@@ -11,6 +11,7 @@ use tidewell_protocol::token::Token;
 use tidewell_protocol::wire::Operation;
 use tidewell_types::{Error, TenantName};
 
+use crate::issue_time::IssueTime;
 use crate::scope::{Claims, Scope, time_left};
 use crate::signing::Verifier;
 
@@ -18,18 +19,68 @@ const MOST_TENANTS: usize = 64 << 10;
 /// A forgery costs as much to verify as dozens of reads, on a thread that others' reads need.
 const FORGERIES_A_SECOND: u32 = 8;
 
-/// When the right to each thing ends, in seconds since 1970. Never having had it is 0.
+/// The terms on which a request is allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// How much longer its token lasts.
+    pub time_left: Duration,
+    /// Must be [checked](IssueTime::check) once the request's tenant has been found.
+    pub issued: IssueTime,
+}
+
+impl Grant {
+    /// What everybody has from a process without keys.
+    pub const UNLIMITED: Grant = Grant { time_left: Duration::MAX, issued: IssueTime::ANY_TENANT };
+}
+
+/// When a token was issued, and the Unix second in which it expires. No token has zeros.
 #[derive(Clone, Copy, Default)]
-struct Expiry {
-    read: u64,
-    write: u64,
+struct Term {
+    issued: IssueTime,
+    expiry: u64,
+}
+
+/// The two tokens that count for one right. They are not merged, or a new token would lend its date
+/// to one that lasts longer and is for an earlier tenant.
+#[derive(Clone, Copy, Default)]
+struct Right {
+    newest: Term,
+    longest: Term,
+}
+
+impl Right {
+    fn add(&mut self, term: Term, now: Duration) {
+        let Right { newest, longest } = self;
+        if newest.expiry <= now.as_secs()
+            || (term.issued, term.expiry) > (newest.issued, newest.expiry)
+        {
+            *newest = term;
+        }
+        if (term.expiry, term.issued) > (longest.expiry, longest.issued) {
+            *longest = term;
+        }
+    }
+
+    #[inline]
+    fn grant(&self, now: Duration) -> Option<Grant> {
+        let grant =
+            |Term { issued, expiry }| Some(Grant { time_left: time_left(expiry, now)?, issued });
+        grant(self.newest).or_else(|| grant(self.longest))
+    }
+}
+
+/// The rights to one tenant's name.
+#[derive(Clone, Copy, Default)]
+struct Rights {
+    read: Right,
+    write: Right,
 }
 
 /// The rights of one connection. They only ever grow, until they expire.
 pub struct Grants {
     verifier: Arc<Verifier>,
     admin_expiry: u64,
-    tenants: HashMap<TenantName, Expiry>,
+    tenants: HashMap<TenantName, Rights>,
     /// What the names in `tenants` take on the heap.
     name_bytes: usize,
     /// Of its tokens that allow any writing at all, the one that lasts longest.
@@ -79,12 +130,16 @@ impl Grants {
             }
             Scope::Read(tenant) | Scope::Write(tenant) => {
                 admit(&claims, self.table_bytes_with(tenant)?)?;
-                let Expiry { read, write } =
+                let Rights { read, write } =
                     self.tenants.entry(tenant.clone()).or_insert_with(|| {
                         self.name_bytes += name_bytes(tenant);
-                        Expiry::default()
+                        Rights::default()
                     });
-                (*read, *write) = (until.max(*read), write_until.max(*write));
+                let term = Term { issued: claims.issued, expiry: until };
+                read.add(term, now);
+                if write_until > 0 {
+                    write.add(term, now);
+                }
             }
         }
         if write_until > self.last_to_write.as_ref().map_or(0, |last| last.expiry_unix_seconds) {
@@ -115,36 +170,43 @@ impl Grants {
     /// Builds the table anew, since removing entries would free none of its memory.
     fn forget_expired(&mut self, now: Duration) {
         let length = self.tenants.len();
-        self.tenants.retain(|_, expiry| expiry.read > now.as_secs());
+        self.tenants.retain(|_, rights| rights.read.longest.expiry > now.as_secs());
         if self.tenants.len() < length {
             self.tenants = self.tenants.drain().collect();
             self.name_bytes = self.tenants.keys().map(name_bytes).sum();
         }
     }
 
-    /// For how much longer it may do this to that tenant. Fails if it may not.
+    /// On what terms it may do this to that tenant. Fails if it may not.
     #[inline]
-    pub fn check(&self, tenant: &TenantName, operation: &Operation) -> Result<Duration, Error> {
+    pub fn check(&self, tenant: &TenantName, operation: &Operation) -> Result<Grant, Error> {
         let is_write = match operation {
             Operation::Read { .. } | Operation::ChangedPages(_) | Operation::Watch { .. } => false,
             Operation::Append { .. } | Operation::Flush { .. } | Operation::Lock { .. } => true,
         };
-        let Expiry { read, write } = self.tenants.get(tenant).copied().unwrap_or_default();
-        let expiry = self.admin_expiry.max(if is_write { write } else { read });
-        time_left(expiry, (self.verifier.clock)()).ok_or_else(|| lacking(tenant, is_write, expiry))
+        let now = (self.verifier.clock)();
+        if let Some(time_left) = time_left(self.admin_expiry, now) {
+            return Ok(Grant { time_left, issued: IssueTime::ANY_TENANT });
+        }
+        let right = self.tenants.get(tenant).map(|it| if is_write { &it.write } else { &it.read });
+        right.and_then(|right| right.grant(now)).ok_or_else(|| {
+            let expiry = right.map_or(0, |right| right.longest.expiry);
+            lacking(tenant, is_write, expiry.max(self.admin_expiry))
+        })
     }
 
     /// The widest right that it now has to `tenant`, with the time at which that right ends.
     pub fn claims_for(&self, tenant: &TenantName) -> Claims {
-        let Expiry { read, write } = self.tenants.get(tenant).copied().unwrap_or_default();
-        let (scope, expiry_unix_seconds) = if self.is_admin() {
-            (Scope::Admin, self.admin_expiry)
-        } else if time_left(write, (self.verifier.clock)()).is_some() {
+        let rights = self.tenants.get(tenant).copied().unwrap_or_default();
+        let (read, write) = (rights.read.longest, rights.write.longest);
+        let (scope, Term { issued, expiry }) = if self.is_admin() {
+            (Scope::Admin, Term { issued: IssueTime::ANY_TENANT, expiry: self.admin_expiry })
+        } else if time_left(write.expiry, (self.verifier.clock)()).is_some() {
             (Scope::Write(tenant.clone()), write)
         } else {
             (Scope::Read(tenant.clone()), read)
         };
-        Claims { scope, expiry_unix_seconds }
+        Claims { scope, expiry_unix_seconds: expiry, issued }
     }
 
     /// Whether it has a valid token for administration.
@@ -166,7 +228,7 @@ impl Grants {
 
 /// A hash table has a control byte for each slot, and keeps an eighth of its slots empty.
 fn slot_bytes(capacity: usize) -> usize {
-    (size_of::<(TenantName, Expiry)>() + 1) * capacity * 8 / 7
+    (size_of::<(TenantName, Rights)>() + 1) * capacity * 8 / 7
 }
 
 /// A name lies behind two reference counts.

@@ -11,6 +11,7 @@
 mod credentials;
 mod files;
 mod grants;
+mod issue_time;
 mod keyring;
 mod scope;
 #[cfg(feature = "serving")]
@@ -20,7 +21,8 @@ mod trust;
 
 pub use credentials::Credentials;
 pub use files::{KeyError, read_token};
-pub use grants::Grants;
+pub use grants::{Grant, Grants};
+pub use issue_time::IssueTime;
 pub use keyring::Keyring;
 pub use scope::{Claims, Clock, Scope, highest_lsn_for_writer, system_clock};
 pub use signing::{Signer, Verifier};

@@ -4,9 +4,11 @@ use std::fmt;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidewell_protocol::token::Token;
 use tidewell_types::{Error, Lsn, TenantName};
+
+use crate::issue_time::IssueTime;
 
 /// Tells the time since 1970.
 pub type Clock = fn() -> Duration;
@@ -77,15 +79,27 @@ pub struct Claims {
     #[serde(flatten)]
     pub scope: Scope,
     /// The first second at which it is no longer valid, counted from 1970.
-    #[serde(rename = "exp")]
+    #[serde(rename = "exp", deserialize_with = "whole_seconds")]
     pub expiry_unix_seconds: u64,
+    /// When it was issued.
+    #[serde(rename = "iat", default)]
+    pub issued: IssueTime,
+}
+
+/// A time in a JWT may have a fraction, which is dropped.
+fn whole_seconds<'de, D: Deserializer<'de>>(time: D) -> Result<u64, D::Error> {
+    f64::deserialize(time).map(|seconds| seconds as u64)
 }
 
 impl Claims {
     /// Claims that last from now for `lifetime`, and for less than a second more.
     pub fn lasting(scope: Scope, lifetime: Duration) -> Claims {
         let end = system_clock().saturating_add(lifetime);
-        Claims { scope, expiry_unix_seconds: end.as_secs().saturating_add(1) }
+        Claims {
+            scope,
+            expiry_unix_seconds: end.as_secs().saturating_add(1),
+            issued: IssueTime::now(),
+        }
     }
 
     /// What a token says of itself, which is no reason to believe it.
@@ -93,6 +107,11 @@ impl Claims {
         // The decoder's own complaint could quote the token.
         jsonwebtoken::dangerous::insecure_decode_claims(token.expose())
             .map_err(|_| Error::unauthorized("that is not a token of Tidewell's"))
+    }
+
+    /// The time that decides which tenant of a name they are for.
+    pub fn tenant_issued(&self) -> IssueTime {
+        if self.scope == Scope::Admin { IssueTime::ANY_TENANT } else { self.issued }
     }
 
     /// How much longer they hold at `now`. Fails if they have expired.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewell_auth::{Claims, Grants, Keyring, Scope, Token, Verifier, trusting};
+use tidewell_auth::{Claims, Grants, IssueTime, Keyring, Scope, Token, Verifier, trusting};
 use tidewell_protocol::wire::Operation;
 use tidewell_types::{ErrorCode, Lsn, Mark, TenantName};
 
@@ -31,7 +31,13 @@ impl Keys {
     }
 
     fn token(&self, scope: Scope, expiry_unix_seconds: u64) -> Token {
-        self.0.issue(&Claims { scope, expiry_unix_seconds }).unwrap()
+        self.0
+            .issue(&Claims {
+                scope,
+                expiry_unix_seconds,
+                issued: IssueTime { unix_ms: NOW.get().as_millis() as u64 },
+            })
+            .unwrap()
     }
 }
 
@@ -50,7 +56,7 @@ fn a_token_holds_until_the_moment_that_it_names_even_once_it_is_remembered() {
         let (mut grants, token) = (keys.grants(), keys.token(scope, 100));
         NOW.set(Duration::from_millis(99_999));
         present(&mut grants, &token).unwrap();
-        assert_eq!(grants.check(&shop(), &READ), Ok(Duration::from_millis(1)));
+        assert_eq!(grants.check(&shop(), &READ).unwrap().time_left, Duration::from_millis(1));
         NOW.set(Duration::from_secs(100));
         assert!(grants.check(&shop(), &READ).is_err() && !grants.may_write());
         assert_eq!(present(&mut grants, &token), Err(ErrorCode::Unauthorized));
@@ -109,7 +115,11 @@ fn claims_are_as_the_protocol_shows_them_and_doubtful_ones_are_refused() {
     let read = |json: &str| serde_json::from_str::<Claims>(json).ok();
     let (_, shown) =
         include_str!("../../../../docs/protocol.md").split_once("```json claims").unwrap();
-    let claims = Claims { scope: Scope::Write(shop()), expiry_unix_seconds: 1_798_761_600 };
+    let claims = Claims {
+        scope: Scope::Write(shop()),
+        expiry_unix_seconds: 1_798_761_600,
+        issued: IssueTime { unix_ms: 1_798_758_000_250 },
+    };
     assert_eq!(read(shown.split_once("```").unwrap().0), Some(claims));
     for doubtful in [
         r#"{"scope": "admin"}"#,
@@ -138,4 +148,22 @@ fn a_certificate_inside_a_database_is_not_trusted() {
     assert!(trusting(&path).is_ok());
     fs::write(&path, format!("SQLite format 3\0\n{pem}")).unwrap();
     assert!(trusting(&path).is_err());
+}
+
+#[test]
+fn a_new_token_does_not_lend_its_date_to_an_older_one_that_allows_more_or_lasts_longer() {
+    let (keys, flush) = (Keys::new(), Operation::Flush { through: Mark::default() });
+    let old = keys.token(Scope::Write(shop()), 100);
+    NOW.set(Duration::from_secs(5));
+    let mut tokens = [old, keys.token(Scope::Read(shop()), 10)];
+    for _ in 0..2 {
+        NOW.set(Duration::from_secs(5));
+        let mut grants = keys.grants();
+        tokens.iter().for_each(|token| present(&mut grants, token).unwrap());
+        let issued_ms = |operation| grants.check(&shop(), operation).unwrap().issued.unix_ms;
+        assert_eq!([&READ, &flush].map(issued_ms), [5000, 1000]);
+        NOW.set(Duration::from_secs(10));
+        assert_eq!(grants.check(&shop(), &READ).unwrap().issued.unix_ms, 1000);
+        tokens.reverse();
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::registry::Registry;
+use tidewell_auth::IssueTime;
 use tidewell_engine::{Host, Tenant};
 use tidewell_protocol::control::{Attach, Outcome, Session};
 use tidewell_protocol::http::{ServerStatus, ThrottledTenant};
@@ -67,16 +68,18 @@ impl Server {
     /// The tenant that a request names, once its serving lease lets it answer that request. A server
     /// that is starting cannot tell yet, so it waits.
     ///
-    /// `arrived` must be no earlier than the moment at which the request was received.
+    /// `arrived` must be no earlier than the moment at which the request was received. `issued` is
+    /// that of the request's token, which may be for an earlier tenant of the name.
     pub async fn find(
         &self,
         name: &TenantName,
         incarnation: Option<Incarnation>,
         generation: Option<Generation>,
+        issued: IssueTime,
         arrived: Instant,
         wait: Duration,
     ) -> Result<Tenant, Error> {
-        if let Some(tenant) = self.find_attached(name, incarnation, generation, arrived)? {
+        if let Some(tenant) = self.find_attached(name, incarnation, generation, issued, arrived)? {
             return Ok(tenant);
         }
         Box::pin(async {
@@ -87,7 +90,7 @@ impl Server {
             if !self.ignores_lease_of(&tenant) {
                 tenant.wait_for_lease(arrived, left()).await?;
             }
-            tenant.named_as(incarnation, generation)
+            open_to(tenant.named_as(incarnation, generation)?, name, issued)
         })
         .await
     }
@@ -98,13 +101,14 @@ impl Server {
         name: &TenantName,
         incarnation: Option<Incarnation>,
         generation: Option<Generation>,
+        issued: IssueTime,
         arrived: Instant,
     ) -> Result<Option<Tenant>, Error> {
         let tenant = self.host.attached(name).filter(|_| self.registered.initialized());
         // The lease comes first, since a replaced owner's final refusals would be untrue too.
         match tenant {
             Some(tenant) if self.ignores_lease_of(&tenant) || tenant.may_answer(arrived)? => {
-                tenant.named_as(incarnation, generation).map(Some)
+                open_to(tenant.named_as(incarnation, generation)?, name, issued).map(Some)
             }
             _ => Ok(None),
         }
@@ -177,4 +181,10 @@ impl Server {
                 .collect(),
         }
     }
+}
+
+/// Fails if a token that was `issued` then is for an earlier tenant of the name.
+#[inline]
+pub fn open_to(tenant: Tenant, name: &TenantName, issued: IssueTime) -> Result<Tenant, Error> {
+    issued.check(name, tenant.tokens_from_unix_ms()).map(|()| tenant)
 }

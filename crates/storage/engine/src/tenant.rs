@@ -113,6 +113,11 @@ impl Tenant {
         self.0.incarnation
     }
 
+    /// Tokens that were issued before this Unix millisecond are for earlier tenants of its name.
+    pub fn tokens_from_unix_ms(&self) -> u64 {
+        self.0.tokens_from_unix_ms
+    }
+
     /// Whether its serving lease lets it answer a request now. `arrived` must be no earlier than
     /// the moment at which the request was received.
     pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {

@@ -22,8 +22,8 @@ use crate::commit::{CommitError, Committer, encode_checked, settle};
 use crate::cut::Rewind;
 use crate::errors::{Corruption, IndexError, MARKED_DAMAGED};
 use crate::index::{
-    Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, Retired, RetiredFor, Timeline,
-    TooManyRetired,
+    Header, Index, IndexBudget, LayerMap, MOST_RETIRED, NoRoom, Retired, RetiredFor, Succession,
+    Timeline, TooManyRetired,
 };
 
 /// How long a deleted or replaced tenant is kept, unless the request says otherwise.
@@ -279,6 +279,8 @@ impl Attached {
         let previous = self.header();
         let mut next = previous.next().with_tenant_of(tenant);
         next.state = state;
+        let now_ms = self.store.unix_ms().max(self.leader_seconds.saturating_mul(1000));
+        next.succession = Succession::after(previous, state, tenant, now_ms);
         next.version = previous.version.saturating_add(1);
         next.is_released = state == IndexState::Tombstone;
         if state != IndexState::Tombstone {

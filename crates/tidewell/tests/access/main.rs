@@ -9,6 +9,7 @@ mod large_appends;
 mod memory;
 mod positions;
 mod reports;
+mod reused_names;
 mod rig;
 mod routes;
 mod secrets;

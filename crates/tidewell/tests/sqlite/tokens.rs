@@ -73,7 +73,8 @@ async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_
     assert_eq!(reader.ok("SELECT n FROM t;").await, "1");
     writer.ok("PRAGMA synchronous=NORMAL; UPDATE t SET n = 2;").await;
 
-    let expired = Claims { scope: Scope::Write(shop.clone()), expiry_unix_seconds: 1 };
+    let expired =
+        Claims { expiry_unix_seconds: 1, ..Claims::lasting(Scope::Write(shop.clone()), AN_HOUR) };
     let expired = rig.cluster.keys().unwrap().keyring.issue(&expired).unwrap();
     fs::write(rig.dir.path().join("token"), expired.expose()).unwrap();
     // Only the first statement with the new token has the old connection.

@@ -44,6 +44,7 @@ use super::lanes::{Lane, Lanes};
 use super::pace::{STALL_LIMIT, patience};
 use super::rules::{Need, need};
 use super::server_keys::ServerKeys;
+use crate::grants::Grant;
 use crate::scope::Scope;
 
 /// Bounds a request's head, and with it what a connection holds that no budget counts.
@@ -56,7 +57,7 @@ const MOST_CHARGED_ANSWER_BYTES: u64 = 64 << 20;
 
 /// A router, and all that protects it.
 pub struct AuthMiddleware {
-    /// Its handlers find the caller's [`Scope`] among the request's extensions.
+    /// Its handlers find the caller's [`Scope`] and [`Grant`] among the request's extensions.
     pub router: Router,
     /// The keys.
     pub keys: ServerKeys,
@@ -151,10 +152,10 @@ impl AuthMiddleware {
         match self.admit(&request, permit) {
             // No limit on connections would bound the work of strangers who could pipeline requests.
             Ok(None) => closing(self.route(request.map(|_| Body::empty())).await),
-            Ok(Some((scope, time_left))) => {
+            Ok(Some((scope, grant))) => {
                 lane.send_replace(Lane::of_path(request.uri().path()));
                 let eviction = permit.lock().eviction();
-                let response = self.route_for(scope, time_left, eviction, request).await;
+                let response = self.route_for(scope, grant, eviction, request).await;
                 let may_stay_open = permit.lock().release();
                 if may_stay_open { response } else { closing(response) }
             }
@@ -162,13 +163,13 @@ impl AuthMiddleware {
         }
     }
 
-    /// Claims the permit, and tells the caller's scope and how long it lasts. `None` is a stranger
+    /// Claims the permit, and tells the caller's scope and its terms. `None` is a stranger
     /// who asks for what anybody may have.
     fn admit(
         &self,
         request: &Request,
         permit: &Mutex<ConnectionPermit>,
-    ) -> Result<Option<(Scope, Duration)>, Box<Response>> {
+    ) -> Result<Option<(Scope, Grant)>, Box<Response>> {
         let need = need(request.method(), request.uri().path());
         // A browser adds no token by itself, so only a process without keys can be misled by one.
         // What needs no token tells nothing, and a link from another site may lead to the console.
@@ -176,7 +177,7 @@ impl AuthMiddleware {
             check_host(request.headers(), &self.keys.allowed_hosts).map_err(forbidden)?;
             check_same_origin(request.headers()).map_err(forbidden)?;
         }
-        let (scope, time_left) = match (self.identify(request.headers(), &need), &need) {
+        let (scope, grant) = match (self.identify(request.headers(), &need), &need) {
             (Ok(identity), _) => identity,
             (Err(_), Need::Nothing) => return Ok(None),
             (Err(error), _) => return Err(unauthenticated(error).into()),
@@ -186,13 +187,15 @@ impl AuthMiddleware {
         }
         permit
             .lock()
-            .claim(&scope, time_left)
+            .claim(&scope, grant.time_left)
             .map_err(|full| Refusal::from(full).into_response())?;
-        Ok(Some((scope, time_left)))
+        Ok(Some((scope, grant)))
     }
 
-    fn identify(&self, headers: &HeaderMap, need: &Need) -> Result<(Scope, Duration), Error> {
-        let Some(verifier) = &self.keys.verifier else { return Ok((Scope::Admin, Duration::MAX)) };
+    fn identify(&self, headers: &HeaderMap, need: &Need) -> Result<(Scope, Grant), Error> {
+        let Some(verifier) = &self.keys.verifier else {
+            return Ok((Scope::Admin, Grant::UNLIMITED));
+        };
         let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let bearer = header.and_then(|header| header.split_once(' '));
         let Some((_, token)) = bearer.filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"))
@@ -203,13 +206,17 @@ impl AuthMiddleware {
             }));
         };
         let claims = verifier.verify(&token.trim().parse()?)?;
-        claims.time_left((verifier.clock)()).map(|time_left| (claims.scope, time_left))
+        let grant = Grant {
+            time_left: claims.time_left((verifier.clock)())?,
+            issued: claims.tenant_issued(),
+        };
+        Ok((claims.scope, grant))
     }
 
     async fn route_for(
         &self,
         scope: Scope,
-        time_left: Duration,
+        grant: Grant,
         eviction: CancellationToken,
         request: Request,
     ) -> Response {
@@ -219,6 +226,7 @@ impl AuthMiddleware {
             .then(|| Arc::new(Mutex::new(self.arriving.lease(&scope, eviction.clone()))));
         let mut request = request.map(|body| metered(body, lease.clone()));
         request.extensions_mut().insert(scope.clone());
+        request.extensions_mut().insert(grant);
         // From here on the handler may have acted, so only a request that reads can still be refused.
         let only_reads = request.method().is_safe();
         let cut_short = |error: Error| match error.code {
@@ -227,7 +235,7 @@ impl AuthMiddleware {
             _ => Refusal::from(error).into_response(),
         };
         let expired = |_| cut_short(Error::unauthorized("the token expired meanwhile"));
-        let response = timeout(time_left, self.route(request)).await.unwrap_or_else(expired);
+        let response = timeout(grant.time_left, self.route(request)).await.unwrap_or_else(expired);
         match response.body().size_hint().exact() {
             Some(bytes) if bytes > SMALL_BODY_BYTES as u64 && !is_admin => {
                 let charged = charged(response, bytes, self.arriving.lease(&scope, eviction)).await;

@@ -18,7 +18,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidewell_auth::serving::{Budget, ConnectionPermit, Lease, ServerKeys};
-use tidewell_auth::{Claims, Grants, Scope, Token, highest_lsn_for_writer, system_clock};
+use tidewell_auth::{Claims, Grant, Grants, Scope, Token, highest_lsn_for_writer, system_clock};
 use tidewell_protocol::wire::{Operation, Request};
 use tidewell_types::{Error, Lsn, TenantName};
 
@@ -233,22 +233,21 @@ impl Caller {
         presented
     }
 
-    /// Fails unless it may make this request. Cuts the wait short to end with the token, or a read
-    /// of a position far ahead would see what is written long afterwards.
+    /// Fails unless it may make this request. Its wait must end with the grant, or a read of a
+    /// position far ahead would see what is written long afterwards.
     #[inline]
     pub fn check(
         &mut self,
         admission: &Admission,
         tenant: &TenantName,
         operation: &Operation,
-        wait: Duration,
-    ) -> Result<Duration, Error> {
-        let Some(grants) = &self.grants else { return Ok(wait) };
-        let time_left = grants.check(tenant, operation)?;
+    ) -> Result<Grant, Error> {
+        let Some(grants) = &self.grants else { return Ok(Grant::UNLIMITED) };
+        let grant = grants.check(tenant, operation)?;
         if self.account.valid_payer().is_none() {
             self.account.charge_to(admission, grants.claims_for(tenant))?;
         }
-        Ok(wait.min(time_left))
+        Ok(grant)
     }
 
     /// The highest position that this request may append at.

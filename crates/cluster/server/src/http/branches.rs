@@ -7,6 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::Uri;
+use tidewell_auth::IssueTime;
 use tidewell_engine::Tenant;
 use tidewell_protocol::control::{Lend, Locate, ORDER_LIMIT, Origin};
 use tidewell_protocol::http::{CommitInfo, CommitsQuery, DEFAULT_COMMITS, MOST_COMMITS};
@@ -45,7 +46,9 @@ async fn with_owned<T, Work: Future<Output = Result<T, Error>>>(
     incarnation: Incarnation,
     work: impl FnOnce(Tenant) -> Work,
 ) -> Answer<T> {
-    let found = server.find(name, Some(incarnation), None, Instant::now(), OPENING_WAIT).await;
+    let found = server
+        .find(name, Some(incarnation), None, IssueTime::ANY_TENANT, Instant::now(), OPENING_WAIT)
+        .await;
     // `moved` would be a redirect, and only the leader can say that a tenant is gone.
     match work(found.map_err(Error::unavailable)?).await {
         Err(error) if error.code == ErrorCode::Moved => Err(Error::unavailable(error).into()),

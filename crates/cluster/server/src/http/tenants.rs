@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewell_auth::{Scope, highest_lsn_for_writer};
+use tidewell_auth::{Grant, IssueTime, Scope, highest_lsn_for_writer};
 use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, JsonChangedPages, JsonPart, Lock, LsnAt, LsnAtQuery,
@@ -41,6 +41,7 @@ pub struct Asked {
     pub server: Arc<Server>,
     name: TenantName,
     target: TargetQuery,
+    issued: IssueTime,
     wait_ms: Option<u32>,
 }
 
@@ -54,7 +55,8 @@ impl FromRequestParts<Arc<Server>> for Asked {
         }
         let Named(name) = Named::from_request_parts(parts, server).await?;
         let (target, Wait { wait_ms }) = (query(&parts.uri)?, query(&parts.uri)?);
-        Ok(Asked { server: server.clone(), name, target, wait_ms })
+        let issued = parts.extensions.get::<Grant>().map(|it| it.issued).unwrap_or_default();
+        Ok(Asked { server: server.clone(), name, target, issued, wait_ms })
     }
 }
 
@@ -66,7 +68,9 @@ impl Asked {
     pub async fn find(&self) -> Result<Tenant, Error> {
         let TargetQuery { incarnation, generation } = self.target;
         let wait = self.wait(DEFAULT_WAIT_MS);
-        self.server.find(&self.name, incarnation, generation, Instant::now(), wait).await
+        self.server
+            .find(&self.name, incarnation, generation, self.issued, Instant::now(), wait)
+            .await
     }
 
     /// The tenant, and how much of the request's wait is left once it has been found.

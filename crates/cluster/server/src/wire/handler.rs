@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
+use tidewell_auth::IssueTime;
 use tidewell_engine::{Progress, Tenant, UnfinishedRead};
 use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
 use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
@@ -16,6 +17,8 @@ use crate::wire::buffer::{Answer, Buffer, pack_slot};
 /// A request for pages that has not begun.
 pub struct Read {
     pub target: Target,
+    /// When its token was issued.
+    pub issued: IssueTime,
     pub lsn: Lsn,
     pub pages: Vec<PageNo>,
     /// A moment after it was received, by which its tenant's serving lease judges it.
@@ -41,8 +44,13 @@ impl Read {
     /// Its tenant, if that is attached and has ingested the position, so that the read can begin.
     pub fn tenant_if_ready(&self, server: &Server) -> Result<Option<Tenant>, Error> {
         let Target { tenant, incarnation, generation } = &self.target;
-        let tenant =
-            server.find_attached(tenant, Some(*incarnation), Some(*generation), self.arrived)?;
+        let tenant = server.find_attached(
+            tenant,
+            Some(*incarnation),
+            Some(*generation),
+            self.issued,
+            self.arrived,
+        )?;
         Ok(tenant.filter(|tenant| tenant.has_ingested(self.lsn)))
     }
 
@@ -51,11 +59,19 @@ impl Read {
         let Target { tenant, incarnation, generation } = &self.target;
         let left = || self.wait_until.saturating_duration_since(Instant::now());
         let (incarnation, generation) = (Some(*incarnation), Some(*generation));
-        let tenant = match server.find_attached(tenant, incarnation, generation, self.arrived)? {
+        let tenant = match server.find_attached(
+            tenant,
+            incarnation,
+            generation,
+            self.issued,
+            self.arrived,
+        )? {
             Some(tenant) => tenant,
             None => {
                 Box::pin(preload_before_opening(&server, &self)).await;
-                server.find(tenant, incarnation, generation, self.arrived, left()).await?
+                server
+                    .find(tenant, incarnation, generation, self.issued, self.arrived, left())
+                    .await?
             }
         };
         tenant.wait_for_log(self.lsn, left()).await?;
@@ -118,6 +134,7 @@ impl Read {
 pub async fn answer_log_request(
     server: ServerRef,
     target: Target,
+    issued: IssueTime,
     wait: Duration,
     highest_lsn: Lsn,
     operation: Operation,
@@ -125,7 +142,7 @@ pub async fn answer_log_request(
     let began = Instant::now();
     if wait.is_zero()
         && let Some(error) =
-            Box::pin(take_before_opening(&server, &target, highest_lsn, &operation)).await
+            Box::pin(take_before_opening(&server, &target, issued, highest_lsn, &operation)).await
     {
         return refusal(error);
     }
@@ -133,7 +150,9 @@ pub async fn answer_log_request(
     if matches!(operation, Operation::Append { .. }) {
         server.host.prefetch_append(&tenant);
     }
-    let tenant = match server.find(&tenant, Some(incarnation), Some(generation), began, wait).await
+    let tenant = match server
+        .find(&tenant, Some(incarnation), Some(generation), issued, began, wait)
+        .await
     {
         Ok(tenant) => tenant,
         Err(error) => return refusal(error),

@@ -32,6 +32,7 @@ use foldhash::HashMap;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidewell_auth::Grant;
 use tidewell_auth::serving::Lease;
 use tidewell_cache::{has_disk_backlog, wait_for_disk_backlog};
 use tidewell_protocol::wire::{Frame, Operation, Pages, Request, Response, Target};
@@ -236,10 +237,12 @@ impl Requests {
         now: Instant,
     ) -> Result<(), Error> {
         let id = frame.id;
-        let wait = self.caller.check(&self.server.admission, &target.tenant, &operation, wait)?;
+        let Grant { time_left, issued } =
+            self.caller.check(&self.server.admission, &target.tenant, &operation)?;
+        let wait = wait.min(time_left);
         self.server.visits.note();
         let Operation::Read { lsn, pages } = operation else {
-            return self.start_log_request(id, target, wait, operation, lease);
+            return self.start_log_request(id, target, issued, wait, operation, lease);
         };
         // The outbox bounds the answers of small reads, but one large answer overshoots it by far.
         let mut reserved = None;
@@ -257,6 +260,7 @@ impl Requests {
         }
         let read = Read {
             target,
+            issued,
             lsn,
             pages,
             arrived: now,

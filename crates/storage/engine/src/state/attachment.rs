@@ -39,6 +39,7 @@ pub struct Attachment {
     pub context: Arc<Context>,
     pub namespace: Arc<Namespace>,
     pub incarnation: Incarnation,
+    pub tokens_from_unix_ms: u64,
     pub generation: Generation,
     pub reader: Reader,
     pub writer: Writer,
@@ -110,6 +111,7 @@ impl Attachment {
             imaged_at: Mutex::new(Instant::now()),
             namespace: index.namespace().clone(),
             incarnation: index.incarnation(),
+            tokens_from_unix_ms: index.header().succession.tokens_from_unix_ms,
             generation: index.generation(),
             read_rate: RateLimiter::default(),
             log_rate: RateLimiter::default(),
@@ -141,6 +143,7 @@ impl Attachment {
         prefetch_for_writing(Arc::as_ptr(self).addr() - align_of::<Self>());
         prefetch_memory(&self.context);
         prefetch_memory(&self.incarnation);
+        prefetch_memory(&self.tokens_from_unix_ms);
         prefetch_memory(&self.generation);
         prefetch_memory(&self.cancel_flag);
         prefetch_memory(&self.writer.lease);

@@ -20,6 +20,7 @@ use super::header::{
 };
 use super::map::ChunkRef;
 use super::strata_format::{StrataLayout, put_strata, strata};
+use super::succession::Succession;
 use super::timeline::Timeline;
 
 /// Versions 1 and 2 are the roots from before indexes had numbers, and version 3 is the name key.
@@ -34,6 +35,7 @@ const HAS_SOURCE: u8 = 4;
 const IS_RESTORED: u8 = 8;
 const HAS_USAGE: u8 = 16;
 const HAS_LIMITS: u8 = 32;
+const HAS_SUCCESSION: u8 = 64;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -140,6 +142,7 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         (IS_RESTORED, header.restored_from.is_some()),
         (HAS_USAGE, header.usage != UsageCounts::default()),
         (HAS_LIMITS, !header.settings.limits.is_unlimited()),
+        (HAS_SUCCESSION, header.succession != Succession::default()),
     ];
     out.push(flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
@@ -178,12 +181,22 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         put_numbers(out, limits.map(|limit| limit.map_or(0, NonZeroU64::get)));
         put_varint(out, header.promised_log_bytes);
     }
+    if header.succession != Succession::default() {
+        let Succession { tokens_from_unix_ms, deleted_unix_ms } = header.succession;
+        put_numbers(out, [tokens_from_unix_ms, deleted_unix_ms]);
+    }
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     let flags = fields.u8()?;
     if flags
-        & !(IS_RELEASED | HAS_UNKNOWN_LISTS | HAS_SOURCE | IS_RESTORED | HAS_USAGE | HAS_LIMITS)
+        & !(IS_RELEASED
+            | HAS_UNKNOWN_LISTS
+            | HAS_SOURCE
+            | IS_RESTORED
+            | HAS_USAGE
+            | HAS_LIMITS
+            | HAS_SUCCESSION)
         != 0
     {
         return Err(Malformed::LATER_FORMAT);
@@ -212,6 +225,7 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
         timeline: Box::new(Timeline::decode(fields)?),
         usage: UsageCounts::default(),
         promised_log_bytes: 0,
+        succession: Succession::default(),
     };
     if flags & HAS_USAGE != 0 {
         header.usage = UsageCounts {
@@ -231,6 +245,10 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
             return Err(Malformed("it announces limits and has none"));
         }
         header.promised_log_bytes = fields.varint()?;
+    }
+    if flags & HAS_SUCCESSION != 0 {
+        header.succession =
+            Succession { tokens_from_unix_ms: fields.varint()?, deleted_unix_ms: fields.varint()? };
     }
     Ok(header)
 }

@@ -13,6 +13,7 @@ use tidewell_types::{
 };
 
 use super::moment::Moment;
+use super::succession::Succession;
 use super::timeline::Timeline;
 
 /// How many ends of appends an index remembers.
@@ -60,6 +61,8 @@ pub struct Header {
     /// Under a limit on stored bytes: an append that begins within this much log of the durable
     /// position may have been acknowledged, so the next owner must take it.
     pub promised_log_bytes: u64,
+    /// Which tokens are for this tenant.
+    pub succession: Succession,
     /// Earlier indexes whose objects are kept, oldest first.
     pub retired: Vec<Retired>,
     /// What this incarnation was restored or undeleted from.
@@ -184,6 +187,7 @@ impl Header {
             settings: TenantSettings::default(),
             usage: UsageCounts::default(),
             promised_log_bytes: 0,
+            succession: Succession::default(),
             retired: Vec::new(),
             restored_from: None,
             source: None,
@@ -219,6 +223,7 @@ impl Header {
             horizon: other.horizon,
             settings: other.settings,
             promised_log_bytes: 0,
+            succession: self.succession_with(other),
             restored_from: other.restored_from,
             source: other.source.clone(),
             marks: other.marks.clone(),

@@ -10,6 +10,7 @@ mod map;
 mod moment;
 mod snapshot;
 mod strata_format;
+mod succession;
 mod summary;
 mod timeline;
 
@@ -27,5 +28,6 @@ pub(crate) use map::{Chunk, ChunkRef};
 pub(crate) use moment::Moment;
 pub use snapshot::Index;
 pub(crate) use strata_format::{StrataLayout, strata};
+pub use succession::Succession;
 pub use summary::{NamedObject, RootSummary, TopDeltas, summarize_chunk, summarize_root};
 pub(crate) use timeline::{Stamp, Timeline};
