@@ -42,7 +42,15 @@ pub(crate) fn read(path: &Path) -> Result<String, KeyError> {
 /// The file must be text. PEM allows anything between its sections, so a statement of SQL could
 /// otherwise put an authority into a database or a journal, which always have a zero byte.
 pub(crate) fn read_pem<T: PemObject>(path: &Path, what: &'static str) -> Result<Vec<T>, KeyError> {
-    let text = read(path)?;
+    // Files that were joined may have had byte order marks, or lacked their last newlines.
+    let text = read(path)?.replace('\u{feff}', "").replace("----------BEGIN", "-----\n-----BEGIN");
+    // The parser would pass over such a section without a word.
+    if text
+        .lines()
+        .any(|line| !line.trim_start().starts_with('#') && line.rfind("-----BEGIN") > Some(0))
+    {
+        return Err(KeyError::Contents(path.into(), "PEM in which each BEGIN starts its line"));
+    }
     let sections = T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<T>, _>>();
     sections
         .ok()

@@ -84,6 +84,8 @@ impl Keyring {
         let authority_key = KeyPair::from_pem(&read(&path)?);
         let authority_key = authority_key.map_err(|_| KeyError::Contents(path, "a private key"))?;
         let mut params = described(CertificateParams::new(hosts)?, name, lifetime);
+        // OpenSSL takes a certificate for self-signed if it has the same subject as its authority.
+        params.distinguished_name.push(DnType::OrganizationalUnitName, "Nodes");
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
         let key = certificate_key()?;

@@ -5,6 +5,7 @@
 use std::path::Path;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use quick_cache::sync::Cache;
 use rustls::pki_types::{PrivatePkcs8KeyDer, SubjectPublicKeyInfoDer};
@@ -67,11 +68,40 @@ impl Verifier {
         if let Some(claims) = self.verified.get(&hash) {
             return Ok(claims);
         }
-        let decode = |key| jsonwebtoken::decode::<Claims>(text, key, &self.validation).ok();
-        let decoded = self.keys.iter().find_map(decode);
-        let forged = || Error::unauthorized("the token is not one that this cluster's key signed");
-        let claims = decoded.ok_or_else(forged)?.claims;
+        let claims = self.decode(token.expose())?;
         self.verified.insert(hash, claims.clone());
         Ok(claims)
     }
+
+    fn decode(&self, text: &str) -> Result<Claims, Error> {
+        for key in &self.keys {
+            match jsonwebtoken::decode::<Claims>(text, key, &self.validation)
+                .map_err(|why| why.into_kind())
+            {
+                Ok(decoded) => return Ok(decoded.claims),
+                Err(ErrorKind::InvalidSignature) => {}
+                Err(flaw) if is_signed_by(key, text) => return Err(wrong_claims(flaw)),
+                Err(_) => {}
+            }
+        }
+        Err(Error::unauthorized("the token is not one that this cluster's key signed"))
+    }
+}
+
+fn is_signed_by(key: &DecodingKey, token: &str) -> bool {
+    token.rsplit_once('.').is_some_and(|(message, signature)| {
+        jsonwebtoken::crypto::verify(signature, message.as_bytes(), key, Algorithm::EdDSA)
+            .unwrap_or(false)
+    })
+}
+
+fn wrong_claims(flaw: ErrorKind) -> Error {
+    let why = match flaw {
+        ErrorKind::InvalidAudience => {
+            "it has the claim aud, so it is meant for another service".into()
+        }
+        ErrorKind::ImmatureSignature => "the time in its claim nbf has yet to come".into(),
+        other => format!("its claims cannot be read: {}", jsonwebtoken::errors::Error::from(other)),
+    };
+    Error::unauthorized(format!("the token's signature is sound, but {why}"))
 }
