@@ -63,7 +63,7 @@ measured.
 | Reads that wait for log | The budget for early reads |
 | Reads in progress, and their answers | The budget for active reads |
 | Appends, flushes, locks, watches and lists that wait | The budget for log |
-| Lists of changed pages | The pool for loads, and then the budget for active reads ([bug](bugs/lists-of-changed-pages-passed-the-memory-budget.md)) |
+| Lists of changed pages | The pool for loads, and then the budget for sockets ([bug](bugs/lists-of-changed-pages-passed-the-memory-budget.md)) |
 | Other unsent answers | The budget for sockets; a connection stops reading at 512 KiB |
 | Spare buffers for answers | About 48 pages of each size on each thread |
 | HTTP heads and small bodies; JSON strings; error messages | 64 KiB; 128 KiB; 4 KiB |

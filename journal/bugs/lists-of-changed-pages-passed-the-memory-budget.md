@@ -19,7 +19,7 @@ charge, and an idle connection kept the buffer of the last list that it had sent
 
 A request borrows 320 KB from the pool for loads before it begins its list, in one loan with the
 tables that it must load. It holds no view while it waits. A finished list of more than 1 KiB is
-charged to the budget for active reads until it is sent, or else its request is refused as
+charged to the budget for sockets until it is sent, or else its request is refused as
 `overloaded`. Such a list has a buffer of its own.
 
 ## The test

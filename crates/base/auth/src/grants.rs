@@ -167,8 +167,9 @@ impl Grants {
         Ok(slot_bytes(capacity) + self.name_bytes + name_bytes(tenant))
     }
 
-    /// Builds the table anew, since removing entries would free none of its memory.
-    fn forget_expired(&mut self, now: Duration) {
+    /// Forgets the tokens that have expired by `now`. It builds the table anew, since removing
+    /// entries would free none of its memory.
+    pub fn forget_expired(&mut self, now: Duration) {
         let length = self.tenants.len();
         self.tenants.retain(|_, rights| rights.read.longest.expiry > now.as_secs());
         if self.tenants.len() < length {

@@ -1,22 +1,27 @@
 //! Tokens, lists of pages and the buffers of shared connections are charged, and to the right caller.
 
+use std::time::Duration;
+
+use reqwest::Method;
 use tidewell_auth::{Claims, Scope, Signer};
+use tidewell_emulator::{Control, Hold};
+use tidewell_local::Node;
 use tidewell_protocol::wire::{Header, Operation, Request, Response};
 use tidewell_types::{Change, Entry, ErrorCode, LogStretch, Lsn, PageNo};
 
 use crate::floods::large_append;
 use crate::memory::{next_append, padding, start_small};
-use crate::rig::{AN_HOUR, Rig, eventually, name};
+use crate::rig::{AN_HOUR, Rig, SERVER, eventually, name};
 use crate::wire::{Wire, code, encoded};
 
 /// The most tenants for which the Rust client shares a connection.
 const TENANTS: usize = 4096;
 
 /// The frames that present a token for each of so many tenants.
-fn token_frames(rig: &Rig, tenants: usize) -> Vec<Vec<u8>> {
+fn token_frames(rig: &Rig, tenants: usize, lifetime: Duration) -> Vec<Vec<u8>> {
     let signer = Signer::read(&rig.keyring().signing_key()).unwrap();
     Vec::from_iter((0..tenants).map(|number| {
-        let claims = Claims::lasting(Scope::Read(name(&format!("t{number}"))), AN_HOUR);
+        let claims = Claims::lasting(Scope::Read(name(&format!("t{number}"))), lifetime);
         encoded(&Request::Token(signer.sign(&claims).unwrap())).to_vec()
     }))
 }
@@ -35,7 +40,7 @@ async fn present_all(wire: &mut Wire, frames: &[Vec<u8>]) -> Option<Response> {
 
 /// Opens connections that `shop` pays for and fills them with tokens, until one token is refused.
 async fn fill_tables(rig: &Rig) -> (Vec<Wire>, Response) {
-    let (frames, mut pool) = (token_frames(rig, TENANTS), Vec::new());
+    let (frames, mut pool) = (token_frames(rig, TENANTS, AN_HOUR), Vec::new());
     loop {
         assert!(pool.len() < 30, "the tables of tokens have no bound");
         let mut wire = Wire::with(rig, &rig.token(Scope::Read(name("shop")))).await;
@@ -59,7 +64,7 @@ async fn tokens_beyond_a_callers_share_of_memory_are_refused_and_its_other_token
     assert_eq!(full.present(&rig.token(Scope::Read(name("shop")))).await, None);
     assert_eq!(code(&full.ask(&rig.read("shop", 1, 1).await).await), None);
     let mut other = Wire::with(&rig, &rig.token(Scope::Read(name("bank")))).await;
-    assert_eq!(present_all(&mut other, &token_frames(&rig, 1000)).await, None);
+    assert_eq!(present_all(&mut other, &token_frames(&rig, 1000, AN_HOUR)).await, None);
 
     drop((pool, other));
     eventually("it was given back", async || rig.metric("socket_buffer_bytes").await == 0).await;
@@ -123,12 +128,51 @@ async fn long_lists_of_changed_pages_that_are_not_taken_are_refused_beyond_their
     let refused = "refused_active_read_requests_total";
     eventually("a list was refused", async || rig.metric(refused).await > 0).await;
 
-    // The lists have 64 MB, and the budget for active reads has 18 MB.
-    assert!(rig.metric("waiting_bytes").await < 25_000_000);
+    // The lists have 64 MB, and the budget for sockets has 14 MB.
+    assert!(rig.metric("socket_buffer_bytes").await < 20_000_000);
     for _ in 0..LISTS {
         let answer = replica.next().await;
         assert!(matches!(code(&answer), None | Some(ErrorCode::Overloaded)), "{answer:?}");
     }
     let Response::ChangedPages(changed) = replica.ask(&request).await else { panic!("no list") };
     assert_eq!(changed.pages.unwrap().len(), 8000);
+}
+
+#[tokio::test]
+async fn an_idle_connection_gives_back_the_memory_of_its_expired_tokens() {
+    let rig = start_small().await;
+    let mut idle = Wire::with(&rig, &rig.token(Scope::Read(name("shop")))).await;
+    // On a busy machine, brief tokens may expire before they have been seen.
+    for seconds in (0..7).map(|doublings| 1 << doublings) {
+        present_all(&mut idle, &token_frames(&rig, 2000, Duration::from_secs(seconds))).await;
+        if rig.metric("socket_buffer_bytes").await > 300_000 {
+            let is_free = async || rig.metric("socket_buffer_bytes").await == 0;
+            eventually("it was given back", is_free).await;
+            return assert_eq!(code(&idle.ask(&rig.read("shop", 1, 1).await).await), None);
+        }
+    }
+    panic!("the tokens were never charged");
+}
+
+#[tokio::test]
+async fn reads_that_wait_for_the_store_leave_room_for_a_long_list_of_changed_pages() {
+    let rig = start_small().await;
+    let (admin, reader) = (rig.token(Scope::Admin), rig.token(Scope::Read(name("shop"))));
+    let mut writer = Wire::with(&rig, &admin).await;
+    assert_eq!(code(&writer.ask(&next_append(&rig, "shop", 400).await).await), None);
+    for path in ["/v1/tenants/shop/flush", "/v1/tenants/shop/evict"] {
+        assert_eq!(rig.ask(SERVER, (&Method::POST, path, "{}"), Some(&admin)).await.status(), 200);
+    }
+    let store = Control::new(&rig.cluster.url_of(Node::Emulator)).unwrap();
+    store.hold(Hold::before(tidewell_emulator::Method::Get, "objects/")).await.unwrap();
+    assert_eq!(code(&writer.ask(&next_append(&rig, "shop", 300).await).await), None);
+
+    let cold = rig.request("shop", Operation::Read { lsn: Lsn(2), pages: vec![PageNo(400)] }).await;
+    let mut scan = Wire::with(&rig, &reader).await;
+    while rig.metric("refused_active_read_requests_total").await == 0 {
+        scan.send(&encoded(&cold).repeat(100)).await;
+    }
+    let stretch = LogStretch { after: Lsn(2), after_generation: None, through: None };
+    let list = rig.request("shop", Operation::ChangedPages(stretch)).await;
+    assert_eq!(code(&Wire::with(&rig, &reader).await.ask(&list).await), None);
 }

@@ -27,7 +27,7 @@ pub enum WaitKind {
     /// A read that has not begun, and so has no buffers. It waits for its turn on the processor or the disk.
     QueuedRead,
     /// A read that waits for the disk or the store, a large read from its admission on, or the
-    /// answer of either while that waits for its socket. A long list of changed pages is such an answer.
+    /// answer of either while that waits for its socket.
     ActiveRead,
     /// An append, a flush or a watch. The entries of a large append are not counted here, since one
     /// can be larger than this whole budget. They keep the lease under which they arrived.
@@ -35,8 +35,8 @@ pub enum WaitKind {
     /// A read that waits for its position to be ingested, or for its tenant to be attached.
     EarlyRead,
     /// Whatever else a connection keeps: answers that were made at once, requests that have yet to be
-    /// looked at, and its table of tokens. A holder without room here is refused only tokens for
-    /// further tenants, and its connections become [frugal](crate::wire::connection).
+    /// looked at, long lists of changed pages, and its table of tokens. A holder without room here is
+    /// refused only such lists and further tokens, and its connections become [frugal](crate::wire::connection).
     Socket,
 }
 

@@ -12,7 +12,9 @@
 //! share for each of them, so that one tenant whose log is late does not shut out the others.
 
 use std::collections::HashMap;
+use std::pin::Pin;
 use std::sync::{Arc, Weak};
+use std::task::Context;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,11 +23,14 @@ use tidewell_auth::serving::{Budget, ConnectionPermit, Lease, ServerKeys};
 use tidewell_auth::{Claims, Grant, Grants, Scope, Token, highest_lsn_for_writer, system_clock};
 use tidewell_protocol::wire::{Operation, Request};
 use tidewell_types::{Error, Lsn, TenantName};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::admission::budget::{Holdings, Reservation, WaitBudgets, WaitKind};
 
 /// A table of tokens up to this size, which holds 28 tenants, is within the bound on connections.
 const UNCHARGED_TABLE_BYTES: usize = 5 << 10;
+/// How often a larger table gives back the memory of its expired tokens.
+const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 
 /// Who has a share of each budget.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -105,6 +110,8 @@ pub struct Caller {
     /// `None` if the server has no keys.
     grants: Option<Grants>,
     account: Account,
+    /// Runs only while the table of tokens is charged.
+    sweep: Option<Pin<Box<Sleep>>>,
 }
 
 /// What a connection is charged to.
@@ -217,6 +224,7 @@ impl Caller {
         let shares = Shares::ByTenant(Default::default());
         Caller {
             grants,
+            sweep: None,
             account: Account { payer: None, permit, shares, is_shared: false, table: None },
         }
     }
@@ -226,11 +234,26 @@ impl Caller {
     }
 
     pub fn present(&mut self, admission: &Admission, token: &Token) -> Result<(), Error> {
-        let Caller { grants: Some(grants), account } = self else { return Ok(()) };
+        let Caller { grants: Some(grants), account, .. } = self else { return Ok(()) };
         let presented =
             grants.present(token, |claims, bytes| account.admit(admission, claims, bytes));
         account.charge_table(admission, grants.table_bytes());
         presented
+    }
+
+    /// Gives back the memory of expired tokens if that is due, and has `context` woken when it next is.
+    /// The caller's other connections may need that memory, even while this one is idle.
+    #[inline]
+    pub fn sweep_tokens(&mut self, admission: &Admission, context: &mut Context) {
+        while let (Some(_), Some(grants)) = (&self.account.table, &mut self.grants) {
+            let sweep = self.sweep.get_or_insert_with(|| Box::pin(sleep(SWEEP_PERIOD)));
+            if sweep.as_mut().poll(context).is_pending() {
+                return;
+            }
+            sweep.as_mut().reset(Instant::now() + SWEEP_PERIOD);
+            grants.forget_expired(system_clock());
+            self.account.charge_table(admission, grants.table_bytes());
+        }
     }
 
     /// Fails unless it may make this request. Its wait must end with the grant, or a read of a
@@ -361,9 +384,10 @@ pub struct AnswerShare {
 }
 
 impl AnswerShare {
-    /// Reserves `bytes` in the budget for active reads, if the share has room there.
+    /// Reserves `bytes` in the budget for sockets, if the share has room there. That for active reads
+    /// may be full of reads that wait for a silent store.
     pub fn reserve(&self, admission: &Admission, bytes: usize) -> Result<Reservation, Error> {
-        let kind = WaitKind::ActiveRead;
+        let kind = WaitKind::Socket;
         let held_bytes =
             || self.own.bytes(kind) + self.shared.as_ref().map_or(0, |it| it.bytes(kind));
         if !admission.waiting.has_room(kind, held_bytes) {

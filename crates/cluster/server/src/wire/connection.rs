@@ -162,6 +162,7 @@ impl Connection {
     /// Tells the balancer how long the turn took.
     fn poll_timed_turn(&mut self, context: &mut Context) -> Poll<io::Result<Turn>> {
         let began = Instant::now();
+        self.requests.caller.sweep_tokens(&self.requests.server.admission, context);
         self.decide_frugality();
         let turn = self.poll_turn(context, began);
         self.charge_buffers();

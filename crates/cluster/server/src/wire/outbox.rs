@@ -70,13 +70,13 @@ impl Outbox {
         self.push_answer(Answer { kept_bytes: frame.len(), frame }, false);
     }
 
-    /// Pushes a long response that was admitted to the budget for active reads. It gets a buffer of
-    /// its own, since the buffer of small frames stays with an idle connection.
+    /// Pushes a long response in a buffer of its own, since that of small frames stays with an idle
+    /// connection.
     pub fn push_long(&mut self, id: u64, response: Response) {
         let mut head = BytesMut::new();
         let rest = response.encode(id, &mut head);
         let frame = Bytes::from([&head[..], &rest].concat());
-        self.push_answer(Answer { kept_bytes: frame.len(), frame }, true);
+        self.push_answer(Answer { kept_bytes: frame.len(), frame }, false);
     }
 
     /// Answers a ping.
