@@ -19,7 +19,7 @@ async fn an_index_with_a_later_version_flag_or_state_is_neither_damage_nor_repla
     for byte in [4, 6, 8] {
         let bucket = TestBucket::new(1);
         let Owner { store, committer } = Owner::attach(bucket.store(), 1).await;
-        alter_head(&bucket, |root| root[byte] = 64);
+        alter_head(&bucket, |root| root[byte] = if byte == 6 { 128 } else { 64 });
         let keys = bucket.keys();
         let forced = force(&store, 1000 * bucket.seconds(), &[]).await;
         assert!(matches!(forced, Err(AttachError::Corrupt(later)) if !later.is_damage()));
