@@ -126,7 +126,15 @@ async fn long_lists_of_changed_pages_that_are_not_taken_are_refused_beyond_their
     let writer = rig.client.tenant(&name("shop")).open_writer(Default::default()).await.unwrap();
     writer.append(&entry).await.unwrap();
     let refused = "refused_active_read_requests_total";
-    eventually("a list was refused", async || rig.metric(refused).await > 0).await;
+    // On a busy machine most of those requests time out before their turn, so more keep coming.
+    let (token, mut others) = (rig.token(Scope::Read(name("shop"))), Vec::new());
+    while rig.metric(refused).await == 0 {
+        assert!(others.len() < 400, "no list was refused");
+        others.push(Wire::with(&rig, &token).await);
+        let other = others.last_mut().unwrap();
+        other.send(&encoded(&request).repeat(100)).await;
+        other.next().await;
+    }
 
     // The lists have 64 MB, and the budget for sockets has 14 MB.
     assert!(rig.metric("socket_buffer_bytes").await < 20_000_000);
@@ -134,8 +142,12 @@ async fn long_lists_of_changed_pages_that_are_not_taken_are_refused_beyond_their
         let answer = replica.next().await;
         assert!(matches!(code(&answer), None | Some(ErrorCode::Overloaded)), "{answer:?}");
     }
-    let Response::ChangedPages(changed) = replica.ask(&request).await else { panic!("no list") };
-    assert_eq!(changed.pages.unwrap().len(), 8000);
+    drop(others);
+    let is_listed = async || match replica.ask(&request).await {
+        Response::ChangedPages(changed) => changed.pages.unwrap().len() == 8000,
+        _ => false,
+    };
+    eventually("a list was sent again", is_listed).await;
 }
 
 #[tokio::test]
