@@ -30,3 +30,6 @@ that no creation has begun since its read of the head.
 An earlier page rejected tickets for creations, because clients that poll for the name would void
 every one. But denials of one name share a read, and those come once a second after a short burst,
 whereas a ticket has to last for one round trip.
+
+The first version checked the ticket only after reading the tombstone or flushing the parent, and
+[pollers did void every one](bugs/pollers-voided-every-ticket.md) if that took over a second.

@@ -34,7 +34,9 @@ impl Lifecycle {
             return Err(Error::invalid("a branch needs another name than its parent's"));
         }
         let meant = incarnation.or(named.parent_incarnation);
-        let source = match self.locate(parent, meant, point, deadline).await {
+        // That position is durable already, whereas another flush could outlast the ticket.
+        let located = lsn.or(named.parent_lsn).map_or(point, Point::Lsn);
+        let source = match self.locate(parent, meant, located, deadline).await {
             Ok(source) => source,
             Err(why) if why.code.is_retryable() => return Err(why),
             // An earlier try may have made the branch before the parent changed.

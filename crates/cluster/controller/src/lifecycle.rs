@@ -76,16 +76,15 @@ impl Lifecycle {
         mismatch: impl Fn(&TenantState) -> Option<String>,
     ) -> Result<Created, Error> {
         let version = named.unwrap_or(0);
+        let source = if let Request::Branch(source) = &request { Some(source) } else { None };
         let must_name = |version| {
             let ticket =
                 self.ledger.without_waiting(|it| it.tickets.present(Ticketed::Creation(name)))?;
             Ok(Created::MustName(CreationQuery {
                 version,
                 ticket: Some(ticket),
-                parent_incarnation: match &request {
-                    Request::Branch(source) => Some(source.incarnation),
-                    _ => None,
-                },
+                parent_incarnation: source.map(|it| it.incarnation),
+                parent_lsn: source.map(|it| it.lsn),
             }))
         };
         let may_have_made_it = loop {
@@ -93,7 +92,10 @@ impl Lifecycle {
             let has_tombstone = |it: &mut Placement| {
                 it.seems_vacant(name) && it.tenant(name).is_some_and(|it| it.generation().0 > 0)
             };
-            if self.ledger.without_waiting(has_tombstone)? {
+            // A request with the present ticket is not stale, and a slow read could outlast the ticket.
+            let has_ticket =
+                |it: &Placement| ticket == Some(it.tickets.present(Ticketed::Creation(name)));
+            if self.ledger.without_waiting(|it| has_tombstone(it) && !has_ticket(it))? {
                 let reading = self.read_head(name, deadline).await?;
                 if let (true, Ok(head)) = (is_vacant(&reading), reading) {
                     match head.map_or(0, |head| head.version) {
@@ -108,8 +110,7 @@ impl Lifecycle {
                     return Ok(Some(Step::ReadAgain));
                 }
                 let was_vacant = placement.seems_vacant(name);
-                let present = placement.tickets.present(Ticketed::Creation(name));
-                if was_vacant && ticket != Some(present) {
+                if was_vacant && !has_ticket(placement) {
                     return Ok(Some(Step::NeedsTicket));
                 }
                 let creation = placement.create(name, &request, server, version, Instant::now())?;

@@ -22,14 +22,20 @@ pub struct CreationQuery {
     /// A new branch is made only of this incarnation of its parent. The redirect adds it. Unlike the
     /// body's `incarnation`, it says nothing of a branch that exists already.
     pub parent_incarnation: Option<Incarnation>,
+    /// The position that a body without `lsn` meant when it first arrived. The redirect adds it.
+    pub parent_lsn: Option<Lsn>,
 }
 
 impl CreationQuery {
     /// The parameters that it has, as in a URL.
     pub fn to_query(&self) -> String {
         let parent = self.parent_incarnation.map(|it| it.0);
-        let pairs =
-            [("version", self.version), ("ticket", self.ticket), ("parent_incarnation", parent)];
+        let pairs = [
+            ("version", self.version),
+            ("ticket", self.ticket),
+            ("parent_incarnation", parent),
+            ("parent_lsn", self.parent_lsn.map(|it| it.0)),
+        ];
         let pairs = pairs.into_iter().filter_map(|(key, value)| Some(format!("{key}={}", value?)));
         Vec::from_iter(pairs).join("&")
     }

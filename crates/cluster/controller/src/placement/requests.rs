@@ -4,7 +4,7 @@ use tidewell_protocol::http::{Migrate, Route};
 use tidewell_types::{Error, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
-use super::Placement;
+use super::{Placement, Ticketed};
 use crate::tenant::{Event, Expected, Job, JobId, Request, Retirement, Tenant};
 
 impl Placement {
@@ -62,6 +62,7 @@ impl Placement {
         let manner =
             if matches!(expected, Expected::Corrupt(_)) { "by force" } else { "on request" };
         tracing::info!(tenant = %name, ?request, ?expected, "{} {manner}", request.activity());
+        self.tickets.void(Ticketed::Creation(name));
         let id = JobId(self.random.u64(..));
         self.apply(name, Event::Requested(Job { id, request, expected }), now);
         Ok(id)

@@ -15,7 +15,7 @@ const SLOTS: usize = 4096;
 /// What a ticket admits.
 #[derive(Clone, Copy, Hash)]
 pub(crate) enum Ticketed<'a> {
-    /// A creation or a branch. A `no_such_tenant` for the name voids its ticket.
+    /// A creation or a branch. A `no_such_tenant` for the name voids its ticket, as does any job.
     Creation(&'a TenantName),
     /// A migration, which uses its ticket up.
     Move(&'a TenantName),

@@ -1,13 +1,15 @@
 //! A late request undoes no later answer, even one that left the name's version as it was.
 
-use serde_json::json;
+use reqwest::redirect::Policy;
+use serde_json::{Value, json};
+use tidewell_emulator::Faults;
 use tidewell_local::Node;
 use tidewell_protocol::http::{Duty, Point};
 use tidewell_types::{ErrorCode, Lsn, ServerId};
 
 use super::relay::Fault::DelayRequest;
 use super::repeats::{abandon, deliver_late_copies, name, with_relayed_client};
-use crate::rig::refusal;
+use crate::rig::{Rig, eventually, outage, refusal};
 
 #[tokio::test]
 async fn a_creation_that_timed_out_does_not_land_after_a_deletion_found_no_tenant() {
@@ -79,4 +81,25 @@ async fn a_late_drain_removal_or_fill_does_not_undo_a_later_one() {
     rig.client.drain(server).await.unwrap();
     deliver_late_copies(&rig, &relay, "POST /v1/servers/1/fill", json!({})).await;
     assert_eq!(duty().await, Duty::Draining);
+}
+
+#[tokio::test]
+async fn a_redirected_branch_waits_for_no_read_or_flush_before_it_uses_its_ticket() {
+    let rig = Rig::start(1).await;
+    let mut parent = rig.create("parent", 0).await;
+    let point = parent.save(3).await.lsn;
+    rig.create("shop", 0).await;
+    rig.client.delete_tenant(&name()).await.unwrap();
+    let curl = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build().unwrap();
+    let post = |url: &str| curl.post(url).json(&json!({"parent": "parent"})).send();
+    let redirect = post(&(rig.cluster.url() + "/v1/tenants/shop/branch")).await.unwrap();
+
+    parent.append(3).await;
+    rig.store().set_faults(&outage()).await.unwrap();
+    let branch = tokio::spawn(post(redirect.headers()["location"].to_str().unwrap()));
+    let has_begun = async || rig.client.servers().await.unwrap()[0].tenants == 2;
+    eventually("the branch has begun", has_begun).await;
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    let state: Value = branch.await.unwrap().unwrap().json().await.unwrap();
+    assert_eq!(state["source"]["lsn"], point.0, "{state}");
 }
