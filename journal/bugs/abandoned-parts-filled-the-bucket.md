@@ -30,4 +30,5 @@ The case now leaves 3 KB. See [the design](../one-check-for-limits.md).
 
 Five listings for an abandoned append of such a tenant, at most once a second. A writer pays the
 rate for parts that were taken in vain. If the sweep fails, as on a store that refuses deletions,
-the tenant goes on writing and the uploads are left to the standing sweep.
+the tenant goes on writing and
+[the sweep is repeated](abandoned-parts-outlasted-a-fault.md).

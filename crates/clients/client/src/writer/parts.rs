@@ -131,6 +131,10 @@ impl LogWriter {
             }
             _ => None,
         };
+        // The earlier parts have been charged, so an entry that gave up for the rate would do so at every
+        // attempt. Each such refusal, which the server has paced, begins the deadline anew.
+        let is_begun =
+            matches!(append, Operation::Append { part: Some(part), .. } if part.number > 0);
         let send = |owner: Arc<Owner>, timing: Timing| async move {
             let timing = Timing { deadline: timing.deadline + transfer_time(append), ..timing };
             continued.inspect(|_| self.state.note_sent(append));
@@ -140,16 +144,19 @@ impl LogWriter {
             {
                 self.state.note_refused(previous);
             }
-            answer
+            match answer {
+                Err(Setback::Refused(error, _))
+                    if is_begun && error.code == ErrorCode::RateLimited =>
+                {
+                    Ok(None)
+                }
+                answer => answer.map(Some),
+            }
         };
-        // The earlier parts have been charged, so an entry that gave up here would do so at every attempt.
-        let is_begun =
-            matches!(append, Operation::Append { part: Some(part), .. } if part.number > 0);
         loop {
             let deadline = Instant::now() + tenant.context.deadline;
-            match tenant.persist(Retries::Unbudgeted, deadline, send).await.0 {
-                Err(error) if is_begun && error.code == ErrorCode::RateLimited => {}
-                answer => return answer,
+            if let Some(marks) = tenant.persist(Retries::Unbudgeted, deadline, send).await.0? {
+                return Ok(marks);
             }
         }
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidewell_client::{LogBudget, LogWriter, Position, Progress, Tenant, WriterOptions};
+use tidewell_client::{
+    LargeEntry, LogBudget, LogWriter, Position, Progress, Tenant, WriterOptions,
+};
 use tidewell_protocol::wire::{Marks, Operation, Response};
 use tidewell_types::{
     Change, Digest, Entry, Error, ErrorCode, Generation, Lsn, Mark, PageNo, scan_log,
@@ -441,5 +443,33 @@ async fn an_append_that_was_garbled_into_nonsense_is_sent_again_and_an_invalid_o
             assert_eq!(stopped.unwrap_err().code, ErrorCode::Invalid);
         }
         () = refuse => {}
+    }
+}
+
+#[tokio::test]
+async fn the_time_that_a_later_part_waits_for_the_rate_is_not_taken_from_its_deadline() {
+    let (mut scene, deadline) = (Scene::new().await, std::time::Duration::from_secs(3600));
+    let tenant = scene.tenant.clone().with_deadline(deadline);
+    let writer = open_at(&tenant, &mut scene.server, WriterOptions::default()).await;
+    let entry = LargeEntry { part_bytes: 1, ..LargeEntry::new(Lsn(1)) };
+    let pages =
+        || (0..3).map(|page| Ok((PageNo(page), Change::<Vec<u8>>::Add { offset: 0, value: 1 })));
+    let empty = marks(1, EMPTY, EMPTY);
+    let serve = async {
+        scene.server.next_work(empty).await.tell(empty);
+        for refusal in [Error::rate_limited("wait"), Error::overloaded("wait")] {
+            let asked = scene.server.next_work(empty).await;
+            tokio::time::pause();
+            tokio::time::advance(deadline * 2 / 3).await;
+            tokio::time::resume();
+            asked.refuse(refusal.clone());
+            for _ in 0..2 {
+                scene.server.next_work(empty).await.refuse(refusal.clone());
+            }
+        }
+    };
+    tokio::select! {
+        outcome = writer.append_in_parts(entry, pages) => panic!("it gave up: {outcome:?}"),
+        () = serve => {}
     }
 }

@@ -37,6 +37,8 @@ pub struct UploadedPart {
     pub stratum: Stratum,
     pub uploaded: Vec<Uploaded>,
     pub has_long_chain: bool,
+    /// Whether its writer has dated none of its entries.
+    pub is_undated: bool,
     /// Counts the layers against the memory for indexes until the index has them.
     pub index_memory: Charge,
 }
@@ -60,8 +62,10 @@ pub struct PendingAppend {
     pub uploading: Arc<()>,
     /// How many layers those uploads have ended.
     pub layers: Arc<AtomicUsize>,
-    /// When its writer last made a request. This lies ahead while a part waits for the tenant's rate.
+    /// When its writer last made a request, or was seen waiting for the tenant's rate.
     pub heard_at: Instant,
+    /// When the last request arrived that could begin the commit, in Unix milliseconds.
+    pub received_ms: u64,
     /// What it would commit, once it lacks only a request that waits for it.
     pub ready: Option<Stratum>,
     /// The one request that waits for the commit has a clone. It changes only under the log's lock.
@@ -82,6 +86,7 @@ impl PendingAppend {
             uploading: Arc::default(),
             layers: Arc::default(),
             heard_at: Instant::now(),
+            received_ms: 0,
             ready: None,
             is_committing: Arc::default(),
             failure: Arc::default(),
@@ -97,11 +102,6 @@ impl PendingAppend {
 
     pub fn has_only_drops(&self) -> bool {
         self.parts.iter().all(|part| part.has_only_drops)
-    }
-
-    /// Notes that its writer is not silent before `until`.
-    pub fn hear(&mut self, until: Instant) {
-        self.heard_at = self.heard_at.max(until);
     }
 
     pub fn is_awaited(&self) -> bool {

@@ -18,6 +18,8 @@ use crate::write::flush::flush_through;
 
 /// No append begins an upload while those of so many that were given up are still in the bucket.
 const MOST_UNSWEPT_APPENDS: u32 = 2;
+/// How often a part that waits for the rate shows that its writer is still there.
+const RATE_POLL: Duration = Duration::from_secs(1);
 const SWEEP_POLL: Duration = Duration::from_millis(50);
 
 pub fn limits_of(attachment: &Attachment) -> TenantLimits {
@@ -74,25 +76,29 @@ async fn wait_for_rate(
     part: &CheckedPart,
     deadline: Instant,
 ) -> Result<bool, Error> {
-    let Some(limit) = limits_of(attachment).log_bytes_per_second else { return Ok(false) };
-    let delay = attachment.log_rate.delay();
-    if delay.is_zero() {
-        return Ok(false);
-    }
-    attachment.context.metrics.rate_limited_appends.inc();
-    // Even a wait that is too short is made, or the writer would send its append again at once.
-    let due = Instant::now() + delay;
-    if let Some(pending) = &mut attachment.writer.log.lock().written_through
-        && pending.part_before(part.part).is_some()
+    let mut has_waited = false;
+    while let Some(limit) = limits_of(attachment).log_bytes_per_second
+        && let delay = attachment.log_rate.delay()
+        && !delay.is_zero()
     {
-        pending.hear(due.min(deadline));
+        if !std::mem::replace(&mut has_waited, true) {
+            attachment.context.metrics.rate_limited_appends.inc();
+        }
+        let now = Instant::now();
+        if let Some(pending) = &mut attachment.writer.log.lock().written_through
+            && pending.part_before(part.part).is_some()
+        {
+            pending.heard_at = now;
+        }
+        attachment.check_live()?;
+        // Even a wait that is too short is made, or the writer would send its append again at once.
+        if now >= deadline {
+            return Err(over_rate("log_bytes_per_second", limit, delay));
+        }
+        let pause = sleep_until(deadline.min(now + delay.min(RATE_POLL)));
+        attachment.ended.run_until_cancelled(pause).await;
     }
-    attachment.ended.run_until_cancelled(sleep_until(due.min(deadline))).await;
-    attachment.check_live()?;
-    if due > deadline {
-        return Err(over_rate("log_bytes_per_second", limit, due - deadline));
-    }
-    Ok(true)
+    Ok(has_waited)
 }
 
 /// Pauses if the uploads of too many abandoned appends are still stored, and tells whether it did.

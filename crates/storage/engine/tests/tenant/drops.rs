@@ -2,6 +2,7 @@
 //! `random.rs` mixes drops with everything else.
 
 mod full;
+mod repeated;
 
 use tidewell_types::{
     Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo, Part, Retention, TenantSettings,

@@ -14,8 +14,10 @@ use crate::write::limits::limits_of;
 
 /// Lets the cancelled uploads give up their names, and their last requests land.
 const SETTLES_IN: Duration = Duration::from_secs(1);
+/// The pause after a sweep that has failed doubles, up to this many times [`SETTLES_IN`].
+const LONGEST_PAUSE: u32 = 15 * 60;
 
-/// What a sweep fails to remove here is left to the standing job.
+/// Returns once a sweep has succeeded, or another caller has taken that on.
 pub async fn remove_uploads(attachment: &Attachment) {
     attachment.wake.sweeper.notify_one();
     if limits_of(attachment).stored_bytes.is_none() {
@@ -29,12 +31,22 @@ pub async fn remove_uploads(attachment: &Attachment) {
             return;
         }
     }
-    let mut covered = 1;
-    while covered > 0 {
+    let (unswept, mut pause) = (|| attachment.writer.log.lock().unswept_appends, 1);
+    loop {
+        let covered = unswept();
         sleep(SETTLES_IN).await;
-        _ = sweep(attachment).await;
-        let mut log = attachment.writer.log.lock();
-        log.unswept_appends -= covered;
-        covered = log.unswept_appends;
+        let has_failed = sweep(attachment).await.is_err();
+        {
+            // What a sweep fails to remove counts as one append, which alone holds up no other.
+            let mut log = attachment.writer.log.lock();
+            log.unswept_appends -= covered - u32::from(has_failed);
+            if log.unswept_appends == 0 {
+                return;
+            }
+        }
+        pause = if has_failed { LONGEST_PAUSE.min(2 * pause) } else { 1 };
+        for _ in (1..pause).take_while(|_| unswept() == 1) {
+            sleep(SETTLES_IN).await;
+        }
     }
 }

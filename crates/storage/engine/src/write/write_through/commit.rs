@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_index::Edit;
-use tidewell_layer::{Stratum, Tile};
+use tidewell_layer::{Stratum, Tile, TimeRange};
 use tidewell_types::Error;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -42,15 +42,26 @@ pub async fn collect_and_commit(
         Some((whole, uploaded))
     };
     let ready = ended.run_until_cancelled(ready).await.flatten();
-    {
+    let received_ms = {
         let mut log = attachment.writer.log.lock();
         log.written_through.take_if(|own| !ended.is_cancelled() && own.committing().is_none());
-    }
+        log.written_through.as_ref().map(|own| own.received_ms)
+    };
     let Some((Whole { last, log_bytes }, all)) = ready.filter(|_| !ended.is_cancelled()) else {
         Box::pin(remove_uploads(&attachment)).await;
         return Ok(());
     };
-    let UploadedPart { stratum, uploaded, has_long_chain, index_memory: _until_committed } = all;
+    let UploadedPart {
+        mut stratum,
+        uploaded,
+        has_long_chain,
+        is_undated,
+        index_memory: _until_committed,
+    } = all;
+    // Its time list may be that of an earlier request or part, and the stratum's range overrules it.
+    if let Some(unix_ms) = received_ms.filter(|_| is_undated) {
+        stratum = stratum.with_times(Some(TimeRange { lowest_ms: unix_ms, highest_ms: unix_ms }));
+    }
     if has_long_chain {
         uncut::cut_later(&attachment, &stratum);
     }
@@ -88,15 +99,13 @@ async fn collect(
             next = uploads.recv() => next?,
             () = wait_for_silence(attachment, kept_for(&last)) => return None,
         };
-        let UploadedPart { stratum, uploaded, has_long_chain, index_memory } =
+        let UploadedPart { stratum, uploaded, has_long_chain, index_memory, .. } =
             upload.await.ok()??;
         tiles.extend(stratum.tiles().iter().map(|tile| Tile {
             first_page: tile.first_page.max(part.pages[0]),
             layer: tile.layer.clone(),
         }));
         dropped_pages += stratum.dropped_pages();
-        // The last part dates the entry, of which nothing can be read before.
-        all.stratum = all.stratum.with_times(stratum.times());
         all.index_memory.absorb(index_memory);
         all.uploaded.extend(uploaded);
         all.has_long_chain |= has_long_chain;

@@ -78,19 +78,22 @@ pub fn offer(
         let held = match part.part.number {
             0 if appending.is_err() => Some(ThrottleCause::UndurableLog),
             0 => make_way(attachment, log, decision),
-            _ => check_next(log, &part).map(|()| None)?,
+            _ => check_next(attachment, log, &part).map(|()| None)?,
         };
         if let Some(cause) = held.or_else(|| take(attachment, log, part, entries).err()) {
             return Ok(Offer::Held(cause));
         }
     }
     let pending = log.written_through.as_mut().expect("it has the part");
-    pending.hear(Instant::now());
+    pending.heard_at = Instant::now();
     if !part.part.is_last {
         return Ok(Offer::Taken);
     }
     if pending.is_awaited() {
         return Ok(Offer::Held(ThrottleCause::UndurableLog));
+    }
+    if pending.committing().is_none() {
+        pending.received_ms = entries.1;
     }
     let (is_committing, ended) = (pending.is_committing.clone(), pending.ended.clone());
     let failure = pending.failure.clone();
@@ -177,7 +180,7 @@ impl Waiter {
                 if let Some(own) =
                     log.written_through.as_mut().filter(|_| !self.ended.is_cancelled())
                 {
-                    own.hear(Instant::now());
+                    own.heard_at = Instant::now();
                 }
                 if let Some(failure) = self.failure.get() {
                     return Err(failure.clone());
@@ -198,8 +201,19 @@ impl Waiter {
 }
 
 /// Fails unless `next`, which has not been taken, continues the pending append of `log`.
-fn check_next(log: &mut Log, next: &CheckedPart) -> Result<(), Error> {
+fn check_next(
+    attachment: &Arc<Attachment>,
+    log: &mut Log,
+    next: &CheckedPart,
+) -> Result<(), Error> {
     let number = next.part.number;
+    if log.written_through.is_none() && log.unswept_appends == 0 {
+        // An earlier owner may have uploaded the parts before it.
+        drop(attachment.spawn(|attachment| async move {
+            abandoned::remove_uploads(&attachment).await;
+            Ok(())
+        }));
+    }
     // Its writer will start again, and must not find the first parts taken as copies once more.
     log.written_through.take_if(|pending| pending.is_revised_by(next.part));
     let pending = log.written_through.as_mut();
@@ -219,6 +233,6 @@ fn check_next(log: &mut Log, next: &CheckedPart) -> Result<(), Error> {
              and the one before it page {highest_before}"
         )));
     }
-    pending.hear(Instant::now());
+    pending.heard_at = Instant::now();
     Ok(())
 }

@@ -18,6 +18,8 @@ pub struct SortedLog<'a> {
     entry_starts: Vec<u32>,
     /// The time of the entries that their writer has not dated.
     received_ms: u64,
+    /// Whether that is all of them.
+    pub is_undated: bool,
     /// Each is sorted by itself, in one time slice.
     runs: Vec<Box<[u32]>>,
 }
@@ -29,8 +31,13 @@ impl<'a> SortedLog<'a> {
         entries: &'a [u8],
         received_ms: u64,
     ) -> SortedLog<'a> {
-        let mut sorted =
-            SortedLog { entries, entry_starts: Vec::new(), received_ms, runs: Vec::new() };
+        let mut sorted = SortedLog {
+            entries,
+            entry_starts: Vec::new(),
+            received_ms,
+            is_undated: true,
+            runs: Vec::new(),
+        };
         let (mut scanner, mut lsn) = (LogScanner::new(previous, entries), previous.lsn);
         while scanner.bytes_left() > 0 {
             let (bytes_before, mut run) = (scanner.bytes_left(), Vec::new());
@@ -42,6 +49,7 @@ impl<'a> SortedLog<'a> {
                 let offset = (entries.len() - scanner.bytes_left() - record.change_bytes()) as u32;
                 if std::mem::replace(&mut lsn, record.lsn) != record.lsn {
                     sorted.entry_starts.push(start as u32);
+                    sorted.is_undated &= scanner.unix_ms().is_none();
                 }
                 run.push((record.page, offset));
             }

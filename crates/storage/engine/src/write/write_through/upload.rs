@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_index::UploadError;
-use tidewell_layer::{TimeRange, Version};
+use tidewell_layer::Version;
 use tidewell_types::{
     Error, LogRecord, Lsn, Mark, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, pack,
 };
@@ -72,16 +72,18 @@ pub async fn upload(
                     return None;
                 }
             };
-            // A later part has no time list, so only its stratum can tell its time.
-            let unix_ms = part.unix_ms.unwrap_or(received_ms);
-            let own = TimeRange { lowest_ms: unix_ms, highest_ms: unix_ms };
-            let stratum =
-                if part.part.number > 0 { stratum.with_times(Some(own)) } else { stratum };
+            let is_undated = sorted.is_undated;
             match uploaded.into_iter().collect() {
                 Ok(uploaded) => {
                     let bytes = stratum.tiles().len() as u64 * UNCOMMITTED_LAYER_BYTES;
                     let index_memory = context.index_memory.charge(bytes);
-                    return Some(UploadedPart { stratum, uploaded, has_long_chain, index_memory });
+                    return Some(UploadedPart {
+                        stratum,
+                        uploaded,
+                        has_long_chain,
+                        is_undated,
+                        index_memory,
+                    });
                 }
                 // Its bytes are gone, so the part is written again. A sweep removes the other layers.
                 Err(UploadError::PartsLost(_)) => {}

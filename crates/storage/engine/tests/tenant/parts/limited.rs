@@ -121,3 +121,42 @@ fn refused_writers_that_have_gone_hold_up_another_tenant_for_half_a_minute_in_al
         entry.finish(&mut checked, 1).await;
     });
 }
+
+#[test]
+fn a_writer_that_dies_while_its_part_waits_for_the_rate_is_silent_from_then_on() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = limited(&server, rate_of(100)).await;
+        let entry = InParts::of(&mut checked, [0..9, 9..18]);
+        entry.send(&checked, [0]).await;
+        tokio::time::timeout(2 * SECOND, entry.offer(&checked, 1, MINUTE)).await.unwrap_err();
+        checked.tenant.configure(TenantSettings::default(), None).await.unwrap();
+        sleep(11 * SECOND).await;
+        checked.touch([0]).await;
+    });
+}
+
+#[test]
+fn abandoned_parts_are_deleted_soon_after_an_outage_or_a_change_of_owner() {
+    for is_moved in [false, true] {
+        simulate(async {
+            let mut server = Server::new(Setup::manual());
+            let limits = TenantLimits { stored_bytes: NonZeroU64::new(1000), ..Default::default() };
+            let mut checked = limited(&server, limits).await;
+            let entry = InParts::of(&mut checked, [0..30, 30..60]);
+            entry.send(&checked, [0]).await;
+            sleep(SECOND).await;
+            assert_eq!(stored_layers(&server), 1);
+            if is_moved {
+                server.wipe();
+                checked.reattach(&server).await;
+            }
+            entry.offer(&checked, 1, WAIT).await.unwrap_err();
+            server.bucket.set_down(!is_moved);
+            sleep(MINUTE).await;
+            server.bucket.set_down(false);
+            sleep(2 * MINUTE).await;
+            assert_eq!(stored_layers(&server), 0);
+        });
+    }
+}
