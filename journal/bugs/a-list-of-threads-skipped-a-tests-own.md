@@ -15,7 +15,7 @@ as those of other tests do. The server only loses one sample by that.
 
 ## The fix
 
-The test reads its own thread's wait by its id, and looks for the main thread in the listing.
+The test lists the threads again until it finds its own, up to a bound.
 
 ## The test
 

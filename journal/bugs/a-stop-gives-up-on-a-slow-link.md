@@ -1,38 +1,47 @@
 # A stop gave up on a flush that was progressing
 
-## Who found it
-
-An independent test of the fixes to planned changes, by a model.
-
 ## How it showed
 
-With 25 MB of WAL and a link of 1.5 MB/s, the server exited after 10 s and had saved none.
+It was found by an independent test of the fixes to planned changes, by a model. With 25 MB of WAL
+and a link of 1.5 MB/s, the server exited after 10 s and had saved none.
 
 ## The cause
 
-There were two. Only a finished flush counted as progress of the stop. And each upload had the time
-for its own bytes at 2 MB/s, although several shared the link. So all timed out together and began
-again: the link carried 87 MB in a minute, and almost nothing was saved.
+Only a finished flush counted as progress.
 
 ## The fix
 
-The stop's wait grows by 2 s for each MB of WAL, up to a minute. Bytes handed to sockets were
-rejected as a measure, since the buffers of parallel uploads can take them all at once. See [the
+The wait grows by 2 s for each MB of WAL, up to a minute. Bytes handed to sockets were rejected as a
+measure, since the buffers of parallel uploads can take them all at once. See [the
 design](../planned-changes.md).
-
-An upload that has used up its own time also gets the time for the other uploads that have been in
-flight for over a second, up to 32 MiB of them. The first attempt at this counted only the parts of
-one object. That saved one large tenant, but not eight small ones, and it delayed the retry of a
-part that hangs alone. Now one tenant is saved in 28 s (two runs), and eight in 30 to 34 s (three
-runs).
 
 ## The test
 
-`a_shutdown_gives_much_log_the_time_that_a_slow_link_needs` (engine) and
-`uploads_that_share_the_slowest_link_are_sent_once` (index).
+`a_shutdown_gives_much_log_the_time_that_a_slow_link_needs` (engine).
 
 ## What it cost
 
-A stop with much WAL takes up to a minute in an outage. If many large uploads vanish together while
-small writes get through, their first retry comes up to 17 s later, and each further one up to 34 s
-later.
+A stop with much WAL takes up to a minute in an outage.
+
+## What remains
+
+One tenant with 25 MB still saves none of it within the minute, and eight that share it may lose most.
+The server then exits with 1. `--link-mb-s` is a thousand times too high here, so all uploads start at
+once. Each has the time for its own bytes at 2 MB/s. They time out together and begin again, while the
+sockets still send the abandoned attempts. In one run the link carried 87 MB for almost nothing.
+
+Two fixes were built and undone.
+
+| An upload also gets the time for | One tenant | Eight tenants | Why it was undone |
+|---|---|---|---|
+| The other parts of its object | Saved in 32 s | Lost | It also delays the retry of a part that hangs alone. |
+| All uploads that have been in flight for over a second, up to 32 MiB | Saved in 28 s | Saved in 30 to 34 s | See below. |
+
+An independent test of the second, by a model, showed that it takes vanished uploads for slow ones. A
+stop lost 42 MB after an outage of 25 s, which it otherwise saves in 33 s. A server with hanging uploads
+was failed over after 105 s, and not 32 s. And 67 MB at 1.5 MB/s were still lost. An outage is the more
+common fault.
+
+No deadline can tell the two cases apart, and the HTTP client does not show what the peer has
+acknowledged. The next thing to try leaves the deadlines alone, and sends fewer uploads at once after
+timeouts, as a congestion window does.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::bucket::{Bucket, Failure};
 use crate::hedge::Hedging;
-use crate::link::{Lane, Link, Request, Slot, Tries};
+use crate::link::{Link, Request, Slot, Tries};
 use crate::metrics::{Metrics, Operation};
 use crate::options::StoreOptions;
 use crate::outage::{FAILURES_IN_A_DOUBT, Outage};
@@ -22,7 +22,6 @@ use crate::pace::Pace;
 use crate::pins::Pins;
 use crate::request_count::{RequestCount, RequestCounts};
 use crate::s3::S3Bucket;
-use crate::slow_uploads::SlowUploads;
 use crate::turns::Turns;
 use crate::variables::OpenError;
 use crate::write_watch::WriteWatch;
@@ -57,7 +56,6 @@ pub(crate) struct Shared {
     pub(crate) hedging: Mutex<Hedging>,
     pub(crate) metrics: Metrics,
     pins: Pins,
-    slow_uploads: SlowUploads,
     request_counts: RequestCounts,
     /// One permit for each byte of [`StoreOptions::copy_memory_bytes`].
     copy_memory: Semaphore,
@@ -111,7 +109,6 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
-            slow_uploads: SlowUploads::default(),
             request_counts: RequestCounts::default(),
             copy_memory: Semaphore::new(options.copy_memory_bytes as usize),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
@@ -270,7 +267,7 @@ impl Store {
         let result = tokio::select! {
             biased;
             result = reply => result,
-            () = self.overdue(request, setbacks) => Err(Failure::TimedOut),
+            () = sleep(self.deadline(request.bytes, setbacks)) => Err(Failure::TimedOut),
             () = overtaken => Err(Failure::TimedOut),
         };
         self.0.metrics.note(request.operation, result.as_ref().err(), started.elapsed());
@@ -284,22 +281,6 @@ impl Store {
             self.0.metrics.clock_skew_seconds.set(skew.unwrap_or(0) as i64);
         }
         result
-    }
-
-    /// Returns once an attempt has had its time, which for an upload includes that of [`SlowUploads`].
-    async fn overdue(&self, request: Request<'_>, setbacks: Setbacks) {
-        let (options, own_time) = (&self.0.options, self.deadline(request.bytes, setbacks));
-        if request.lane != Lane::Upload {
-            return sleep(own_time).await;
-        }
-        let usual_time = options.timeout / 2;
-        sleep(usual_time).await;
-        let slow = self.0.slow_uploads.join(request.bytes);
-        sleep(own_time - usual_time).await;
-        // The others may all have vanished, so they count as no more than one object's parts.
-        let most = options.parts_in_flight.saturating_mul(options.part_bytes) as u64;
-        let millis = slow.others_bytes().min(most) * 1000 / options.slowest_bytes_per_second.max(1);
-        sleep(Duration::from_millis(millis << setbacks.timeouts.min(1))).await;
     }
 
     pub(crate) fn deadline(&self, bytes: u64, setbacks: Setbacks) -> Duration {

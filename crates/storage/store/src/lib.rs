@@ -28,7 +28,6 @@ mod requests;
 mod s3;
 mod secrets;
 mod signing;
-mod slow_uploads;
 mod turns;
 mod upload_queue;
 mod variables;

@@ -73,7 +73,7 @@ impl CoreShortage {
     }
 }
 
-/// The threads of this process, the main one first. The kernel may skip some while another exits.
+/// The threads of this process. The kernel may skip some while another exits.
 pub fn thread_ids() -> io::Result<impl Iterator<Item = Pid>> {
     let entries = fs::read_dir("/proc/self/task")?.flatten();
     Ok(entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)))
@@ -81,13 +81,12 @@ pub fn thread_ids() -> io::Result<impl Iterator<Item = Pid>> {
 
 /// How long each thread has waited for a core since it started.
 fn run_queue_waits() -> HashMap<Pid, Duration> {
-    let threads = thread_ids().into_iter().flatten();
-    threads.filter_map(|thread| Some((thread, run_queue_wait(thread)?))).collect()
-}
-
-fn run_queue_wait(thread: Pid) -> Option<Duration> {
-    let path = format!("/proc/self/task/{}/schedstat", thread.as_raw_nonzero());
-    Some(Duration::from_nanos(fs::read_to_string(path).ok()?.split(' ').nth(1)?.parse().ok()?))
+    let wait_of = |thread: Pid| {
+        let path = format!("/proc/self/task/{}/schedstat", thread.as_raw_nonzero());
+        let nanos = fs::read_to_string(path).ok()?.split(' ').nth(1)?.parse().ok()?;
+        Some((thread, Duration::from_nanos(nanos)))
+    };
+    thread_ids().into_iter().flatten().filter_map(wait_of).collect()
 }
 
 #[cfg(test)]
@@ -124,8 +123,7 @@ mod tests {
 
     #[test]
     fn the_kernel_reports_the_wait_of_this_thread() {
-        assert!(run_queue_wait(rustix::thread::gettid()).is_some());
-        // Other tests' threads exit meanwhile, so only the main thread is sure to be listed.
-        assert!(run_queue_waits().contains_key(&rustix::process::getpid()));
+        // A listing is spoilt only by a thread that exits, and there are fewer tests than this.
+        assert!((0..1000).any(|_| run_queue_waits().contains_key(&rustix::thread::gettid())));
     }
 }

@@ -100,36 +100,6 @@ async fn a_modest_upload_passes_the_backlog_of_bulk_writers_on_a_slow_link() {
     }
 }
 
-/// How many requests carry 32,000 bytes in so many objects, if none ends for `seconds`. The slowest
-/// link needs 16 s for them.
-async fn requests_to_upload(objects: usize, seconds: u64) -> usize {
-    let bucket = TestBucket::new(1);
-    let (part_bytes, slowest_bytes_per_second) = (8000, 2000);
-    let options = StoreOptions { part_bytes, slowest_bytes_per_second, ..bucket.options() };
-    let store = Store::new(bucket.clone(), options);
-    let owners = join_all((0..objects).map(|tenant| create(&store, tenant))).await;
-    let (held, body) = (bucket.hold(|it| it.bytes > 0), noise(32_000 / objects));
-    let uploads = owners.iter().map(|it| upload(&store, it.committer.names().next(), &body));
-    let carry = async move {
-        sleep(Duration::from_secs(seconds)).await;
-        held.count()
-    };
-    let (uploaded, requests) = tokio::join!(join_all(uploads), carry);
-    assert!(uploaded.iter().all(Result::is_ok));
-    requests
-}
-
-#[tokio::test(start_paused = true)]
-async fn uploads_that_share_the_slowest_link_are_sent_once() {
-    assert_eq!(requests_to_upload(1, 16).await, 4, "the parts of one object");
-    assert_eq!(requests_to_upload(8, 16).await, 8, "the objects of eight tenants");
-}
-
-#[tokio::test(start_paused = true)]
-async fn uploads_that_vanish_together_are_sent_again() {
-    assert!(requests_to_upload(8, 22).await > 8);
-}
-
 #[tokio::test(start_paused = true)]
 async fn uploads_that_keep_timing_out_leave_connections_to_the_others() {
     let bucket = TestBucket::new(1);
