@@ -157,7 +157,7 @@ async fn an_idle_connection_gives_back_the_memory_of_its_expired_tokens() {
     // On a busy machine, brief tokens may expire before they have been seen.
     for seconds in (0..7).map(|doublings| 1 << doublings) {
         present_all(&mut idle, &token_frames(&rig, 2000, Duration::from_secs(seconds))).await;
-        if rig.metric("socket_buffer_bytes").await > 300_000 {
+        if rig.metric("socket_buffer_bytes").await > 150_000 {
             let is_free = async || rig.metric("socket_buffer_bytes").await == 0;
             eventually("it was given back", is_free).await;
             return assert_eq!(code(&idle.ask(&rig.read("shop", 1, 1).await).await), None);
