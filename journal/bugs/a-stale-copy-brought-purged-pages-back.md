@@ -27,5 +27,5 @@ the name is attached and purged again. See [the design](../exact-purges.md).
 ## What it cost
 
 Each deleted name costs five more listings and a GET a day, and a GET for each kept state. A leader
-first does this a day into its term. If the name has a new tenant, the pages wait for that tenant's
+first does this an hour into its term. If the name has a new tenant, the pages wait for that tenant's
 next sweep, which follows a write or an attach.

@@ -30,14 +30,17 @@ impl Lifecycle {
                 tracing::warn!(names = unknown, "the bucket has indexes that the records lack");
             }
             let next_scan = Instant::now() + self.timing.scan;
+            // A term may well be shorter than the period, but its first minutes belong to attaches.
+            let checks_begin = Instant::now() + self.timing.scan / 24;
             timeout_at(next_scan, self.read_recorded_tombstones()).await.unwrap_or(Ok(()))?;
-            sleep_until(next_scan).await;
+            sleep_until(checks_begin).await;
             for name in &names {
                 if self.ledger.with(|placement| placement.seems_vacant(name)).await? {
                     _ = self.check_tombstone(name).await;
                     sleep(DAILY_READ_PAUSE).await;
                 }
             }
+            sleep_until(next_scan).await;
         }
     }
 
