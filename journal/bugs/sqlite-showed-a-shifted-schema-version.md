@@ -14,7 +14,8 @@ Nothing ended the shift once SQLite had done so.
 
 The shift ends at a lock at which SQLite holds no schema. That is so if SQLite takes the lock to load the schema.
 If the lock is for `PRAGMA schema_version` or `BEGIN IMMEDIATE`, and no database has a transaction, the extension
-makes it so with `PRAGMA writable_schema=RESET`. Those two statements use no schema.
+makes it so with `PRAGMA writable_schema=RESET`. Those two statements use no schema. At first the extension
+missed a pragma with a comment or a quoted name, as an independent test by a model found.
 
 ## The test
 
@@ -28,8 +29,7 @@ While the cookie is shifted, each lock prepares up to three small pragmas.
 ## What remains
 
 The pragma is still too high in a transaction that began otherwise, as with `BEGIN; SELECT …`, until one of those
-locks has come. So it is under `writable_schema=ON`, or an authorizer that forbids that pragma,
-or if a comment keeps the extension from recognising the statement.
+locks has come. So it is under `writable_schema=ON`, or an authorizer that forbids that pragma.
 `so_it_does_within_a_transaction_that_began_with_a_query` is expected to fail. SQLite then reloads the schema
 under the same lock, from the same header that answers the pragma. Two ways round were rejected by reading
 SQLite's source:

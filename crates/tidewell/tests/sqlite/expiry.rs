@@ -314,7 +314,11 @@ async fn assert_survivors_read_the_stored_schema_version(firsts: &[&str]) {
     let stored = rig.open("shop").await.ok(create).await;
     for (first, mut survivor) in survivors {
         survivor.ok(first).await;
-        assert_eq!(survivor.ok("PRAGMA main.schema_version;").await, stored, "a shifted version");
+        assert_eq!(
+            survivor.ok("PRAGMA main.[schema_version] /* a */;").await,
+            stored,
+            "a shifted version"
+        );
         survivor.fails("DELETE FROM notes;", "no such table").await;
         assert_eq!(survivor.ok("SELECT * FROM payments;").await, "500");
         survivor.quit().await;
