@@ -29,13 +29,18 @@ opens one for each request.
 
 The stamp grew by eight bytes, which earlier versions ignore, and which are zero in their tenants. A transaction
 that changes nothing reads the stamp if the log has grown. The first in a generation takes a PUT, and so fails if
-the store is down or the tenant is full.
+the store is down.
+
+## A regression
+
+An independent test of this fix, by a model, found that a full tenant refuses the empty commit. After a move, even
+`BEGIN IMMEDIATE; SELECT …; COMMIT` failed. A full tenant accepts drops, so the extension then drops a page that
+no database has. That leaves no stamp, so each connection does it once, with a PUT. The test is
+`a_full_tenant_with_a_new_owner_confirms_transactions_that_change_nothing`, in `full.rs`. An owner accepts 1 MiB
+of such drops, so by the manual's figure the failure returns after thousands of connections. That was not run.
 
 ## What remains
 
-An independent test of this fix, by a model, found two cases. Their scripts are in `testing/known-issues/sql/`.
-
-- A `DROP TABLE IF EXISTS` that finds no table takes no write lock. Like
-  [any query](sqlite-query-misses-a-commit-that-is-resent.md), it can miss the commit that is then resent.
-- A full tenant refuses the empty commit. So after a move, even `BEGIN IMMEDIATE; SELECT …; COMMIT` fails as full.
-  The extension cannot tell that from a `DELETE` of no row, and to confirm it would bring this bug back.
+A `DROP TABLE IF EXISTS` that finds no table is a query to SQLite, which does not tell the extension of its commit.
+Like [any query](sqlite-query-misses-a-commit-that-is-resent.md), it can miss the commit that is then resent.
+`testing/known-issues/sql/resent_commit_undoes_a_later_drop.py` shows it.

@@ -1,7 +1,7 @@
 //! How a database lies in a tenant.
 //!
 //! The file is pages 1 and up, so that SQLite's numbers are the tenant's. Its length is not stored:
-//! SQLite's own header gives it. Page 0 holds the *stamp*, which every entry rewrites.
+//! SQLite's own header gives it. Page 0 holds the *stamp*, which every commit rewrites.
 //!
 //! Commits are at multiples of 100. An entry between them changes only the stamp, so the marks alone
 //! tell a reader whether the database has changed.

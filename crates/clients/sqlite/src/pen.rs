@@ -109,6 +109,15 @@ impl Pen {
         self.append(lsn, Vec::new()).await
     }
 
+    /// Saves a drop of a page that no database has, which is all that a full tenant accepts.
+    /// It has no stamp and so is no witness, which ends the pen.
+    pub async fn save_empty_drop(self) -> Result<(), Error> {
+        let lsn = Lsn(self.progress().appended.lsn.0.saturating_add(1));
+        let entry = Entry { lsn, changes: vec![drop_from::<&[u8]>(PageNo(u64::MAX))] };
+        self.within(self.writer.append(&entry.at(now_unix_ms()))).await?;
+        self.save().await
+    }
+
     async fn append(&self, lsn: Lsn, changes: Vec<(PageNo, Change<&[u8]>)>) -> Result<(), Error> {
         let stamp = self.stamp(lsn);
         let mut entry = Entry { lsn, changes };

@@ -54,3 +54,24 @@ async fn a_large_transaction_that_does_not_fit_leaves_room_for_a_small_one() {
         .await;
     assert_eq!(shell.number("INSERT INTO t VALUES (1); SELECT count(*) FROM t;").await, 1);
 }
+
+#[tokio::test]
+async fn a_full_tenant_with_a_new_owner_confirms_transactions_that_change_nothing() {
+    const READ: &str = "BEGIN IMMEDIATE; SELECT count(*) FROM t; COMMIT;";
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok("CREATE TABLE t AS SELECT randomblob(900000);").await;
+    limit(&rig, "shop", 100_000).await;
+    rig.restart(Node::Server(0)).await;
+    for _ in 0..2 {
+        assert_eq!(shell.ok(&format!("{READ} PRAGMA tidewell_lsn;")).await, "1\n101");
+    }
+    // Their fences pass the position of the next commit.
+    for _ in 0..100 {
+        assert_eq!(rig.open("shop").await.ok(READ).await, "1");
+    }
+    shell.fails("INSERT INTO t VALUES (1);", FULL).await;
+    limit(&rig, "shop", 0).await;
+    assert_eq!(shell.ok(&format!("INSERT INTO t VALUES (1); {READ}")).await, "2");
+    assert_eq!(rig.open("shop").await.checked_contents().await, shell.checked_contents().await);
+}

@@ -54,6 +54,8 @@ pub struct Database {
     /// Whether the write transaction found another connection's commit that was not durable.
     is_contended: bool,
     pen: Option<Pen>,
+    /// The generation in which it has fenced the log of a full tenant.
+    fenced_in: Option<Generation>,
     /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
     confirmed: Option<Lsn>,
     in_doubt: Option<Lsn>,
@@ -85,6 +87,7 @@ impl Database {
             is_past: address.past.is_some(),
             seen: (marks.generation, marks.durable),
             pen: None,
+            fenced_in: None,
             tip: None,
             refused_at: None,
             is_contended: false,

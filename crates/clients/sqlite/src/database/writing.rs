@@ -136,12 +136,34 @@ impl Database {
     pub async fn commit_nothing(&mut self) -> Result<(), Failure> {
         let marks = self.renew_lock().await?;
         let present = attachment_id(self.link.tenant.name(), marks.generation);
-        if self.tip_stamp(marks).await.is_none_or(|stamp| stamp.attachment != present) {
+        if self.fenced_in != Some(marks.generation)
+            && self.tip_stamp(marks).await.is_none_or(|stamp| stamp.attachment != present)
+        {
             // An earlier owner may have confirmed a further commit, and lost it. If that were resent
             // later, it would undo this transaction. So an entry takes its place.
-            return self.append(Draft::default(), Confirm::Durable).await;
+            return match self.append(Draft::default(), Confirm::Durable).await {
+                Err(Failure::Cluster(error)) if error.code == ErrorCode::Full => {
+                    self.fence_full_tenant().await
+                }
+                outcome => outcome,
+            };
         }
         self.lock.release().await;
+        Ok(())
+    }
+
+    /// Extends the log of a full tenant. That leaves no stamp, so each connection has to do it.
+    async fn fence_full_tenant(&mut self) -> Result<(), Failure> {
+        let marks = self.renew_lock().await?;
+        let fence =
+            async { Pen::open(&self.link.tenant, marks, self.timeout)?.save_empty_drop().await };
+        let outcome = fence.await;
+        self.lock.release().await;
+        match outcome {
+            Err(error) if error.code == ErrorCode::Conflict => return Err(Failure::Overtaken),
+            outcome => outcome?,
+        }
+        self.fenced_in = Some(marks.generation);
         Ok(())
     }
 
