@@ -12,10 +12,11 @@ use tidewell_types::{Generation, IndexState, TenantName};
 
 use super::BackupError;
 use super::adopt::NAMES_IN_FLIGHT;
+use super::announcement::read_announced;
 use super::manifest::{Entry, Manifest};
 use crate::errors::IndexError;
 use crate::index::{Header, first_number_after_loss};
-use crate::label::{Label, LabelError, read_label};
+use crate::label::{Label, LabelError, read_backup_series, read_label};
 use crate::name_key::{list_names, list_names_by_any_key};
 use crate::restore::check_objects;
 use crate::stored::Indexes;
@@ -55,6 +56,12 @@ pub(super) async fn find_servers_head(
     label: Option<&Label>,
 ) -> Result<Option<TenantName>, ReadError> {
     let manifest = &read_manifest(store, url).await?;
+    let announced = &read_announced(store).await?;
+    // An unreadable label above a backup's own may be a cluster's.
+    let has_clusters_label = match label {
+        Some(label) => !label.is_backup,
+        None => read_backup_series(store).await?.is_some(),
+    };
     // Only a prefix that `init` has labelled for another cluster may never have had a server.
     let may_be_unused = |label: &Label| {
         label.generation_floor == Generation(0) && manifest.cluster.is_some_and(|it| it != label.id)
@@ -65,13 +72,21 @@ pub(super) async fn find_servers_head(
             return Ok(None);
         }
         let head = Box::pin(name.indexes.read_head(None)).await?;
+        // The versions that name the cluster in a manifest also announce what they copy.
+        let recorded = announced.get(&tenant).max(manifest.other_names.get(&tenant)).copied();
+        let recorded = recorded.max(name.entry.map(|entry| entry.receipt.generation));
+        let is_unannounced =
+            |head: &Header| manifest.cluster.is_some() && Some(head.generation) > recorded;
         let is_servers = match (head.map(|it| it.root), label.filter(|it| !it.is_backup)) {
             (Some(Ok(root)), _) if is_by_adoption(&root.header) => false,
-            (Some(Ok(root)), None) => name.has_begun_here(&root.header).await?,
-            (Some(Ok(root)), Some(label)) if may_be_unused(label) => {
-                name.has_committed_here(&root.header).await?
+            (Some(Ok(root)), None) if !has_clusters_label => {
+                name.has_begun_here(&root.header).await?
+                    || is_unannounced(&root.header) && name.has_committed_here(&root.header).await?
             }
-            (head, label) => head.is_some() && label.is_some(),
+            (Some(Ok(root)), Some(label)) if may_be_unused(label) => {
+                is_unannounced(&root.header) || name.has_committed_here(&root.header).await?
+            }
+            (head, _) => head.is_some() && has_clusters_label,
         };
         Ok::<_, ReadError>(is_servers.then_some(tenant))
     };
@@ -186,8 +201,9 @@ impl<'a> Name<'a> {
         Ok(ancestry.len() == 1 && (state != IndexState::Live || follows_copy))
     }
 
+    /// A head without an entry may be a purged parent's, which was copied for the sake of a branch.
     async fn is_fit_to_keep(self, head: &Header) -> Result<bool, IndexError> {
-        if self.entry.is_some_and(|it| it.is_deleted) && !self.has_committed_here(head).await? {
+        if self.entry.is_none_or(|it| it.is_deleted) && !self.has_committed_here(head).await? {
             return Ok(false);
         }
         match Box::pin(check_objects(self.indexes, head.number)).await {

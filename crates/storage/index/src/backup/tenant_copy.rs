@@ -116,7 +116,9 @@ impl<'a> TenantCopy<'a> {
         let is_another = self.follows_another_tenant(&header).await.ok()?;
         match header.restored_from {
             // A purged tenant that is restored has a new namespace too.
-            Some(from) if is_another => (from.nonce == earlier.nonce).then_some(false),
+            Some(from) if is_another && from.incarnation.0 <= earlier.generation.0 => {
+                (from.nonce == earlier.nonce).then_some(false)
+            }
             _ => Some(is_another),
         }
     }

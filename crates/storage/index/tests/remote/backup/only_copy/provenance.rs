@@ -123,3 +123,40 @@ async fn a_cluster_may_be_running_although_its_store_is_reached_by_another_addre
     let outcome = adopt(&store, url, None).await;
     assert!(matches!(outcome, Err(BackupError::MayBeRunning { .. })), "{outcome:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mixed_bucket_is_refused_if_it_would_revive_a_purged_parent() {
+    let site = Site::new(1, 1).await;
+    branch(&site.live, &mut *site.owner.lock().await, "twig", 30).await;
+    delete(&site.live.store(), 2, None).await;
+    site.back_up().await;
+    lose_all(&site.live, keys::INDEXES);
+    owner::Backup::of(&site.vault).copy_over(&site.live);
+    assert!(matches!(adopt(&site.live.store(), COPY, None).await, Err(BackupError::Mixed { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_in_a_labelled_prefix_may_be_running_although_it_has_only_attached() {
+    let copy = labelled_copy_of(&interrupted_backup().await.0.vault).await;
+    Owner::attach(copy.store(), 3).await;
+    let outcome = adopt(&copy.store(), COPY, None).await;
+    assert!(matches!(outcome, Err(BackupError::MayBeRunning { .. })), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repaired_cluster_without_name_keys_is_not_set_back_when_it_loses_its_label() {
+    for is_damaged in [false, true] {
+        let site = Site::new(1, 1).await;
+        site.back_up().await;
+        lose_all(&site.live, keys::INDEXES);
+        lose_all(&site.live, keys::NAMES);
+        owner::Backup::of(&site.vault).copy_over(&site.live);
+        let newer = serve(&site.live).await;
+        match is_damaged {
+            true => site.live.plant(FIRST_LABEL, "rotten"),
+            false => site.live.lose(FIRST_LABEL),
+        }
+        _ = adopt(&site.live.store(), LIVE, None).await;
+        assert_eq!(site.live_contents().await, newer);
+    }
+}

@@ -180,3 +180,17 @@ async fn a_run_does_not_succeed_once_another_has_replaced_one_of_its_objects() {
     assert!(matches!(slow.await, Err(BackupError::Overtaken { .. })));
     assert_eq!(site.backed_up_contents().await, first);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_tenant_is_not_adopted_in_place_of_an_undeleted_successor() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    delete(&site.live.store(), 2, None).await;
+    Owner::attach(site.live.store(), 3).await;
+    delete(&site.live.store(), 4, Some(Duration::from_hours(1))).await;
+    change(&site.live.store(), 5, TenantChange::Undelete(None)).await.unwrap();
+    lose_a_new_layer(&site, 6).await;
+    assert_eq!(site.back_up().await.failed.len(), 1);
+    adopt(&site.vault.store(), VAULT, None).await.unwrap();
+    assert_eq!(head(&site.vault, &[]).await.unwrap().state, IndexState::Tombstone);
+}
