@@ -458,6 +458,7 @@ async fn the_time_that_a_later_part_waits_for_the_rate_is_not_taken_from_its_dea
     let serve = async {
         scene.server.next_work(empty).await.tell(empty);
         for refusal in [Error::rate_limited("wait"), Error::overloaded("wait")] {
+            scene.server.next_work(empty).await.refuse(refusal.clone());
             let asked = scene.server.next_work(empty).await;
             tokio::time::pause();
             tokio::time::advance(deadline * 2 / 3).await;

@@ -24,6 +24,8 @@ const CUT_BYTES: u64 = PAGE_BYTES as u64 + 128;
 pub struct SizeLimit {
     ingested_offset: u64,
     end_offset: Option<u64>,
+    /// The end that the tenant's size alone gives. Only log may go beyond it, and no cut.
+    room_end_offset: Option<u64>,
     /// Earlier owners may have acknowledged appends that begin below this.
     inherited_offset: u64,
     /// What the cuts that are not committed may take.
@@ -68,7 +70,8 @@ impl SizeLimit {
     /// Cuts may take half of the room, so that they rarely hold up an append.
     pub fn has_room_for_cut(&self) -> bool {
         let needed_bytes = 2 * (self.cuts.bytes() + CUT_BYTES);
-        self.end_offset.is_none_or(|end| self.ingested_offset.saturating_add(needed_bytes) < end)
+        self.room_end_offset
+            .is_none_or(|end| self.ingested_offset.saturating_add(needed_bytes) < end)
     }
 
     /// Reserves the room for one cut. The charge must be kept until that is committed or given up.
@@ -107,7 +110,10 @@ impl SizeLimit {
         self.durable = index.durable().lsn;
         self.memtable_cuts.retain(|&start, _| start >= self.durable);
         self.ingested_offset = self.ingested_offset.max(index.header().usage.log_bytes);
-        self.end_offset = index.settings().limits.stored_bytes.map(|it| self.end_under(index, it));
+        let limit = index.settings().limits.stored_bytes;
+        self.end_offset = limit.map(|it| self.end_under(index, it));
+        self.room_end_offset =
+            limit.map(|it| index.header().usage.log_bytes.saturating_add(room_bytes(index, it)));
     }
 
     fn end_under(&self, index: &Index, limit: NonZeroU64) -> u64 {

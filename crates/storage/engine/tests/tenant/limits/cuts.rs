@@ -63,17 +63,36 @@ fn a_merge_cuts_only_within_the_tenants_room() {
 
 #[test]
 fn the_cuts_in_memtables_count_against_the_room() {
+    fill_with_cuts(false);
+}
+
+#[test]
+fn cuts_get_none_of_the_room_that_is_kept_for_an_earlier_owners_log() {
+    fill_with_cuts(true);
+}
+
+fn fill_with_cuts(is_moved: bool) {
     simulate(async {
-        let server = Server::new(Setup::manual());
+        let mut server = Server::new(Setup::manual());
         let mut checked = limited(&server, LIMIT_BYTES).await;
+        if is_moved {
+            checked.flush().await;
+            server.wipe();
+            checked.reattach(&server).await;
+        }
         let refusal = loop {
             if let Err(error) = checked.try_append(vec![vec![ADD]; 500], WAIT).await {
                 break error;
             }
+            if is_moved {
+                checked.flush().await;
+            }
         };
         assert_eq!(refusal.code, ErrorCode::Full);
         let bytes = delta_bytes(&checked);
-        assert!((LIMIT_BYTES..LIMIT_BYTES + 20_000).contains(&bytes), "{bytes}");
+        // A new owner also takes the log that an earlier one may have acknowledged, without its cuts.
+        let excess_bytes = if is_moved { 50_000 } else { 20_000 };
+        assert!((LIMIT_BYTES..LIMIT_BYTES + excess_bytes).contains(&bytes), "{bytes}");
         checked.check_at(checked.tip()).await;
     });
 }

@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+"""A tenant that was once moved goes on taking new appends while it is beyond `stored_bytes`.
+
+The move was planned and lost no WAL, so nothing is sent again. The control leaves the move out.
+"""
+
+from common import CONTROL, Tenant, main
+
+LIMIT = 30_000_000
+
+
+def trial(run):
+    shop = Tenant(run, "shop", limits={"stored_bytes": LIMIT})
+    shop.fill(1)
+    if not CONTROL:
+        shop.ask("POST", "/migrate", {"server": 1})
+    shop.connect().fill(1900)
+    shop.ask("POST", "/compact")
+    before = shop.ask("GET", "/usage")["stored_bytes"]
+    assert before > LIMIT
+    taken = [shop.write(range(50), version) for version in range(1, 61)].count("ok")
+    shop.ask("POST", "/flush")
+    after = shop.ask("GET", "/usage")["stored_bytes"]
+    return taken > 1, f"with {before} bytes of {LIMIT} it took {taken} new appends, and has {after}"
+
+
+main(trial, "--memory-mb", "500,500", "--disk-mb", "500,500")
