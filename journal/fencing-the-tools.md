@@ -59,10 +59,8 @@ None of the options was timed, since they differ in safety.
 
 ## What remains
 
-Two gaps are known only from reading. A run that is paused just before it replaces an object can
+One gap is known only from reading. A run that is paused just before it replaces an object can
 still spoil a later run, if the source has meanwhile returned to the very history that it had lost.
-And an adoption refuses a cluster's bucket that has manifests and has lost a name key, though it could
-write that key again.
 
 The first four bugs below each have a test that is marked `should_panic`, in the index's
 `tests/remote/backup/only_copy/open_bugs.rs` or in the program's `tests/cli/upgrade.rs`.

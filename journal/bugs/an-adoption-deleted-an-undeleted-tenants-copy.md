@@ -13,7 +13,7 @@ A failed copy left the manifest's entry as it was, including its mark of deletio
 ## The fix
 
 After a failure the run reads the name's newest undamaged index. If that is a live tenant's, the entry
-is marked by whether it is the same tenant, or was last restored from it.
+is marked by whether it is the same tenant, or was restored from it.
 
 ## The test
 

@@ -13,7 +13,7 @@ Only those two kinds of key told a cluster's bucket from a backup with an interr
 
 The ancestry tells too. A run copies only live heads that descend from the earlier copy, and an adoption
 begins a new ancestry. So if a head's first index is in the bucket, and has no tenant or lies above the
-copy, a server has written the head. The adoption then refuses. Announcements had looked necessary for
+copy, a server has written the head. The adoption then keeps it. Announcements had looked necessary for
 this, but are not, so it also works for the backups of earlier versions.
 
 ## The test

@@ -22,7 +22,7 @@ use crate::stored::{Creation, Head, Indexes};
 const FORCED_GENERATION_SLACK_SECONDS: u64 = 60;
 /// The room that a forced attach leaves above a name that is ahead of the clock. It covers ten million
 /// lost indexes, and is far less than the room that an adoption leaves for it.
-const FORCED_GENERATION_ROOM: u64 = 10_000;
+pub(crate) const FORCED_GENERATION_ROOM: u64 = 10_000;
 
 /// How to attach. The default knows no receipt, has no limit on memory, and forces nothing.
 #[derive(Clone, Copy, Default)]

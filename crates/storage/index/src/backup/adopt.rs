@@ -21,7 +21,8 @@ use tidewell_types::{Generation, Incarnation, IndexState, Nonce, TenantName};
 use super::BackupError;
 use super::announcement::read_announced;
 use super::manifest::{Entry, Manifest};
-use super::provenance::{check_copied_heads, find_servers_head, has_been_served};
+use super::provenance::{find_servers_head, has_been_served, keep_copied_heads};
+use crate::attach::FORCED_GENERATION_ROOM;
 use crate::borrowers::write_borrower_key;
 use crate::errors::{Corruption, IndexError};
 use crate::index::{Borrower, Header, Root, first_number_after_loss};
@@ -77,14 +78,13 @@ pub async fn adopt_with(
         Err(LabelError::Unlabelled { .. }) if has_manifests => true,
         Err(error) => return Err(error.clone().into()),
     };
-    if may_be_backup && !has_been_served(store, url).await? {
-        if let Some(tenant) = find_servers_head(store, url, succession.former.as_ref().ok()).await?
-        {
-            return Err(BackupError::Mixed { url: url.to_owned(), tenant });
-        }
+    if may_be_backup
+        && !has_been_served(store, url).await?
+        && find_servers_head(store, url, succession.former.as_ref().ok()).await?.is_none()
+    {
         Box::pin(Adoption { store, url, given_up }.apply_manifest(&mut succession)).await?;
     } else if has_manifests {
-        check_copied_heads(store, url).await?;
+        keep_copied_heads(store, url).await?;
     }
     Ok(succession.finish(name).await?)
 }
@@ -147,7 +147,9 @@ impl<'a> Adoption<'a> {
         if !creations.buffer_unordered(NAMES_IN_FLIGHT).try_all(std::future::ready).await? {
             return Err(succession.overtaken().into());
         }
-        succession.generation_floor = places.iter().map(|it| it.generation).fold(floor, Ord::max);
+        // A name may lose every index and receipt. A forced attach then knows only the floor.
+        let highest = places.iter().map(|it| it.generation).fold(floor, Ord::max);
+        succession.generation_floor = Generation(highest.0.saturating_add(FORCED_GENERATION_ROOM));
         Ok(())
     }
 

@@ -97,7 +97,8 @@ pub(super) async fn find_servers_head(
 
 /// Fails unless a cluster's bucket may keep the heads that have come from a backup. Each must be
 /// whole, and no deleted tenant's. If no head is newer than the backup, that is the better source.
-pub(super) async fn check_copied_heads(store: &Store, url: &str) -> Result<(), BackupError> {
+/// It then writes the name keys that are missing.
+pub(super) async fn keep_copied_heads(store: &Store, url: &str) -> Result<(), BackupError> {
     let manifest = &read_manifest(store, url).await?;
     let with_key = &BTreeSet::from_iter(list_names(store).await?);
     let mixed = |tenant| BackupError::Mixed { url: url.to_owned(), tenant };
@@ -106,18 +107,32 @@ pub(super) async fn check_copied_heads(store: &Store, url: &str) -> Result<(), B
         let Some(Ok(root)) = name.indexes.read_head(None).await?.map(|head| head.root) else {
             return Ok((false, None));
         };
-        let is_copied = name.lacks_attach_indexes(&root.header).await?;
-        if !with_key.contains(&tenant) || is_copied && !name.is_fit_to_keep(&root.header).await? {
+        let is_copied = !with_key.contains(&tenant) && root.header.state == IndexState::Live
+            || name.lacks_attach_indexes(&root.header).await?;
+        if is_copied && !name.is_fit_to_keep(&root.header).await? {
             return Err(mixed(tenant));
         }
         Ok((root.header.number > name.copied_number(), is_copied.then_some(tenant)))
     };
-    let checks = stream::iter(list_names_by_any_key(store).await?).map(check);
+    let names = list_names_by_any_key(store).await?;
+    let checks = stream::iter(names.clone()).map(check);
     let heads: Vec<_> = checks.buffered(NAMES_IN_FLIGHT).try_collect().await?;
-    if heads.iter().any(|&(is_newer, _)| is_newer) {
-        return Ok(());
+    if !heads.iter().any(|&(is_newer, _)| is_newer)
+        && let Some(tenant) = heads.into_iter().find_map(|(_, copied)| copied)
+    {
+        return Err(mixed(tenant));
     }
-    heads.into_iter().find_map(|(_, copied)| copied).map_or(Ok(()), |tenant| Err(mixed(tenant)))
+    let write_key = |tenant: TenantName| async move {
+        let Name { indexes, .. } = Name::new(store, &tenant, manifest);
+        if indexes.list_head().await?.is_some() {
+            indexes.mark_name_as_indexed().await;
+        }
+        Ok(())
+    };
+    stream::iter(&names - with_key)
+        .map(Ok)
+        .try_for_each_concurrent(NAMES_IN_FLIGHT, write_key)
+        .await
 }
 
 /// The newest manifest. It is empty if that is missing or damaged.

@@ -363,9 +363,11 @@ async fn a_restored_cluster_that_loses_its_name_keys_is_not_set_back() {
     let newer = serve(&site.vault).await;
     lose_all(&site.vault, keys::NAMES);
     let options = AdoptOptions { holds_leader_lock: true, ..AdoptOptions::default() };
-    assert!(matches!(adopt_with(&store, VAULT, options).await, Err(BackupError::Mixed { .. })));
+    let before = head(&site.vault, &[]).await.unwrap();
+    assert_ne!(adopt_with(&store, VAULT, options).await.unwrap().id, label.id);
     assert_eq!(contents_of(&site.vault).await, newer);
-    assert_eq!(read_label(&store, VAULT).await, Ok(label));
+    assert_eq!(head(&site.vault, &[]).await.unwrap(), before);
+    assert_eq!(tidewell_index::list_names(&store).await.unwrap(), [tenant()]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,8 +23,7 @@ async fn an_old_backup_revives_no_purged_tenant_in_a_restored_cluster() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_forced_change_skips_the_lost_numbers_although_the_generation_is_ahead_of_the_clock() {
+async fn assert_skips_lost_numbers(is_all_lost: bool) {
     let site = Site::new(1, 1).await;
     let now = site.vault.seconds();
     site.back_up().await;
@@ -32,21 +31,38 @@ async fn a_forced_change_skips_the_lost_numbers_although_the_generation_is_ahead
     let floor = adopt(&site.vault.store(), VAULT, None).await.unwrap().generation_floor;
     site.vault.set_clock(now);
     let store = site.vault.client().store();
-    let mut owner = Owner::attach(store.clone(), floor.0 + 1).await;
+    // An earlier version left no room between the adopted generation and the floor.
+    let adopted =
+        if is_all_lost { floor } else { head(&site.vault, &[]).await.unwrap().generation };
+    let mut owner = Owner::attach(store.clone(), adopted.0 + 1).await;
     let snapshot = owner::Backup::of(&site.vault);
     for _ in 0..2100 {
         owner.commit(Edit::default()).await.unwrap();
     }
     let lost = owner.receipt();
     snapshot.set_back(&site.vault);
+    if is_all_lost {
+        lose_all(&site.vault, keys::INDEXES);
+    }
+    let receipts = Vec::from_iter((!is_all_lost).then_some(lost));
 
     let mut generation = lost.generation;
     let attached = loop {
-        match owner::force(&store, generation.0 + 1, &[lost]).await {
+        match owner::force(&store, generation.0 + 1, &receipts).await {
             Err(AttachError::Superseded { stored }) => generation = stored,
             attached => break attached.unwrap(),
         }
     };
     let deleted = attached.change(TenantChange::Delete { grace: None }, None).await.unwrap();
     assert!(deleted.index().header().number > lost.number);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_change_skips_the_lost_numbers_although_the_generation_is_ahead_of_the_clock() {
+    assert_skips_lost_numbers(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_change_that_knows_only_the_floor_skips_the_lost_numbers() {
+    assert_skips_lost_numbers(true).await;
 }

@@ -194,3 +194,19 @@ async fn a_purged_tenant_is_not_adopted_in_place_of_an_undeleted_successor() {
     adopt(&site.vault.store(), VAULT, None).await.unwrap();
     assert_eq!(head(&site.vault, &[]).await.unwrap().state, IndexState::Tombstone);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_tenant_that_was_restored_twice_is_adopted_with_its_earlier_copy() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    let (store, copied) = (site.live.store(), site.live_contents().await);
+    delete(&store, 2, None).await;
+    site.back_up().await;
+    change(&store, 3, restore_of(&site.vault, site.backed_up_index().await)).await.unwrap();
+    delete(&store, 4, Some(Duration::from_hours(1))).await;
+    change(&store, 5, TenantChange::Undelete(None)).await.unwrap();
+    lose_a_new_layer(&site, 6).await;
+    assert_eq!(site.back_up().await.failed.len(), 1);
+    adopt(&site.vault.store(), VAULT, None).await.unwrap();
+    assert_eq!(contents_of(&site.vault).await, copied);
+}
