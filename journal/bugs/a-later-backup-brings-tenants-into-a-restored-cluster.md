@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent test of backups, by a model, found it by reading. January's backup is adopted, and
+An independent test of backups, by a model, found it. January's backup is adopted, and
 February's is copied over it. Tenants that were created in between appear. If the restored cluster has
 used such a name itself, its indexes are overwritten.
 
