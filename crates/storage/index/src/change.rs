@@ -279,7 +279,8 @@ impl Attached {
         let previous = self.header();
         let mut next = previous.next().with_tenant_of(tenant);
         next.state = state;
-        let now_ms = self.store.unix_ms().max(self.leader_seconds.saturating_mul(1000));
+        let store_seconds = self.store.bucket().clock_seconds().unwrap_or(0);
+        let now_ms = Succession::now_ms(self.store.unix_ms(), self.leader_seconds, store_seconds);
         next.succession = Succession::after(previous, state, tenant, now_ms);
         next.version = previous.version.saturating_add(1);
         next.is_released = state == IndexState::Tombstone;

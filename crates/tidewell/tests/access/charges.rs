@@ -65,8 +65,15 @@ async fn tokens_beyond_a_callers_share_of_memory_are_refused_and_its_other_token
     assert_eq!(code(&full.ask(&rig.read("shop", 1, 1).await).await), None);
     let mut other = Wire::with(&rig, &rig.token(Scope::Read(name("bank")))).await;
     assert_eq!(present_all(&mut other, &token_frames(&rig, 1000, AN_HOUR)).await, None);
+    // The pool now has more than its share, since the other caller has made that smaller.
+    assert_eq!(present_all(&mut other, &token_frames(&rig, 2 * TENANTS, AN_HOUR)).await, None);
+    let mut writer = Wire::with(&rig, &rig.token(Scope::Admin)).await;
+    assert_eq!(code(&writer.ask(&next_append(&rig, "shop", 300).await).await), None);
+    let stretch = LogStretch { after: Lsn(1), after_generation: None, through: None };
+    let list = rig.request("shop", Operation::ChangedPages(stretch)).await;
+    assert_eq!(code(&pool[0].ask(&list).await), None);
 
-    drop((pool, other));
+    drop((pool, other, writer));
     eventually("it was given back", async || rig.metric("socket_buffer_bytes").await == 0).await;
 }
 

@@ -37,7 +37,10 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 enum Holder {
     /// A scope's requests, and the connections that have shown no other scope.
     Scope(Scope),
-    /// The tables of tokens and the buffers of the shared connections that this scope pays for.
+    /// The tables of tokens of the connections that this scope pays for. They last for as long as
+    /// the tokens do, so they must not use up the share for answers.
+    Tokens(Scope),
+    /// The buffers of the shared connections that this scope pays for.
     SharedConnections(Scope),
 }
 
@@ -98,6 +101,7 @@ enum Shares {
     /// Together with those on all other connections of the same scope.
     Scope {
         payer: Arc<Holdings>,
+        tokens: Arc<Holdings>,
         /// Where the connection's own memory is counted in place of `payer`, if it is shared.
         shared: Option<Arc<Holdings>>,
         /// The shares of the connection's other scopes. One that has nothing waiting may be absent.
@@ -139,6 +143,7 @@ impl Account {
                 Scope::Admin => Shares::ByTenant(Default::default()),
                 scope => Shares::Scope {
                     payer: admission.share_of(scope),
+                    tokens: admission.share_for(Holder::Tokens(scope.clone())),
                     shared: None,
                     others: Default::default(),
                 },
@@ -161,7 +166,7 @@ impl Account {
     ) -> Result<(), Error> {
         let growth = table_bytes.saturating_sub(self.table_bytes()) as u64;
         let held_bytes =
-            self.held_for_connection(WaitKind::Socket).max(self.table_bytes() as u64) + growth;
+            self.token_holdings().bytes(WaitKind::Socket).max(self.table_bytes() as u64) + growth;
         if table_bytes > UNCHARGED_TABLE_BYTES
             && growth > 0
             && !admission.waiting.has_room_for(WaitKind::Socket, held_bytes)
@@ -196,10 +201,15 @@ impl Account {
     }
 
     fn charge_table(&mut self, admission: &Admission, bytes: usize) {
-        self.table = (bytes > UNCHARGED_TABLE_BYTES).then(|| {
-            let holder = self.connection_holdings().cloned().unwrap_or_default();
-            admission.waiting.reserve(WaitKind::Socket, &holder, bytes)
-        });
+        self.table = (bytes > UNCHARGED_TABLE_BYTES)
+            .then(|| admission.waiting.reserve(WaitKind::Socket, &self.token_holdings(), bytes));
+    }
+
+    fn token_holdings(&self) -> Holdings {
+        match &self.shares {
+            Shares::Scope { tokens, .. } => Holdings::clone(tokens),
+            Shares::ByTenant(_) => Holdings::default(),
+        }
     }
 
     /// Where the memory that belongs to no one tenant is counted. An administrator has no such share.

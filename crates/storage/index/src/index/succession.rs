@@ -13,7 +13,23 @@ pub struct Succession {
     pub deleted_unix_ms: u64,
 }
 
+/// How far a sound clock may seem ahead of the others, whose readings are whole seconds and not fresh.
+const MOST_LEAD_MS: u64 = 2000;
+
 impl Succession {
+    /// The time of a change. That is the server's, unless its clock is ahead of both the leader's and
+    /// the store's, or behind both. A clock that is not known is 0.
+    pub(crate) fn now_ms(server_ms: u64, leader_seconds: u64, store_seconds: u64) -> u64 {
+        let [leader_ms, store_ms] =
+            [leader_seconds, store_seconds].map(|it| it.saturating_mul(1000));
+        match leader_ms.min(store_ms) {
+            0 => server_ms,
+            earliest_ms => {
+                server_ms.clamp(earliest_ms, leader_ms.max(store_ms).saturating_add(MOST_LEAD_MS))
+            }
+        }
+    }
+
     /// What follows `previous` if a change at `now_ms` leaves `state`, with the tenant of `source`.
     pub(crate) fn after(
         previous: &Header,
@@ -35,14 +51,11 @@ impl Succession {
             _ => {
                 // A damaged index may have lost both times.
                 let known = previous.succession_with(source).tokens_from_unix_ms;
-                // An earlier version's tombstone has no time, and nor had its tokens. The incarnation
-                // of an adoption's tombstone is the time of the adoption.
+                // An earlier version's tombstone, or an adoption's, does not say when its tenant went.
+                let had_tenant =
+                    previous.state == IndexState::Tombstone && previous.incarnation.0 > 0;
                 let deleted_unix_ms =
-                    if deleted_unix_ms == 0 && previous.state == IndexState::Tombstone {
-                        previous.incarnation.0
-                    } else {
-                        deleted_unix_ms
-                    };
+                    if had_tenant && deleted_unix_ms == 0 { now_ms } else { deleted_unix_ms };
                 // A clock that was ahead at the deletion must not lock the new tenant's users out.
                 live(known.max(deleted_unix_ms).min(now_ms))
             }
@@ -114,6 +127,19 @@ mod tests {
         assert_eq!(tokens_from(&unused().with_tenant_of(&second)), 20);
         let branch = Header::unused("branch".parse().unwrap());
         assert_eq!(tokens_from(&changed(&branch, Live, &second, 50)), 0);
+    }
+
+    #[test]
+    fn after_an_undated_deletion_a_tenant_takes_only_tokens_since_its_creation() {
+        let undated = Header { incarnation: tidewell_types::Incarnation(3), ..unused() };
+        assert_eq!(tokens_from(&created(&undated, 30)), 30);
+    }
+
+    #[test]
+    fn a_server_whose_clock_alone_is_wrong_dates_a_change_by_the_others() {
+        let dated = [1000, 50_400, 650_000].map(|server_ms| Succession::now_ms(server_ms, 50, 50));
+        assert_eq!(dated, [50_000, 50_400, 52_000]);
+        assert_eq!([1, 650].map(|leader| Succession::now_ms(50_400, leader, 50)), [50_400; 2]);
     }
 
     #[test]
