@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewell_protocol::control::{LEND_PATH, LOCATE_PATH, Lend, Locate};
 use tidewell_protocol::http::{Branch, BranchSource, CreationQuery, Point, Route, TenantState};
-use tidewell_types::{Error, Generation, Incarnation, Receipt, TenantName};
+use tidewell_types::{Error, ErrorCode, Generation, Incarnation, Receipt, TenantName};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lifecycle::{Created, Lifecycle};
@@ -36,7 +36,11 @@ impl Lifecycle {
         let meant = incarnation.or(named.parent_incarnation);
         // That position is durable already, whereas another flush could outlast the ticket.
         let located = lsn.or(named.parent_lsn).map_or(point, Point::Lsn);
-        let source = match self.locate(parent, meant, located, deadline).await {
+        let mut source = self.locate(parent, meant, located, deadline).await;
+        if located != point && source.as_ref().is_err_and(|it| it.code == ErrorCode::BelowHorizon) {
+            source = self.locate(parent, meant, point, deadline).await;
+        }
+        let source = match source {
             Ok(source) => source,
             Err(why) if why.code.is_retryable() => return Err(why),
             // An earlier try may have made the branch before the parent changed.

@@ -103,3 +103,18 @@ async fn a_redirected_branch_waits_for_no_read_or_flush_before_it_uses_its_ticke
     let state: Value = branch.await.unwrap().unwrap().json().await.unwrap();
     assert_eq!(state["source"]["lsn"], point.0, "{state}");
 }
+
+#[tokio::test]
+async fn a_branch_at_the_end_is_made_although_the_horizon_rises_during_its_redirect() {
+    let rig = Rig::start(1).await;
+    let mut parent = rig.create("parent", 0).await;
+    parent.save(3).await;
+    let curl = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build().unwrap();
+    let post = |url: &str| curl.post(url).json(&json!({"parent": "parent"})).send();
+    let redirect = post(&(rig.cluster.url() + "/v1/tenants/shop/branch")).await.unwrap();
+    let end = parent.save(3).await.lsn;
+    parent.tenant.raise_horizon(end).await.unwrap();
+    let answer = post(redirect.headers()["location"].to_str().unwrap()).await.unwrap();
+    let state: Value = answer.json().await.unwrap();
+    assert_eq!(state["source"]["lsn"], end.0, "{state}");
+}
