@@ -1,0 +1,27 @@
+# A branch at the end of the log is refused as below the horizon
+
+This is partly open.
+
+## Who found it
+
+An independent test of [the tickets](../tickets.md), by a model.
+
+## How it shows
+
+A branch names no position, and the parent's writer keeps raising its horizon to the log's end. The
+branch gets a final `below_horizon`. Nothing is lost, and a new request can succeed.
+
+## The cause
+
+The leader chooses the branch point before the parent lends, and the horizon can pass it in between.
+A redirect that carries `parent_lsn` made that window longer.
+
+## The fix
+
+If the horizon passes the point during the redirect, the leader chooses it again. The older window,
+from that choice to the loan, remains. It needs the leader to repeat a refused job, which was not tried.
+
+## The test
+
+`a_branch_at_the_end_is_made_although_the_horizon_rises_during_its_redirect` (`promises`) covers the
+redirect, and `branch_at_the_end_is_below_the_horizon.py` among the known issues shows the rest.
