@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """A branch that names no position is refused as `below_horizon`, although the log's end never is.
 
 The parent's writer raises its horizon at every fifth commit, past the position that the controller

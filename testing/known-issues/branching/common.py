@@ -11,9 +11,7 @@ sys.path.insert(0, os.environ["TIDEWELL_SRC"] + "/testing/promise-check")
 import directed_rig
 import fault_run
 import wire
-from basics import xxh3 as xxh3
 from log_entries import encode
-from log_entries import encode_parts as encode_parts
 
 CONTROL = "--control" in sys.argv
 
