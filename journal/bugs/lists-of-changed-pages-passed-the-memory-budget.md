@@ -25,8 +25,7 @@ charged to the budget for sockets until it is sent, or else its request is refus
 ## The test
 
 `only_as_many_lists_are_built_at_once_as_there_is_memory_for` (`tidewell-engine`, `tenant`), and
-`long_lists_of_changed_pages_that_are_not_taken_are_refused_beyond_their_callers_share` (`tidewell`,
-`access`). The case that showed the bug now peaks at 148 MB.
+`long_lists_of_changed_pages_that_are_not_taken_are_refused_beyond_their_callers_share` (`tidewell-server`). The case that showed the bug now peaks at 148 MB.
 
 ## What it cost
 

@@ -7,7 +7,7 @@ use tidewell_auth::{Claims, Scope, Signer};
 use tidewell_emulator::{Control, Hold};
 use tidewell_local::Node;
 use tidewell_protocol::wire::{Header, Operation, Request, Response};
-use tidewell_types::{Change, Entry, ErrorCode, LogStretch, Lsn, PageNo};
+use tidewell_types::{ErrorCode, LogStretch, Lsn, PageNo};
 
 use crate::floods::large_append;
 use crate::memory::{next_append, padding, start_small};
@@ -116,45 +116,6 @@ async fn a_large_frame_on_a_shared_connection_spends_the_share_of_the_tenant_tha
     assert_eq!(of_shop.try_next().await.map(|it| code(&it)), Some(Some(ErrorCode::Overloaded)));
     let mut of_bank = Wire::with(&rig, &bank).await;
     assert_eq!(code(&of_bank.ask(&next_append(&rig, "bank", 100).await).await), None);
-}
-
-#[tokio::test]
-async fn long_lists_of_changed_pages_that_are_not_taken_are_refused_beyond_their_callers_share() {
-    const LISTS: usize = 1000;
-    let rig = start_small().await;
-    let stretch = LogStretch { after: Lsn(1), after_generation: None, through: None };
-    let request = rig.request("shop", Operation::ChangedPages(stretch)).await;
-    let mut replica = Wire::with(&rig, &rig.token(Scope::Read(name("shop")))).await;
-    replica.send(&encoded(&request).repeat(LISTS)).await;
-    assert_eq!(replica.ask(&Request::Ping).await, Response::Pong);
-
-    let patch = |page: u64| (PageNo(page << 50), Change::Patch { offset: 0, data: vec![1] });
-    let entry = Entry { lsn: Lsn(2), changes: (0..8000).map(patch).collect() };
-    let writer = rig.client.tenant(&name("shop")).open_writer(Default::default()).await.unwrap();
-    writer.append(&entry).await.unwrap();
-    let refused = "refused_active_read_requests_total";
-    // On a busy machine most of those requests time out before their turn, so more keep coming.
-    let (token, mut others) = (rig.token(Scope::Read(name("shop"))), Vec::new());
-    while rig.metric(refused).await == 0 {
-        assert!(others.len() < 400, "no list was refused");
-        others.push(Wire::with(&rig, &token).await);
-        let other = others.last_mut().unwrap();
-        other.send(&encoded(&request).repeat(100)).await;
-        other.next().await;
-    }
-
-    // The lists have 64 MB, and the budget for sockets has 14 MB.
-    assert!(rig.metric("socket_buffer_bytes").await < 20_000_000);
-    for _ in 0..LISTS {
-        let answer = replica.next().await;
-        assert!(matches!(code(&answer), None | Some(ErrorCode::Overloaded)), "{answer:?}");
-    }
-    drop(others);
-    let is_listed = async || match replica.ask(&request).await {
-        Response::ChangedPages(changed) => changed.pages.unwrap().len() == 8000,
-        _ => false,
-    };
-    eventually("a list was sent again", is_listed).await;
 }
 
 #[tokio::test]
