@@ -129,7 +129,11 @@ async fn take(step: Step, server: &mut Server, checked: &mut Checked) {
     let position = |share: u8| Lsn(horizon.0 + (tip.0 - horizon.0) * u64::from(share) / 255);
     match step {
         Step::Append { shape, seed, then_flush } => {
-            checked.append(entries(shape, &mut Rng::with_seed(seed))).await;
+            let entries = entries(shape, &mut Rng::with_seed(seed));
+            match shape {
+                Shape::Dropping => append_drops(checked, entries).await,
+                _ => checked.append(entries).await,
+            }
             if then_flush {
                 checked.flush().await;
             }
@@ -162,6 +166,19 @@ async fn take(step: Step, server: &mut Server, checked: &mut Checked) {
             server.wipe();
             checked.reattach(server).await;
         }
+    }
+}
+
+/// A drop reads the tables of stored layers, so a run of injected faults can fail it as it can a read.
+/// The same append must then still continue the log.
+async fn append_drops(checked: &mut Checked, entries: Vec<Changes>) {
+    let random = checked.random.clone();
+    if let Err(error) = checked.try_append(entries.clone(), WAIT).await {
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+        assert!(error.message.contains("cannot be read for now"), "{error}");
+        assert_eq!(checked.tenant.progress().ingested, checked.end());
+        checked.random = random;
+        checked.append(entries).await;
     }
 }
 
