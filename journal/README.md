@@ -126,6 +126,10 @@ and a *kept page* is a cached one.
 - [The history check](promise-check.md), [the independent check](independent-check.md) and
   [its rules for branches](checking-branches.md)
 - [Checking refusals and leaders](checking-refusals-and-leaders.md)
+- Charging memory [in the engine](charging-at-the-real-size.md) and
+  [at the front of a server](charging-at-the-front.md), and [one check for limits](one-check-for-limits.md)
+- [Exact purges](exact-purges.md), [tickets for late requests](tickets.md) and
+  [SQLite's authorizer](sqlite-authorizer.md)
 - [What the fixes of lost data and untrue answers cost](cost-of-the-correctness-fixes.md)
 - [Fuzzing](fuzzing.md), and [checking the page cache](checking-the-page-cache.md)
 - [Why the stampede test failed on busy cores](stampede-test.md)

@@ -35,3 +35,19 @@ its bounds, and failed no read.
 | `hot-restart`: served after, s | 1.24 | 1.35 |
 | `restart`: served after, s | 1.94 | 1.93 |
 | `thrash`: p99 of the wide tenants, ms | 62 | 62 |
+
+## With the fixes of memory and limits
+
+`scripts/workloads peak stall` ran on `152a20a0` and `1fafb616` in the same way as above. The host
+withheld so much during the first pair that both versions failed reads.
+
+| | `152a20a0` | `1fafb616` |
+|---|---|---|
+| Withheld, s | 600, 45, 26 | 338, 73, 11 |
+| `peak`: failed reads | 7,380,575, 0, 0 | 260,975, 0, 0 |
+| `peak`: p99, ms | failed, 1.1, 2.5 | failed, 6.5, 1.2 |
+| `peak`: memory, MB of 8,000 | 7,910, 7,797, 7,809 | 7,859, 7,801, 7,816 |
+| `stall`: failed reads | 248,906, 0, 0 | 0, 0, 0 |
+| `stall`: memory, MB of 8,000 | **8,098, 8,125,** 7,950 | 7,858, 7,860, 7,862 |
+| `stall`: p99 afterwards, ms | 2,328, 1.7, 1.1 | 0.63, 0.74, 0.75 |
+| Processor time of both, with the load's, s | 2,949, 2,999, 2,988 | 2,905, 3,030, 3,000 |
