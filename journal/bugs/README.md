@@ -328,63 +328,102 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 
 ### Planned changes, requests, leaders, tools and snapshots
 
+- [A COMMIT that cannot succeed waits out its busy timeout](sqlite-hopeless-commit-waits.md)
 - [A SQLite connection stored a negative schema version](sqlite-stored-a-negative-schema-version.md)
 - [A SQLite rollback was stored as a commit](sqlite-rollback-was-stored.md)
 - [A SQLite statement that wrote nothing took the write lock](sqlite-idle-ddl-took-the-write-lock.md)
 - [A SQLite transaction read a lost commit, and its COMMIT succeeded](sqlite-idle-ddl-read-a-lost-commit.md)
 - [A SQLite without tracing could not load the extension](sqlite-without-tracing-could-not-load.md)
+- [A `.url` file with one controller on each line was misread](a-url-file-with-lines-was-misread.md)
 - [A backup copied a head that had gone back](a-backup-copied-a-head-that-had-gone-back.md)
 - [A backup forgot a purged tenant once its name was used again](a-backup-forgot-a-purged-tenant.md)
+- [A backup silently omitted a tenant that had vanished from the bucket](a-backup-omitted-a-vanished-tenant.md)
 - [A backup that was copied over the live bucket replaced its label](a-backup-replaced-the-live-label.md)
 - [A backup to another bucket landed in the live bucket](a-backup-landed-in-the-live-bucket.md)
+- [A backup waited for a dead server at each of its tenants](a-backup-waited-for-a-dead-server-at-each-tenant.md)
 - [A backup was adopted without its manifest](a-backup-was-adopted-without-its-manifest.md)
 - [A bad entry blocked the Python writer for good](a-bad-entry-blocked-the-python-writer.md)
+- [A branch at the end of the log is refused as below the horizon](a-branch-at-the-end-is-below-the-horizon.md)
 - [A branch behind a migration lacked acknowledged commits](a-branch-behind-a-migration-lacks-commits.md)
+- [A branch from before the first commit could not be written](sqlite-branch-before-the-first-commit.md)
+- [A branch that is only read never frees dropped pages](an-unwritten-branch-keeps-dropped-pages.md)
 - [A branch was refused for good, and was made later](a-refused-branch-was-made-later.md)
 - [A cancelled query left an attached tenant on its old snapshot](sqlite-cancelled-query-kept-a-snapshot.md)
+- [A certificate that nobody trusted replaced a good one](a-renewal-lacked-its-intermediate.md)
+- [A certificate without the advertised host replaced a good one](a-renewal-lacked-the-advertised-host.md)
 - [A change was answered 401, and was saved](an-unauthorized-change-was-saved.md)
+- [A child process kept a test's listener open](a-child-kept-a-tests-listener-open.md)
+- [A client that polled for a name kept it from being created](pollers-voided-every-ticket.md)
+- [A cluster that was repaired from its backup could not be moved](a-repaired-cluster-could-not-be-moved.md)
 - [A commit was listed with a later append's time](a-commit-had-a-later-appends-time.md)
 - [A committed table stayed "no such table"](sqlite-failed-prepare-kept-a-snapshot.md)
+- [A connection showed a wrong schema version after an outage](sqlite-showed-a-shifted-schema-version.md)
 - [A controller without records said that no tenant could be undeleted](a-controller-without-records-denied-deleted-tenants.md)
 - [A converted tenant hid the loss of its indexes](a-converted-tenant-hid-its-lost-indexes.md)
 - [A creation behind a deletion was a conflict](a-creation-behind-a-deletion-conflicted.md)
-- [A creation that timed out lands after a denial (open)](a-creation-lands-after-a-denial.md)
+- [A creation that timed out landed after a denial](a-creation-lands-after-a-denial.md)
 - [A cursor that was closed early kept a tenant's old snapshot](sqlite-closed-cursor-kept-a-snapshot.md)
 - [A cut between two entries is listed as a commit](a-cut-is-listed-as-a-commit.md)
 - [A damaged record in etcd stopped every controller, or made a sound tenant corrupt](a-damaged-record-stopped-every-controller.md)
+- [A deleted tenant that is restored from a backup can refuse its own token](a-restored-tenant-refuses-its-own-token.md)
 - [A deletion or restore behind a migration lost appends](a-deletion-behind-a-migration-loses-appends.md)
 - [A deletion skipped the time to resend](a-deletion-skips-the-time-to-resend.md)
 - [A deletion was made, and its refusal advised deleting the next tenant](a-deletion-was-made-and-refused.md)
+- [A disk that was swapped out and back held twice its budget](a-swapped-disk-held-twice-its-budget.md)
 - [A failover carried a deletion past its flush](a-failover-carries-a-deletion-past-its-flush.md)
+- [A fast clock locked the next tenant of a name out](a-fast-clock-locked-the-next-tenant-out.md)
+- [A fatal error is not logged as JSON](a-fatal-error-is-not-json.md)
 - [A forced deletion destroyed an earlier tenant of the name](a-forced-deletion-destroyed-an-earlier-tenant.md)
-- [A forced deletion keeps or gives up the wrong states](force-keeps-the-wrong-states.md)
+- [A forced deletion kept or gave up the wrong states](force-keeps-the-wrong-states.md)
 - [A forced purge of an incarnation destroyed another tenant](a-forced-purge-hit-another-incarnation.md)
+- [A forced restore reused the lost history's numbers after two adoptions](a-forced-restore-reused-numbers-ahead-of-the-clock.md)
+- [A forced restore without receipts reused the lost numbers](a-forced-restore-without-receipts-reused-numbers.md)
+- [A full tenant grew without bound by drops](drops-grew-a-full-tenant.md)
 - [A hung disk's tenant that fitted nowhere else was not served](a-hung-disks-tenant-that-fits-nowhere.md)
 - [A hung disk's tenants were moved without a flush](a-hung-disks-tenants-move-without-a-flush.md)
+- [A large DELETE kept its whole journal in memory](sqlite-delete-kept-its-journal-in-memory.md)
+- [A late branch took a new tenant of its parent's name](a-late-branch-took-a-namesake.md)
 - [A late creation or branch undid a purge](a-late-creation-undid-a-purge.md)
+- [A late drain, fill or removal undid a later one](a-late-drain-undid-a-fill.md)
 - [A late migration moved the next tenant of the name](a-late-migration-moved-the-next-tenant.md)
 - [A late migration undid one that had left the tenant in place](a-late-move-undid-a-move-in-place.md)
+- [A later backup brings its younger tenants into a restored cluster](a-later-backup-brings-tenants-into-a-restored-cluster.md)
 - [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md)
 - [A leader with a wrong clock denied an undelete](a-wrong-clock-denied-an-undelete.md)
 - [A leader without records called off a move that was under way](lost-records-call-off-a-move-under-way.md)
 - [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md)
+- [A list of changed pages held every table at once](a-list-of-changed-pages-held-every-table.md)
+- [A list of threads skipped a test's own](a-list-of-threads-skipped-a-tests-own.md)
 - [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md)
 - [A long lease prolonged an outage of etcd](a-long-lease-prolonged-an-etcd-outage.md)
+- [A merge that had stopped early was committed](a-merge-that-stopped-early-was-committed.md)
+- [A merge took a tenant to 22 times its limit](cuts-multiplied-a-limited-tenant.md)
 - [A migration dropped acknowledged commits](a-migration-drops-acknowledged-commits.md)
 - [A migration or drain without force skipped the flush](an-unforced-move-skips-the-flush.md)
 - [A move in an outage of the store stopped appends](a-move-in-an-outage-stops-appends.md)
+- [A new tenant inherited its predecessor's count of branches](a-new-tenant-inherited-the-limit-on-branches.md)
+- [A pause took the server past its memory](a-pause-took-the-server-past-its-memory.md)
 - [A paused adoption set the running cluster back](a-paused-adoption-set-a-cluster-back.md)
 - [A paused adoption took another label for its claim](an-adoption-took-another-label-for-its-claim.md)
+- [A paused backup overwrote a later run's object](a-paused-backup-overwrote-a-later-runs-object.md)
+- [A paused backup set a renewed destination back](a-paused-backup-set-a-renewed-destination-back.md)
 - [A plain main database with a shared cache crashed the program](sqlite-shared-main-file-crashed-the-program.md)
 - [A pragma that is prepared but never run keeps an old snapshot](sqlite-abandoned-pragma-keeps-a-snapshot.md)
 - [A purge was confirmed, and had removed nothing](a-purge-was-confirmed-and-not-made.md)
+- [A purged tenant's token reached the next tenant of its name](a-token-reached-the-next-tenant.md)
+- [A query failed because the controller was down](sqlite-query-needed-the-controller.md)
+- [A random test expected every drop to succeed](a-random-test-expected-every-drop-to-succeed.md)
 - [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md)
 - [A redirected change conflicted with itself](a-redirected-change-conflicted-with-itself.md)
 - [A refusal for a garbled `Host` or `Authorization` was believed](a-garbled-host-or-token-was-believed.md)
+- [A refused drop kept the time of its first attempt](a-refused-drop-kept-its-first-time.md)
+- [A relative token file was lost after chdir](sqlite-lost-its-token-file-after-chdir.md)
+- [A repaired cluster without name keys could not be moved](a-cluster-without-name-keys-could-not-be-moved.md)
 - [A repeated purge destroyed an earlier tenant of the name](a-repeated-purge-destroyed-an-earlier-tenant.md)
 - [A repeated request for a branch conflicted with its own branch](a-repeated-branch-conflicted-with-itself.md)
 - [A repeated request for a branch stopped the branch's writer](a-repeated-branch-stopped-its-writer.md)
 - [A replaced owner's `lsn-at` left out its own last commit](lsn-at-left-out-an-unconfirmed-commit.md)
+- [A resent commit undid a later DELETE](sqlite-resent-commit-undid-a-later-one.md)
 - [A restarted leader doubled the takeover](a-restarted-leader-doubled-the-takeover.md)
 - [A restore was made, and was refused for good](a-restore-was-made-and-refused.md)
 - [A restore was refused for good, and was made later](a-refused-restore-was-made-later.md)
@@ -396,43 +435,81 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A second SQLite library took a tenant's name for a local file](sqlite-second-library-opened-a-local-file.md)
 - [A second conversion dropped newer commits](a-second-conversion-dropped-newer-commits.md)
 - [A server of another cluster answered for a tenant](another-cluster-answered-for-a-tenant.md)
+- [A server or a leader whose certificate has expired is not replaced](an-expired-certificate-goes-unnoticed.md)
 - [A server that had been suspended answered beside its successor](a-sleeping-server-answered.md)
 - [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md)
 - [A slow disk under etcd left no leader](a-slow-etcd-disk-left-no-leader.md)
 - [A slow leader missed a receipt](a-slow-leader-missed-a-receipt.md)
 - [A slow store prevented moves and deletions](a-slow-store-prevents-moves-and-deletions.md)
+- [A soundly signed token was called forged](a-signed-token-was-called-forged.md)
+- [A stale copy brought a purged tenant's pages back for good](a-stale-copy-brought-purged-pages-back.md)
 - [A stalled member of etcd made two leaders](a-stalled-etcd-member-made-two-leaders.md)
 - [A stop did not count the reads during its last commit](a-stop-loses-its-last-reads.md)
 - [A stop gave up on a flush that was progressing](a-stop-gives-up-on-a-slow-link.md)
 - [A stopping server acknowledged appends and dropped them](a-stopping-server-acknowledges-appends.md)
 - [A sweep succeeded although it could delete nothing](a-sweep-succeeded-without-deleting.md)
+- [A tenant that has moved takes new appends beyond its limit](a-moved-tenant-is-not-full-at-its-limit.md)
 - [A time without a zone was silently taken for UTC](time-without-a-zone-was-utc.md)
+- [A token from before an upgrade reached the next tenant](a-token-from-before-an-upgrade-reached-the-next-tenant.md)
 - [A transaction that began with idle DDL was busy despite its busy_timeout](sqlite-idle-ddl-defeated-the-busy-timeout.md)
+- [A transaction that changed nothing got an I/O error, and not "busy"](sqlite-idle-commit-gave-an-io-error.md)
+- [A writer that died while it waited for the rate held the log](a-dead-writer-held-the-log.md)
+- [Abandoned parts outlasted an outage or a move](abandoned-parts-outlasted-a-fault.md)
+- [Adoptions misjudged four more kinds of bucket](adoptions-misjudged-mixed-buckets.md)
+- [After a busy write, a query waited for another writer's PUT](sqlite-query-waited-for-a-writers-put.md)
+- [After a crash, a query misses a NORMAL commit that is then resent](sqlite-query-misses-a-commit-that-is-resent.md)
 - [After a fast clock, an adoption used incarnations again](a-fast-clock-left-no-room-below-a-floor.md)
 - [After sqlite3_deserialize, exclusive mode kept a tenant's old snapshot](sqlite-replaced-main-kept-a-snapshot.md)
+- [An adoption deleted the copy of a tenant that was restored twice](an-adoption-deleted-the-copy-of-a-tenant-restored-twice.md)
+- [An adoption deleted the earlier copy of an undeleted tenant](an-adoption-deleted-an-undeleted-tenants-copy.md)
+- [An adoption overlooked a damaged chunk of an index](an-adoption-overlooked-a-damaged-chunk.md)
 - [An adoption purged the layers of a branch whose index was damaged](an-adoption-purged-a-damaged-branch.md)
 - [An adoption set back a cluster that had lost its name keys](an-adoption-set-back-a-cluster-without-name-keys.md)
+- [An adoption set back a restored cluster that had lost its labels and name keys](an-adoption-set-back-a-cluster-without-labels.md)
 - [An adoption stored a garbled upload](an-adoption-stored-a-garbled-upload.md)
+- [An adoption through another address took a running cluster's bucket](an-adoption-by-another-address-took-a-running-cluster.md)
 - [An append slipped past the last flush of a deletion](an-append-slips-past-the-last-flush.md)
 - [An append that was refused as `overloaded` was applied](an-overloaded-append-was-applied.md)
+- [An appended public key was silently skipped](an-appended-key-was-skipped.md)
+- [An earlier version's interrupted adoption could not be repeated](an-earlier-versions-adoption-could-not-be-repeated.md)
 - [An empty name confirmed commits to no tenant](sqlite-empty-name-had-no-tenant.md)
+- [An entry in parts escaped the bound on tiny layers](parts-escaped-the-bound-on-layers.md)
+- [An entry in parts ignored the rate limit](parts-ignored-the-rate-limit.md)
 - [An entry in parts was dated before it had arrived](an-entry-in-parts-was-dated-too-early.md)
+- [An interrupted backup could not be adopted in a labelled prefix](an-interrupted-backup-was-refused-in-a-labelled-prefix.md)
+- [An old backup revived a purged tenant in a restored cluster](an-old-backup-revived-a-purged-tenant.md)
 - [An old branch passed for a new one](an-old-branch-passed-for-a-new-one.md)
 - [An operator's request showed a replaced owner's WAL](an-operators-request-showed-a-replaced-owners-wal.md)
 - [An orderly stop lost usage](an-orderly-stop-loses-usage.md)
+- [An outage of the store refused lists that needed no store](an-outage-refused-a-list-from-memory.md)
 - [An undo was made, and the command said `unauthorized`](an-undo-was-made-and-called-unauthorized.md)
+- [Attaching a tenant expired the connection's statements](sqlite-attach-expired-statements.md)
 - [Challenges swamped a slow etcd](challenges-swamped-a-slow-etcd.md)
 - [Changed pages needed a controller](changed-pages-needed-a-controller.md)
+- [Cuts passed the limit after a restart](cuts-passed-the-limit-after-a-restart.md)
 - [Deleting the leader's key made two leaders](deleting-the-leaders-key-made-two-leaders.md)
+- [Dropped pages stay in the bucket after the horizon has passed the drop](dropped-space-outlasts-the-horizon.md)
 - [Exclusive mode kept an attached tenant's old snapshot](sqlite-exclusive-mode-amid-a-transaction.md)
+- [Expired tokens kept their caller's share of memory](expired-tokens-kept-their-share.md)
 - [Force let a purged tenant be undeleted](force-revived-a-purged-tenant.md)
 - [Garbled copies condemned a sound backup](garbled-copies-condemned-a-sound-backup.md)
 - [Garbled replies condemned a sound object that had no checksum](chance-condemned-an-object-without-a-checksum.md)
+- [In a daemon, the extension opened nothing or read the program's socket](sqlite-read-from-a-daemons-socket.md)
+- [Lists of changed pages took a server past its memory](lists-of-changed-pages-passed-the-memory-budget.md)
+- [Memory that was in use counted as room for the cache](memory-in-use-counted-as-room.md)
+- [Merges of small deltas passed the memory budget](small-merges-passed-the-memory-budget.md)
 - [Old records made the lists wrong for a day](old-records-made-the-lists-wrong-for-a-day.md)
+- [Old records vouched for a name whose head was unreadable](old-records-vouched-for-an-unreadable-name.md)
 - [One change of settings was made twice](one-change-of-settings-was-made-twice.md)
 - [One purge destroyed the next tenant of the name](one-purge-destroyed-the-next-tenant.md)
 - [One tenant spent another's share on a shared connection](a-shared-connection-spent-anothers-share.md)
+- [PRAGMA temp_store_directory refused every directory](sqlite-refused-every-temporary-directory.md)
+- [Presented tokens took a server past its memory](presented-tokens-passed-the-memory-budget.md)
+- [Purged pages stay in a branch's layers and in MinIO's unfinished uploads](purged-pages-stay-in-two-places.md)
+- [Purged pages stayed on the target of a move that was called off](purged-pages-stayed-on-a-moves-target.md)
 - [Readers shut out a writer that had shown a token to read first](readers-shut-out-a-writer-that-read-first.md)
+- [Refused writers that had gone stopped other tenants' drops](refused-parts-stopped-other-drops.md)
+- [Renewed tokens piled up sockets](renewed-tokens-piled-up-sockets.md)
 - [Repeating a creation needed the store](a-repeated-creation-needed-the-store.md)
 - [Replacing a deleted label set a restored cluster back](replacing-a-label-set-a-restored-cluster-back.md)
 - [Restored records took tenants from their living owners](old-records-take-a-tenant-from-its-owner.md)
@@ -448,6 +525,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [The Python client sent its token in the clear](the-python-client-sent-its-token-in-the-clear.md)
 - [The backup of a branch overwrote its parent's copy](a-branch-overwrote-its-parents-backup.md)
 - [The controller ignored the cluster that a deletion named](the-controller-ignored-the-named-cluster.md)
+- [The extension logged through a SQLite that had been unloaded](sqlite-logged-through-an-unloaded-library.md)
 - [The first version purged a converted tenant](the-first-version-purged-a-converted-tenant.md)
 - [The library showed a replica the WAL that a replaced owner took](the-library-showed-a-replaced-owners-wal.md)
 - [The list of branches omitted those of a silent server](the-list-of-branches-omitted-a-silent-server.md)
@@ -456,20 +534,26 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [The manual's export succeeded with an empty copy](sqlite-export-made-an-empty-copy.md)
 - [The pins of backups counted as earlier states](pins-counted-as-earlier-states.md)
 - [The pragma answered "normal", and made the main database exclusive](sqlite-exclusive-main-was-reported-as-normal.md)
+- [The table of one page's versions had no bound](one-pages-table-had-no-bound.md)
 - [The upgrade forgot a rollback that the cluster knew of](the-upgrade-forgot-a-rollback.md)
 - [The upgrade replaced a sound root with a garbled copy](the-upgrade-stored-a-garbled-root.md)
 - [Two commands for settings undid each other](commands-for-settings-undid-each-other.md)
 - [Unequal leases made two leaders after etcd was wiped](unequal-leases-made-two-leaders.md)
+- [Unfinished entries filled the bucket past both limits](abandoned-parts-filled-the-bucket.md)
 - [Usage that could not be saved prevented a removal](unsaved-usage-prevents-a-removal.md)
+- [Valid tokens left no room for a list of changed pages](tokens-left-no-room-for-a-list.md)
+- [Waiting for the rate used up a part's deadline](the-rate-used-up-a-parts-deadline.md)
 - [With APSW, an attached tenant kept an old header](sqlite-old-header-without-a-profile-hook.md)
 - [With URIs off, ATTACH wrote to a local file in place of the tenant](sqlite-attached-a-local-file.md)
 - [With URIs off, a relative path in a tenant's name led to a local file](sqlite-relative-path-opened-a-local-file.md)
 - [With the extension as the default VFS, `:memory:` did not open](sqlite-default-vfs-refused-memory.md)
 - [`TIDEWELL_TOKEN` beat `--token-file`](a-variable-beat-the-token-file-flag.md)
 - [`commits` listed one millisecond twice](commits-listed-a-millisecond-twice.md)
+- [`curl` and Python refused a certificate that was named `tidewell`](a-certificate-named-tidewell-was-refused.md)
 - [`endpoint add` permitted a distant replica](a-distant-replica-was-permitted.md)
 - [`init --adopt` took a running cluster's bucket](a-running-clusters-bucket-was-adopted.md)
 - [`init` took a backup without its label for an empty bucket](init-took-a-backup-for-empty.md)
+- [`lsn-at` and `commits` kept memtables while they waited for the store](requests-for-times-kept-memtables.md)
 - [`scrub` called a backup with a lost label sound](scrub-ignored-the-label.md)
 - [`scrub` skipped the root behind an inline layer](scrub-skipped-the-root-behind-an-inline-layer.md)
 - [`tenant create` made a tenant, and denied it](a-creation-was-made-and-denied.md)
