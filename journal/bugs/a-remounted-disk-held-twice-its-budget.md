@@ -30,4 +30,4 @@ One `stat` for each change of the directory, if that is on a mount of its own. O
 
 ## Attempts to break it
 
-Another independent tester unmounted a disk 233 times under load. All 132,840 reads were exact, and the budget held. It found that [a spare file could stay](a-spare-outlasted-an-unmount.md), and that [a disk which was swapped out and back](a-swapped-disk-held-twice-its-budget.md) kept its files. Both are fixed.
+Another independent test, by a model, unmounted a disk 233 times under load. All 132,840 reads were exact, and the budget held. It found that [a spare file could stay](a-spare-outlasted-an-unmount.md), and that [a disk which was swapped out and back](a-swapped-disk-held-twice-its-budget.md) kept its files. Both are fixed.
