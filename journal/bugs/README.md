@@ -454,6 +454,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A transaction that began with idle DDL was busy despite its busy_timeout](sqlite-idle-ddl-defeated-the-busy-timeout.md)
 - [A transaction that changed nothing got an I/O error, and not "busy"](sqlite-idle-commit-gave-an-io-error.md)
 - [A writer that died while it waited for the rate held the log](a-dead-writer-held-the-log.md)
+- [A wrong clock gives a token to the wrong tenant of a name](a-wrong-clock-misplaces-a-token.md)
 - [Abandoned parts outlasted an outage or a move](abandoned-parts-outlasted-a-fault.md)
 - [Adoptions misjudged four more kinds of bucket](adoptions-misjudged-mixed-buckets.md)
 - [After a busy write, a query waited for another writer's PUT](sqlite-query-waited-for-a-writers-put.md)
@@ -462,6 +463,8 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [After sqlite3_deserialize, exclusive mode kept a tenant's old snapshot](sqlite-replaced-main-kept-a-snapshot.md)
 - [An adoption deleted the copy of a tenant that was restored twice](an-adoption-deleted-the-copy-of-a-tenant-restored-twice.md)
 - [An adoption deleted the earlier copy of an undeleted tenant](an-adoption-deleted-an-undeleted-tenants-copy.md)
+- [An adoption deletes a tenant that came from another backup](an-adoption-deletes-a-tenant-from-another-backup.md)
+- [An adoption forgets when a name was vacated](an-adoption-forgets-when-a-name-was-vacated.md)
 - [An adoption overlooked a damaged chunk of an index](an-adoption-overlooked-a-damaged-chunk.md)
 - [An adoption purged the layers of a branch whose index was damaged](an-adoption-purged-a-damaged-branch.md)
 - [An adoption set back a cluster that had lost its name keys](an-adoption-set-back-a-cluster-without-name-keys.md)
@@ -486,6 +489,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Attaching a tenant expired the connection's statements](sqlite-attach-expired-statements.md)
 - [Challenges swamped a slow etcd](challenges-swamped-a-slow-etcd.md)
 - [Changed pages needed a controller](changed-pages-needed-a-controller.md)
+- [Commits of no change race on a full tenant](sqlite-idle-commits-race-on-a-full-tenant.md)
 - [Cuts passed the limit after a restart](cuts-passed-the-limit-after-a-restart.md)
 - [Deleting the leader's key made two leaders](deleting-the-leaders-key-made-two-leaders.md)
 - [Dropped pages stay in the bucket after the horizon has passed the drop](dropped-space-outlasts-the-horizon.md)
@@ -502,6 +506,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Old records vouched for a name whose head was unreadable](old-records-vouched-for-an-unreadable-name.md)
 - [One change of settings was made twice](one-change-of-settings-was-made-twice.md)
 - [One purge destroyed the next tenant of the name](one-purge-destroyed-the-next-tenant.md)
+- [One repaired tenant stops the move of a restored cluster](one-repaired-tenant-stops-a-move.md)
 - [One tenant spent another's share on a shared connection](a-shared-connection-spent-anothers-share.md)
 - [PRAGMA temp_store_directory refused every directory](sqlite-refused-every-temporary-directory.md)
 - [Presented tokens took a server past its memory](presented-tokens-passed-the-memory-budget.md)
@@ -526,6 +531,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [The backup of a branch overwrote its parent's copy](a-branch-overwrote-its-parents-backup.md)
 - [The controller ignored the cluster that a deletion named](the-controller-ignored-the-named-cluster.md)
 - [The extension logged through a SQLite that had been unloaded](sqlite-logged-through-an-unloaded-library.md)
+- [The extension overwrites an authorizer's context](sqlite-overwrites-an-authorizers-context.md)
 - [The first version purged a converted tenant](the-first-version-purged-a-converted-tenant.md)
 - [The library showed a replica the WAL that a replaced owner took](the-library-showed-a-replaced-owners-wal.md)
 - [The list of branches omitted those of a silent server](the-list-of-branches-omitted-a-silent-server.md)

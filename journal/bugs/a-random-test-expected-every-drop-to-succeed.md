@@ -17,7 +17,7 @@ and compactions, but not for drops.
 
 ## The fix
 
-The test now requires that such a refusal names a failed read and leaves the log unchanged, and that
+Only where faults are injected, the test now allows it, and requires that such a refusal names a failed read and leaves the log unchanged, and that
 the same append then succeeds.
 
 ## The test

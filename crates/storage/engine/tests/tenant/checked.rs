@@ -15,7 +15,7 @@ use crate::server::{MINUTE, Server};
 /// Long enough for anything that can happen at all.
 pub const WAIT: Duration = MINUTE.saturating_mul(10);
 /// How often a read that faults in the store have refused is tried again.
-const READ_TRIES: usize = 20;
+pub const READ_TRIES: usize = 20;
 
 pub struct Checked {
     pub tenant: Tenant,

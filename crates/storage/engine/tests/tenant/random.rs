@@ -11,7 +11,7 @@ use tidewell_types::{
 };
 use tokio::time::sleep;
 
-use crate::checked::{Checked, WAIT};
+use crate::checked::{Checked, READ_TRIES, WAIT};
 use crate::model::{Changes, any_change, delta};
 use crate::server::{Server, Setup, simulate};
 
@@ -131,7 +131,9 @@ async fn take(step: Step, server: &mut Server, checked: &mut Checked) {
         Step::Append { shape, seed, then_flush } => {
             let entries = entries(shape, &mut Rng::with_seed(seed));
             match shape {
-                Shape::Dropping => append_drops(checked, entries).await,
+                Shape::Dropping if server.setup.faults.stall > 0.0 => {
+                    append_drops(checked, entries).await
+                }
                 _ => checked.append(entries).await,
             }
             if then_flush {
@@ -173,13 +175,14 @@ async fn take(step: Step, server: &mut Server, checked: &mut Checked) {
 /// The same append must then still continue the log.
 async fn append_drops(checked: &mut Checked, entries: Vec<Changes>) {
     let random = checked.random.clone();
-    if let Err(error) = checked.try_append(entries.clone(), WAIT).await {
+    for _ in 0..READ_TRIES {
+        let Err(error) = checked.try_append(entries.clone(), WAIT).await else { return };
         assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
         assert!(error.message.contains("cannot be read for now"), "{error}");
         assert_eq!(checked.tenant.progress().ingested, checked.end());
-        checked.random = random;
-        checked.append(entries).await;
+        checked.random = random.clone();
     }
+    panic!("a drop stays unavailable");
 }
 
 async fn check_changed_pages(Checked { tenant, model, .. }: &Checked, after: Lsn, through: Lsn) {

@@ -212,7 +212,7 @@ pub struct Server {
     pub store: Store,
     /// How many seconds its wall clock is ahead of the store's.
     pub clock_skew: Arc<AtomicI64>,
-    setup: Setup,
+    pub setup: Setup,
     directory: Arc<TempDir>,
 }
 
