@@ -51,3 +51,13 @@ withheld so much during the first pair that both versions failed reads.
 | `stall`: memory, MB of 8,000 | **8,098, 8,125,** 7,950 | 7,858, 7,860, 7,862 |
 | `stall`: p99 afterwards, ms | 2,328, 1.7, 1.1 | 0.63, 0.74, 0.75 |
 | Processor time of both, with the load's, s | 2,949, 2,999, 2,988 | 2,905, 3,030, 3,000 |
+
+The restarts ran once more on each version, in turns. Every run met its bounds, and failed no read.
+`restart` was slower, and one run cannot say whether that is chance.
+
+| | `152a20a0` | `978222f0` |
+|---|--:|--:|
+| `stampede`: served after, s | 0.45 | 0.39 |
+| `hot-restart`: served after, s | 1.29 | 1.28 |
+| `restart`: served after, s | 1.70 | 2.38 |
+| `thrash`: p99 of the wide tenants, ms | Not rerun | 63 |
