@@ -42,6 +42,31 @@ tenant. For the pragma, it sets the mode itself, resets the tenants, and turns t
 of the mode. SQLite's manual forbids statements within an authorizer. But for a pragma, SQLite calls the authorizer
 directly before `SQLITE_FCNTL_PRAGMA`, in which the extension has always run them.
 
+## No documented interface does the same
+
+To read the opaque connection is outside SQLite's contract. A design within it would have to do two things, and can
+do neither.
+
+1. **Know that the place is vacant.** Take two connections, one without an authorizer, and one with an authorizer
+   that forbids a single table. Every documented call answers alike on both until that table is used. So the
+   extension would have to treat them alike, and either leave the first unguarded or strip the second.
+2. **Give the main database its mode, and not the tenants.** An authorizer may only allow, ignore or deny the whole
+   pragma.
+
+These designs were weighed by reading, and not built.
+
+| Design | What goes wrong |
+|---|---|
+| Set the authorizer only on new connections, from the automatic extension | An automatic extension that was registered earlier runs first, and an authorizer that it sets would be removed in silence. The connection that loads the extension, as in the manual's first example, would be unguarded. |
+| Set no authorizer | The old snapshots of six tests return, also in plain use of APSW, and an `ATTACH` of an empty name loses commits again. |
+| Refuse to attach a tenant to a plain database | The manual's first example would fail. |
+| Find the place on a connection of the extension's own | Opening it runs the program's automatic extensions, within the load. One that loads Tidewell under a lock would deadlock. |
+| **Read the two words** | Kept. It assumes that a connection is one allocation of SQLite's that holds both, as it is in 3.40 and 3.55. |
+
+The last is the safest, since each of the others fails on today's SQLite. Its reads stay within the size that
+`sqlite3_msize` gives, and it fails closed if the probe is not found.
+[One case](bugs/sqlite-overwrites-an-authorizers-context.md#what-remains) deceives it.
+
 ## The cost
 
 SQLite calls the authorizer for each table and column of a statement that it prepares, also on connections without

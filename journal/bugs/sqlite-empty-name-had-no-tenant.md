@@ -24,9 +24,15 @@ The check of each new connection refuses a main database that has the extension'
 
 A database in memory can no longer be opened with `vfs=tidewell`.
 
+## A computed name
+
+SQLite shows an authorizer only a literal name, and calls no method of the VFS for a parameter or an expression that
+leads to no tenant. So the authorizer refuses the first table or view in a database that has the extension's VFS and
+is no tenant. The test is `a_computed_name_that_leads_to_no_tenant_is_not_attached`.
+
 ## What remains
 
-An `ATTACH` still gives a temporary database if the name is a parameter or an expression, or if the program has
-its own authorizer. SQLite shows an authorizer only a literal name, and calls no method of the VFS. The result
-also looks just like the `ATTACH ''` that a tenant's `VACUUM` runs.
-`a_computed_name_that_leads_to_no_tenant_is_not_attached` shows it, and is expected to fail.
+That rule cannot hold if the main database is a tenant. `ATTACH ''` then inherits the VFS, as in every `VACUUM`, and
+SQLite keeps neither the name nor the parameters of a temporary database. So the two cannot be told apart. The same
+goes for a main database of the `memdb` VFS, which may have replaced a tenant. A program with its own authorizer has
+no check at all. `nor_is_such_a_name_attached_to_a_tenant` is expected to fail.

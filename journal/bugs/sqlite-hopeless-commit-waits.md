@@ -13,9 +13,18 @@ there, although a transaction that was overtaken can never commit.
 
 ## The fix
 
-This bug is open, and no fix was built. An extended code would skip the handler, but SQLite then rolls back, and a
-driver that repeats its commit is told that it succeeded. Releasing the other tenants' locks early is untried.
+A tenant that finds itself overtaken at that lock releases the write locks of all the connection's tenants. That is
+safe, since the lock is a courtesy and each append is checked.
 
 ## The test
 
-`testing/known-issues/sql/hopeless_commit_holds_another_tenants_lock.py` is expected to fail.
+`a_commit_that_can_never_succeed_keeps_no_other_tenant_locked`, in `crates/tidewell/tests/sqlite/attached.rs`.
+
+## What it cost
+
+One request for each other tenant, in a commit that fails anyway.
+
+## What remains
+
+The `COMMIT` itself still answers only after the `busy_timeout` that its program chose, as the manual says. An extended
+code would skip the handler, but SQLite then rolls back, and a driver that repeats its commit is told that it succeeded.

@@ -12,16 +12,25 @@ authorizer was then called with the extension's context. This began with `48599e
 ## The cause
 
 SQLite clears `xAuth` while it resolves a view, and restores only that field. `install` meanwhile
-finds the place vacant. This comes from reading.
+finds the place vacant.
 
 ## The fix
 
-None has been tried yet. The place should count as vacant only if its context is null too.
+The place counts as vacant only if its context is null too, or is the extension's own. The probe puts back both
+words as they were. If it cannot find them, the connection denies every statement and the error log says why.
+Before, it would have lost the program's authorizer in silence. No known SQLite takes that path, so it has no test.
 
 ## The test
 
-`authorizer_gets_another_context.py`, expected to fail.
+`an_authorizer_that_sqlite_has_suspended_keeps_its_context`, in `crates/tidewell/tests/sqlite/hosts.rs`.
 
 ## What it cost
 
-Nothing yet.
+A program that has cleared its authorizer with a context other than null no longer gets the extension's.
+
+## What remains
+
+A suspended authorizer whose context is null leaves the same two words as none at all. It stays in force, but gets
+the connection as its context. `so_does_one_whose_context_is_null` is expected to fail. The extension's authorizer
+cannot do without a context, since nothing else tells it the connection. To set the context only at the first
+`ATTACH` would [expire statements](sqlite-attach-expired-statements.md) in plain use.

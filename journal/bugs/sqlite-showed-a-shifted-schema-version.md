@@ -26,15 +26,22 @@ missed a pragma with a comment or a quoted name, as an independent test by a mod
 
 While the cookie is shifted, each lock prepares up to three small pragmas.
 
+## Within a transaction
+
+After `BEGIN; SELECT …`, SQLite reloaded the schema under the same lock, from the same shifted header. The extension
+now resets the schemas at that first statement, and refuses its lock once with `SQLITE_SCHEMA`. SQLite prepares the
+statement again, and loads the schema under a lock of its own, which ends the shift. If the reset was deferred, no such
+lock comes and the shift stays, so no old schema can pass the check. The test is
+`so_it_does_within_a_transaction_that_began_with_a_query`.
+
 ## What remains
 
-The pragma is still too high in a transaction that began otherwise, as with `BEGIN; SELECT …`, until one of those
-locks has come. So it is under `writable_schema=ON`, or an authorizer that forbids that pragma.
-`so_it_does_within_a_transaction_that_began_with_a_query` is expected to fail. SQLite then reloads the schema
-under the same lock, from the same header that answers the pragma. Two ways round were rejected by reading
+The pragma is still too high where the schemas cannot be reset: under `writable_schema=ON`, under an authorizer that
+forbids that pragma, or if another database of the connection has begun the transaction, or another statement is
+running. `so_it_does_while_the_schema_is_writable` is expected to fail. Two ways round were rejected by reading
 SQLite's source:
 
 | Way | Why not |
 |---|---|
-| Reset the schemas under any statement | Within a virtual table's constructor SQLite defers the reset. A schema that was given up would then pass the check, and a `DELETE` could erase another table. |
+| Reset the schemas under any statement, and end the shift at once | Within a virtual table's constructor SQLite defers the reset. A schema that was given up would then pass the check, and a `DELETE` could erase another table. |
 | Answer the pragma in the VFS | SQLite names the column after the value, and does not ask for a statement that is already prepared. |

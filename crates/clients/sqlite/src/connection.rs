@@ -282,7 +282,14 @@ impl Connection {
         self.runtime.block_on(self.database.renew_lock()).map(drop)
     }
 
+    /// Gives up the write lock without ending the transaction, whose commit would have to ask for it again.
+    pub fn let_other_writers_pass(&mut self) {
+        self.runtime.block_on(self.database.release_lock());
+    }
+
     pub fn sync(&mut self, turn: Turn, has_journal: bool) -> Result<(), Failure> {
+        // The other database that a `VACUUM` has written is only its scratch copy.
+        let turn = if self.overwrites_file { Turn::Only } else { turn };
         self.change(|this| match turn {
             _ if this.stage == Stage::Committed => Err(Failure::Committed),
             // This is known to be a rollback.

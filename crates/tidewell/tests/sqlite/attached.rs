@@ -7,6 +7,7 @@ use tokio::process::Command;
 
 use crate::rig::Rig;
 use crate::shell::{BUSY, Shell, extension};
+use crate::undurable::wait_until_lock_is_held;
 
 const IO_ERROR: &str = "disk I/O error";
 const FILE: &str = "file:file.db?vfs=unix";
@@ -74,6 +75,20 @@ async fn a_busy_commit_has_happened_in_no_tenant_whichever_lost_its_lock() {
         mover.ok(&format!("BEGIN IMMEDIATE; {MOVE} COMMIT;")).await;
         assert_eq!(counts().await, (1000, 1000), "{overtaken}");
     }
+}
+
+#[tokio::test]
+async fn a_commit_that_can_never_succeed_keeps_no_other_tenant_locked() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut mover = shop_with_archive(&rig).await;
+    mover.ok(&format!("BEGIN IMMEDIATE; {MOVE}")).await;
+    overtake(&rig, &mover, "archive").await;
+    wait_until_lock_is_held(&rig, "shop", true).await;
+    mover.fails("COMMIT;", BUSY).await;
+    rig.open("shop").await.ok(".timeout 20000\nDELETE FROM orders WHERE id = 1;").await;
+    mover.fails("COMMIT;", BUSY).await;
+    assert_eq!(mover.number(&format!("ROLLBACK; {COUNT}")).await, 1999);
+    assert_eq!(sound_orders(&rig, "archive").await, 0);
 }
 
 #[tokio::test]

@@ -331,11 +331,18 @@ async fn a_connection_that_outlives_a_rollback_reads_the_stored_schema_version()
         .await;
 }
 
+#[tokio::test]
+async fn so_it_does_within_a_transaction_that_began_with_a_query() {
+    let (begin, savepoint) = (format!("BEGIN; {ROWS}"), format!("SAVEPOINT s; {ROWS}"));
+    assert_survivors_read_the_stored_schema_version(&[&begin, &savepoint, "BEGIN; DELETE FROM t;"])
+        .await;
+}
+
 /// An open bug: see `journal/bugs/sqlite-showed-a-shifted-schema-version.md`.
 #[tokio::test]
 #[should_panic(expected = "a shifted version")]
-async fn so_it_does_within_a_transaction_that_began_with_a_query() {
-    assert_survivors_read_the_stored_schema_version(&[&format!("BEGIN; {ROWS}")]).await;
+async fn so_it_does_while_the_schema_is_writable() {
+    assert_survivors_read_the_stored_schema_version(&["PRAGMA writable_schema=ON;"]).await;
 }
 
 #[tokio::test]

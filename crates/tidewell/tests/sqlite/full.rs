@@ -75,3 +75,19 @@ async fn a_full_tenant_with_a_new_owner_confirms_transactions_that_change_nothin
     assert_eq!(shell.ok(&format!("INSERT INTO t VALUES (1); {READ}")).await, "2");
     assert_eq!(rig.open("shop").await.checked_contents().await, shell.checked_contents().await);
 }
+
+#[tokio::test]
+async fn a_vacuum_that_finds_no_room_is_called_full() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    let rows = "AS SELECT randomblob(900000)";
+    shell.ok(&format!("CREATE TABLE gone {rows}; CREATE TABLE t {rows}; DROP TABLE gone;")).await;
+    let before = shell.checked_contents().await;
+    limit(&rig, "shop", 100_000).await;
+    shell.fails("VACUUM;", FULL).await;
+    rig.attach_to_file("shop").await.fails("VACUUM shop;", FULL).await;
+    assert_eq!(shell.checked_contents().await, before);
+    limit(&rig, "shop", 0).await;
+    assert_eq!(shell.number("VACUUM; PRAGMA freelist_count;").await, 0);
+    assert_eq!(rig.open("shop").await.checked_contents().await, before);
+}

@@ -1,7 +1,10 @@
 //! What a program may do to its own process beside the extension.
 
+use tokio::process::Command;
+
 use crate::python;
 use crate::rig::Rig;
+use crate::shell::extension;
 
 #[tokio::test]
 #[ignore = "needs the extension as it is shipped, which scripts/check-sqlite builds"]
@@ -49,4 +52,27 @@ assert sqlite.sqlite3_exec(db, b"ATTACH 'file:shop?vfs=tidewell' AS shop", None,
 print(sqlite.sqlite3_step(statement) == sqlite3.SQLITE_ROW)
 "#;
     assert_eq!(python::run(&Rig::for_sqlite(1).await, PROGRAM).await, "True");
+}
+
+async fn assert_suspended_authorizer_keeps(context: Option<&str>) {
+    let directory = tempfile::tempdir().unwrap();
+    let program = directory.path().join("program");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sqlite/loads_within_a_view.c");
+    let mut cc = Command::new("cc");
+    cc.args([source, "-l:libsqlite3.so.0", "-o"]).arg(&program);
+    assert!(cc.status().await.unwrap().success());
+    let output = Command::new(&program).arg(extension()).args(context).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
+async fn an_authorizer_that_sqlite_has_suspended_keeps_its_context() {
+    assert_suspended_authorizer_keeps(Some("context")).await;
+}
+
+/// An open bug: see `journal/bugs/sqlite-overwrites-an-authorizers-context.md`.
+#[tokio::test]
+#[should_panic(expected = "another context")]
+async fn so_does_one_whose_context_is_null() {
+    assert_suspended_authorizer_keeps(None).await;
 }

@@ -134,9 +134,9 @@ async fn a_large_vacuum_that_fails_without_its_journal_changes_nothing() {
     let mut shell = rig.open("shop").await;
     shell.ok(&format!("{IMPORT} DELETE FROM t WHERE k % 9 = 0; PRAGMA temp_store=MEMORY;")).await;
     let (lsn, expected) = (shell.number(LSN).await, shell.checked_contents().await);
-    // The first fails at its commit, which spans two databases, and the second amid its writes.
+    // The first fails at its commit, and the second amid its writes.
     limit(&rig, "shop", 1000).await;
-    shell.fails("VACUUM;", "disk I/O error").await;
+    shell.fails("VACUUM;", crate::full::FULL).await;
     assert_eq!(shell.checked_contents().await, expected);
     limit(&rig, "shop", 0).await;
     shell.process().limit_files(75_000_000);

@@ -76,11 +76,30 @@ async fn a_name_that_leads_to_no_tenant_is_not_attached() {
     }
 }
 
-/// An open bug: see `journal/bugs/sqlite-empty-name-had-no-tenant.md`.
 #[tokio::test]
-#[should_panic(expected = "no tenant")]
 async fn a_computed_name_that_leads_to_no_tenant_is_not_attached() {
     let mut shell = Shell::local_with_extension("", ":memory:".as_ref()).await;
     let commit = "ATTACH 'file:' || '?vfs=tidewell' AS shop; CREATE TABLE shop.t(x);";
     shell.run(commit).await.expect_err("a commit went to no tenant");
+}
+
+/// An open bug: see `journal/bugs/sqlite-empty-name-had-no-tenant.md`.
+#[tokio::test]
+#[should_panic(expected = "no tenant")]
+async fn nor_is_such_a_name_attached_to_a_tenant() {
+    let rig = Rig::for_sqlite(1).await;
+    let commit = "ATTACH 'file:' || '?vfs=tidewell' AS shop; CREATE TABLE shop.t(x);";
+    rig.open("rates").await.run(commit).await.expect_err("a commit went to no tenant");
+}
+
+#[tokio::test]
+async fn a_temporary_database_that_only_inherits_the_vfs_takes_tables() {
+    const PROGRAM: &str = r#"
+db = connect("file:shop?vfs=tidewell")
+db.executescript("ATTACH '' AS a; CREATE TABLE t(x); CREATE TABLE a.t(x)")
+db.deserialize(db.serialize())
+db.executescript("CREATE TABLE a.u(x); CREATE TABLE temp.u AS SELECT 7")
+print(*db.execute("SELECT * FROM u").fetchone())
+"#;
+    assert_eq!(python::run(&Rig::for_sqlite(1).await, PROGRAM).await, "7");
 }

@@ -25,12 +25,12 @@ async fn start_with_held_commit() -> (Rig, HoldId, Shell, Shell) {
     let hold = rig.store().hold(hold).await.unwrap();
     first.send(&admit("bo")).await;
     rig.store().wait_until_held(hold, 1).await.unwrap();
-    wait_until_lock_is_held(&rig, false).await;
+    wait_until_lock_is_held(&rig, "inn", false).await;
     (rig, hold, first, second)
 }
 
-async fn wait_until_lock_is_held(rig: &Rig, wanted: bool) {
-    let mut probe = WriteLock::new(rig.tenant("inn"), 1);
+pub async fn wait_until_lock_is_held(rig: &Rig, tenant: &str, wanted: bool) {
+    let mut probe = WriteLock::new(rig.tenant(tenant), 1);
     let is_as_wanted = async || {
         let is_held = probe.acquire(Duration::ZERO).await.unwrap().is_none();
         probe.release().await;
@@ -86,9 +86,9 @@ async fn a_connection_that_waited_for_a_lost_commit_keeps_none_of_its_schema() {
     rig.store().wait_until_held(hold, 1).await.unwrap();
     // This keeps a second attempt at the PUT from saving the commit.
     rig.store().set_faults(&outage()).await.unwrap();
-    wait_until_lock_is_held(&rig, false).await;
+    wait_until_lock_is_held(&rig, "inn", false).await;
     survivor.send("BEGIN IMMEDIATE; PRAGMA integrity_check; ROLLBACK;").await;
-    wait_until_lock_is_held(&rig, true).await;
+    wait_until_lock_is_held(&rig, "inn", true).await;
     first.kill().await;
     rig.cluster.kill(SERVER).await;
     rig.store().set_faults(&Faults::default()).await.unwrap();
@@ -110,7 +110,7 @@ async fn wait_until_ingested(rig: &Rig, lsn: u64) {
 async fn a_commit_that_waits_for_the_store_holds_up_the_next_writer_and_is_hidden_from_readers() {
     let (rig, hold, mut first, mut second) = start_with_held_commit().await;
     second.send(&admit("cy")).await;
-    wait_until_lock_is_held(&rig, true).await;
+    wait_until_lock_is_held(&rig, "inn", true).await;
     let mut reader = rig.open("inn").await;
     assert_eq!(reader.ok(NAMES).await, "ann");
     let copy = "CREATE TEMP TABLE copy AS SELECT * FROM guests; SELECT * FROM copy;";
@@ -126,7 +126,7 @@ async fn a_commit_that_waits_for_the_store_holds_up_the_next_writer_and_is_hidde
 async fn a_commit_is_sent_again_after_a_crash_and_the_writer_that_waited_follows_it() {
     let (rig, _, mut first, mut second) = start_with_held_commit().await;
     second.send(&admit("cy")).await;
-    wait_until_lock_is_held(&rig, true).await;
+    wait_until_lock_is_held(&rig, "inn", true).await;
     second.process().pause();
     rig.restart(SERVER).await;
     first.answer().await.unwrap();
@@ -140,7 +140,7 @@ async fn a_writer_that_waited_for_a_lost_commit_goes_on_without_it_and_it_cannot
     for level in ["FULL", "NORMAL"] {
         let (rig, _, mut first, mut second) = start_with_held_commit().await;
         second.send(&format!("PRAGMA synchronous={level}; {} {NAMES}", admit("cy"))).await;
-        wait_until_lock_is_held(&rig, true).await;
+        wait_until_lock_is_held(&rig, "inn", true).await;
         first.process().pause();
         rig.restart(SERVER).await;
         assert_eq!(second.answer().await.unwrap(), "ann cy");
@@ -207,7 +207,7 @@ async fn a_write_transaction_finds_the_commit_in_doubt_that_a_reader_does_not_se
     first.kill().await;
     assert_eq!(second.ok(NAMES).await, "ann");
     second.send(&format!("BEGIN IMMEDIATE; {NAMES}")).await;
-    wait_until_lock_is_held(&rig, true).await;
+    wait_until_lock_is_held(&rig, "inn", true).await;
     rig.store().release(hold).await.unwrap();
     assert_eq!(second.answer().await.unwrap(), "ann bo");
     second.ok("COMMIT;").await;

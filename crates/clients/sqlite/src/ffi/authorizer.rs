@@ -3,6 +3,9 @@
 //!
 //! Only a connection's authorizer sees them before they take effect. A connection has one authorizer,
 //! and a program's own may be what confines untrusted SQL. So ours only ever fills a vacant place.
+//!
+//! No documented call tells whether the place is vacant, so this module reads two words of the opaque
+//! connection. It never writes them itself. `journal/sqlite-authorizer.md` weighs the alternatives.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem;
@@ -24,9 +27,15 @@ type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Tex
 struct Routines {
     set: unsafe extern "C" fn(*mut sqlite3, Option<Authorizer>, *mut c_void) -> c_int,
     allocated_bytes: unsafe extern "C" fn(*mut c_void) -> sqlite3_uint64,
-    /// Which word of a connection holds its authorizer, once [`take`] has found that out.
-    place: OnceLock<usize>,
+    /// What [`find_places`] has found.
+    places: OnceLock<Option<Places>>,
 }
+
+/// Which words of a connection hold its authorizer, and that one's context.
+type Places = [usize; 2];
+
+const UNKNOWN_LAYOUT: &str = "tidewell: this SQLite hides a connection's authorizer, which could not \
+    be put back; this one connection denies every statement until its authorizer is set again";
 
 /// Unset for a SQLite that was built without authorizers.
 static ROUTINES: PerLibrary<Routines> = PerLibrary::new();
@@ -37,7 +46,7 @@ static ROUTINES: PerLibrary<Routines> = PerLibrary::new();
 pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) {
     // SAFETY: that table has these fields.
     if let Some((set, allocated_bytes)) = unsafe { (*api).set_authorizer.zip((*api).msize) } {
-        ROUTINES.get_or_set(library, Routines { set, allocated_bytes, place: OnceLock::new() });
+        ROUTINES.get_or_set(library, Routines { set, allocated_bytes, places: OnceLock::new() });
     }
 }
 
@@ -48,39 +57,54 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) {
 /// `handle` is null, or `library`'s connection that is calling.
 pub unsafe fn install(library: Library, handle: *mut sqlite3) {
     let Some(routines) = ROUTINES.get(library).filter(|_| !handle.is_null()) else { return };
-    // SAFETY: as above. An authorizer that is put back gets the context that it had.
+    // SAFETY: as above. All connections of a library have one layout.
     unsafe {
-        // Setting an authorizer expires the connection's statements.
-        if routines.place.get().is_some_and(|&at| handle.cast::<usize>().add(at).read() != 0) {
+        let Some(places) = routines.places.get_or_init(|| find_places(library, routines, handle))
+        else {
             return;
+        };
+        let [authorizer, context] = places.map(|at| word(handle, at));
+        // SQLite suspends an authorizer by clearing the first word alone, as when it resolves a view.
+        if authorizer.is_null() && (context.is_null() || context == handle.cast()) {
+            (routines.set)(handle, Some(instance!(authorize, library)), handle.cast());
         }
-        let ours: Authorizer = instance!(authorize, library);
-        let (authorizer, context) = take(routines, handle).unwrap_or((ours, handle.cast()));
-        (routines.set)(handle, Some(authorizer), context);
     }
 }
 
-/// Returns the connection's authorizer and its context, and leaves one that denies everything.
+/// # Safety
 ///
-/// SQLite has no call that returns them. So this copies the connection's allocation, sets two values
-/// that occur nowhere else, and looks up in the copy what they have replaced.
-unsafe fn take(routines: &Routines, handle: *mut sqlite3) -> Option<(Authorizer, *mut c_void)> {
+/// `handle` is the connection that is calling, and has more than `at` words.
+unsafe fn word(handle: *mut sqlite3, at: usize) -> *mut c_void {
+    // SAFETY: as above. A connection is one zeroed allocation.
+    unsafe { handle.cast::<*mut c_void>().add(at).read_volatile() }
+}
+
+/// Sets two values that occur nowhere else, looks where they went, and puts back what was there.
+/// That expires the connection's statements. If they are not found, the connection is left denying
+/// everything, since it may have lost an authorizer that confined it.
+unsafe fn find_places(
+    library: Library,
+    routines: &Routines,
+    handle: *mut sqlite3,
+) -> Option<Places> {
     extern "C" fn deny(_: *mut c_void, _: c_int, _: Text, _: Text, _: Text, _: Text) -> c_int {
         SQLITE_DENY
     }
-    // SAFETY: a connection is one zeroed allocation of SQLite's, and is in use by this thread. The
-    // word that receives an authorizer held one before, or null.
+    // SAFETY: a connection is one allocation of SQLite's, and is in use by this thread. The word that
+    // receives an authorizer held one before, or null.
     unsafe {
         let count = (routines.allocated_bytes)(handle.cast()) as usize / size_of::<*mut c_void>();
-        let words = || (0..count).map(|at| handle.cast::<*mut c_void>().add(at).read_volatile());
-        let before = Vec::from_iter(words());
+        let before = Vec::from_iter((0..count).map(|at| word(handle, at)));
         let (probe, mark) = (deny as Authorizer, ptr::from_ref(routines).cast_mut().cast());
         (routines.set)(handle, Some(probe), mark);
-        let place_of = |new| words().position(|word| word == new);
-        let place = place_of(probe as *mut c_void)?;
-        _ = routines.place.set(place);
-        let context = place_of(mark).map(|at| before[at]);
-        mem::transmute::<*mut c_void, Option<Authorizer>>(before[place]).zip(context)
+        let place_of = |new| (0..count).find(|&at| word(handle, at) == new);
+        let Some((first, second)) = place_of(probe as *mut c_void).zip(place_of(mark)) else {
+            host::log(library, SQLITE_AUTH, UNKNOWN_LAYOUT);
+            return None;
+        };
+        let authorizer = mem::transmute::<*mut c_void, Option<Authorizer>>(before[first]);
+        (routines.set)(handle, authorizer, before[second]);
+        Some([first, second])
     }
 }
 
@@ -99,7 +123,16 @@ unsafe extern "C" fn authorize<const LIBRARY: usize>(
         let is = |text: Text, word: &[u8]| {
             !text.is_null() && CStr::from_ptr(text).to_bytes().eq_ignore_ascii_case(word)
         };
-        if action == SQLITE_ATTACH && host::text(name).is_some_and(|it| leads_to_no_tenant(&it)) {
+        let connection = || Schema::new(library, handle.cast(), null_mut());
+        let lacks_tenant = match action {
+            SQLITE_ATTACH => host::text(name).is_some_and(|it| leads_to_no_tenant(&it)),
+            // An `ATTACH` shows only a literal name. Any other is caught as the first table is made.
+            SQLITE_CREATE_TABLE | SQLITE_CREATE_VIEW | SQLITE_CREATE_VTABLE => {
+                connection().is_some_and(|it| it.has_asked_for_a_tenant_in_vain(database))
+            }
+            _ => false,
+        };
+        if lacks_tenant {
             host::log(library, SQLITE_AUTH, NO_TENANT);
             return SQLITE_DENY;
         }
@@ -108,7 +141,7 @@ unsafe extern "C" fn authorize<const LIBRARY: usize>(
             && is(name, b"locking_mode")
             && is(value, b"exclusive")
             && !schema::is_running_own_statement()
-            && let Some(connection) = Schema::new(library, handle.cast(), null_mut())
+            && let Some(connection) = connection()
             && locking_mode::make_files_exclusive(&connection)
         {
             pragma::turn_into_query(value.cast_mut());

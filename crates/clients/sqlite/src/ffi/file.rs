@@ -36,6 +36,8 @@ pub struct File {
     is_locked: bool,
     /// SQLite has shown, as it took the present lock, that it holds no schema of the tenant.
     has_lost_schema: bool,
+    /// The last shared lock was refused with `SQLITE_SCHEMA`, so the next one must not be.
+    has_restarted_statement: bool,
 }
 
 static METHODS: sqlite3_io_methods = method_table!();
@@ -54,6 +56,7 @@ impl File {
             locking_mode: LockingMode::Unknown,
             is_locked: false,
             has_lost_schema: false,
+            has_restarted_statement: false,
         };
         // SAFETY: as above; SQLite aligns it to eight bytes.
         unsafe { at.cast::<File>().write(file) }
@@ -130,19 +133,34 @@ unsafe fn watch_lock(file: *mut sqlite3_file) {
     statement_hook::install(&schema, is_reset_due);
 }
 
-/// To be called as a shared lock is granted.
-unsafe fn try_to_end_cookie_shift(file: *mut sqlite3_file) {
+/// To be called as a shared lock is about to be granted. An error is the code with which to refuse it.
+unsafe fn try_to_end_cookie_shift(file: *mut sqlite3_file) -> Result<(), c_int> {
     // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
     unsafe {
         let own = file.cast::<File>();
         if (*own).guarded.call(SQLITE_IOERR_LOCK, |it| Ok(it.shifts_cookie())) != Ok(true) {
-            return;
+            return Ok(());
         }
         (*own).has_lost_schema = false;
-        _ = schema(file).map(|it| it.control_own_file(FCNTL_END_COOKIE_SHIFT));
-        if (*own).has_lost_schema {
+        let outcome = schema(file).map_or(Ok(()), |it| it.control_own_file(FCNTL_END_COOKIE_SHIFT));
+        (*own).has_restarted_statement = outcome.is_err();
+        if outcome.is_ok() && (*own).has_lost_schema {
             _ = (*own).guarded.call(SQLITE_IOERR_LOCK, |connection| {
                 connection.end_cookie_shift();
+                Ok(())
+            });
+        }
+        outcome
+    }
+}
+
+/// For a `COMMIT` that can never succeed, but which SQLite repeats for its whole `busy_timeout`.
+unsafe fn let_other_writers_pass(file: *mut sqlite3_file) {
+    // SAFETY: see the top. SQLite is calling no other file of the connection, and this one is not borrowed.
+    unsafe {
+        for tenant in schema(file).iter().flat_map(Schema::tenants) {
+            _ = (*tenant.file().cast::<File>()).guarded.call(SQLITE_IOERR_LOCK, |connection| {
+                connection.let_other_writers_pass();
                 Ok(())
             });
         }
@@ -290,18 +308,27 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         let will_write = level == SQLITE_LOCK_SHARED
             && schema(file).is_some_and(|it| it.intent() == Intent::Write);
         let intent = if will_write { Intent::Write } else { Intent::Unknown };
+        let mut is_hopeless = false;
         let code = with(file, SQLITE_IOERR_LOCK, |connection| {
             connection.lock(lock_of(level), intent)?;
             if is_last_chance {
-                connection.renew_lock()?;
+                connection
+                    .renew_lock()
+                    .inspect_err(|it| is_hopeless = *it == Failure::Overtaken)?;
             } else if is_idle_commit {
                 connection.commit_if_unchanged()?;
             }
             Ok(SQLITE_OK)
         });
+        if is_hopeless {
+            let_other_writers_pass(file);
+        }
         if (code, level) == (SQLITE_OK, SQLITE_LOCK_SHARED) {
             watch_lock(file);
-            try_to_end_cookie_shift(file);
+            if let Err(code) = try_to_end_cookie_shift(file) {
+                unlock(file, SQLITE_LOCK_NONE);
+                return code;
+            }
         }
         code
     }
@@ -367,12 +394,16 @@ unsafe extern "C" fn file_control(
             },
             FCNTL_END_COOKIE_SHIFT => {
                 let Some(schema) = schema(file) else { return SQLITE_OK };
+                let own = file.cast::<File>();
                 if schema_version::is_schema_being_loaded(&schema) {
-                    (*file.cast::<File>()).has_lost_schema = true;
+                    (*own).has_lost_schema = true;
                 } else {
                     schema_version::forget_schemas_if_unused(&schema);
                 }
-                SQLITE_OK
+                let must_restart = !(*own).has_lost_schema
+                    && !(*own).has_restarted_statement
+                    && schema_version::forget_schemas_at_first_statement(&schema);
+                if must_restart { SQLITE_SCHEMA } else { SQLITE_OK }
             }
             _ => SQLITE_NOTFOUND,
         }

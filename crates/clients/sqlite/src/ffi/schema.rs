@@ -11,7 +11,7 @@ use std::{io, iter};
 use libsqlite3_sys::*;
 
 use super::library::{Library, PerLibrary};
-use super::{discarded_journal, file, host, kept_journal, large_journal};
+use super::{VFS_NAME, discarded_journal, file, host, kept_journal, large_journal};
 use crate::connection::Turn;
 use crate::database::Intent;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
@@ -264,6 +264,19 @@ impl Schema {
     /// The VFS that makes and deletes the connection's super-journals.
     pub fn main_vfs(&self) -> *mut sqlite3_vfs {
         self.pointer(c"main".as_ptr(), SQLITE_FCNTL_VFS_POINTER)
+    }
+
+    /// Whether the database `name` is known to have asked for our VFS, and is no tenant. Beside a main
+    /// tenant it may merely have inherited the VFS, even if `sqlite3_deserialize` has replaced that.
+    pub fn has_asked_for_a_tenant_in_vain(&self, name: Text) -> bool {
+        // SAFETY: see `new`. A VFS is null or has a name.
+        let is = |vfs: *mut sqlite3_vfs, wanted: &CStr| unsafe {
+            vfs.as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == wanted)
+        };
+        is(self.pointer(name, SQLITE_FCNTL_VFS_POINTER), VFS_NAME)
+            && !self.is_tenant(name)
+            && !is(self.main_vfs(), VFS_NAME)
+            && !is(self.main_vfs(), c"memdb")
     }
 
     /// Whether the open transaction has a journal, as is assumed without a name.
