@@ -24,7 +24,6 @@ pub const PORT: u16 = 2379;
 thread_local! {
     static DATA: RefCell<Data> = RefCell::default();
     static IS_BACKUP_DUE: Cell<bool> = const { Cell::new(false) };
-    static ARE_RECORDS_MIXED: Cell<bool> = const { Cell::new(false) };
     static TIMELY_BACKUPS: RefCell<Vec<Data>> = RefCell::default();
 }
 
@@ -58,17 +57,11 @@ pub fn restore(data: Data) {
 
 /// Sets the records back while etcd runs. The leader keeps its key and its lease, and so its term.
 pub fn restore_under_the_leader(backup: Data) {
-    ARE_RECORDS_MIXED.set(true);
     DATA.with_borrow_mut(|data| {
         data.keys.retain(|_, (_, lease, _)| *lease != 0);
         data.keys.extend(backup.keys.into_iter().filter(|(_, (_, lease, _))| *lease == 0));
         data.revision += 1;
     });
-}
-
-/// Whether a leader may have saved new records beside restored ones.
-pub fn are_records_mixed() -> bool {
-    ARE_RECORDS_MIXED.get()
 }
 
 /// The value of the leader's key, which is the only key that has a lease.

@@ -145,16 +145,9 @@ async fn read_tenant(user: &User, plan: &TenantPlan) -> Option<()> {
 }
 
 async fn settle(user: User, plan: Plan) {
-    let mut filled = Vec::new();
     loop {
         let servers = user.client.servers().await.unwrap_or_default();
         trace!("{servers:?}");
-        // Such a server rests for five minutes, unless an operator does this. Once must be enough.
-        for server in servers.iter().filter(|server| server.health == Health::Clientless) {
-            if !filled.contains(&server.server) && user.client.fill(server.server).await.is_ok() {
-                filled.push(server.server);
-            }
-        }
         let well = servers.iter().filter(|server| server.health == Health::Well).count();
         let attached: u64 = servers.iter().map(|server| server.status.attached_tenants).sum();
         if (well, attached) == (plan.servers.into(), plan.tenants.len() as u64) {

@@ -6,6 +6,9 @@
 //! clientless only if the controller cannot connect to its port for clients either, or if another
 //! server answers there.
 //!
+//! A verdict lasts for as long as the test behind it keeps failing, and no longer. So each test is
+//! one that can be repeated on a server that has lost its tenants.
+//!
 //! A stalled disk is noted too, but is no verdict: the server goes on without it, and can still take
 //! over from one that has failed.
 //!
@@ -31,9 +34,9 @@ use self::symptoms::Absence;
 pub(crate) use self::symptoms::{Suspicion, Symptom};
 use crate::config::Timing;
 
-/// Clients stop trying a server that has lost its tenants to them, so nothing shows that it is
-/// mended. It is given no others for this long.
-const CLIENTLESS_REST: Duration = Duration::from_secs(300);
+/// Rebalancing avoids a server for this long after reports that the controller could not test.
+/// That is no verdict: the server still gets new tenants, and those of a server that fails.
+const REPORT_MEMORY: Duration = Duration::from_secs(300);
 /// A disk that still serves reads is waited for this long. Its server loses little meanwhile, and a
 /// file system that is frozen for a snapshot, or a sync behind a neighbour's writes, is back by then.
 const STALLED_CHANGES_PATIENCE: Duration = Duration::from_secs(30);
@@ -71,7 +74,7 @@ pub(crate) struct Signs {
     missed: Option<(Instant, Instant)>,
     /// Whether the controller's last probe of its port for clients failed.
     is_client_port_shut: bool,
-    /// Whether such a probe bears out the latest report. This outlasts the reports.
+    /// Whether such a probe bears out the latest report. This outlasts the reports until the port greets.
     is_miss_confirmed: bool,
     /// When that port last greeted the controller.
     greeted: Option<Instant>,
@@ -82,6 +85,8 @@ pub(crate) struct Signs {
     store: StoreReach,
     /// Since when heartbeats have said `store`.
     store_since: Instant,
+    /// Whether it has said so itself that it has lost the store, and is not just blamed for a stall.
+    has_failed_trial: bool,
     pub(crate) write_stall: Stall,
     is_disk_stalled: bool,
     /// Since when heartbeats have said that.
@@ -116,6 +121,7 @@ impl Signs {
             wrong_address_since: None,
             store: StoreReach::Untested,
             store_since: now,
+            has_failed_trial: false,
             write_stall: Stall::default(),
             is_disk_stalled: false,
             disk_since: now,
@@ -152,6 +158,10 @@ impl Signs {
 
     pub(crate) fn hear(&mut self, now: Instant) {
         self.note_any_gap(now);
+        // Its own absence explains whatever clients said of it meanwhile.
+        if !self.is_heard(now) {
+            self.missed = None;
+        }
         self.end_absence(now);
         self.heard = now;
     }
@@ -163,6 +173,7 @@ impl Signs {
         self.write_stall.note_report(stalled, tenants, now);
         let is_stalled = self.write_stall.is_own_fault();
         self.note_store(if is_stalled { StoreReach::Lost } else { report.store }, now);
+        self.has_failed_trial = report.store == StoreReach::Lost;
         self.note_disk(&report.status, now);
         if report.has_clients {
             self.note_visit(now);
@@ -222,9 +233,22 @@ impl Signs {
     /// Notes whether the controller could itself connect to the port for clients.
     pub(crate) fn probe_client_port(&mut self, has_greeted: bool, now: Instant) {
         self.note_any_gap(now);
+        if has_greeted && self.is_miss_confirmed && !self.is_reported(now) {
+            (self.missed, self.is_miss_confirmed) = (None, false);
+        }
         self.is_client_port_shut = !has_greeted;
-        self.is_miss_confirmed |= !has_greeted;
+        self.is_miss_confirmed |= !has_greeted && (self.is_reported(now) || self.is_missed(now));
         self.greeted = has_greeted.then_some(now).or(self.greeted);
+    }
+
+    /// Whether a probe has borne out clients' reports, and nothing has shown since that the port is open.
+    pub(crate) fn is_shut_to_clients(&self) -> bool {
+        self.is_miss_confirmed && self.has_unrefuted_report()
+    }
+
+    /// It takes heartbeats from well after the first report to show that no client has been there.
+    fn has_unrefuted_report(&self) -> bool {
+        self.missed.is_some_and(|(first, _)| self.heard >= first + self.silence / 2)
     }
 
     pub(crate) fn note_lookup(&mut self, now: Instant) {
@@ -274,18 +298,18 @@ impl Signs {
     }
 
     /// Whether clients have reported the server, now or at length in the last minutes, and no visit
-    /// has refuted them. It takes heartbeats from well after the first report to show that.
+    /// has refuted them.
     pub(crate) fn is_missed(&self, now: Instant) -> bool {
         self.missed.is_some_and(|(first, last)| {
-            let lasts = if last - first >= self.silence { CLIENTLESS_REST } else { self.silence };
-            self.heard >= first + self.silence / 2 && now - last < lasts
+            let lasts = if last - first >= self.silence { REPORT_MEMORY } else { self.silence };
+            self.has_unrefuted_report() && now - last < lasts
         })
     }
 
     fn note_any_gap(&mut self, now: Instant) {
         if self.health(now) != Health::Well {
             self.well_since = now;
-            if !self.is_only_misaddressed(now) {
+            if !self.is_only_misaddressed(now) && !self.is_only_impaired(now) {
                 self.in_sight_since = now;
             }
         }
@@ -299,7 +323,7 @@ impl Signs {
             Health::Unreachable
         } else if self.store == StoreReach::Lost {
             Health::Storeless
-        } else if self.is_address_wrong() || self.is_missed(now) && self.is_miss_confirmed {
+        } else if self.is_address_wrong() || self.is_shut_to_clients() {
             Health::Clientless
         } else {
             Health::Well
@@ -335,6 +359,19 @@ impl Signs {
     /// Whether all that ails it is that another server answers at its address for clients.
     pub(crate) fn is_only_misaddressed(&self, now: Instant) -> bool {
         self.is_address_wrong() && self.health(now) == Health::Clientless
+    }
+
+    /// Whether it is not well, but would still serve some clients or some requests.
+    fn is_only_impaired(&self, now: Instant) -> bool {
+        matches!(self.health(now), Health::Storeless | Health::Clientless)
+            && !self.has_failed_trial
+            && !self.is_address_wrong()
+    }
+
+    /// Whether it is impaired, and has been no worse for as long as a failover takes. A silent
+    /// server's tenants are then better off here.
+    pub(crate) fn is_last_resort(&self, now: Instant) -> bool {
+        self.is_only_impaired(now) && now - self.in_sight_since >= self.failover
     }
 
     pub(crate) fn is_surely_dead(&self, now: Instant) -> bool {

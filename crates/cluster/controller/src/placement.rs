@@ -239,7 +239,7 @@ impl Placement {
             Scheduler::among(&self.roster, servers).pick(Weight::IDLE, |_| true)
         };
         (self.roster.open_servers().find(|&id| Some(id) == pin))
-            .or_else(|| cheapest(&mut self.roster.takers(now)))
+            .or_else(|| cheapest(&mut self.roster.rescuers(now)))
             .or_else(|| cheapest(&mut self.roster.open_servers()))
     }
 
@@ -248,6 +248,9 @@ impl Placement {
         self.room.forget_old(now);
         self.unsaved.release_receipts(now);
         let unix_ms = self.unix_ms();
+        if now >= self.claims_end {
+            self.roster.resolve_conflicting_drains(unix_ms);
+        }
         let due = self.alarms.iter().take_while(|&&(at, _)| at <= unix_ms);
         for name in Vec::from_iter(due.map(|(_, name)| name.clone())) {
             // An old record may call a name deleted whose owner has yet to claim it.

@@ -131,6 +131,9 @@ pub struct ServerRecord {
     pub profile: ServerProfile,
     /// What the operator wants of the server.
     pub duty: Duty,
+    /// When the last drain, fill or removal was ordered, if there has been any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ordered_unix_ms: Option<u64>,
     /// Whether this run is to be removed once it is drained. That is void for any other run.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_leaving: bool,

@@ -5,6 +5,7 @@
 //! when all fall silent or lose the store together, the fault is not theirs.
 
 mod burdens;
+mod orders;
 mod overload;
 mod suspects;
 mod zones;
@@ -127,6 +128,7 @@ impl Roster {
             url: message.url.clone(),
             profile: message.profile.clone(),
             duty: earlier.map_or(Duty::Serving, |record| record.duty),
+            ordered_unix_ms: earlier.and_then(|record| record.ordered_unix_ms),
             is_leaving: earlier.is_some_and(|record| record.is_leaving),
             dismissed_unix_ms: earlier.and_then(|record| record.dismissed_unix_ms),
         };
@@ -137,7 +139,11 @@ impl Roster {
         if signs.is_in_crash_loop(now) {
             tracing::warn!(server = %id, "a server keeps restarting, and counts as silent");
         }
+        let is_readmitted = self.record(id).is_some() && earlier.is_none();
         self.enter(id, record, Some(fresh), signs);
+        if is_readmitted {
+            self.date_order(id, unix_ms);
+        }
         self.unsaved.insert(id);
         Ok(offered)
     }
@@ -186,9 +192,12 @@ impl Roster {
         }
     }
 
-    /// The servers' ports for clients, if it is time to probe them: while any server is reported.
+    /// The servers' ports for clients, if it is time to probe them: while any server is reported, or
+    /// is clientless after such reports.
     pub(crate) fn client_ports_to_probe(&self, now: Instant) -> Vec<(Run, String)> {
-        if !self.members().any(|(_, server)| server.signs.is_reported(now)) {
+        let is_in_doubt =
+            |it: &Signs| it.is_reported(now) || it.is_shut_to_clients() && it.is_heard(now);
+        if !self.members().any(|(_, server)| is_in_doubt(&server.signs)) {
             return Vec::new();
         }
         let port =
@@ -386,21 +395,28 @@ impl Roster {
     /// wrong side of a cut, and those that it sees could not carry the rest anyway. A cut does not
     /// explain a refused connection or another server's answer, so those need only one server that is well.
     /// A server with a wrong address is in sight, but cannot be the only witness, since it takes no tenants.
+    /// A server that is a last resort is a witness to another's silence, and to nothing else.
     pub(crate) fn failed(&self, now: Instant) -> BTreeMap<ServerId, Health> {
         let is_proven = |it: &Signs| it.is_surely_dead(now) || it.is_only_misaddressed(now);
         let is_doubtful = |signs: &Signs| signs.well_for(now).is_none() && !is_proven(signs);
         let (votes, signs_of) = (self.votes(now), |id| &self.servers[&id].signs);
-        let doubtful = votes.count(|id| self.burden(id).tenants > 0 && is_doubtful(signs_of(id)));
         let verdict = |(id, signs): (ServerId, &Signs)| {
             if signs.suspicion() == Some(Suspicion::Condemned) {
                 return Some((id, Health::Silent));
             }
             let failure = signs.failure(now).filter(|&it| !self.may_be_overload(signs, it, now))?;
+            let is_better = |it: &Signs| failure == Health::Silent && it.is_last_resort(now);
+            let doubtful = votes.count(|id| {
+                self.burden(id).tenants > 0 && is_doubtful(signs_of(id)) && !is_better(signs_of(id))
+            });
             let (lack, needed) =
                 if is_proven(signs) { (Health::Well, 1) } else { (failure, doubtful) };
-            let in_sight = votes.count(|id| signs_of(id).is_in_sight_as_witness_to(lack, now));
-            let is_any_well = self.members().any(|(_, it)| it.signs.is_witness_to(lack, now));
-            (is_any_well && in_sight >= needed).then_some((id, failure))
+            let in_sight = votes.count(|id| {
+                signs_of(id).is_in_sight_as_witness_to(lack, now) || is_better(signs_of(id))
+            });
+            let can_serve = |it: &Signs| it.is_witness_to(lack, now) || is_better(it);
+            (self.members().any(|(_, it)| can_serve(&it.signs)) && in_sight >= needed)
+                .then_some((id, failure))
         };
         self.owners().filter_map(verdict).collect()
     }
@@ -454,6 +470,13 @@ impl Roster {
         let open = move || self.open_servers().filter(move |&id| self.is_well(id, now));
         let is_any_sound = open().any(|id| !self.is_disk_stalled(id));
         open().filter(move |&id| !(is_any_sound && self.is_disk_stalled(id)))
+    }
+
+    /// The servers for tenants that nobody serves: the takers, or else those that are only impaired.
+    pub(crate) fn rescuers(&self, now: Instant) -> impl Iterator<Item = ServerId> {
+        let has_no_taker = self.takers(now).next().is_none();
+        let is_needed = move |id: &_| has_no_taker && self.servers[id].signs.is_last_resort(now);
+        self.takers(now).chain(self.open_servers().filter(is_needed))
     }
 
     fn is_disk_stalled(&self, id: ServerId) -> bool {

@@ -1,7 +1,7 @@
 //! Operators, who move and meddle with tenants while they are in use.
 
 use tidewell_client::Client;
-use tidewell_protocol::http::{Duty, Migrate, ServerInfo, TenantState};
+use tidewell_protocol::http::{Migrate, TenantState};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn, Mark, ServerId, TenantName, TenantSettings};
 
@@ -10,7 +10,7 @@ use crate::dice::{chance, number, one_of, scale};
 use crate::model::{self, Id, clocks};
 use crate::plan::{Build, Dating, Plan};
 use crate::tally::{count, demand, trace};
-use crate::{etcd, world};
+use crate::world;
 
 /// Asks which entry was the last at a recent time.
 pub async fn look_back(Job { plan, tenant, id, .. }: Job) {
@@ -103,19 +103,6 @@ pub async fn move_tenants(User { client, .. }: User, plan: Plan) {
             Ok(()) => count(&format!("done: {what}")),
             Err(error) => demand!(error.code != ErrorCode::Corrupt, "RetryableRefusals", "{error}"),
         }
-    }
-    if etcd::are_records_mixed() {
-        fill_if_all_are_drained(&client).await;
-    }
-}
-
-/// An old drain that comes back beside a new one can leave no server for a new tenant.
-async fn fill_if_all_are_drained(client: &Client) {
-    let has_open_server =
-        |servers: Vec<ServerInfo>| servers.iter().any(|server| server.duty != Duty::Draining);
-    while !client.servers().await.is_ok_and(has_open_server) {
-        _ = client.fill(ServerId(0)).await;
-        rest(1000).await;
     }
 }
 

@@ -79,6 +79,9 @@ pub struct Register {
     /// The names in the last [`Renewal::standbys`] that it was sent, which a new leader adopts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub standing_by: Vec<TenantName>,
+    /// The last [`Renewal::duty`] that this run was sent, which mends old or lost records.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub duty: Option<DutyOrder>,
     /// Every attachment that has opened and not ended, whether or not its lease is running.
     pub holding: Vec<Held>,
     /// Every receipt that it has, in memory or in its directory (rule 13).
@@ -248,12 +251,26 @@ pub struct Renewal {
     pub called_off: Vec<(TenantName, Generation)>,
     /// Whether to try the store before the next [`HealthReport`], because another server has lost it.
     pub try_store: bool,
+    /// What an operator last ordered for this server, if anything.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub duty: Option<DutyOrder>,
     /// The leader's clock. An owner expires a retired index only when both clocks agree (R4).
     pub unix_ms: u64,
     /// Every tenant for which the server is to be the standby, the heaviest first. Only the answer
     /// to a heartbeat with [`HealthReport::loads`] has the list, which holds until the next.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub standbys: Option<Vec<Standby>>,
+}
+
+/// An operator's drain, fill or removal of a server. Of two orders, the later one holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DutyOrder {
+    /// When it was given, by the leader's clock. It is later than any order that the leader knew of.
+    pub unix_ms: u64,
+    /// Whether the server is to have no tenants.
+    pub is_drained: bool,
+    /// Whether this run of the server is also to be removed.
+    pub is_removed: bool,
 }
 
 /// A tenant of another server, whose hot data this one should cache because it is next in line.

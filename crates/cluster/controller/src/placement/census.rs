@@ -117,6 +117,14 @@ impl Placement {
         page
     }
 
+    /// Whether this leader has confirmed where every tenant in the bucket is, so that no server has
+    /// one that is not on record. A name that no server can attach does not count.
+    pub(super) fn knows_every_owner(&self) -> bool {
+        let is_known =
+            |(name, it): (_, &Tenant)| !self.census.is_undecided(name, it) || it.is_unattachable();
+        self.census.is_scanned && self.tenants.iter().all(is_known)
+    }
+
     pub(crate) fn unread_tombstones(&self) -> Vec<TenantName> {
         self.census.unread_tombstones.iter().cloned().collect()
     }

@@ -39,13 +39,18 @@ impl Placement {
             return Err(Error::unavailable(why));
         }
         self.roster.set_duty(id, Duty::Draining);
+        self.roster.date_order(id, self.unix_ms());
         Ok(())
     }
 
     /// Whether a server may be stopped. The records may be old, so it must have told this leader
-    /// what it holds (S9).
+    /// what it holds. If it is out of touch, every tenant must have been found elsewhere (S9).
     pub(crate) fn is_drained(&self, id: ServerId, now: Instant) -> Result<bool, Error> {
-        Ok(self.has_nothing_on_record(id, now)? && self.roster.session(id).is_some())
+        let is_record_complete = || {
+            self.roster.session(id).is_some()
+                || !self.roster.is_in_touch(id, now) && self.knows_every_owner()
+        };
+        Ok(self.has_nothing_on_record(id, now)? && is_record_complete())
     }
 
     /// Whether a server has let go of all its known tenants, which is what sends their clients on.
@@ -72,6 +77,7 @@ impl Placement {
             self.roster.check_registered(id)?;
         }
         self.roster.set_duty(id, Duty::Filling);
+        self.roster.date_order(id, self.unix_ms());
         self.roster.forgive(id, now);
         Ok(())
     }

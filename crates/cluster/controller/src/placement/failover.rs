@@ -9,6 +9,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use tidewell_protocol::http::Health;
 use tokio::time::Instant;
 
 use super::placed::Placed;
@@ -34,14 +35,25 @@ impl Placement {
 
     /// Says how many tenants it has moved. If there are very many, the lightest wait for the next call.
     pub(crate) fn fail_over(&mut self, now: Instant) -> usize {
-        let failed = self.roster.failed(now);
+        let mut failed = self.roster.failed(now);
+        if self.roster.takers(now).next().is_none() {
+            // A server that is still heard serves its tenants no worse than a last resort would.
+            failed.retain(|_, failure| *failure == Health::Silent);
+        }
         self.crash_loops_left.retain(|_, &mut (_, at)| now - at < CRASH_LOOP_MEMORY);
         let mut stranded: Vec<_> = failed.keys().flat_map(|&id| self.owned_by(id)).collect();
         stranded.retain(|&(name, _)| {
             self.crash_loops_left.get(name).is_none_or(|&(left, _)| left < MOST_CRASH_LOOPS_LEFT)
                 || !self.roster.is_in_crash_loop(self.tenants[name].server(), now)
         });
-        let mut scheduler = Scheduler::among(&self.roster, self.roster.takers(now));
+        // A removal's planned moves leave a change to finish, which it never does on a lost server.
+        for id in self.roster.leaving() {
+            if self.is_written_off(id, now) && !failed.contains_key(&id) {
+                stranded
+                    .extend(self.owned_by(id).filter(|&(it, _)| !self.tenants[it].is_movable()));
+            }
+        }
+        let mut scheduler = Scheduler::among(&self.roster, self.roster.rescuers(now));
         let standby = |name| self.standbys.of(name).filter(|&id| scheduler.has(id));
         let is_idle = |name, it: &Placed| it.is_idle() && !self.reports.contains_key(name);
         stranded.sort_by_cached_key(|&(name, it)| {

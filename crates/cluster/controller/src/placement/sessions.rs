@@ -29,6 +29,9 @@ impl Placement {
         }
         // A repeat of the last registration finds its session, and its claims may be out of date.
         if session == offered {
+            if let Some(order) = run.duty {
+                self.roster.adopt_order(run.server, order);
+            }
             self.take_claims(run, now);
             run.receipts.iter().for_each(|(name, it)| _ = self.take_receipt(name, *it, now));
             self.adopt_standbys(run.server, &run.standing_by);
@@ -148,6 +151,7 @@ impl Placement {
             changes,
             called_off: self.called_off(server, &heartbeat.handing_over),
             try_store,
+            duty: self.roster.order(server),
             unix_ms: self.unix_ms(),
             standbys,
         })

@@ -2,6 +2,7 @@
 
 mod balance;
 mod deletion;
+mod duties;
 mod failover;
 mod late_calls;
 mod leases;
@@ -23,8 +24,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewell_protocol::control::{
-    Admission, Attach, Change, Commit, Ended, HealthReport, Heartbeat, HeartbeatReply, Obstacle,
-    Outcome, Register, Renewal, Session,
+    Admission, Attach, Change, Commit, DutyOrder, Ended, HealthReport, Heartbeat, HeartbeatReply,
+    Obstacle, Outcome, Register, Renewal, Session,
 };
 use tidewell_protocol::http::{Migrate, ServerProfile};
 use tidewell_types::{ClusterId, ErrorCode, Generation, Incarnation, Receipt, Revocation};
@@ -59,6 +60,8 @@ struct World {
     boots: BTreeMap<u32, u64>,
     /// The session that each was last given, and the serial number of its lease list.
     sessions: BTreeMap<u32, (Session, u64)>,
+    /// What the last renewal of each run said.
+    duties: BTreeMap<(u32, u64), Option<DutyOrder>>,
     registrations: u64,
     profiles: Vec<ServerProfile>,
 }
@@ -82,6 +85,7 @@ impl World {
             unix_ms,
             boots: BTreeMap::new(),
             sessions: BTreeMap::new(),
+            duties: BTreeMap::new(),
             registrations: 0,
             profiles: Vec::new(),
         };
@@ -112,6 +116,7 @@ impl World {
             url: format!("http://{server}"),
             profile: self.profiles.get(server as usize).cloned().unwrap_or_default(),
             standing_by: Vec::new(),
+            duty: self.duties.get(&(server, boot)).copied().flatten(),
             holding: self.model.register(ServerId(server), has_restarted),
             receipts: Vec::new(),
         }
@@ -157,6 +162,7 @@ impl World {
             return None;
         };
         self.sessions.insert(heartbeat.server.0, (heartbeat.session, renewal.serial));
+        self.duties.insert((heartbeat.server.0, self.boots[&heartbeat.server.0]), renewal.duty);
         self.model.renew(heartbeat.server, &renewal.changes);
         Some(renewal)
     }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tidewell_net::HttpError;
 use tidewell_protocol::control::{
-    Admission, Attach, HEARTBEAT_PERIOD, REGISTER_PATH, Register, Session,
+    Admission, Attach, DutyOrder, HEARTBEAT_PERIOD, REGISTER_PATH, Register, Session,
 };
 use tidewell_types::Generation;
 use tokio::time::{Instant, sleep_until};
@@ -39,6 +39,8 @@ pub struct ClusterLink {
     url: String,
     /// When the last heartbeat was sent that has renewed the leases.
     pub(super) renewed_from: Mutex<Instant>,
+    /// What the last renewal said, for a leader whose records are old or lost.
+    pub(super) duty: Mutex<Option<DutyOrder>>,
     /// The worst that has been logged since the last renewal.
     logged: Mutex<Trouble>,
 }
@@ -59,7 +61,7 @@ impl ClusterLink {
     ) -> Self {
         let renewed_from = Mutex::new(Instant::now());
         let logged = Mutex::new(Trouble::None);
-        ClusterLink { server, controllers, address, url, renewed_from, logged }
+        ClusterLink { server, controllers, address, url, renewed_from, duty: None.into(), logged }
     }
 
     /// Ends only if the server is refused before it has ever been admitted. The floor is its label's.
@@ -124,6 +126,7 @@ impl ClusterLink {
             url: self.url.clone(),
             profile: config.profile(),
             standing_by: host.standing_by(),
+            duty: *self.duty.lock(),
             holding: host.leave_session(),
             receipts: host.receipts().all(),
         };

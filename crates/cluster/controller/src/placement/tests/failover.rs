@@ -28,6 +28,8 @@ pub(super) enum Seems {
     Visited,
     /// Clients try to reach it, and none does. Nor does the controller, on their port.
     Missed,
+    /// No client tries it, and the controller cannot connect to their port.
+    Shut,
     /// Some clients reach it. Others cannot, and nor can the controller, on their port.
     MissedBySome,
     /// A client of its first tenant says that it cannot reach it, but the controller can.
@@ -88,8 +90,10 @@ impl World {
             self.placement.roster.checked_address(&run, seems == Misaddressed, self.now);
         }
         if self.placement.roster.client_ports_to_probe(self.now).iter().any(|it| it.0 == run) {
-            let is_shut =
-                matches!(seems, Dead | Frozen | Missed | MissedBySome | VisitedBehindFirewall);
+            let is_shut = matches!(
+                seems,
+                Dead | Frozen | Missed | Shut | MissedBySome | VisitedBehindFirewall
+            );
             self.placement.roster.probed_client_port(&run, !is_shut, self.now);
         }
         let store = match (seems, self.placement.roster.wants_store_tried(self.now)) {
@@ -373,12 +377,71 @@ fn a_server_that_no_client_reaches_is_replaced_and_given_nothing_until_it_is_fil
     world.pass(2, &[Missed, Visited]);
     assert_eq!(world.counts(), [0, 4]);
 
-    world.pass(120, &[Well, Visited]);
+    world.pass(600, &[Shut, Visited]);
     world.create(&name("new"), None);
     assert_eq!(world.counts(), [0, 5]);
     world.placement.fill(ServerId(0), world.now).unwrap();
     world.create(&name("newer"), None);
     assert_eq!(world.counts(), [1, 5]);
+}
+
+#[test]
+fn a_clientless_server_is_well_as_soon_as_its_port_greets_again() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    world.pass(10, &[Visited; 2]);
+    world.pass(6, &[Missed, Visited]);
+    world.pass(10, &[Shut, Visited]);
+    assert!(!world.placement.roster.is_well(ServerId(0), world.now));
+    world.pass(1, &[Well, Visited]);
+    assert!(world.placement.roster.is_well(ServerId(0), world.now));
+}
+
+#[test]
+fn a_clientless_server_takes_over_only_if_no_other_is_left() {
+    for gone in [Dead, Frozen] {
+        let mut world = World::with_tenants(&[2, 2, 2], false);
+        world.pass(10, &[Visited; 3]);
+        world.pass(6, &[Missed, Visited, Visited]);
+        world.pass(6, &[Shut, gone, Visited]);
+        assert_eq!(world.counts(), [0, 0, 6]);
+        world.pass(6, &[Shut, gone, gone]);
+        assert_eq!(world.counts(), [6, 0, 0]);
+    }
+}
+
+#[test]
+fn lost_servers_are_removed_although_a_deletion_waits_on_each() {
+    let (mut world, lost) = (World::with_tenants(&[1; 3], false), [1, 2].map(ServerId));
+    world.pass(10, &[Well, Frozen, Frozen]);
+    let tenants = ["1-0", "2-0"].map(name);
+    for tenant in &tenants {
+        let version = Expected::Version(world.model.head(tenant).unwrap().version);
+        world.placement.begin_job(tenant, DELETE, version, world.now).unwrap();
+    }
+    world.pass(10, &[Well, Frozen, Frozen]);
+    assert_eq!(world.counts(), [1; 3]);
+    lost.into_iter().for_each(|id| world.placement.dismiss(id).unwrap());
+    world.moves_in(1, &[Well, Frozen, Frozen]);
+    assert_eq!(world.counts(), [3, 0, 0]);
+    tenants.iter().for_each(|tenant| _ = world.attach(tenant));
+    assert_eq!(
+        lost.map(|id| world.placement.remove_if_drained(id, world.now)),
+        [Ok(true), Ok(true)]
+    );
+}
+
+#[test]
+fn a_dead_server_that_this_leader_never_heard_is_drained_once_every_tenant_is_found_elsewhere() {
+    let (mut world, dead) = (World::with_a(2), ServerId(1));
+    world.restore(world.records());
+    world.reconnect(0);
+    world.placement.drain(dead).unwrap();
+    world.pass(10, &[Well, Dead]);
+    assert_eq!(world.placement.is_drained(dead, world.now), Ok(false));
+    world.placement.discover(&[a()]);
+    assert_eq!(world.placement.is_drained(dead, world.now), Ok(false));
+    world.check(0);
+    assert_eq!(world.placement.is_drained(dead, world.now), Ok(true));
 }
 
 #[test]

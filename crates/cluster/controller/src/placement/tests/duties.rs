@@ -1,0 +1,54 @@
+//! Drains, fills and removals outlast records that are old or lost.
+
+use tidewell_protocol::http::Duty::{self, Draining, Serving};
+
+use super::*;
+
+impl World {
+    /// Starts a term on these records, and returns the duties once both servers have found its leader.
+    fn duties_after(&mut self, records: Records) -> [Option<Duty>; 2] {
+        self.wait(SILENCE);
+        self.restore(records);
+        (0..2).for_each(|server| _ = self.reconnect(server));
+        self.wait(SILENCE);
+        self.placement.finish_removals(self.now);
+        [0, 1].map(|id| self.placement.roster.duty(ServerId(id)))
+    }
+}
+
+#[test]
+fn a_drain_outlasts_the_records_and_an_old_one_does_not_come_back_with_them() {
+    let mut world = World::new(2);
+    world.placement.drain(ServerId(0)).unwrap();
+    let old = world.records();
+    world.placement.fill(ServerId(0), world.now).unwrap();
+    world.placement.drain(ServerId(1)).unwrap();
+    world.register(1, 7).unwrap();
+    for records in [old, Records::default()] {
+        assert_eq!(world.duties_after(records), [Some(Serving), Some(Draining)]);
+    }
+}
+
+#[test]
+fn a_removal_outlasts_the_records_until_its_server_starts_again() {
+    let mut world = World::new(2);
+    world.placement.dismiss(ServerId(1)).unwrap();
+    assert_eq!(world.duties_after(Records::default()), [Some(Serving), None]);
+    let old = world.records();
+    world.register(1, 7).unwrap();
+    assert_eq!(world.duties_after(old), [Some(Serving); 2]);
+}
+
+#[test]
+fn an_old_drain_whose_end_nobody_remembers_does_not_leave_every_server_drained() {
+    let mut world = World::new(2);
+    world.placement.drain(ServerId(0)).unwrap();
+    let old = world.records();
+    world.placement.fill(ServerId(0), world.now).unwrap();
+    world.wait(SILENCE);
+    world.placement.drain(ServerId(1)).unwrap();
+    world.wait(SILENCE);
+    world.restore(old);
+    world.register(0, 7).unwrap();
+    assert_eq!(world.duties_after(world.records()), [Some(Serving), Some(Draining)]);
+}
