@@ -1,4 +1,4 @@
-# A fatal error is not logged as JSON
+# A fatal error was not logged as JSON
 
 ## Who found it
 
@@ -11,15 +11,16 @@ was plain text.
 
 ## The cause
 
-The program prints its final error directly, whatever the format of its log.
+The program printed its final error directly, whatever the format of its log.
 
 ## The fix
 
-None has been tried yet.
+`logging::report_exit` writes it in the log's format. It bypasses the filter and the queue, either of
+which could drop it.
 
 ## The test
 
-`fatal_error_is_not_logged_as_json.py`, which is expected to fail.
+`the_reason_for_an_exit_is_in_the_logs_format_whatever_its_filter`.
 
 ## What it cost
 

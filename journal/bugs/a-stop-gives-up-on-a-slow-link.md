@@ -23,12 +23,12 @@ design](../planned-changes.md).
 
 A stop with much WAL takes up to a minute in an outage.
 
-## What remains
+## A second cause
 
-One tenant with 25 MB still saves none of it within the minute, and eight that share it may lose most.
-The server then exits with 1. `--link-mb-s` is a thousand times too high here, so all uploads start at
-once. Each has the time for its own bytes at 2 MB/s. They time out together and begin again, while the
-sockets still send the abandoned attempts. In one run the link carried 87 MB for almost nothing.
+One tenant with 25 MB still saved none of it within the minute, and eight that shared it could lose
+most. `--link-mb-s` is a thousand times too high here, so all uploads started at once. Each had the time
+for its own bytes at 2 MB/s. They timed out together and began again, while the sockets still sent the
+abandoned attempts. In one run the link carried 87 MB for almost nothing.
 
 Two fixes were built and undone.
 
@@ -43,5 +43,10 @@ was failed over after 105 s, and not 32 s. And 67 MB at 1.5 MB/s were still lost
 common fault.
 
 No deadline can tell the two cases apart, and the HTTP client does not show what the peer has
-acknowledged. The next thing to try leaves the deadlines alone, and sends fewer uploads at once after
-timeouts, as a congestion window does.
+acknowledged. So the third fix serves both at once. Deadlines and retries are as they were, but the
+oldest attempt [goes on beside its retries](../../crates/storage/store/src/overdue.rs), and the first to
+succeed counts. One tenant's 25 MB were saved in 39 s, and those of eight in 45 s. The test is
+`an_upload_that_misses_its_deadline_loses_none_of_its_progress`.
+
+The retries take half of such a link or more, so a stop can save about 35 MB at 1.5 MB/s before its
+minute ends. Overdue uploads hold up to 128 more sockets.

@@ -1,4 +1,4 @@
-# A wrong clock gives a token to the wrong tenant of a name
+# A wrong clock gave a token to the wrong tenant of a name
 
 ## Who found it
 
@@ -11,18 +11,22 @@ next tenant. With a fast one, a token from just after the creation stayed refuse
 
 ## The cause
 
-`Succession::now_ms` clamps the server's time to the leader's in whole seconds, and allows a lead of
-2 s. This comes from reading.
+`Succession::now_ms` clamped the server's time to the leader's in whole seconds, and allowed a lead of
+2 s.
 
 ## The fix
 
-None has been tried yet. It could use the leader's milliseconds.
+It takes one of the two precise clocks, and the store's coarse one only chooses between them. That is
+the server's, unless the leader's is over a second nearer to the store's.
 
 ## The test
 
-`slow_clock_lets_a_token_reach_the_next_tenant.py` and
-`fast_clock_refuses_a_token_for_the_next_tenant.py`, expected to fail.
+`a_server_whose_clock_alone_is_wrong_dates_a_change_by_the_others` now demands the leader's exact time.
 
 ## What it cost
 
-Nothing yet.
+Nothing.
+
+## What remains
+
+The store's clock cannot show an error of under 2 s, so a server's is believed within that.

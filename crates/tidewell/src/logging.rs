@@ -3,6 +3,7 @@
 mod queue;
 
 use std::io::{self, IsTerminal};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use clap::{Arg, ArgMatches};
 use tracing_subscriber::EnvFilter;
@@ -11,6 +12,8 @@ pub use self::queue::Drain;
 use self::queue::LogQueue;
 
 const FORMAT: &str = "log-format";
+
+static IS_JSON: AtomicBool = AtomicBool::new(false);
 
 /// The flag that every role takes.
 pub fn format_flag() -> Arg {
@@ -31,8 +34,20 @@ pub fn start(matches: &ArgMatches) -> io::Result<Drain> {
     // The library would report its own errors with `eprintln!`, which can block or panic.
     let logger = logger.log_internal_errors(false);
     match format.map(String::as_str) {
-        Some("json") => logger.json().flatten_event(true).init(),
+        Some("json") => {
+            IS_JSON.store(true, Ordering::Relaxed);
+            logger.json().flatten_event(true).init();
+        }
         _ => logger.with_ansi(io::stderr().is_terminal()).init(),
     }
     Ok(drain)
+}
+
+/// Writes the reason for an exit in the log's format. Neither `RUST_LOG` nor a full queue drops it.
+pub fn report_exit(reason: &str) {
+    if !IS_JSON.load(Ordering::Relaxed) {
+        return eprintln!("tidewell: {reason}");
+    }
+    let logger = tracing_subscriber::fmt().with_writer(io::stderr).json().flatten_event(true);
+    tracing::subscriber::with_default(logger.finish(), || tracing::error!("{reason}"));
 }

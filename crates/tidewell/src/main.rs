@@ -79,7 +79,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::ReaderLeft>() => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("tidewell: {}", advice::one_line(&error));
+            logging::report_exit(&advice::one_line(&error));
             match error.downcast_ref() {
                 Some(LabelError::Unlabelled { .. }) => ExitCode::from(NEEDS_UPGRADE_STATUS),
                 _ => ExitCode::FAILURE,

@@ -84,6 +84,9 @@ pub struct Faults {
     /// A multipart upload with a checksum of the type FULL_OBJECT is refused.
     #[arg(long)]
     pub refuse_full_object: bool,
+    /// Unfinished uploads are listed for a whole key or the whole bucket only, as on MinIO.
+    #[arg(long)]
+    pub no_uploads_by_folder: bool,
     /// A batch delete reports each object that exists as one that may not be deleted.
     #[arg(long)]
     pub locked_objects: bool,
@@ -120,6 +123,7 @@ impl Default for Faults {
             ignore_checksums: false,
             ignore_part_checksums: false,
             refuse_full_object: false,
+            no_uploads_by_folder: false,
             locked_objects: false,
             no_request_ids: false,
             max_mb: 0.0,

@@ -78,8 +78,8 @@ pub struct Attached {
     pub(crate) root: Box<Root>,
     pub(crate) version: Version,
     pub(crate) memory: Charge,
-    /// The leader's clock when it ordered a change, in Unix seconds, or else 0.
-    pub(crate) leader_seconds: u64,
+    /// The leader's clock when it ordered a change, in Unix milliseconds, or else 0.
+    pub(crate) leader_unix_ms: u64,
     /// The strata, if the chunks have been read already.
     map: Option<LayerMap>,
     replaced_released: bool,
@@ -127,7 +127,7 @@ pub async fn attach(
                 root,
                 version,
                 memory,
-                leader_seconds: 0,
+                leader_unix_ms: 0,
                 map,
                 replaced_released,
             });

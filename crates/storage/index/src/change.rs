@@ -188,10 +188,10 @@ fn nothing_to_undelete(header: &Header) -> Error {
 }
 
 impl Attached {
-    /// Notes the leader's clock, in Unix seconds. A grace counts from the latest of that clock, the
+    /// Notes the leader's clock, in Unix milliseconds. A grace counts from the latest of that clock, the
     /// server's and the store's, so a clock that is behind cannot shorten it.
-    pub fn ordered_at(mut self, leader_seconds: u64) -> Attached {
-        self.leader_seconds = leader_seconds;
+    pub fn ordered_at(mut self, leader_unix_ms: u64) -> Attached {
+        self.leader_unix_ms = leader_unix_ms;
         self
     }
 
@@ -280,7 +280,7 @@ impl Attached {
         let mut next = previous.next().with_tenant_of(tenant);
         next.state = state;
         let store_seconds = self.store.bucket().clock_seconds().unwrap_or(0);
-        let now_ms = Succession::now_ms(self.store.unix_ms(), self.leader_seconds, store_seconds);
+        let now_ms = Succession::now_ms(self.store.unix_ms(), self.leader_unix_ms, store_seconds);
         next.succession = Succession::after(previous, state, tenant, now_ms);
         next.version = previous.version.saturating_add(1);
         next.is_released = state == IndexState::Tombstone;
@@ -311,7 +311,7 @@ impl Attached {
         let Some(grace) = grace.filter(|_| self.header().state == IndexState::Live) else {
             return Ok(());
         };
-        let now_seconds = self.store.latest_wall_seconds().max(self.leader_seconds);
+        let now_seconds = self.store.latest_wall_seconds().max(self.leader_unix_ms / 1000);
         let expires_seconds = now_seconds.saturating_add(grace.as_secs());
         next.retire(self.header(), reason, expires_seconds).map_err(Error::conflict)
     }

@@ -205,6 +205,15 @@ pub trait Bucket: Send + Sync + 'static {
         after: Option<&UnfinishedUpload>,
     ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure>;
 
+    /// Finds out how the store must be asked for the uploads in a folder, from one that is in `folder`.
+    async fn learn_to_list_uploads(
+        &self,
+        _folder: &str,
+        _upload: &UnfinishedUpload,
+    ) -> Result<(), Failure> {
+        Ok(())
+    }
+
     /// From now on, makes the signature of each PUT and each part cover its bytes, if requests have
     /// signatures. A store may verify those although it ignores checksums. This makes no request.
     fn sign_payloads(&self) {}

@@ -19,7 +19,7 @@ use crate::date::StoreClock;
 use crate::payload::SLICE_BYTES;
 use crate::secrets::Secrets;
 use crate::signing::{Amendment, ReportedChecksum, invalid, is_for_s3};
-use crate::{http_client, large_body};
+use crate::{deletion_reply, http_client, large_body};
 
 /// On a request, asks that the body of a successful reply be kept from the library's decoder. On the
 /// reply, holds that body.
@@ -82,6 +82,7 @@ struct Interceptor {
 impl Interceptor {
     async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.extensions().get::<Listing>().is_some();
+        let is_deletion = request.uri().query() == Some("delete");
         let is_for_store = is_listing || is_for_s3(&request);
         let secrets = Secrets::of(&request);
         let reply = match request.body().content_length() > SLICE_BYTES
@@ -100,10 +101,19 @@ impl Interceptor {
         match (is_listing, is_usual) {
             // A listing shows by its body whose it is.
             (true, _) => Listing::set_aside(reply).await,
+            (false, true) if is_deletion => check_deletion(reply, &secrets).await,
             (false, true) => Ok(reply),
             (false, false) => Err(invalid("the reply is not the store's: it has no request id")),
         }
     }
+}
+
+/// Keeps the reply to a deletion from the library's decoder, and fails if it refuses a key.
+async fn check_deletion(reply: HttpResponse, secrets: &Secrets) -> Result<HttpResponse, HttpError> {
+    let (parts, body) = reply.into_parts();
+    deletion_reply::check(&secrets.redact(&body.bytes().await?))
+        .map_err(|failure| HttpError::new(HttpErrorKind::Unknown, failure))?;
+    Ok(HttpResponse::from_parts(parts, Bytes::from(deletion_reply::NONE_REFUSED).into()))
 }
 
 /// Passes on a reply that is not a success, without the secrets that it may quote.

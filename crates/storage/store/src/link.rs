@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidewell_types::TenantName;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::metrics::Operation;
 use crate::options::StoreOptions;
@@ -79,6 +79,7 @@ pub(crate) struct Link {
     lanes: [LaneQueues; 5],
     uploads: UploadQueue,
     pool: Arc<Semaphore>,
+    overdue: Arc<Semaphore>,
     waiting: AtomicUsize,
 }
 
@@ -102,7 +103,8 @@ impl Link {
             all: queue(limit),
         });
         let uploads = UploadQueue::new(options.uploads, options.part_bytes);
-        Link { lanes, uploads, pool: queue(options.connections), waiting: AtomicUsize::new(0) }
+        let (pool, overdue) = (queue(options.connections), queue(options.uploads));
+        Link { lanes, uploads, pool, overdue, waiting: AtomicUsize::new(0) }
     }
 
     fn queues(&self, lane: Lane, tenant: Option<&TenantName>) -> [Arc<Semaphore>; 3] {
@@ -134,6 +136,11 @@ impl Link {
     pub(crate) fn spare_slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Option<Slot> {
         let [share, lane, pool] = self.queues(lane, tenant).map(|q| q.try_acquire_owned().ok());
         Some(Slot([share?, lane?, pool?], None))
+    }
+
+    /// The right of an upload to [outlast its slot](super::overdue), if one is free.
+    pub(crate) fn leave_to_be_overdue(&self) -> Option<SemaphorePermit<'_>> {
+        self.overdue.try_acquire().ok()
     }
 
     /// Whether another request may be waiting for this slot.

@@ -278,6 +278,9 @@ impl Store {
         let request = |operation| probe(operation, Tries::UntilDenied);
         let begin = || self.bucket().begin_upload(PARTS_KEY);
         let upload = self.send(request(Operation::Put), begin).await?;
+        let learn = || self.bucket().learn_to_list_uploads(PARTS_PREFIX, &upload);
+        // The test of permissions reports a store that refuses these listings.
+        _ = self.send(probe(Operation::List, Tries::Many), learn).await;
         match self.send(request(Operation::Delete), || self.bucket().abort_upload(&upload)).await {
             // The reply to an earlier attempt was lost.
             Err(Failure::Missing) => Ok(()),

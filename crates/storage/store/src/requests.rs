@@ -11,6 +11,7 @@ use crate::bucket::{Body, Condition, Failure, Listed, UnfinishedUpload, Version}
 use crate::client::Store;
 use crate::link::{Lane, Request, Tries};
 use crate::metrics::Operation;
+use crate::overdue::Attempts;
 use crate::payload::Payload;
 use crate::read::ReadError;
 use crate::turns::REQUEST_BYTES;
@@ -102,8 +103,9 @@ impl Store {
     ) -> bool {
         let bytes = payload.bytes();
         let (operation, tenant, tries) = (Operation::Put, Some(tenant), Tries::ForEver);
+        let attempts = Attempts::new(self);
         let put = || async {
-            match self.bucket().put(key, payload.clone(), condition.clone()).await {
+            match attempts.make(self.bucket().put(key, payload.clone(), condition.clone())).await {
                 Err(Failure::ConditionFailed) if *condition != Condition::None => Ok(false),
                 outcome => outcome.map(|_| true),
             }

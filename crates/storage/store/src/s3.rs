@@ -1,25 +1,24 @@
 //! A [`Bucket`] in S3, through `object_store` with its retries and timeouts turned off.
 
+mod uploads;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpRequestBody, HttpResponse};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
-use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{
     ClientConfigKey, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion,
 };
 
-use crate::answer::{ExpectedHeader, classify, status_of, unsettled, without_reply};
+use crate::answer::{ExpectedHeader, classify, status_of, unsettled};
 use crate::bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,
 };
@@ -44,6 +43,8 @@ pub struct S3Bucket {
     endpoint: String,
     connector: Connector,
     signs_payloads: AtomicBool,
+    /// MinIO lists the uploads of one key or of the whole bucket, but not those of a folder.
+    lists_all_uploads: AtomicBool,
     /// S3's reply to a write repeats its checksum. A store may do so for PUTs and not for parts.
     put_echo: ExpectedHeader,
     part_echo: ExpectedHeader,
@@ -105,10 +106,9 @@ impl S3Bucket {
             .with_unsigned_payload(true);
         let authorities = variables.authorities()?;
         if !fixed_keys {
-            // The library hands out its choice of a credential service only as part of a client.
             let connector = Connector::new(false, authorities.clone());
-            let client = builder.clone().with_http_connector(connector).build()?;
-            let credentials = RenewedCredentials::new(client.credentials().clone());
+            let sources = Arc::new(builder.clone().with_http_connector(connector));
+            let credentials = RenewedCredentials::new(sources)?;
             builder = builder.with_credentials(Arc::new(credentials));
         }
         let connector = Connector::new(is_local, authorities);
@@ -120,6 +120,7 @@ impl S3Bucket {
             endpoint,
             connector,
             signs_payloads: false.into(),
+            lists_all_uploads: false.into(),
             put_echo: ExpectedHeader::default(),
             part_echo: ExpectedHeader::default(),
         })
@@ -286,24 +287,20 @@ impl Bucket for S3Bucket {
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
         let results = self.s3.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
-        let mut refused = Vec::new();
-        let mut first_reason = None;
-        // There is a result for each key, or else one error for the whole request. The library's
-        // errors are private, so only the text tells those two apart.
-        for (key, result) in keys.iter().zip(results.collect::<Vec<_>>().await) {
-            match result {
-                Ok(_) => {}
-                Err(error) if error.to_string().contains("request failed for key") => {
-                    first_reason.get_or_insert_with(|| tidewell_net::excerpt(&error.to_string()));
-                    refused.push(key.clone());
-                }
-                Err(error) => {
-                    let failure = classify(error);
-                    return Err(if failure.is_answer() { unsettled(failure) } else { failure });
-                }
+        match results.try_collect::<Vec<_>>().await.map_err(classify) {
+            Ok(_) => Ok(()),
+            Err(Failure::NotDeleted { keys: named, why }) => {
+                let asked = |name: &String| {
+                    let key = name.strip_prefix(&self.prefix)?;
+                    keys.iter().find(|it| *it == key).cloned()
+                };
+                // A key that is not spelt as in the request may stand for any of them.
+                let refused: Option<_> = named.iter().map(asked).collect();
+                Err(Failure::NotDeleted { keys: refused.unwrap_or_else(|| keys.to_vec()), why })
             }
+            Err(failure) if failure.is_answer() => Err(unsettled(failure)),
+            Err(failure) => Err(failure),
         }
-        first_reason.map_or(Ok(()), |why| Err(Failure::NotDeleted { keys: refused, why }))
     }
 
     async fn list_folders(
@@ -384,12 +381,25 @@ impl Bucket for S3Bucket {
         prefix: &str,
         after: Option<&UnfinishedUpload>,
     ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {
-        let mut query = vec![("uploads", String::new()), ("prefix", self.prefix.clone() + prefix)];
-        if let Some(after) = after {
-            query.push(("key-marker", self.prefix.clone() + &after.key));
-            query.extend((!after.id.is_empty()).then(|| ("upload-id-marker", after.id.clone())));
+        if self.lists_all_uploads.load(Ordering::Relaxed) {
+            return Ok((self.pick_uploads(prefix).await?, None));
         }
-        listing::uploads(&Listing::body(self.query_bucket(query).await?.extensions()), &self.prefix)
+        self.page_of_uploads(&self.prefix, prefix, after).await
+    }
+
+    async fn learn_to_list_uploads(
+        &self,
+        folder: &str,
+        upload: &UnfinishedUpload,
+    ) -> Result<(), Failure> {
+        let (listed, next) = self.page_of_uploads(&self.prefix, folder, None).await?;
+        if listed.is_empty()
+            && next.is_none()
+            && self.pick_uploads(folder).await?.iter().any(|it| it.key == upload.key)
+        {
+            self.lists_all_uploads.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     fn sign_payloads(&self) {
@@ -398,33 +408,6 @@ impl Bucket for S3Bucket {
 
     fn clock_seconds(&self) -> Option<u64> {
         self.connector.date.lock().seconds()
-    }
-}
-
-impl S3Bucket {
-    /// A GET of the bucket itself that `object_store` has no call for, but can sign.
-    async fn query_bucket(&self, query: Vec<(&str, String)>) -> Result<HttpResponse, Failure> {
-        let options = SignedUrlOptions::default().with_query(query);
-        let (root, valid_for) = (Path::default(), Duration::from_secs(900));
-        let url = self.s3.signed_url_opts(http::Method::GET, &root, valid_for, &options).await;
-        let request = http::Request::get(url.map_err(classify)?.as_str());
-        let request = request
-            .extension(Listing::default())
-            .body(HttpRequestBody::empty())
-            .map_err(unsettled)?;
-        let client = self.connector.latest.lock().clone();
-        let client = client.ok_or_else(|| unsettled("there is no HTTP client"))?;
-        let reply = client.execute(request).await.map_err(|error| without_reply(&error))?;
-        if !reply.status().is_success() {
-            let status = reply.status().as_u16();
-            let body = reply.into_body().bytes().await.map_err(unsettled)?;
-            return Err(match Failure::of_reply(status, &String::from_utf8_lossy(&body)) {
-                Failure::Unsettled(why) if status == 405 => Failure::Denied(why),
-                failure if failure.is_answer() => unsettled(failure),
-                failure => failure,
-            });
-        }
-        Ok(reply)
     }
 }
 

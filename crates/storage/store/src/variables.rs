@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use http::HeaderValue;
 use reqwest::Certificate;
 
 /// These select settings in the shared files of the AWS tools.
@@ -128,6 +129,18 @@ impl Variables {
                 (None, Some(_)) => return needs(token_file, service),
                 _ => {}
             }
+        }
+        self.check_pod_token()
+    }
+
+    /// A pod's token is sent as a header, just as its file has it. The other services take precedence.
+    fn check_pod_token(&self) -> Result<(), OpenError> {
+        let name = "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE";
+        let is_used = !self.has_any(&["AWS_ROLE_ARN", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"]);
+        if is_used && self.read(name)?.is_some_and(|it| HeaderValue::from_bytes(&it).is_err()) {
+            let why =
+                "its file has a newline or another control character; write it with `printf %s`";
+            return Err(OpenError::Variable(name, why.into()));
         }
         Ok(())
     }

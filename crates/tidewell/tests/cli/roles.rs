@@ -105,6 +105,21 @@ async fn every_line_of_a_json_log_is_an_object_with_its_fields() {
     }
 }
 
+#[test]
+fn the_reason_for_an_exit_is_in_the_logs_format_whatever_its_filter() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_tidewell"))
+        .args(["controller", "--log-format=json", "--listen=127.0.0.1:0"])
+        .args(["--cluster-id", &"1".repeat(32), "--dir", file.path().to_str().unwrap()])
+        .env("RUST_LOG", "off")
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let event: Value = serde_json::from_slice(&output.stderr).unwrap();
+    assert!(event["level"] == "ERROR" && event["timestamp"].is_string());
+    assert!(event["message"].as_str().unwrap().contains(file.path().to_str().unwrap()), "{event}");
+}
+
 #[tokio::test]
 async fn a_role_whose_log_cannot_be_written_serves_on() {
     serve_and_stop_with_log(fs::File::create("/dev/full").unwrap().into()).await;

@@ -436,11 +436,13 @@ impl S3 for Backend {
         call.await_turn().await?;
         let limit = page_limit(input.max_uploads)?;
         let after_key = input.key_marker.as_deref().unwrap_or_default();
-        let mut rest =
-            self.store.uploads.list(prefix).filter(|upload| match &input.upload_id_marker {
-                Some(after_id) => (upload.key.as_str(), &upload.id) > (after_key, after_id),
-                None => upload.key.as_str() > after_key,
-            });
+        let matches_folders = prefix.is_empty() || !call.faults.no_uploads_by_folder;
+        let matching =
+            self.store.uploads.list(prefix).filter(|it| matches_folders || it.key == prefix);
+        let mut rest = matching.filter(|upload| match &input.upload_id_marker {
+            Some(after_id) => (upload.key.as_str(), &upload.id) > (after_key, after_id),
+            None => upload.key.as_str() > after_key,
+        });
         let entries = call.short_page(limit).map_or(limit, |short| short.entries.max(1));
         let page: Vec<_> = rest.by_ref().take(entries).collect();
         let last = page.last().filter(|_| rest.next().is_some());

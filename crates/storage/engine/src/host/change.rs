@@ -24,7 +24,7 @@ impl Host {
         order: &Commit,
     ) -> Result<Box<Committer>, Outcome> {
         let change = self.prepare(attached.header(), order).await.map_err(refused)?;
-        let attached = attached.ordered_at(order.unix_ms / 1000);
+        let attached = attached.ordered_at(order.unix_ms);
         let committed = attached.change(change, self.index_budget(slot)).await;
         let committer = committed.map_err(|error| match error {
             ChangeError::Fenced { .. } => Outcome::Ended { opened: None },

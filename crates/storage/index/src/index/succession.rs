@@ -13,21 +13,13 @@ pub struct Succession {
     pub deleted_unix_ms: u64,
 }
 
-/// How far a sound clock may seem ahead of the others, whose readings are whole seconds and not fresh.
-const MOST_LEAD_MS: u64 = 2000;
-
 impl Succession {
-    /// The time of a change. That is the server's, unless its clock is ahead of both the leader's and
-    /// the store's, or behind both. A clock that is not known is 0.
-    pub(crate) fn now_ms(server_ms: u64, leader_seconds: u64, store_seconds: u64) -> u64 {
-        let [leader_ms, store_ms] =
-            [leader_seconds, store_seconds].map(|it| it.saturating_mul(1000));
-        match leader_ms.min(store_ms) {
-            0 => server_ms,
-            earliest_ms => {
-                server_ms.clamp(earliest_ms, leader_ms.max(store_ms).saturating_add(MOST_LEAD_MS))
-            }
-        }
+    /// The time of a change: the server's, unless the leader's is over a second nearer to the store's.
+    /// The store's own reading is too coarse to use. A clock that is not known is 0.
+    pub(crate) fn now_ms(server_ms: u64, leader_ms: u64, store_seconds: u64) -> u64 {
+        let error = |ms: u64| (ms / 1000).abs_diff(store_seconds);
+        let are_known = leader_ms > 0 && store_seconds > 0;
+        if are_known && error(leader_ms) + 1 < error(server_ms) { leader_ms } else { server_ms }
     }
 
     /// What follows `previous` if a change at `now_ms` leaves `state`, with the tenant of `source`.
@@ -137,9 +129,14 @@ mod tests {
 
     #[test]
     fn a_server_whose_clock_alone_is_wrong_dates_a_change_by_the_others() {
-        let dated = [1000, 50_400, 650_000].map(|server_ms| Succession::now_ms(server_ms, 50, 50));
-        assert_eq!(dated, [50_000, 50_400, 52_000]);
-        assert_eq!([1, 650].map(|leader| Succession::now_ms(50_400, leader, 50)), [50_400; 2]);
+        let dated =
+            [1000, 50_400, 650_000].map(|server_ms| Succession::now_ms(server_ms, 50_390, 50));
+        assert_eq!(dated, [50_390, 50_400, 50_390]);
+        assert_eq!(
+            [1000, 650_000].map(|leader| Succession::now_ms(50_400, leader, 50)),
+            [50_400; 2]
+        );
+        assert_eq!([1, 650].map(|store| Succession::now_ms(50_400, 49_990, store)), [50_400; 2]);
     }
 
     #[test]

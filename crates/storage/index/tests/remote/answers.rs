@@ -30,10 +30,13 @@ async fn audit(store: &Store) -> ScrubReport {
 }
 
 /// Starts a service that has one reply, and gives its URL.
-async fn answer_always(status: &str) -> String {
+async fn answer_always(status: &str, body: &str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let reply = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+    let reply = format!(
+        "HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
     tokio::spawn(async move {
         while let Ok((mut socket, _)) = listener.accept().await {
             let mut lines = BufReader::new(&mut socket).lines();
@@ -137,10 +140,31 @@ async fn servers_that_probe_at_once_all_pass() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deletion_that_is_forbidden_as_a_whole_is_denied() {
-    let endpoint = answer_always("403 Forbidden").await;
+    let endpoint = answer_always("403 Forbidden", "").await;
     let variables = aws_variables(&endpoint, "any").into_iter().map(|(name, it)| (name.into(), it));
     let deleted = S3Bucket::open(BUCKET, variables, 1).unwrap().delete(&["key".into()]).await;
     assert!(matches!(deleted, Err(Failure::Denied(_))), "{deleted:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_that_refuses_an_unknown_key_may_have_left_any() {
+    let keys = ["a/1", "a/2"].map(String::from);
+    for (named, left) in
+        [("p/a/2", &keys[1..]), ("p/a/3", &keys), ("p%2Fa%2F2", &keys), ("", &keys)]
+    {
+        let body = format!(
+            "<DeleteResult><Deleted><Key>p/a/1</Key></Deleted><Error><Key>{named}</Key>\
+             <Code>InternalError</Code><Message>Try again</Message></Error></DeleteResult>"
+        );
+        let endpoint = answer_always("200 OK", &body).await;
+        let variables =
+            aws_variables(&endpoint, "any").into_iter().map(|(name, it)| (name.into(), it));
+        let deleted = S3Bucket::open("s3://tidewell/p", variables, 1).unwrap().delete(&keys).await;
+        assert!(
+            matches!(&deleted, Err(Failure::NotDeleted { keys, .. }) if keys == left),
+            "{deleted:?}"
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -159,7 +183,7 @@ async fn a_redirected_request_settles_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_404_of_the_credential_service_says_nothing_about_an_object() {
-    let metadata = answer_always("404 Not Found").await;
+    let metadata = answer_always("404 Not Found", "").await;
     let s3 = S3::start(Faults::default()).await;
     let variables = [("AWS_ENDPOINT_URL", s3.url.clone()), ("AWS_METADATA_ENDPOINT", metadata)];
     let bucket = S3Bucket::open(BUCKET, variables.map(|(name, it)| (name.into(), it)), 1).unwrap();
@@ -240,6 +264,23 @@ async fn a_store_that_would_take_no_large_layer_is_refused() {
     let s3 = S3::start(Faults { refuse_full_object: true, ..Faults::default() }).await;
     let refusal = s3.store(BUCKET).probe().await.unwrap_err().to_string();
     assert!(refusal.contains("FULL_OBJECT is not offered"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sweep_finds_its_uploads_in_a_store_that_lists_none_by_folder() {
+    let s3 = S3::start(Faults { no_uploads_by_folder: true, short_page: 0.9, ..Faults::default() })
+        .await;
+    let (url, bucket) = ("s3://tidewell/ours", s3.bucket(BUCKET));
+    let owner = Owner::attach(s3.store(url), 2).await;
+    owner.store.probe().await.unwrap();
+    let others = ["another/objects/t/1/1-0", "ours/objects/u/1/1-0"];
+    for key in others.into_iter().chain(["ours/objects/t/1/1-0", "ours/objects/t/1/1-1"]) {
+        bucket.begin_upload(key).await.unwrap();
+    }
+    assert_eq!(owner.committer.sweeper().sweep().await.unwrap().uploads, 2);
+    s3.control.set_faults(&Faults::default()).await.unwrap();
+    let (left, _) = bucket.list_uploads("", None).await.unwrap();
+    assert_eq!(Vec::from_iter(left.iter().map(|it| &it.key)), others);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,7 @@ use tidewell_index::AttachError;
 use tidewell_index::testing::{Faults, Kind, TestBucket};
 use tidewell_store::Bucket;
 use tidewell_types::Generation;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::owner::{Owner, delete, force, head, start_deleter, until_caught};
 use crate::transfer::{noise, upload};
@@ -92,6 +92,24 @@ async fn an_upload_ends_however_slow_the_link_is() {
     bucket.set_faults(Faults { latency: Duration::from_secs(1000), ..Faults::default() });
     let uploading = upload(&owner.store, owner.committer.names().next(), &body);
     timeout(24 * AN_HOUR, uploading).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_misses_its_deadline_loses_none_of_its_progress() {
+    for (megabytes, kind) in [(8, Kind::Put), (20, Kind::PutPart)] {
+        let bucket = TestBucket::new(1);
+        let (owner, body) = (Owner::attach(bucket.store(), 1).await, noise(megabytes << 20));
+        let began = Instant::now();
+        let is_retry = move || began.elapsed() > Duration::from_secs(1);
+        let first_attempts = bucket.hold(move |it| it.kind == kind && !is_retry());
+        let retries = bucket.hold(move |it| it.kind == kind && is_retry());
+        let arrival = async {
+            retries.caught(7).await;
+            first_attempts.release();
+        };
+        let uploading = upload(&owner.store, owner.committer.names().next(), &body);
+        tokio::join!(timeout(AN_HOUR, uploading), arrival).0.unwrap().unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

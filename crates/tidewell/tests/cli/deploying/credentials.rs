@@ -51,8 +51,12 @@ fn server_without_keys(site: &Site) -> Command {
 }
 
 fn start_with_role(site: &Site, service_url: &str) -> Role {
+    start_with_identity(site, service_url, IDENTITY)
+}
+
+fn start_with_identity(site: &Site, service_url: &str, token: &str) -> Role {
     let identity = site.dir.path().join("identity");
-    fs::write(&identity, IDENTITY).unwrap();
+    fs::write(&identity, token).unwrap();
     let mut command = server_without_keys(site);
     command.env("AWS_CONTAINER_CREDENTIALS_FULL_URI", service_url);
     Role::start(command.env("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", identity))
@@ -126,4 +130,14 @@ async fn a_variable_that_would_be_ignored_is_refused() {
     }
     // Here the keys, the endpoint and the region are all given.
     Role::start(server(&site.cluster).env("AWS_PROFILE", "production")).logs("registered").await;
+}
+
+#[tokio::test]
+async fn a_newline_in_a_pods_token_ends_the_start_and_is_named() {
+    let site = Site::new(0).await;
+    let url = mock(|_| Service::Issues { is_right: true }.answer()).await;
+    for token in ["pod\n", "pod\r\n"] {
+        let words = ["AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", "newline"];
+        start_with_identity(&site, &url, token).exits_saying(&words).await;
+    }
 }
