@@ -506,8 +506,9 @@ impl Tenant {
         patience: Duration,
         wait: Duration,
     ) -> Result<Progress, Error> {
-        let outcome = self.0.writer.write_lock.request(writer, hold, patience, wait).await;
-        self.0.check_live().and(outcome).map(|()| self.progress())
+        let request = self.0.writer.write_lock.request(writer, hold, patience, wait);
+        let outcome = self.0.ended.run_until_cancelled(request).await;
+        self.0.check_live().and(outcome.transpose()).map(|_| self.progress())
     }
 
     /// A commit shows a mark in the view before it takes it out of the log, hence this order.

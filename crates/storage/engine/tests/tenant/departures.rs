@@ -310,3 +310,20 @@ fn a_slow_commit_of_the_usage_prevents_neither_a_hand_over_nor_a_stop() {
         });
     }
 }
+
+#[test]
+fn a_writer_that_waits_for_the_lock_hears_at_once_that_the_tenant_has_left() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let tenant = Checked::create(&server, "a").await.tenant;
+        tenant.lock(1, MINUTE, MINUTE, MINUTE).await.unwrap();
+        let leave = async {
+            sleep(SECOND).await;
+            server.host.detach(&name("a"), FIRST).await;
+            Instant::now()
+        };
+        let (waited, left_at) = tokio::join!(tenant.lock(2, MINUTE, MINUTE, MINUTE), leave);
+        assert_eq!(refusal(waited), ErrorCode::Moved);
+        assert!(left_at.elapsed() < SECOND);
+    });
+}
