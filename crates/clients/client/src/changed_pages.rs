@@ -49,7 +49,7 @@ impl Tenant {
         through: Option<Position>,
         longest_wait: Duration,
     ) -> Result<ChangedPages, Error> {
-        self.whereabouts.see(after.generation.max(through.unwrap_or(after).generation));
+        let floor = self.floor(after.generation.max(through.unwrap_or(after).generation));
         let stretch = LogStretch {
             after: after.lsn,
             after_generation: Some(after.generation).filter(|generation| generation.0 > 0),
@@ -61,7 +61,7 @@ impl Tenant {
         let deadline = Instant::now() + self.context.deadline;
         let ask = |owner: Arc<Owner>, timing: Timing| async move {
             let timing = Timing { wait: timing.wait.min(longest_wait), ..timing };
-            match self.send(&owner, Operation::ChangedPages(stretch), timing).await? {
+            match self.send_above(floor, &owner, Operation::ChangedPages(stretch), timing).await? {
                 Response::ChangedPages(changed) => {
                     let ChangedPages { generation, through, durable, .. } = changed;
                     if through > durable.max(known) {

@@ -44,6 +44,7 @@ mod client;
 mod connection;
 mod controllers;
 mod fair_queue;
+mod generation_floor;
 mod http;
 mod lists;
 mod operator;

@@ -14,7 +14,7 @@ use tidewell_protocol::http::{
 use tidewell_types::{
     Error, ErrorCode, Generation, Lsn, Mark, PageNo, TenantSettings, end_of_second_ms,
 };
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::attempts::{Attempts, Target};
 use crate::http::Call;
@@ -251,14 +251,10 @@ impl Tenant {
             .append_pair("generation", &generation.to_string())
             .extend_pairs(owner.route.cluster.map(|cluster| ("cluster", cluster.to_string())));
         // HTTP has no pings, so only the tenant's move shows that its server has frozen.
-        let moved = async {
-            _ = timeout(SLOW_CALL, self.whereabouts.superseded(generation)).await;
-            Err(self.watch_route(generation).await)
-        };
         tokio::select! {
             biased;
             answer = self.context.router.http.send(call, url) => answer,
-            moved = moved => moved,
+            moved = self.watch_route_if_slow(|| SLOW_CALL, generation) => Err(moved),
         }
     }
 }

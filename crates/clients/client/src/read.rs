@@ -15,7 +15,8 @@ const PARTS_IN_FLIGHT: usize = 4;
 /// What a writer hands to its readers: a position, and the generation that acknowledged it.
 ///
 /// An owner that has been replaced may not know it yet, and may hold a different log above its
-/// durable position. The generation keeps a read away from it.
+/// durable position. The generation keeps a read away from it. Each tenant counts its own
+/// generations, so a parent's position is not one of its branch.
 ///
 /// A bare [`Lsn`] converts into a position with generation 0, which is just as safe but slower. If
 /// the server that answers has not made it durable, the client asks the controller whether that
@@ -85,7 +86,7 @@ impl From<ReadError> for Error {
 }
 
 impl Tenant {
-    /// The highest generation that an answer or a position has named. No lower one answers from
+    /// The highest generation in which a server has answered. No lower one answers from
     /// now on, so if this is the same before and after a read, it is the one that answered.
     pub fn generation(&self) -> Generation {
         self.whereabouts.proved_generation()
@@ -133,7 +134,6 @@ impl Tenant {
         deadline: Instant,
     ) -> Result<Batch, ReadError> {
         let at = at.into();
-        self.whereabouts.see(at.generation);
         if at.generation == Generation(0) && !self.has_confirmed_incarnation() {
             let confirmed = Box::pin(self.confirmed_owner(deadline)).await;
             confirmed.map_err(|error| ReadError { error, retries: 0 })?;
@@ -199,6 +199,7 @@ impl Tenant {
         pages: &[PageNo],
         deadline: Instant,
     ) -> Result<Part, ReadError> {
+        let floor = self.floor(at.generation);
         let attempts = self.persist(Retries::Budgeted, deadline, |owner, timing| async move {
             // An incarnation is the generation that created it, so a lower one was another tenant's.
             if (1..owner.route.incarnation.0).contains(&at.generation.0) {
@@ -211,7 +212,7 @@ impl Tenant {
                 return Err(Error::no_such_tenant(why).into());
             }
             let read = Operation::Read { lsn: at.lsn, pages: pages.to_vec() };
-            match self.send(&owner, read, timing).await? {
+            match self.send_above(floor, &owner, read, timing).await? {
                 Response::Pages(answer) if answer.iter().len() == pages.len() => {
                     if at.generation == Generation(0) && !answer.is_durable() {
                         Box::pin(self.confirm_owner(&owner, answer.generation, deadline)).await?;

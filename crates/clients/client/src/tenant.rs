@@ -18,10 +18,10 @@ use std::time::Duration;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
 use tidewell_types::{ClusterId, Error, ErrorCode, Generation, Incarnation, TenantName};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::backoff::Backoff;
-use crate::connection::{Connection, ConnectionError, ReadOptions};
+use crate::connection::{Connection, ConnectionError, ReadOptions, transfer_time};
 use crate::fair_queue::Origin;
 use crate::http::Call;
 use crate::options::ClientOptions;
@@ -283,10 +283,24 @@ impl Tenant {
         operation: Operation,
         timing: Timing,
     ) -> Result<Response, Setback> {
+        let response = self.request(owner, operation, Generation(0), timing).await?;
+        self.interpret(owner, response)
+    }
+
+    /// Sends one request once, and names at least the generation `lowest` in it. This fails only if
+    /// the request has gone unanswered.
+    pub(crate) async fn request(
+        &self,
+        owner: &Owner,
+        operation: Operation,
+        lowest: Generation,
+        timing: Timing,
+    ) -> Result<Response, Setback> {
         let (connection, _open) = owner.connection_for(&operation, timing.wait)?;
         let generation = self.whereabouts.generation().max(owner.route.generation);
         let incarnation = owner.route.incarnation;
-        let target = Target { tenant: self.name().clone(), incarnation, generation };
+        let target =
+            Target { tenant: self.name().clone(), incarnation, generation: generation.max(lowest) };
         let wait_ms = u32::try_from(timing.wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         let request = Request::Tenant { target, wait_ms, operation };
         let mut response = self.call_owner(&connection, &request, generation, timing).await?;
@@ -296,7 +310,8 @@ impl Tenant {
         {
             if !owner.may_present(&token) {
                 self.whereabouts.regroup(owner, self.context.router.pools());
-                return Err(Error::moved("a new token needs other connections").into());
+                let error = Error::moved("a new token needs other connections");
+                return Ok(Response::Refused { error, marks: None });
             }
             response =
                 match Box::pin(connection.call(&Request::Token(token), timing.deadline)).await? {
@@ -306,6 +321,11 @@ impl Tenant {
                     refusal => refusal,
                 };
         }
+        Ok(response)
+    }
+
+    /// Makes a setback of a refusal, and of an answer in a generation that has been replaced.
+    pub(crate) fn interpret(&self, owner: &Owner, response: Response) -> Result<Response, Setback> {
         match response {
             Response::ChangedPages(ref changed) => self.accept(owner, changed.generation)?,
             Response::Pages(ref pages) => self.accept(owner, pages.generation)?,
@@ -320,9 +340,9 @@ impl Tenant {
         Ok(response)
     }
 
-    /// Makes a call that names `generation`. A slow read, or any call behind an overdue ping, is
-    /// given up once the tenant has moved on. The server ends any other request after its `wait_ms`,
-    /// and the route is checked then.
+    /// Makes a call to the owner of `generation`. A slow read, a long append, or any call behind an
+    /// overdue ping, is given up once the tenant has moved on. The server ends any other request after
+    /// its `wait_ms`, and the route is checked then.
     async fn call_owner(
         &self,
         connection: &Connection,
@@ -330,6 +350,17 @@ impl Tenant {
         generation: Generation,
         timing: Timing,
     ) -> Result<Response, Setback> {
+        let interval = || if connection.is_in_doubt() { ROUTE_CHECK_INTERVAL } else { SLOW_CALL };
+        // A ping may wait for as long as the append may take, so it would be overdue far too late.
+        if matches!(request, Request::Tenant { operation, .. } if transfer_time(operation) >= SLOW_CALL)
+        {
+            let moved = Box::pin(self.watch_route_if_slow(interval, generation));
+            return tokio::select! {
+                biased;
+                outcome = Box::pin(connection.call(request, timing.deadline)) => Ok(outcome?),
+                moved = moved => Err(moved.into()),
+            };
+        }
         let is_read = matches!(request, Request::Tenant { operation: Operation::Read { .. }, .. });
         let read = is_read.then(|| ReadOptions {
             origin: self.origin(timing.began),
@@ -340,11 +371,10 @@ impl Tenant {
         if let Some(outcome) = ticket.response_unless_slow().await {
             return Ok(outcome?);
         }
-        let interval = || if connection.is_in_doubt() { ROUTE_CHECK_INTERVAL } else { SLOW_CALL };
         tokio::select! {
             biased;
             outcome = ticket.response() => Ok(outcome?),
-            moved = Box::pin(self.watch_route_every(interval, generation)) => Err(moved.into()),
+            moved = Box::pin(self.watch_route(interval, generation)) => Err(moved.into()),
         }
     }
 
@@ -352,16 +382,18 @@ impl Tenant {
         Origin { tenant: self.whereabouts.id, began }
     }
 
-    /// Keeps having the route checked, and returns `moved` once a higher generation has begun.
-    pub(crate) async fn watch_route(&self, generation: Generation) -> Error {
-        self.watch_route_every(|| SLOW_CALL, generation).await
-    }
-
-    async fn watch_route_every(
+    /// [`Tenant::watch_route`] for a call that begins now. No check is made until that call is slow.
+    pub(crate) async fn watch_route_if_slow(
         &self,
         interval: impl Fn() -> Duration,
         generation: Generation,
     ) -> Error {
+        _ = timeout(SLOW_CALL, self.whereabouts.superseded(generation)).await;
+        self.watch_route(interval, generation).await
+    }
+
+    /// Keeps having the route checked, and returns `moved` once a higher generation has begun.
+    async fn watch_route(&self, interval: impl Fn() -> Duration, generation: Generation) -> Error {
         self.checking_route(interval, self.whereabouts.superseded(generation)).await;
         Error::moved(format!("{} has left generation {generation}", self.name()))
     }

@@ -50,11 +50,22 @@ impl WriteLock {
     /// Waits for the lock or renews it, and returns the marks at that moment.
     ///
     /// Returns `None` once one other writer has held the lock for `patience`. Unless that is zero,
-    /// another call within 150 ms still has this one's place in the queue.
+    /// another call within 150 ms still has this one's place in the queue. If this handle had the
+    /// lock and has lost it, `None` also counts as its release, which gives that place up.
     pub async fn acquire(&mut self, patience: Duration) -> Result<Option<Marks>, Error> {
-        let timeout = self.shared.tenant.context.deadline;
-        let marks = self.shared.request(LEASE, patience, timeout).await?;
-        if marks.is_some() && !self.is_held() {
+        let (began, timeout) = (Instant::now(), self.shared.tenant.context.deadline);
+        let marks = loop {
+            // A patience may be longer than the deadline.
+            match self.shared.request(LEASE, patience, timeout).await {
+                Err(error) if error.code == ErrorCode::Overloaded && began.elapsed() < patience => {
+                }
+                marks => break marks?,
+            }
+        };
+        if marks.is_none() {
+            // A renewal would take the lock once it is free, and the caller would never release it.
+            self.release().await;
+        } else if !self.is_held() {
             *self.shared.is_renewing.lock().await = true;
             self.renewal = Some(AbortOnDropHandle::new(tokio::spawn(self.shared.clone().renew())));
         }

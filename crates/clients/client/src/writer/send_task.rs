@@ -15,13 +15,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_protocol::wire::{Marks, Operation, Response};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::resend_buffer::NextAction;
 use super::state::WriterState;
 use crate::connection::transfer_time;
 use crate::routes::Owner;
-use crate::tenant::{SLOW_CALL, Setback, Tenant, Timing, late, misfit};
+use crate::tenant::{Setback, Tenant, Timing, late, misfit};
 
 /// How long a server may hold an append for which it has no room.
 const APPEND_WAIT: Duration = Duration::from_secs(2);
@@ -107,25 +107,8 @@ impl SendTask {
             self.state.unsent().await;
             self.settle_doubt().await?;
             if let Some(append) = self.state.next_append() {
-                self.append(append).await?;
+                self.exchange(append, APPEND_WAIT).await?;
             }
-        }
-    }
-
-    /// A long append may be waited for although pings go unanswered, so the route is watched.
-    async fn append(&mut self, append: Operation) -> Result<(), Error> {
-        if transfer_time(&append) < SLOW_CALL {
-            return self.exchange(append, APPEND_WAIT).await;
-        }
-        let (tenant, generation) = (self.tenant.clone(), self.tenant.whereabouts.generation());
-        let moved = async {
-            sleep(SLOW_CALL).await;
-            tenant.watch_route(generation).await
-        };
-        tokio::select! {
-            biased;
-            outcome = self.exchange(append, APPEND_WAIT) => outcome,
-            moved = moved => self.note(moved).await,
         }
     }
 

@@ -2,6 +2,7 @@
 //! including what no working server would: nothing, nonsense, or the answers of a replaced owner.
 
 mod connection;
+mod lock;
 mod operator;
 mod peers;
 mod reads;

@@ -426,3 +426,39 @@ async fn a_slow_read_is_not_sent_again_while_its_route_stands() {
     asked.serve(1);
     assert_eq!(retries(slow).await, 0);
 }
+
+#[tokio::test]
+async fn another_tenants_position_is_refused_and_stops_no_other_request() {
+    let mut scene = Scene::new().await;
+    warm(&mut scene).await;
+    let foreign = Position { lsn: Lsn(5), generation: Generation(3) };
+    let serve = async {
+        loop {
+            match scene.server.next().await {
+                asked if asked.target.generation == Generation(1) => asked.serve(1),
+                asked => asked.refuse(Error::moved("t has generation 1 here")),
+            }
+        }
+    };
+    let calls = async {
+        let (refused, beside) = (read_at(&scene.tenant, foreign, 1), read(&scene.tenant));
+        assert_eq!(retries(beside).await, 0);
+        assert_eq!(refusal(refused).await, ErrorCode::Invalid);
+        let listed = scene.tenant.changed_pages(Lsn(0), foreign).await;
+        assert_eq!(listed.unwrap_err().code, ErrorCode::Invalid);
+        assert_eq!(retries(read(&scene.tenant)).await, 0);
+    };
+    tokio::select! { () = soon(calls) => {} () = serve => {} }
+}
+
+#[tokio::test]
+async fn a_position_that_is_newer_than_the_route_takes_no_older_answer_and_needs_no_controller() {
+    let mut scene = Scene::new().await;
+    warm(&mut scene).await;
+    scene.controller.directory.send_modify(|directory| directory.is_down = true);
+    let waiting = read_at(&scene.tenant, Position { lsn: Lsn(5), generation: Generation(3) }, 1);
+    scene.server.next().await.serve(2);
+    scene.server.next().await.refuse(Error::moved("it is being attached again"));
+    scene.server.next().await.serve(4);
+    assert_eq!(retries(waiting).await, 2);
+}

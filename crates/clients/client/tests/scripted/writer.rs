@@ -1,5 +1,7 @@
 //! The log writer: what it sends, keeps, resends and reports.
 
+mod parts;
+
 use std::sync::Arc;
 
 use futures::FutureExt;
