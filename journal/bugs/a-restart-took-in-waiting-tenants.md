@@ -31,9 +31,14 @@ Such a tenant can no longer get the last thirty-second of a server's room by a r
 
 An independent tester attacked the fix. Full servers took back all their own tenants in 6 restarts. The tester found [one needless delay](waiting-tenants-ignored-an-empty-server.md), which has been fixed since.
 
+## A restart together with the leader
+
+The controller at first kept the refusals in memory alone, so a new leader gave a starting server the waiting tenants too.
+A tenant's record now has the optional field `refused_by`. The test is `a_new_leader_knows_which_tenants_were_waiting_for_room`.
+
 ## What remains
 
-- The controller keeps this in memory alone. If a new leader has not yet seen a tenant refused when the server starts, as when `tidewell up` restarts both, the server still takes that tenant for its own.
-  `a_restart_beside_tenants_that_fit_nowhere…` gives a server such tenants, and is expected to fail. The saved records cannot stand in: `attaching` is also the state of a server's own tenant between its two attempts.
-  To hold back all of those would delay ordinary failovers, and could leave a full server's own tenant without a place. A new field in the records would close the gap.
+In these cases appends are held until [rebalancing](full-indexes-moved-no-tenant.md) finds room on another server. `a_restart_beside_tenants_that_fit_nowhere…` gives a server such tenants, and is expected to fail.
+
+- The records may be lost at the time of the restart.
 - A tenant that has not been refused yet, and is created on the server or failed over to it in the first seconds of its run, can still take room before the server's own tenants do. So can a waiting tenant if those need over 30 s.

@@ -22,14 +22,14 @@ The point now follows the indexes down. It is a sixty-fourth above the least tha
 Availability: on a server that an attach has left above 59/64, room that expiry or compaction frees above that mark is no longer given back to writers. They keep their sixty-fourth above the lowest point.
 No format or frame has changed.
 
-## What remains
+## The second fix
 
 An independent tester of this fix found that it is incomplete, on two servers of 500 MB. One server's own tenants took 59/64, and a failover brought that to 62/64. The 760 newcomers were moved back 190 at a time,
 and the server's own tenants wrote in between. They ended at 63/64 in both of two runs. When that server failed, 241 of its 14,080 tenants were served nowhere, although the other server had been empty. No data was lost, and the peak was 347 MB.
 With the same moves and writes only afterwards, appends stopped at 60/64 and all tenants fitted.
 
-The point falls only when all indexes together take less than they have since the last attach. Writers that are held a sixty-fourth above that take at once what a leaving tenant frees.
-So it falls only if more than a sixty-fourth leaves between their writes. `what_grows_while_a_failover_is_being_undone…` is expected to fail.
+The point fell only when all indexes together took less than they had since the last attach. Writers that are held a sixty-fourth above that take at once what a leaving tenant frees.
+So it fell only if more than a sixty-fourth left between their writes.
 
-A detach could lower the point by what its tenant took. That has not been tried, because it has a cost of its own: an operator who moves tenants off a server whose appends are held
-would give its writers no room until the indexes were under 60/64.
+A detach now lowers the point by what its tenant took. The test is `what_grows_while_a_failover_is_being_undone…`. The cost is that tenants which leave a server whose
+appends are held give its writers no room until the indexes are under 60/64. [Rebalancing](full-indexes-moved-no-tenant.md) goes on until then.

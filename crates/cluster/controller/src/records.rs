@@ -50,6 +50,9 @@ pub struct TenantRecord {
     pub pin: Option<ServerId>,
     /// Former owners that have yet to be told to let go, each with the generation that it had.
     pub former: Vec<(ServerId, Generation)>,
+    /// The server that last had no room for it, while it waits for room.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refused_by: Option<ServerId>,
     /// The receipt of the latest index that the controller knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,

@@ -162,10 +162,11 @@ impl Tenant {
     pub(crate) fn from_record(record: TenantRecord) -> Tenant {
         let state = match record.life {
             Life::Attached(incarnation) => TenantState::Unchecked { incarnation },
-            Life::Attaching(incarnation) => TenantState::Attaching(Takeover::new(Goal::Serve {
-                incarnation,
-                is_checked: false,
-            })),
+            Life::Attaching(incarnation) => {
+                let mut takeover = Takeover::new(Goal::Serve { incarnation, is_checked: false });
+                takeover.refused_by = record.refused_by;
+                TenantState::Attaching(takeover)
+            }
             Life::Deleted => TenantState::Deleted(Tombstone {
                 retired: record.retired,
                 // The attachment that was sweeping has ended with its leader's term.
@@ -203,6 +204,7 @@ impl Tenant {
             generation: self.generation,
             pin: self.pin,
             former: self.former.clone(),
+            refused_by: self.refused_by(),
             receipt: self.receipts.latest,
             untested_receipts: self.receipts.untested.clone(),
             retired: tombstone.retired,

@@ -1,6 +1,7 @@
 //! A server whose indexes fill their memory, with a real controller.
 
 use serde_json::Value;
+use tidewell_protocol::http::CreateTenant;
 use tidewell_types::ServerId;
 use tokio::process::Child;
 
@@ -60,4 +61,21 @@ async fn appends_that_are_held_for_indexes_say_so() {
     let state: Value = serde_json::from_str(&get(&rig, "/v1/tenants/t0").await).unwrap();
     let named = serde_json::to_value(&throttled().await[0]).unwrap();
     assert_eq!([&state["throttled_by"], &named["cause"]], ["index_memory"; 2]);
+}
+
+#[tokio::test]
+async fn tenants_leave_a_server_whose_indexes_hold_its_appends() {
+    let rig = Rig::start(0).await;
+    let mut first = rig.add_server(0, &rig, &[]).await;
+    // So few tenants make no gap in the load.
+    for name in ["a", "b", "c"] {
+        rig.client.create_tenant(&name.parse().unwrap(), &CreateTenant::default()).await.unwrap();
+    }
+    let limit = format!("--index-limit-bytes={}", index_bytes(&rig).await / 99 * 100);
+    let _full = rig.add_server(0, &rig, &[&limit]).await;
+    first.kill().await.unwrap();
+    let held = async || rig.client.servers().await.unwrap()[0].status.throttled_tenants;
+    eventually("appends are held", async || held().await == 3).await;
+    let _empty = rig.add_server(1, &rig, &[]).await;
+    eventually("appends resume", async || held().await == 0).await;
 }

@@ -3,25 +3,28 @@
 //!
 //! A move costs a tenant a pause and its cache, so rebalancing is reluctant. It begins only after a
 //! large gap has lasted, then goes on until the gap is small. It moves a few tenants at a time, none
-//! twice in a short while, none that is pinned, and none while a server is failing.
+//! twice in a short while, none that is pinned, and none while a server is failing. It does not wait
+//! for a gap if indexes have filled a server's memory, since appends are held meanwhile.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use tidewell_protocol::http::Duty;
-use tidewell_types::{Generation, ServerId, TenantName};
+use tidewell_types::{Generation, ServerId, TenantName, ThrottleCause};
 use tokio::time::Instant;
 
 use super::Placement;
 use crate::scheduler::{Gap, Scheduler};
 use crate::tenant::{Event, Tenant};
-use crate::weight::{RESOURCES, Weight};
+use crate::weight::{RESOURCES, Resource, Weight};
 
 const MOVES_FOR_AN_OPERATOR: usize = 64;
 const MOVES_TO_REBALANCE: usize = 16;
 /// A tenant rests after a move for this many times as long as a gap must last.
 const REST_FACTOR: u32 = 20;
+/// A full server gives up one in so many of its tenants in each round.
+const TENANTS_PER_RELIEVING_MOVE: usize = 64;
 const MOVES_FOR_CLIENTS: usize = 256;
 /// A tenant's clients can have it moved at most once in this time, whether or not they are honest.
 const REST_AFTER_A_REPORT: Duration = Duration::from_secs(60);
@@ -40,6 +43,8 @@ pub(crate) struct Move {
 pub(crate) struct Balancer {
     uneven_since: Option<Instant>,
     moved_at: HashMap<TenantName, Instant>,
+    /// When each tenant was last chosen to leave a full server, whether or not that move was made.
+    offered_at: HashMap<TenantName, Instant>,
     moved_for_clients_at: HashMap<TenantName, Instant>,
 }
 
@@ -111,9 +116,48 @@ impl Balancer {
         plan.moves
     }
 
+    /// The moves away from servers that hold appends for want of memory for indexes.
+    ///
+    /// Only servers know what an index takes. So the tenants that are held go first, and then those that
+    /// store most. A target refuses what does not fit, and the moves stop when the appends resume.
+    fn moves_off_full_servers(&mut self, placement: &Placement, now: Instant) -> Vec<Move> {
+        let roster = &placement.roster;
+        let held = |id| roster.throttled_by(id, ThrottleCause::IndexMemory);
+        let (full, others): (Vec<_>, Vec<_>) =
+            roster.takers(now).partition(|&id| held(id).next().is_some());
+        self.offered_at.retain(|_, &mut at| now - at < placement.policy.timing.rebalance);
+        let mut plan = Plan::new(placement, others.into_iter());
+        for id in full {
+            let mut tenants = Vec::from_iter(placement.owned_by(id));
+            // A tenant that fills a server alone would fill the next one too.
+            let most = tenants.len().saturating_sub(1).div_ceil(TENANTS_PER_RELIEVING_MOVE);
+            tenants.retain(|&(name, it)| !it.is_pinned && !self.offered_at.contains_key(name));
+            let held = BTreeSet::from_iter(held(id));
+            tenants.sort_by_cached_key(|&(name, it)| {
+                Reverse((held.contains(name), it.weight[Resource::Cache]))
+            });
+            let enough = MOVES_TO_REBALANCE.min(plan.moves.len() + most);
+            for (name, _) in tenants {
+                if plan.moves.len() < enough
+                    && let Some(to) = plan.destination(name)
+                    && placement.tenants[name].is_at_rest()
+                {
+                    plan.choose(name, to);
+                    self.offered_at.insert(name.clone(), now);
+                }
+            }
+        }
+        plan.moves
+    }
+
     /// The moves that even out the load, if it is time for any.
     pub(crate) fn rebalancing_moves(&mut self, placement: &Placement, now: Instant) -> Vec<Move> {
         let (roster, patience) = (&placement.roster, placement.policy.timing.rebalance);
+        self.moved_at.retain(|_, &mut at| now - at < patience * REST_FACTOR);
+        let relief = self.moves_off_full_servers(placement, now);
+        if !patience.is_zero() && !relief.is_empty() {
+            return relief;
+        }
         let settled = roster.takers(now).filter(|&id| roster.has_been_well(id, patience, now));
         // Otherwise it would refill a server that tenants have just left for their clients' sake.
         let settled = settled.filter(|&id| !roster.is_missed(id, now));
@@ -125,7 +169,6 @@ impl Balancer {
         } else if !has_lasted {
             self.uneven_since.get_or_insert(now);
         } else {
-            self.moved_at.retain(|_, &mut at| now - at < patience * REST_FACTOR);
             while plan.moves.len() < MOVES_TO_REBALANCE
                 && plan.level(None, |name| !self.moved_at.contains_key(name))
             {}

@@ -1,7 +1,7 @@
 //! The sum of each server's tenants, and how operators see it.
 
 use tidewell_protocol::http::{Duty, Health, ServerInfo};
-use tidewell_types::ServerId;
+use tidewell_types::{ServerId, TenantName, ThrottleCause};
 use tokio::time::Instant;
 
 use super::{Roster, Server};
@@ -37,6 +37,20 @@ impl Roster {
 
     pub(crate) fn set_weight(&mut self, id: ServerId, weight: Weight) {
         self.burdens.entry(id).or_default().weight = weight;
+    }
+
+    /// Some of the tenants whose appends the server last said that it holds for this cause.
+    pub(crate) fn throttled_by(
+        &self,
+        id: ServerId,
+        cause: ThrottleCause,
+    ) -> impl Iterator<Item = &TenantName> {
+        self.servers[&id]
+            .status
+            .throttled
+            .iter()
+            .filter(move |it| it.cause == cause)
+            .map(|it| &it.tenant)
     }
 
     pub(crate) fn describe(

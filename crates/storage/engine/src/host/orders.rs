@@ -108,7 +108,8 @@ impl Host {
         let slot = self.slot(name);
         if slot.as_ref().is_none_or(|slot| slot.generation <= generation) {
             self.setbacks.lock().remove(name);
-            self.context.residents.names.lock().remove(name);
+            let tenant = slot.as_ref().and_then(|slot| slot.tenant.get()?.as_ref());
+            self.context.release_index(name, tenant.map_or(0, |it| it.index().memory_bytes()));
         }
         let slot = slot.filter(|slot| slot.generation <= generation).inspect(|slot| self.end(slot));
         let host = self.clone();

@@ -8,7 +8,7 @@
 //! | 7/8 | Moves to this server, and the first attempt to attach a tenant. The controller tries other servers. |
 //! | 15/16 | Appends, of the largest tenants first. Flushes, compaction and expiry go on. |
 //! | 31/32 | Every attach of a tenant that is new here. So whatever grew here fits on a server as large. |
-//! | 63/64 | Appends, at the latest. They stop no sooner than a sixty-fourth above the least that the indexes have taken since the last attach. |
+//! | 63/64 | Appends, at the latest. They stop no sooner than a sixty-fourth above the least that the indexes have taken since the last attach, less those of the tenants that have left. |
 //! | All | Every attach. So whatever was here fits here again after a restart. |
 
 use std::collections::HashSet;
@@ -60,6 +60,15 @@ impl Context {
     pub fn settle_index(&self, name: &TenantName) {
         self.residents.names.lock().insert(name.clone());
         self.residents.settled_bytes.store(self.index_memory.bytes(), Release);
+    }
+
+    /// Notes that a tenant has left with an index of this size. Writers get none of that above 15/16,
+    /// or they could keep all the room that a failover had borrowed.
+    pub fn release_index(&self, name: &TenantName, bytes: u64) {
+        if self.residents.names.lock().remove(name) {
+            let lower = |settled: u64| Some(settled.saturating_sub(bytes));
+            _ = self.residents.settled_bytes.fetch_update(Relaxed, Relaxed, lower);
+        }
     }
 
     /// How much of a budget for log may be used now. It falls to a fifth as indexes near their limit,

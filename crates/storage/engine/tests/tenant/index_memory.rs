@@ -315,9 +315,7 @@ fn what_grows_after_a_failover_fits_elsewhere_although_the_server_was_over_seven
     });
 }
 
-/// Still open: writers take what each newcomer frees, so the point at which they stop never falls.
 #[test]
-#[should_panic(expected = "the server has outgrown one as large")]
 fn what_grows_while_a_failover_is_being_undone_fits_on_a_server_as_large() {
     const MEMORY_BYTES: u64 = 8 * self::MEMORY_BYTES;
     simulate(async {
@@ -347,7 +345,7 @@ fn what_grows_while_a_failover_is_being_undone_fits_on_a_server_as_large() {
 }
 
 /// Still open: a server that starts cannot tell the tenants that it had from those that were waiting for it.
-/// The controller leaves those out, unless it has only just begun to lead.
+/// The controller leaves those out, unless no server has refused them yet, or its records are lost.
 #[test]
 #[should_panic(expected = "the restart has stopped small tenants")]
 fn a_restart_beside_tenants_that_fit_nowhere_leaves_room_to_write() {

@@ -1,4 +1,6 @@
 use tidewell_protocol::control::Purpose;
+use tidewell_protocol::http::ThrottledTenant;
+use tidewell_types::ThrottleCause;
 
 use super::*;
 
@@ -151,4 +153,46 @@ fn a_restarted_server_is_offered_its_own_tenant_for_a_while_before_another_is() 
     assert_eq!([(); 2].map(|()| world.refuse(&a())), [0, 0]);
     world.wait(Duration::from_secs(5));
     assert_eq!([(); 2].map(|()| world.refuse(&a())), [0, 1]);
+}
+
+#[test]
+fn a_new_leader_knows_which_tenants_were_waiting_for_room() {
+    let (mut world, [own, waiting]) = (World::new(1), ["own", "waiting"].map(name));
+    world.create(&own, None);
+    world.attach(&own);
+    world.create_and_lose(&waiting);
+    world.refuse(&waiting);
+    world.restore(world.records());
+    assert_eq!(world.given(7), [own]);
+}
+
+impl World {
+    /// Has server 0 say that it holds this tenant's appends, and returns the tenants that are to move.
+    fn moves_while_holding(
+        &mut self,
+        balancer: &mut Balancer,
+        held: Option<&str>,
+    ) -> Vec<TenantName> {
+        let mut health = HealthReport::default();
+        let cause = ThrottleCause::IndexMemory;
+        health.status.throttled.extend(held.map(|it| ThrottledTenant { tenant: name(it), cause }));
+        self.report(0, health);
+        balancer
+            .rebalancing_moves(&self.placement, self.now)
+            .into_iter()
+            .map(|it| it.tenant)
+            .collect()
+    }
+}
+
+#[test]
+fn tenants_leave_a_server_one_by_one_while_indexes_fill_it_unless_they_are_pinned_or_alone() {
+    let (mut world, balancer) = (World::with_tenants(&[3, 3], false), &mut Balancer::default());
+    assert_eq!(world.moves_while_holding(balancer, Some("0-1")), [name("0-1")]);
+    assert_eq!(world.moves_while_holding(balancer, Some("0-1")), [name("0-0")]);
+    assert_eq!(world.moves_while_holding(balancer, None), []);
+    for (tenants, pinned) in [(3, true), (1, false)] {
+        let mut world = World::with_tenants(&[tenants, 0], pinned);
+        assert_eq!(world.moves_while_holding(&mut Balancer::default(), Some("0-0")), []);
+    }
 }
