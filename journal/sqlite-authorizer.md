@@ -78,3 +78,7 @@ statements, so the probe [runs only once](bugs/sqlite-attach-expired-statements.
 A program that sets or clears the authorizer has only the statement hook, with its gaps. So the hook stays.
 `a_program_with_its_own_authorizer_keeps_no_snapshot` is expected to fail. Calling the program's authorizer from
 ours would not close the gap, since the program can replace ours at any time, and nothing tells the extension.
+
+No other fix is possible from within a VFS. In that test, SQLite calls neither the tenant's file nor a hook of the
+extension between the pragma and the stale row: `sqlite3PagerSharedLock` does nothing for a pager that has kept its
+lock. Only the lack of a cache would force a call, and the table above says why that is not enough.

@@ -21,8 +21,8 @@ Only the last was built. Group commit is in commit `152a20a0`.
 | **Have the whole log saved before a writer reads** | Chosen. |
 
 `Database::move_to_durable` is now the only way in which a snapshot reaches others' commits. Tentative
-snapshots and their checks are gone. The `NORMAL` commits of one connection still share PUTs, because that
-connection can resend them, and fails for good if they are lost.
+snapshots and their checks are gone. The `NORMAL` commits of one connection still shared PUTs,
+[until that was given up too](sqlite-confirms-only-durable-commits.md).
 
 ## The cost
 

@@ -26,3 +26,7 @@ One request before the first write to such a tenant.
 The server cannot list changes below the horizon. So such a tenant is still refused if its horizon has risen
 before its first write. It holds nothing, so a new tenant serves as well.
 `so_is_such_a_branch_whose_horizon_has_risen` is expected to fail.
+
+Nothing that a `write` token may ask tells such a tenant from another program's, whose pages could be anywhere. Its
+digest is random, its layers are its parent's, and `logical_bytes` needs an `admin` token. To accept every short log
+without a stamp would let SQLite overwrite that program's pages. A fix needs a new request to the server.

@@ -16,12 +16,14 @@ waiting. This comes from reading.
 
 ## The fix
 
-None has been tried yet. The lock should be kept.
+[Every commit is now durable before it is confirmed](../sqlite-confirms-only-durable-commits.md). A transaction
+that changes nothing therefore has no lost commit to displace, and appends nothing.
 
 ## The test
 
-`full_tenant_fails_concurrent_reading_transactions.py`, expected to fail.
+`a_full_tenant_with_a_new_owner_confirms_transactions_that_change_nothing`, in
+`crates/tidewell/tests/sqlite/full.rs`.
 
 ## What it cost
 
-Nothing yet.
+Nothing beyond that decision.

@@ -12,17 +12,14 @@ Until the resend, only the writer's process knows of the commit.
 
 ## The fix
 
-This bug is open, and no fix was built. The new owner's state is the same whether no commit was lost, its writer is
-dead, or its writer is merely slow. So a reader has three choices, and each breaks a promise.
-
-| The reader | What breaks |
-|---|---|
-| answers, as it does | It can miss a confirmed commit. |
-| first displaces the commit, [as a writer does](sqlite-resent-commit-undid-a-later-one.md) | A query would destroy a confirmed commit that a resend would have saved. A `read` token cannot do it. |
-| waits for a resend | It waits for ever if none is due. Any bound only narrows the gap, and lengthens every failover. |
-
-Commits under `FULL`, the default, are not affected.
+[Every commit is now durable before it is confirmed](../sqlite-confirms-only-durable-commits.md), so a new
+owner has it. No rule for readers could have done that, as the linked page shows.
 
 ## The test
 
-`testing/known-issues/sql/query_misses_a_commit_that_is_resent.py` is expected to fail.
+`after_a_crash_others_neither_miss_nor_displace_the_commit_of_a_paused_writer`, in
+`crates/tidewell/tests/sqlite/writers.rs`.
+
+## What it cost
+
+A commit under `NORMAL` or `OFF` waits for a PUT.

@@ -25,7 +25,6 @@ use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::index_prefetch::IndexPrefetch;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode, shift_schema_cookie};
-use crate::pen::Confirm;
 use crate::process::Process;
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
@@ -90,7 +89,6 @@ pub struct Connection {
     has_entry: bool,
     /// SQLite has announced that the open transaction overwrites the whole file, as a `VACUUM` does.
     pub overwrites_file: bool,
-    pub confirm: Confirm,
 }
 
 impl Connection {
@@ -113,12 +111,7 @@ impl Connection {
             stage: Stage::Open,
             has_entry: false,
             overwrites_file: false,
-            confirm: Confirm::Durable,
         })
-    }
-
-    pub fn close(&mut self) -> Result<(), Failure> {
-        self.runtime.block_on(self.database.close())
     }
 
     /// `intent` matters only when a transaction begins.
@@ -307,17 +300,13 @@ impl Connection {
         })
     }
 
-    /// Commits what is left to commit, once every database has been synced. Under `FULL` even a
-    /// transaction that changed nothing must save the commits before it.
+    /// Commits what is left to commit, once every database has been synced.
     pub fn commit_prepared(&mut self) -> Result<(), Failure> {
         self.change(|this| {
             this.commit()?;
             this.commit_if_unchanged()?;
             this.stage = Stage::Committed;
-            if this.confirm == Confirm::Ingested {
-                return Ok(());
-            }
-            this.runtime.block_on(this.database.save_confirmed())
+            Ok(())
         })
         .map_err(Failure::after_others)
     }
@@ -362,8 +351,7 @@ impl Connection {
         self.fetch(|this| {
             this.runtime.block_on(this.draft.erase_tail(&mut this.database.snapshot))
         })?;
-        self.has_entry |=
-            self.runtime.block_on(self.database.commit(self.draft.take(), self.confirm))?;
+        self.has_entry |= self.runtime.block_on(self.database.commit(self.draft.take()))?;
         Ok(())
     }
 

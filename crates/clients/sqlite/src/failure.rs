@@ -27,11 +27,6 @@ pub enum Failure {
     BadAddress(String),
     #[error("the commit at {0} may or may not have happened: {1}")]
     InDoubt(Lsn, Error),
-    #[error(
-        "the commit at {0} was not yet saved when another writer took over, and may be lost \
-         with others before it; open the database again"
-    )]
-    Lost(Lsn),
     #[error("a crash or a rollback of the tenant has given up the history that was being read")]
     Replaced,
     #[error("the transaction may have happened in other databases, but in this one: {0}")]
@@ -89,7 +84,7 @@ impl Failure {
     /// must then be told nothing that means "did not happen".
     pub fn after_others(self) -> Failure {
         match self {
-            Failure::InDoubt(..) | Failure::Lost(_) | Failure::Doomed | Failure::Committed => self,
+            Failure::InDoubt(..) | Failure::Doomed | Failure::Committed => self,
             _ => Failure::AfterOthers(self.into()),
         }
     }

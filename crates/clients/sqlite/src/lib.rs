@@ -4,8 +4,8 @@
 //!
 //! 1. **A transaction is one log entry,** and an append names the history that it continues. So a
 //!    commit is whole or absent, and never rests on pages that someone else has changed.
-//! 2. **No transaction reads others' log above durable.** A reader starts at the durable end once
-//!    every confirmed commit lies within it, and a writer once the whole log does.
+//! 2. **Nothing above durable is confirmed or read.** A reader starts at the durable end, and a
+//!    writer waits until that is the end of the log.
 //! 3. **The write lock is a courtesy.** It makes writers take turns, but rule 1 holds without it.
 //!
 //! From the outside in: `ffi` speaks C, `connection` follows SQLite's locks and pragmas, `database`

@@ -8,31 +8,18 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tidewell_client::{LargeEntry, LogWriter, Position, Progress, Tenant, WriterOptions};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, MAX_PARTS, PAGE_BYTES, PageNo};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use crate::layout::{STAMP_PAGE, Stamp, attachment_id, drop_from, next_commit};
+use crate::layout::{STAMP_PAGE, Stamp, drop_from, next_commit};
 use crate::snapshot::Witness;
 use crate::spill::Spill;
 
-/// A wait that begins ends the writer's own pause after a refusal, so one that is repeated must pause.
-const REFUSAL_PAUSE: Duration = Duration::from_millis(200);
-
 pub struct Pen {
     id: u64,
-    tenant: Tenant,
     writer: LogWriter,
     /// The position that its first entry continues.
     start: Lsn,
-    /// Its last commit that may be confirmed before it is durable.
-    confirmed_early: Lsn,
     timeout: Duration,
-}
-
-/// How far a commit must have got before it is confirmed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Confirm {
-    Ingested,
-    Durable,
 }
 
 /// What became of an entry after its writer met another.
@@ -55,26 +42,11 @@ fn now_unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }
 
-/// Whether the writer keeps its log through this refusal, and goes on trying.
-pub fn may_pass(refusal: &Error) -> bool {
-    matches!(
-        refusal.code,
-        ErrorCode::Unauthorized | ErrorCode::Corrupt | ErrorCode::Invalid | ErrorCode::Full
-    )
-}
-
 impl Pen {
     /// Continues the log at `marks.ingested`, which must be durable.
     pub fn open(tenant: &Tenant, marks: Marks, timeout: Duration) -> Result<Pen, Error> {
         let writer = tenant.open_writer_at(marks, WriterOptions::default());
-        Ok(Pen {
-            id: random()?,
-            tenant: tenant.clone(),
-            writer,
-            start: marks.ingested.lsn,
-            confirmed_early: Lsn(0),
-            timeout,
-        })
+        Ok(Pen { id: random()?, writer, start: marks.ingested.lsn, timeout })
     }
 
     pub fn progress(&self) -> Progress {
@@ -92,30 +64,14 @@ impl Pen {
     }
 
     /// Appends a commit and returns its position. The commit is on its way then, but no more.
-    pub async fn commit(
-        &mut self,
-        changes: Vec<(PageNo, Change<&[u8]>)>,
-        confirm: Confirm,
-    ) -> Result<Lsn, Error> {
+    pub async fn commit(&mut self, changes: Vec<(PageNo, Change<&[u8]>)>) -> Result<Lsn, Error> {
         let lsn = next_commit(self.progress().appended.lsn);
-        if confirm == Confirm::Ingested {
-            self.confirmed_early = lsn;
-        }
         self.append(lsn, changes).await.map(|()| lsn)
     }
 
     /// Appends an entry that changes only the stamp, so that no other can arrive at or below `lsn`.
     pub async fn fence(&self, lsn: Lsn) -> Result<(), Error> {
         self.append(lsn, Vec::new()).await
-    }
-
-    /// Saves a drop of a page that no database has, which is all that a full tenant accepts.
-    /// It has no stamp and so is no witness, which ends the pen.
-    pub async fn save_empty_drop(self) -> Result<(), Error> {
-        let lsn = Lsn(self.progress().appended.lsn.0.saturating_add(1));
-        let entry = Entry { lsn, changes: vec![drop_from::<&[u8]>(PageNo(u64::MAX))] };
-        self.within(self.writer.append(&entry.at(now_unix_ms()))).await?;
-        self.save().await
     }
 
     async fn append(&self, lsn: Lsn, changes: Vec<(PageNo, Change<&[u8]>)>) -> Result<(), Error> {
@@ -126,9 +82,7 @@ impl Pen {
     }
 
     fn stamp(&self, lsn: Lsn) -> Vec<u8> {
-        let attachment = attachment_id(self.tenant.name(), self.tenant.generation());
-        let confirmed_early = self.confirmed_early.min(lsn);
-        Stamp { pen: self.id, lsn, confirmed_early, attachment }.encode()
+        Stamp { pen: self.id, lsn, confirmed_early: Lsn(0) }.encode()
     }
 
     /// Commits all the pages in `spill`. Once the entry may be on its way, this returns its position,
@@ -176,20 +130,6 @@ impl Pen {
     /// Waits until all its entries are durable.
     pub async fn save(&self) -> Result<(), Error> {
         self.within(self.writer.flush()).await.map(drop)
-    }
-
-    /// Waits until its entry at `lsn` is durable, and repeats the wait after a refusal that may pass.
-    pub async fn save_despite_refusals(&self, lsn: Lsn) -> Result<(), Error> {
-        let save = async {
-            while self.durable().lsn < lsn {
-                match self.writer.flush().await {
-                    Err(refusal) if may_pass(&refusal) => sleep(REFUSAL_PAUSE).await,
-                    outcome => return outcome.map(drop),
-                }
-            }
-            Ok(())
-        };
-        self.within(save).await
     }
 
     /// Looks in the history that is saved up to `durable` for this pen's entry at `lsn`.

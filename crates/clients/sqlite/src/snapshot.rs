@@ -1,7 +1,6 @@
 //! The pages of the database as of one commit.
 //!
-//! They are those at a *base* position, overlaid with what this connection has committed above it.
-//! The cache holds only pages of this very snapshot.
+//! They are those at a *base* position. The cache holds only pages of this very snapshot.
 //!
 //! The base is durable, but a rollback of the bucket that the cluster does not notice replaces even
 //! durable log. Such a rollback begins a new generation. So pages from a new generation are taken
@@ -9,7 +8,7 @@
 //! A tenant that is created anew after its bucket was lost can even have the same generation, so every
 //! read brings the stamp with it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,8 +36,6 @@ pub struct Snapshot {
     witness: Option<Witness>,
     /// The newest commit of this connection's own, or else `base`.
     lsn: Lsn,
-    /// Each with the position of its last change, which is above `base`.
-    unsaved: HashMap<PageNo, (Lsn, Arc<Page>)>,
     cache: Cache<PageNo, Arc<Page>>,
     file_bytes: Option<u64>,
     read_ahead: ReadAhead,
@@ -82,7 +79,6 @@ impl Snapshot {
             base: durable,
             witness: None,
             lsn: durable.lsn,
-            unsaved: HashMap::new(),
             cache: new_cache(cache_pages),
             file_bytes: None,
             pipeline: ScanPipeline::new(read_ahead.most_pages),
@@ -93,10 +89,6 @@ impl Snapshot {
 
     pub fn lsn(&self) -> Lsn {
         self.lsn
-    }
-
-    pub fn unsaved_pages(&self) -> usize {
-        self.unsaved.len()
     }
 
     /// Drops the cached pages that others have `changed`, or all if those are not known.
@@ -121,7 +113,6 @@ impl Snapshot {
     /// Moves to a position in a history that includes this connection's commits. The pages that differ
     /// there must have been invalidated.
     pub fn move_to(&mut self, base: Position, witness: Option<Witness>) {
-        self.unsaved.clear();
         self.pipeline.clear();
         (self.base, self.lsn, self.witness) = (base, base.lsn, witness);
     }
@@ -151,7 +142,6 @@ impl Snapshot {
     /// Notes how far the log is saved, when nobody else has written since this snapshot.
     pub fn note_saved(&mut self, durable: Position) {
         if (durable.lsn, durable.generation) > (self.base.lsn, self.base.generation) {
-            self.unsaved.retain(|_, (lsn, _)| *lsn > durable.lsn);
             self.base = durable;
         }
     }
@@ -161,26 +151,21 @@ impl Snapshot {
         self.witness = witness.or(self.witness);
     }
 
-    /// Moves past a commit of this connection's own.
-    pub fn apply(&mut self, lsn: Lsn, pages: impl Iterator<Item = (PageNo, Arc<Page>)>) {
+    /// Moves to a commit of this connection's own, which is durable.
+    pub fn apply(&mut self, at: Position, pages: impl Iterator<Item = (PageNo, Arc<Page>)>) {
         self.pipeline.clear();
-        for (number, page) in pages {
-            self.cache.insert(number, page.clone());
-            self.unsaved.insert(number, (lsn, page));
-        }
-        (self.lsn, self.file_bytes) = (lsn, None);
+        pages.for_each(|(number, page)| self.cache.insert(number, page));
+        (self.base, self.lsn, self.file_bytes) = (at, at.lsn, None);
     }
 
-    /// Prepares for a commit that changes the pages from `first` on without having them in memory. It
-    /// must be noted as saved.
+    /// Prepares for a commit that changes the pages from `first` on without having them in memory.
     pub fn forget_pages_from(&mut self, first: PageNo) {
         self.cache.retain(|&number, _| number < first);
-        self.unsaved.retain(|&number, _| number < first);
     }
 
     /// The page, if it is in memory.
     pub fn at_hand(&self, number: PageNo) -> Option<&Arc<Page>> {
-        self.unsaved.get(&number).map(|(_, page)| page).or_else(|| self.cache.get(&number))
+        self.cache.get(&number)
     }
 
     pub async fn page(&mut self, number: PageNo) -> Result<Arc<Page>, Failure> {
@@ -220,10 +205,8 @@ impl Snapshot {
     }
 
     fn extend_pipeline(&mut self, after: PageNo, depth: u64) {
-        let (last, unsaved, cache) = (self.last_page(), &self.unsaved, &self.cache);
-        let is_missing = |page: &PageNo| {
-            *page <= last && !unsaved.contains_key(page) && !cache.contains_key(page)
-        };
+        let (last, cache) = (self.last_page(), &self.cache);
+        let is_missing = |page: &PageNo| *page <= last && !cache.contains_key(page);
         self.pipeline.extend(&self.tenant, self.base, after, depth, is_missing);
     }
 
@@ -327,7 +310,7 @@ impl Snapshot {
 
     /// Unlike [`Snapshot::at_hand`], this does not count as a use.
     fn is_in_memory(&self, number: PageNo) -> bool {
-        self.unsaved.contains_key(&number) || self.cache.contains_key(&number)
+        self.cache.contains_key(&number)
     }
 }
 

@@ -91,6 +91,17 @@ async fn a_commit_that_can_never_succeed_keeps_no_other_tenant_locked() {
     assert_eq!(sound_orders(&rig, "archive").await, 0);
 }
 
+/// An open bug: see `journal/bugs/sqlite-gave-io-errors-for-busy-and-full.md`.
+#[tokio::test]
+#[should_panic(expected = "disk I/O error")]
+async fn a_later_tenant_that_has_spilled_and_is_overtaken_is_busy() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut mover = shop_with_archive(&rig).await;
+    mover.ok(&format!("PRAGMA archive.cache_size=1; BEGIN; {MOVE}")).await;
+    overtake(&rig, &mover, "archive").await;
+    mover.fails("COMMIT;", BUSY).await;
+}
+
 #[tokio::test]
 async fn a_busy_commit_that_is_repeated_does_not_succeed_with_nothing() {
     let rig = Rig::for_sqlite(1).await;

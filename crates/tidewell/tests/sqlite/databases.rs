@@ -59,9 +59,26 @@ impl Rig {
 
     /// Appends only a stamp, as a writer that dies before it asks for a flush.
     pub async fn append_stamp(&self, name: &str, lsn: u64, last_fields: &[u64]) {
+        self.append_stamped(name, lsn, last_fields, Vec::new()).await;
+    }
+
+    /// Sets `user_version` to 2 as earlier versions did under `NORMAL`: confirmed, but not durable.
+    pub async fn commit_early(&self, name: &str) {
+        let lsn = self.tenant(name).marks().await.unwrap().ingested.lsn.0 + 100;
+        let version = (PageNo(1), Change::Patch { offset: 63, data: vec![2] });
+        self.append_stamped(name, lsn, &[0], vec![version]).await;
+    }
+
+    async fn append_stamped(
+        &self,
+        name: &str,
+        lsn: u64,
+        last_fields: &[u64],
+        mut changes: Vec<(PageNo, Change<Vec<u8>>)>,
+    ) {
         let fields = [&[7, lsn], last_fields].concat().into_iter().flat_map(u64::to_le_bytes);
         let data = Vec::from_iter(b"TWSQLite".iter().copied().chain(fields));
-        let changes = vec![(PageNo(0), Change::Patch { offset: 0, data })];
+        changes.push((PageNo(0), Change::Patch { offset: 0, data }));
         let writer = self.tenant(name).open_writer(WriterOptions::default()).await.unwrap();
         writer.append(&Entry { lsn: Lsn(lsn), changes }).await.unwrap();
         writer.wait_ingested(Lsn(lsn)).await.unwrap();

@@ -44,7 +44,7 @@ async fn many_commits_that_change_nothing_fail_no_reader_in_an_outage() {
 }
 
 #[tokio::test]
-async fn a_writer_whose_commit_has_expired_unheard_is_told_to_open_the_database_again() {
+async fn a_writer_whose_commit_has_expired_during_its_pause_goes_on() {
     let rig = Rig::for_sqlite(1).await;
     let mut sleeper = rig.open("shop").await;
     sleeper.ok("CREATE TABLE t(x); PRAGMA synchronous=NORMAL; INSERT INTO t VALUES (1);").await;
@@ -53,28 +53,27 @@ async fn a_writer_whose_commit_has_expired_unheard_is_told_to_open_the_database_
     rig.open("shop").await.ok("INSERT INTO t VALUES (2); INSERT INTO t VALUES (3);").await;
     rig.tenant("shop").raise_horizon(Lsn(300)).await.unwrap();
     sleeper.process().signal(Signal::CONT);
-    sleeper.fails(ROWS, "disk I/O error").await;
-    let why = sleeper.ok("PRAGMA tidewell_error;").await;
-    assert!(why.contains("open the database again"), "{why}");
+    assert_eq!(sleeper.ok(ROWS).await, "1 2 3");
 }
 
 #[tokio::test]
-async fn a_commit_that_is_resent_does_not_undo_a_later_one_that_changed_nothing() {
-    let rig = Rig::for_sqlite(1).await;
-    let (mut sleeper, mut other) = (rig.open("shop").await, rig.open("shop").await);
-    other.ok("CREATE TABLE t(x);").await;
-    sleeper.ok("PRAGMA synchronous=NORMAL; INSERT INTO t VALUES (1);").await;
-    sleeper.process().pause();
-    rig.restart(SERVER).await;
-    // Only the first such transaction on the new owner makes an entry.
-    let delete = "DELETE FROM t WHERE x = 1; PRAGMA tidewell_lsn;";
-    let lsn = other.ok(delete).await;
-    assert_eq!(other.ok(delete).await, lsn);
-    assert_eq!(rig.open("shop").await.ok(delete).await, lsn);
-
-    sleeper.process().signal(Signal::CONT);
-    sleeper.fails(ROWS, "disk I/O error").await;
-    assert_eq!(other.ok("SELECT count(*) FROM t;").await, "0");
+async fn a_writer_that_has_slept_through_a_crash_undoes_no_later_commit() {
+    const COUNTS: &str = "SELECT count(*) FROM t; SELECT count(*) FROM sqlite_schema;";
+    for (earlier, later) in [
+        ("CREATE TABLE staging(x);", "BEGIN; DROP TABLE IF EXISTS staging; COMMIT;"),
+        ("INSERT INTO t VALUES (1);", "DELETE FROM t WHERE x = 1;"),
+    ] {
+        let rig = Rig::for_sqlite(1).await;
+        let (mut sleeper, mut other) = (rig.open("shop").await, rig.open("shop").await);
+        other.ok("CREATE TABLE t(x);").await;
+        sleeper.ok(&format!("PRAGMA synchronous=NORMAL; {earlier}")).await;
+        sleeper.process().pause();
+        rig.restart(SERVER).await;
+        other.ok(later).await;
+        sleeper.process().signal(Signal::CONT);
+        assert_eq!(sleeper.ok(COUNTS).await, "0\n1");
+        assert_eq!(other.ok(COUNTS).await, "0\n1");
+    }
 }
 
 #[tokio::test]

@@ -52,7 +52,7 @@ async fn a_lock_does_not_expire_the_snapshot_of_its_holder_or_of_a_reader() {
 }
 
 #[tokio::test]
-async fn an_expired_snapshot_is_not_filled_from_the_commit_that_displaced_its_own() {
+async fn an_expired_snapshot_is_not_filled_from_a_later_commit() {
     let (rig, mut first) = start().await;
     first.ok(&format!("PRAGMA synchronous=NORMAL; INSERT INTO t VALUES (2); BEGIN; {ROWS}")).await;
     first.process().pause();
@@ -214,21 +214,16 @@ async fn a_connection_that_never_heard_of_the_saving_of_its_commit_goes_on_after
     let mut shell = rig.open("shop").await;
     shell.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
     let earlier = rig.head_key("shop").await;
-    shell.ok(&format!("PRAGMA synchronous=NORMAL; CREATE TABLE notes(x); BEGIN; {ROWS}")).await;
-    shell.process().pause();
     let hold = rig.store().hold(Hold::after(Method::Put, "index/shop")).await.unwrap();
-    let (tenant, store) = (rig.tenant("shop"), rig.store());
-    tokio::select! {
-        _ = tenant.flush() => panic!("the flush was answered"),
-        held = store.wait_until_held(hold, 1) => assert!(held.is_ok()),
-    }
+    shell.send("CREATE TABLE notes(x);").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    shell.process().pause();
     rig.cluster.kill(Node::Server(0)).await;
     rig.store().release(hold).await.unwrap();
     rig.restart(Node::Server(0)).await;
     rig.open("shop").await.ok("UPDATE t SET x = 2;").await;
     shell.process().signal(Signal::CONT);
-    shell.fails("UPDATE t SET x = 3;", BUSY).await;
-    shell.ok("ROLLBACK;").await;
+    shell.answer().await.unwrap();
 
     roll_back(&rig, earlier).await;
     assert_eq!(shell.ok(ROWS).await, "1");

@@ -2,10 +2,12 @@
 
 use std::num::NonZeroU64;
 
+use futures::future::join_all;
 use tidewell_local::Node;
 use tidewell_types::{TenantLimits, TenantSettings};
 
 use crate::rig::Rig;
+use crate::writers::WAIT_FOR_THE_LOCK;
 
 pub const FULL: &str = "database or disk is full";
 
@@ -64,12 +66,15 @@ async fn a_full_tenant_with_a_new_owner_confirms_transactions_that_change_nothin
     limit(&rig, "shop", 100_000).await;
     rig.restart(Node::Server(0)).await;
     for _ in 0..2 {
-        assert_eq!(shell.ok(&format!("{READ} PRAGMA tidewell_lsn;")).await, "1\n101");
+        assert_eq!(shell.ok(&format!("{READ} PRAGMA tidewell_lsn;")).await, "1\n100");
     }
-    // Their fences pass the position of the next commit.
-    for _ in 0..100 {
-        assert_eq!(rig.open("shop").await.ok(READ).await, "1");
-    }
+    let read = async |kind| {
+        for _ in 0..25 {
+            let sql = format!("{WAIT_FOR_THE_LOCK}\n{}", READ.replace("IMMEDIATE", kind));
+            assert_eq!(rig.open("shop").await.ok(&sql).await, "1");
+        }
+    };
+    join_all(["IMMEDIATE", "EXCLUSIVE"].repeat(2).into_iter().map(|kind| read(kind))).await;
     shell.fails("INSERT INTO t VALUES (1);", FULL).await;
     limit(&rig, "shop", 0).await;
     assert_eq!(shell.ok(&format!("INSERT INTO t VALUES (1); {READ}")).await, "2");

@@ -1,6 +1,5 @@
 //! Appends that are garbled on their way to the server.
 
-use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,7 +10,6 @@ use tidewell_local::{Detour, Node};
 use tidewell_protocol::wire::{Frame, GREETING};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
 
 use crate::rig::{Rig, eventually};
 
@@ -40,9 +38,9 @@ impl Damage {
     }
 }
 
-/// While it is set, it damages each append. It counts those appends.
+/// While it is set, it damages each append.
 #[derive(Debug)]
-struct Garbler(AtomicBool, watch::Sender<usize>, Damage);
+struct Garbler(AtomicBool, Damage);
 
 impl Detour for Garbler {
     fn front(self: Arc<Self>, node: Node, back: SocketAddr) -> io::Result<SocketAddr> {
@@ -63,7 +61,7 @@ impl Detour for Garbler {
 
 impl Garbler {
     fn new(damage: Damage) -> Arc<Garbler> {
-        Arc::new(Garbler(false.into(), watch::Sender::new(0), damage))
+        Arc::new(Garbler(false.into(), damage))
     }
 
     async fn relay(self: Arc<Self>, mut near: TcpStream, back: SocketAddr) -> io::Result<u64> {
@@ -80,8 +78,7 @@ impl Garbler {
             while requests.read_buf(&mut received).await? > 0 {
                 while let Some(frame) = Frame::split_from(&mut received).unwrap() {
                     if frame.kind == APPEND && self.0.load(SeqCst) {
-                        self.1.send_modify(|count| *count += 1);
-                        to_far.write_all(&self.2.to(frame)).await?;
+                        to_far.write_all(&self.1.to(frame)).await?;
                     } else {
                         to_far.write_all(&frame.encode()).await?;
                     }
@@ -97,7 +94,7 @@ impl Garbler {
 }
 
 #[tokio::test]
-async fn a_confirmed_commit_that_its_server_lost_outlasts_a_spell_of_garbled_appends() {
+async fn a_confirmed_commit_outlasts_a_crash_and_a_spell_of_garbled_appends() {
     let garbler = Garbler::new(Damage::BeforeCrc);
     let rig = Rig::start_with(1, |options| {
         options.detour = Some(garbler.clone());
@@ -111,18 +108,19 @@ async fn a_confirmed_commit_that_its_server_lost_outlasts_a_spell_of_garbled_app
     garbler.0.store(true, SeqCst);
     rig.restart(Node::Server(0)).await;
     for _ in 0..2 {
-        assert!(shell.run("UPDATE t SET n = 100;").await.is_err());
+        assert!(shell.run("INSERT INTO t VALUES (100);").await.is_err());
         let why = shell.ok("PRAGMA tidewell_error;").await;
         assert!(why.contains("invalid"), "{why}");
     }
     garbler.0.store(false, SeqCst);
     // The refusal of the last append that was garbled may still be on its way.
-    eventually("a read works", async || shell.run("SELECT n FROM t;").await.is_ok()).await;
-    assert_eq!(shell.ok("SELECT n FROM t;").await, "1");
+    eventually("a write works", async || shell.run("INSERT INTO t VALUES (2);").await.is_ok())
+        .await;
+    assert_eq!(shell.ok("SELECT n FROM t WHERE rowid = 1;").await, "1");
 }
 
 #[tokio::test]
-async fn a_connection_that_closes_saves_its_confirmed_commit_after_a_spell_of_garbled_appends() {
+async fn a_connection_that_closes_loses_no_confirmed_commit_in_a_spell_of_garbled_appends() {
     for damage in [Damage::InTransit, Damage::BeforeCrc] {
         close_during_a_spell_of(damage).await;
     }
@@ -141,15 +139,7 @@ async fn close_during_a_spell_of(damage: Damage) {
 
     garbler.0.store(true, SeqCst);
     rig.restart(Node::Server(0)).await;
-    let mut garbled = garbler.1.subscribe();
-    let enough = *garbled.borrow() + 5;
-    let mend = async {
-        garbled.wait_for(|&count| count >= enough).await.unwrap();
-        garbler.0.store(false, SeqCst);
-        pending().await
-    };
-    tokio::select! { () = shell.quit() => {} () = mend => {} }
-    assert!(*garbler.1.borrow() >= enough, "it closed before the spell had ended");
+    shell.quit().await;
     garbler.0.store(false, SeqCst);
     assert_eq!(rig.open("shop").await.ok("SELECT n FROM t;").await, "1");
 }

@@ -47,7 +47,7 @@ impl Program {
     }
 }
 
-/// After the crash, all the databases look for their owner and resend their log at once.
+/// After the crash, all the databases look for their owner at once.
 async fn use_a_thousand_databases_through_a_crash(rig: &Rig, parameters: &str) {
     let mut program = Program::open(rig, 1000, parameters).await;
     program.call(FILL).await;

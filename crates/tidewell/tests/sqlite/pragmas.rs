@@ -89,3 +89,11 @@ async fn a_mode_that_is_declined_is_answered_in_the_column_that_a_plain_file_use
         assert_eq!(answer, "locking_mode\nnormal", "{database}");
     }
 }
+
+/// An open bug: see `journal/bugs/sqlite-gave-io-errors-for-busy-and-full.md`.
+#[tokio::test]
+#[should_panic(expected = "disk I/O error")]
+async fn a_plain_main_database_without_a_journal_leaves_a_tenant_writable() {
+    let rig = Rig::for_sqlite(1).await;
+    rig.attach_to_file("shop").await.ok("PRAGMA journal_mode=OFF; CREATE TABLE shop.t(x);").await;
+}

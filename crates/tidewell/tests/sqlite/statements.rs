@@ -1,11 +1,12 @@
 //! What SQLite does to a file, done to a tenant and to a plain file alike.
 
 use tidewell_client::WriterOptions;
+use tidewell_emulator::{Hold, Method};
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::{Change, Entry, Lsn, PageNo};
 use tokio::process::Command;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, eventually};
 use crate::shell::{Shell, extension};
 
 const FILL: &str = "CREATE TABLE t(k INTEGER PRIMARY KEY, v); \
@@ -75,11 +76,16 @@ async fn a_small_transaction_is_one_position_and_far_less_than_a_page_of_log() {
     let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;
     assert_eq!(shell.ok(&format!("{FILL} PRAGMA page_size;")).await, "8192");
-    let before = shell.number("PRAGMA synchronous=NORMAL; PRAGMA tidewell_lsn;").await;
-    shell.ok("UPDATE t SET v = upper(v) WHERE k IN (5, 905, 1805);").await;
+    let before = shell.number("PRAGMA tidewell_lsn;").await;
+    let hold = rig.store().hold(Hold::before(Method::Put, "index/")).await.unwrap();
+    shell.send("UPDATE t SET v = upper(v) WHERE k IN (5, 905, 1805);").await;
+    let is_ingested = async || rig.tenant("shop").marks().await.unwrap().ingested.lsn > Lsn(before);
+    eventually("the commit is ingested", is_ingested).await;
     let state = rig.tenant("shop").state().await.unwrap();
     assert_eq!((state.durable_lsn, state.ingested_lsn), (Lsn(before), Lsn(before + 100)));
     assert!((1..1000).contains(&state.undurable_bytes), "{}", state.undurable_bytes);
+    rig.store().release(hold).await.unwrap();
+    shell.answer().await.unwrap();
 }
 
 #[tokio::test]

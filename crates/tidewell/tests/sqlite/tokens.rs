@@ -15,6 +15,7 @@ use crate::rig::{Rig, eventually};
 use crate::shell::{Shell, extension};
 
 const AN_HOUR: Duration = Duration::from_secs(3600);
+const VERSION: &str = "PRAGMA user_version;";
 const REFUSED: &str = "authorization denied";
 
 /// Writes a token to `file`, and returns the name that opens `shop` with it.
@@ -39,12 +40,12 @@ async fn a_read_token_sees_what_is_saved_and_neither_writes_nor_locks() {
 
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
     let mut reader = rig.open(&issue(&rig, "read", Scope::Read(shop), AN_HOUR)).await;
-    writer.ok("CREATE TABLE t AS SELECT 1 AS n;").await;
+    writer.ok("CREATE TABLE t AS SELECT 1 AS n; PRAGMA user_version=1;").await;
     reader.fails("UPDATE t SET n = 0;", REFUSED).await;
-    writer.ok("PRAGMA synchronous=NORMAL; UPDATE t SET n = 2;").await;
-    assert_eq!(reader.ok("SELECT n FROM t;").await, "1");
-    writer.quit().await;
-    assert_eq!(reader.ok("SELECT n FROM t;").await, "2");
+    rig.commit_early("shop").await;
+    assert_eq!(reader.ok(VERSION).await, "1");
+    rig.tenant("shop").flush().await.unwrap();
+    assert_eq!(reader.ok(VERSION).await, "2");
 }
 
 #[tokio::test]
@@ -52,26 +53,26 @@ async fn a_read_token_waits_for_the_commit_of_its_time_to_be_saved() {
     let (rig, shop) = start().await;
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
     let past = issue(&rig, "read", Scope::Read(shop), AN_HOUR) + "&at=now";
-    writer.ok("CREATE TABLE t AS SELECT 1 AS n;").await;
-    writer.ok("PRAGMA synchronous=NORMAL; UPDATE t SET n = 2;").await;
+    writer.ok("CREATE TABLE t AS SELECT 1 AS n; PRAGMA user_version=1;").await;
+    rig.commit_early("shop").await;
     let save = async {
         sleep(Duration::from_secs(1)).await;
-        writer.quit().await;
+        rig.tenant("shop").flush().await.unwrap();
     };
     let (mut reader, ()) = tokio::join!(rig.open(&past), save);
-    assert_eq!(reader.ok("SELECT n FROM t;").await, "2");
+    assert_eq!(reader.ok(VERSION).await, "2");
 }
 
 #[tokio::test]
 async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_token() {
     let (rig, shop) = start().await;
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
-    writer.ok("CREATE TABLE t AS SELECT 1 AS n;").await;
+    writer.ok("CREATE TABLE t AS SELECT 1 AS n; PRAGMA user_version=1;").await;
     // A server keeps the rights that a connection has shown. So this one will get the marks and be
     // refused the flush, as one does whose token runs out between the two.
     let mut reader = rig.open(&issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR)).await;
-    assert_eq!(reader.ok("SELECT n FROM t;").await, "1");
-    writer.ok("PRAGMA synchronous=NORMAL; UPDATE t SET n = 2;").await;
+    assert_eq!(reader.ok(VERSION).await, "1");
+    rig.commit_early("shop").await;
 
     let expired =
         Claims { expiry_unix_seconds: 1, ..Claims::lasting(Scope::Write(shop.clone()), AN_HOUR) };
@@ -79,11 +80,10 @@ async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_
     fs::write(rig.dir.path().join("token"), expired.expose()).unwrap();
     // Only the first statement with the new token has the old connection.
     sleep(Duration::from_secs(2)).await;
-    reader.fails("SELECT n FROM t;", REFUSED).await;
+    reader.fails(VERSION, REFUSED).await;
 
     issue(&rig, "token", Scope::Write(shop), AN_HOUR);
-    let reads =
-        async || reader.run("SELECT n FROM t;").await.inspect(|n| assert_eq!(n, "2")).is_ok();
+    let reads = async || reader.run(VERSION).await.inspect(|n| assert_eq!(n, "2")).is_ok();
     eventually("the renewed token was taken up", reads).await;
 }
 
@@ -91,9 +91,8 @@ async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_
 async fn a_write_with_a_read_token_is_refused_and_not_retried_although_its_snapshot_is_behind() {
     let (rig, shop) = start().await;
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
-    writer
-        .ok("CREATE TABLE t AS SELECT 1 AS n; PRAGMA synchronous=NORMAL; UPDATE t SET n = 2;")
-        .await;
+    writer.ok("CREATE TABLE t AS SELECT 1 AS n;").await;
+    rig.commit_early("shop").await;
     // It may not have that commit saved, so each of its snapshots is behind.
     let mut behind = rig.open(&issue(&rig, "read", Scope::Read(shop), AN_HOUR)).await;
     behind.fails(".timeout 1000\nUPDATE t SET n = 0;", REFUSED).await;
@@ -247,43 +246,20 @@ async fn a_statement_cannot_write_the_list_beside_a_token_file() {
 }
 
 #[tokio::test]
-async fn a_normal_commit_that_may_not_be_sent_again_yet_is_kept_until_the_token_is_renewed() {
+async fn a_normal_commit_needs_no_write_token_to_be_seen_or_to_survive_a_crash() {
     let (rig, shop) = start().await;
-    let mut shell = rig.open(&issue(&rig, "token", Scope::Write(shop.clone()), AN_HOUR)).await;
+    let name = issue(&rig, "token", Scope::Write(shop.clone()), AN_HOUR);
+    let mut shell = rig.open(&name).await;
     shell
         .ok("CREATE TABLE t AS SELECT 0 AS n; PRAGMA synchronous=NORMAL; UPDATE t SET n = 1;")
         .await;
-    issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR);
+    issue(&rig, "token", Scope::Read(shop), AN_HOUR);
+    assert_eq!(rig.open(&name).await.ok("SELECT n FROM t;").await, "1");
     sleep(Duration::from_secs(2)).await;
     shell.ok("SELECT n FROM t;").await;
     rig.restart(tidewell_local::Node::Server(0)).await;
-    shell.fails("SELECT n FROM t;", REFUSED).await;
-
-    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
-    let reads =
-        async || shell.run("SELECT n FROM t;").await.inspect(|n| assert_eq!(n, "1")).is_ok();
-    eventually("the commit was sent again", reads).await;
-}
-
-#[tokio::test]
-async fn a_connection_that_closes_saves_its_normal_commit_once_the_token_is_renewed() {
-    let (rig, shop) = start().await;
-    let mut shell = rig.open(&issue(&rig, "token", Scope::Write(shop.clone()), AN_HOUR)).await;
-    shell
-        .ok("CREATE TABLE t AS SELECT 0 AS n; PRAGMA synchronous=NORMAL; UPDATE t SET n = 1;")
-        .await;
-    issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR);
-    sleep(Duration::from_secs(2)).await;
-    shell.ok("SELECT n FROM t;").await;
-    rig.restart(tidewell_local::Node::Server(0)).await;
-    shell.fails("SELECT n FROM t;", REFUSED).await;
-
-    // A close that gives up at a refusal does so at once. A slower one only makes the test easier.
-    let renew = async {
-        sleep(Duration::from_secs(2)).await;
-        issue(&rig, "token", Scope::Write(shop), AN_HOUR)
-    };
-    let ((), name) = tokio::join!(shell.quit(), renew);
+    assert_eq!(shell.ok("SELECT n FROM t;").await, "1");
+    shell.quit().await;
     assert_eq!(rig.open(&name).await.ok("SELECT n FROM t;").await, "1");
 }
 

@@ -146,7 +146,6 @@ async fn a_writer_that_waited_for_a_lost_commit_goes_on_without_it_and_it_cannot
         assert_eq!(second.answer().await.unwrap(), "ann cy");
         first.process().signal(Signal::CONT);
         assert!(first.answer().await.unwrap_err().contains(BUSY));
-        // A reader sees even a commit under `NORMAL`, and has it saved first.
         assert_eq!(first.ok(NAMES).await, "ann cy");
         assert_saved(&rig, "ann cy").await;
     }
@@ -156,14 +155,23 @@ async fn a_writer_that_waited_for_a_lost_commit_goes_on_without_it_and_it_cannot
 async fn a_full_commit_that_waits_hides_no_normal_commit_below_it() {
     let (rig, mut writer) = start().await;
     writer.ok(&format!("PRAGMA synchronous=NORMAL; {}", admit("bo"))).await;
-    let mut reader = rig.open("inn?timeout=2").await;
+    let mut reader = rig.open("inn").await;
     let hold = rig.store().hold(Hold::before(Method::Put, "index/")).await.unwrap();
     writer.send(&format!("PRAGMA synchronous=FULL; {}", admit("cy"))).await;
     wait_until_ingested(&rig, 400).await;
-    reader.fails(NAMES, "disk I/O error").await;
+    assert_eq!(reader.ok(NAMES).await, "ann bo");
     rig.store().release(hold).await.unwrap();
     writer.answer().await.unwrap();
     assert_saved(&rig, "ann bo cy").await;
+}
+
+#[tokio::test]
+async fn a_reader_has_a_commit_saved_that_an_earlier_version_has_confirmed_early() {
+    let (rig, mut reader) = start().await;
+    rig.commit_early("inn").await;
+    assert_eq!(reader.ok("PRAGMA user_version;").await, "2");
+    rig.wipe(SERVER).await;
+    assert_eq!(rig.open("inn").await.ok("PRAGMA user_version;").await, "2");
 }
 
 #[tokio::test]
@@ -250,7 +258,7 @@ async fn a_query_after_a_busy_write_does_not_need_another_writers_put() {
 #[tokio::test]
 async fn saving_a_log_whose_mark_the_server_has_forgotten_needs_no_controller() {
     let (rig, mut writer) = start().await;
-    writer.ok(&format!("PRAGMA synchronous=NORMAL; {}", admit("bo"))).await;
+    rig.commit_early("inn").await;
     let tenant = rig.tenant("inn");
     let seen = tenant.marks().await.unwrap();
     writer.ok(&format!("PRAGMA synchronous=FULL; {}", admit("cy").repeat(40))).await;

@@ -90,7 +90,7 @@ async fn a_writer_that_was_paused_and_overtaken_is_busy_at_its_commit() {
 }
 
 #[tokio::test]
-async fn the_unsaved_commits_of_a_killed_writer_are_kept_if_its_server_lives() {
+async fn the_commits_of_a_killed_writer_are_kept_if_its_server_lives() {
     let (rig, mut first) = start().await;
     first
         .ok(&format!("PRAGMA synchronous=NORMAL; {} BEGIN; {}", admit("bo"), admit("never")))
@@ -101,21 +101,19 @@ async fn the_unsaved_commits_of_a_killed_writer_are_kept_if_its_server_lives() {
 }
 
 #[tokio::test]
-async fn when_writer_and_server_both_die_only_normal_commits_are_lost() {
-    let (rig, mut first) = start().await;
-    // SQLite refuses this change of level, so it must not count.
-    first.fails("BEGIN; PRAGMA synchronous=NORMAL;", "inside a transaction").await;
-    first
-        .ok(&format!("{} COMMIT; PRAGMA synchronous=NORMAL; {}", admit("bo"), admit("lost")))
-        .await;
-    first.kill().await;
-    rig.restart(SERVER).await;
-    rig.open("inn").await.ok(&admit("cy")).await;
-    assert_saved(&rig, "ann bo cy").await;
+async fn when_writer_and_server_both_die_no_confirmed_commit_is_lost() {
+    for level in ["FULL", "NORMAL", "OFF"] {
+        let (rig, mut first) = start().await;
+        first.ok(&format!("PRAGMA synchronous={level}; {}", admit("bo"))).await;
+        first.kill().await;
+        rig.restart(SERVER).await;
+        rig.open("inn").await.ok(&admit("cy")).await;
+        assert_saved(&rig, "ann bo cy").await;
+    }
 }
 
 #[tokio::test]
-async fn a_normal_commit_survives_its_server_and_is_saved_on_closing() {
+async fn a_normal_commit_survives_its_server() {
     let (rig, mut first) = start().await;
     first.ok(&format!("PRAGMA synchronous=NORMAL; {}", admit("bo"))).await;
     rig.wipe(SERVER).await;
@@ -134,19 +132,17 @@ async fn a_normal_commit_that_a_reader_has_seen_is_never_lost() {
 }
 
 #[tokio::test]
-async fn a_writer_whose_normal_commit_was_displaced_is_told_and_writes_no_more() {
-    let (rig, mut first) = start().await;
-    first.ok(&format!("PRAGMA synchronous=NORMAL; {}", admit("lost"))).await;
-    first.process().pause();
-    rig.restart(SERVER).await;
-    // This gets the same position and the same change counter as the commit that was lost.
-    rig.open("inn").await.ok(&admit("bo")).await;
-    first.process().signal(Signal::CONT);
-    for statement in [NAMES, &admit("never")] {
-        first.fails(statement, "disk I/O error").await;
+async fn after_a_crash_others_neither_miss_nor_displace_the_commit_of_a_paused_writer() {
+    for level in ["NORMAL", "OFF"] {
+        let (rig, mut first) = start().await;
+        first.ok(&format!("PRAGMA synchronous={level}; {}", admit("bo"))).await;
+        first.process().pause();
+        rig.restart(SERVER).await;
+        assert_eq!(rig.open("inn").await.ok(&format!("{NAMES} {}", admit("cy"))).await, "ann bo");
+        first.process().signal(Signal::CONT);
+        first.ok(&admit("di")).await;
+        assert_saved(&rig, "ann bo cy di").await;
     }
-    assert!(first.ok("PRAGMA tidewell_error;").await.contains("may be lost"));
-    assert_saved(&rig, "ann bo").await;
 }
 
 #[tokio::test]

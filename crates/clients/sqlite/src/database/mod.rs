@@ -1,6 +1,6 @@
 //! Which history a connection reads. [`writing`] continues that history.
 //!
-//! - No snapshot has another connection's commit that is not durable: [`Database::move_to_durable`]
+//! - No snapshot has a commit that is not durable. [`Database::move_to_durable`]
 //!   is the only way to reach others' commits.
 //! - A reader's snapshot has every commit that was confirmed before it began.
 //! - A writer's snapshot is the end of the log, so a writer first waits until all of that is durable.
@@ -51,13 +51,8 @@ pub struct Database {
     lock: WriteLock,
     /// When a transaction that began as a reader was last refused as a writer.
     refused_at: Option<Instant>,
-    /// Whether the write transaction found another connection's commit that was not durable.
-    is_contended: bool,
     pen: Option<Pen>,
-    /// The generation in which it has fenced the log of a full tenant.
-    fenced_in: Option<Generation>,
-    /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
-    confirmed: Option<Lsn>,
+    /// The pen's last commit, if SQLite was told that it had failed.
     in_doubt: Option<Lsn>,
     /// SQLite trusts its cache while the version in the header stays the same, but two histories
     /// can have the same version. So SQLite is shown a false one whenever its cache may be wrong.
@@ -87,12 +82,9 @@ impl Database {
             is_past: address.past.is_some(),
             seen: (marks.generation, marks.durable),
             pen: None,
-            fenced_in: None,
             tip: None,
             refused_at: None,
-            is_contended: false,
             is_cache_stale: false,
-            confirmed: None,
             in_doubt: None,
             cookie_shift: 0,
         })
@@ -101,7 +93,6 @@ impl Database {
     /// Moves the snapshot to where a new transaction starts.
     pub async fn begin(&mut self, intent: Intent) -> Result<(), Failure> {
         self.link.keep_fresh().await;
-        self.is_contended = false;
         match intent {
             _ if self.is_past => Ok(()),
             Intent::Write => self.begin_writing(Duration::MAX).await,
@@ -167,15 +158,11 @@ impl Database {
     }
 
     /// Has the snapshot read at the newest durable position, if the database is the same there.
-    /// The horizon may have passed only fences, or commits of this connection's own.
+    /// The horizon may have passed only fences.
     pub async fn catch_up(&mut self) -> Result<(), Failure> {
         match &self.pen {
-            Some(_) if self.in_doubt.is_some() => {}
-            // A rival's commit may have the position of ours, so only the pen can tell what is saved.
-            Some(pen) => {
-                _ = pen.save().await;
-                self.note_saved_by_pen();
-            }
+            // The snapshot is at the end of what the pen has saved.
+            Some(_) => {}
             None if self.is_past => {}
             None => {
                 let marks = self.link.tenant.marks().await?;

@@ -2,8 +2,8 @@
 //!
 //! - While there is a pen, its entries follow the snapshot's history with none of anyone else's in
 //!   between. So the server's check of each append is a check that the snapshot is still the newest.
-//! - A pen is put down only once the fate of its last commit is known. If one that was confirmed
-//!   cannot be shown to be saved, the snapshot is of a history that never was, and all use ends.
+//! - A commit is confirmed only once it is durable, whatever `PRAGMA synchronous` says. So a pen has
+//!   at most one commit that is not durable, and is put down only once the fate of that is known.
 //! - A commit is reported as busy only if it can never become part of the log.
 //! - The write lock is passed on once a commit is ingested, but the next writer reads nothing until
 //!   that commit is durable. `journal/sqlite-reads-only-durable-commits.md` says why.
@@ -18,11 +18,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Database, durable};
 use crate::draft::Draft;
 use crate::failure::Failure;
-use crate::layout::{HEADER_PAGE, attachment_id};
-use crate::pen::{Confirm, Fate, Pen, may_pass, random};
+use crate::layout::HEADER_PAGE;
+use crate::pen::{Fate, Pen, random};
 
-/// Past this many pages that only memory holds for us, a commit waits until they are saved.
-const MOST_UNSAVED_PAGES: usize = 8192;
 /// A writer waits in the queue until one other has held the lock for this long. It is then busy, and
 /// SQLite's `busy_timeout` takes over.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -47,7 +45,6 @@ impl Database {
             }
             let marks = self.lock.acquire(PATIENCE).await?.ok_or(Failure::Locked)?;
             let Some(marks) = self.leave_own_log(marks).await? else { return Ok(()) };
-            self.is_contended = marks.durable != marks.ingested;
             let save = timeout(save_limit, self.save_through(marks.ingested.lsn, marks));
             let marks = save.await.map_err(|_| Failure::Locked)??;
             self.move_to_durable(marks).await?;
@@ -134,80 +131,41 @@ impl Database {
     /// Ends a write transaction that changed no byte. On a newer snapshot it might have changed
     /// some, so it too fails if it was overtaken.
     pub async fn commit_nothing(&mut self) -> Result<(), Failure> {
-        let marks = self.renew_lock().await?;
-        let present = attachment_id(self.link.tenant.name(), marks.generation);
-        if self.fenced_in != Some(marks.generation)
-            && self.tip_stamp(marks).await.is_none_or(|stamp| stamp.attachment != present)
-        {
-            // An earlier owner may have confirmed a further commit, and lost it. If that were resent
-            // later, it would undo this transaction. So an entry takes its place.
-            return match self.append(Draft::default(), Confirm::Durable).await {
-                Err(Failure::Cluster(error)) if error.code == ErrorCode::Full => {
-                    self.fence_full_tenant().await
-                }
-                outcome => outcome,
-            };
-        }
+        self.renew_lock().await?;
         self.lock.release().await;
-        Ok(())
-    }
-
-    /// Extends the log of a full tenant. That leaves no stamp, so each connection has to do it.
-    async fn fence_full_tenant(&mut self) -> Result<(), Failure> {
-        let marks = self.renew_lock().await?;
-        let fence =
-            async { Pen::open(&self.link.tenant, marks, self.timeout)?.save_empty_drop().await };
-        let outcome = fence.await;
-        self.lock.release().await;
-        match outcome {
-            Err(error) if error.code == ErrorCode::Conflict => return Err(Failure::Overtaken),
-            outcome => outcome?,
-        }
-        self.fenced_in = Some(marks.generation);
         Ok(())
     }
 
     /// Makes the draft one entry, and gives up the write lock. Returns whether it needed an entry.
-    pub async fn commit(&mut self, draft: Draft, confirm: Confirm) -> Result<bool, Failure> {
+    pub async fn commit(&mut self, draft: Draft) -> Result<bool, Failure> {
         if !draft.has_changes() {
             return Ok(false);
         }
-        self.append(draft, confirm).await.map(|()| true)
+        self.append(draft).await.map(|()| true)
     }
 
-    async fn append(&mut self, draft: Draft, mut confirm: Confirm) -> Result<(), Failure> {
-        // After a crash, a writer in the queue would displace an early confirmation before it was resent.
-        if self.is_contended
-            || draft.dropped_from.is_some()
-            || self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES
-        {
-            confirm = Confirm::Durable;
-        }
+    async fn append(&mut self, draft: Draft) -> Result<(), Failure> {
         self.lock().await?;
         let (pen, lock) = (self.pen.as_mut().ok_or(Failure::Overtaken)?, &mut self.lock);
         let send = async {
             if let Some(spill) = draft.spill() {
                 return pen.commit_in_parts(spill, draft.dropped_from).await;
             }
-            let lsn = pen.commit(draft.changes(), confirm).await?;
+            let lsn = pen.commit(draft.changes()).await?;
             let ingested = async {
                 pen.ingested(lsn).await?;
                 lock.release().await;
-                Ok(())
+                Ok::<_, Error>(())
             };
-            match confirm {
-                Confirm::Ingested => Ok((lsn, ingested.await)),
-                Confirm::Durable => Ok((lsn, tokio::join!(biased; pen.save(), ingested).0)),
-            }
+            Ok((lsn, tokio::join!(biased; pen.save(), ingested).0))
         };
         let sent = send.await;
         // This comes before any wait, in which the writer would send the entry again.
         let is_withdrawn = matches!(&sent, Ok((lsn, Err(error))) if error.code == ErrorCode::Full
-            && self.confirmed <= Some(pen.durable().lsn)
             && pen.withdraw()
             && pen.durable().lsn < *lsn);
         lock.release().await;
-        let mut saved = pen.durable();
+        let saved = pen.durable();
         let (lsn, outcome) = match sent {
             Ok(sent) => sent,
             Err(error) => return Err(self.refused(error).await),
@@ -221,7 +179,7 @@ impl Database {
                 return Err(Failure::InDoubt(lsn, error));
             }
             match self.put_down_pen().await {
-                Ok(Some(Fate::Saved)) => saved.lsn = lsn,
+                Ok(Some(Fate::Saved)) => {}
                 Ok(Some(Fate::Displaced)) => return Err(Failure::Overtaken),
                 Ok(_) => return Err(Failure::InDoubt(lsn, error)),
                 Err(Failure::Cluster(why) | Failure::Gone(why)) => {
@@ -229,37 +187,12 @@ impl Database {
                 }
                 Err(failure) => return Err(failure),
             }
-        } else {
-            self.confirmed = Some(lsn);
         }
         if let Some(first) = draft.spill().map(|_| HEADER_PAGE).or(draft.dropped_from) {
             self.snapshot.forget_pages_from(first);
         }
-        self.snapshot.apply(lsn, draft.into_pages());
-        self.snapshot.note_saved(saved);
+        self.snapshot.apply(Position { lsn, ..saved }, draft.into_pages());
         self.note_saved_by_pen();
-        Ok(())
-    }
-
-    /// No later call could repeat the wait, so this one outlasts refusals that may pass.
-    pub async fn close(&mut self) -> Result<(), Failure> {
-        self.link.renew_token();
-        self.lock.release().await;
-        if let (Some(pen), Some(lsn)) = (&self.pen, self.confirmed)
-            && let Err(error) = pen.save_despite_refusals(lsn).await
-            && error.code.is_retryable()
-        {
-            return Err(error.into());
-        }
-        self.save_confirmed().await
-    }
-
-    /// Saves the commits that only this process could send again.
-    pub async fn save_confirmed(&mut self) -> Result<(), Failure> {
-        if self.pen.as_ref().is_some_and(|pen| self.confirmed > Some(pen.durable().lsn)) {
-            self.lock.release().await;
-            self.put_down_pen().await?;
-        }
         Ok(())
     }
 
@@ -312,15 +245,9 @@ impl Database {
         let mut has_met_conflict = false;
         if let Err(error) = pen.save().await {
             has_met_conflict = error.code == ErrorCode::Conflict;
-            let has_only_copy = self.confirmed > Some(pen.durable().lsn);
-            if error.code.is_retryable() || may_pass(&error) && has_only_copy {
+            if error.code.is_retryable() {
                 return Err(error.into());
             }
-        }
-        if let Some(lsn) = self.confirmed
-            && self.fate(pen, lsn).await? != Fate::Saved
-        {
-            return Err(Failure::Lost(lsn));
         }
         let fate = match self.in_doubt {
             Some(lsn) if has_met_conflict => Some(self.settle(pen, lsn).await?),
@@ -329,9 +256,9 @@ impl Database {
         };
         let Progress { generation, durable, .. } = pen.progress();
         self.seen = (generation, durable);
-        let last_commit = self.in_doubt.filter(|_| fate == Some(Fate::Saved)).or(self.confirmed);
+        let last_commit = self.in_doubt.filter(|_| fate == Some(Fate::Saved));
         self.snapshot.note_witness(pen.witness(durable.lsn.max(last_commit.unwrap_or_default())));
-        (self.pen, self.confirmed, self.in_doubt) = (None, None, None);
+        (self.pen, self.in_doubt) = (None, None);
         Ok(fate)
     }
 

@@ -222,7 +222,10 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
         super_journal::withdraw(file);
         // A connection that is closing can run no statement.
         (*file.cast::<File>()).locking_mode = LockingMode::StaysNormal;
-        let code = with(file, SQLITE_IOERR_CLOSE, |connection| connection.close().map(ok));
+        let code = with(file, SQLITE_IOERR_CLOSE, |connection| {
+            connection.let_other_writers_pass();
+            Ok(SQLITE_OK)
+        });
         file.cast::<File>().drop_in_place();
         code
     })

@@ -64,7 +64,7 @@ impl<T> Guarded<T> {
         let state = self.state.as_mut().ok_or(otherwise)?;
         let outcome = catch_unwind(AssertUnwindSafe(|| call(state)));
         outcome.unwrap_or(Err(Failure::Panicked)).map_err(|failure| {
-            if matches!(failure, Failure::Panicked | Failure::Lost(_)) {
+            if failure == Failure::Panicked {
                 let state = self.state.take();
                 _ = catch_unwind(AssertUnwindSafe(|| drop(state)));
             }

@@ -7,13 +7,11 @@ use libsqlite3_sys::SQLITE_IOERR;
 use super::guard::Guarded;
 use super::schema::Schema;
 use crate::connection::Connection;
-use crate::pen::Confirm;
 
 pub enum Pragma {
     Lsn,
     Fetched,
     Error,
-    Synchronous(Confirm),
     /// The setting is not allowed, and SQLite is to report the present one instead.
     Declined,
     ResetSchemas,
@@ -45,14 +43,6 @@ pub fn read(schema: &Schema, name: &str, value: Option<&str>) -> Result<Pragma, 
             schema.run_pragma("locking_mode=normal")?;
             Pragma::Declined
         }
-        // Syncs do not say which level they are for. SQLite refuses a change within a transaction,
-        // or if it then cannot read the schemas, and a lax level that it refuses must not count.
-        ("synchronous", Some(level)) if schema.is_between_transactions() => match level {
-            "off" | "0" | "normal" | "1" => {
-                schema.load_all().map(|()| Pragma::Synchronous(Confirm::Ingested))?
-            }
-            _ => Pragma::Synchronous(Confirm::Durable),
-        },
         _ => Pragma::LeftToSqlite,
     })
 }
@@ -86,10 +76,6 @@ impl Pragma {
             Pragma::Error => {
                 Some(guarded.last_failure.as_ref().map_or("none".into(), ToString::to_string))
             }
-            Pragma::Synchronous(confirm) => guarded.call(SQLITE_IOERR, |connection| {
-                connection.confirm = confirm;
-                Ok(None)
-            })?,
             Pragma::Declined | Pragma::ResetSchemas | Pragma::LeftToSqlite => None,
         })
     }

@@ -345,12 +345,6 @@ impl Schema {
         }
     }
 
-    /// Has SQLite read the schemas of all the connection's databases, unless it has already. As
-    /// for [`Schema::run_pragma`], nothing of the file may be borrowed.
-    pub fn load_all(&self) -> Result<(), c_int> {
-        self.run("PRAGMA main.synchronous").map(drop)
-    }
-
     /// As for [`Schema::run_pragma`], nothing of the file may be borrowed.
     pub fn run(&self, sql: &str) -> Result<Option<String>, c_int> {
         unsafe extern "C" fn keep(

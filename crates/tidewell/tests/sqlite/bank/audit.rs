@@ -28,7 +28,7 @@ pub fn broken_promises(record: &Record, order: &[u64]) -> Vec<String> {
     let mut last_places = vec![None];
     for id in &record.saved {
         if !places.contains_key(id) {
-            broken.push(format!("transfer {id} was confirmed under FULL, and is lost"));
+            broken.push(format!("transfer {id} was confirmed, and is lost"));
         }
         last_places.push(last_places[last_places.len() - 1].max(places.get(id)));
     }

@@ -11,10 +11,8 @@ use super::ledger::{Attempt, Outcome, Record, SUMMARY, transfer};
 use crate::rig::Rig;
 use crate::shell::{BUSY, PATIENCE, Process, Shell};
 
-/// Each writer's level, and what its commits count as.
-pub const WRITERS: [(&str, Outcome); 8] = [FULL, FULL, NORMAL, FULL, FULL, NORMAL, FULL, FULL];
-const FULL: (&str, Outcome) = ("FULL", Outcome::Saved);
-const NORMAL: (&str, Outcome) = ("NORMAL", Outcome::Ingested);
+/// Each writer's level.
+pub const WRITERS: [&str; 8] = ["FULL", "FULL", "NORMAL", "FULL", "FULL", "NORMAL", "FULL", "FULL"];
 
 /// So small a cache sends even the accounts back to the server again and again.
 const NAME: &str = "bank?cache_mb=1";
@@ -50,7 +48,7 @@ impl Clients {
     }
 
     pub async fn write(&self, rig: &Rig, writer: usize, seed: u64) {
-        let (level, confirmed) = WRITERS[writer];
+        let level = WRITERS[writer];
         let mut random = fastrand::Rng::with_seed(seed ^ (writer as u64 + 1) << 32);
         let mut ids = (writer as u64..).step_by(WRITERS.len());
         while !self.stop.is_cancelled() {
@@ -61,10 +59,10 @@ impl Clients {
             self.processes.lock().unwrap()[writer] = Some(shell.process());
             while !self.stop.is_cancelled() {
                 let id = ids.next().unwrap();
-                if self.attempt(&mut shell, id, confirmed, &mut random).await == Outcome::Unknown {
+                if self.attempt(&mut shell, id, &mut random).await == Outcome::Unknown {
                     break;
                 }
-                // Under constant contention, no `NORMAL` commit would be confirmed early.
+                // Under constant contention, no writer would ever follow its own commit.
                 let longest_rest_ms = if random.u8(..8) == 0 { 400 } else { 10 };
                 sleep(Duration::from_millis(random.u64(..longest_rest_ms))).await;
             }
@@ -72,20 +70,14 @@ impl Clients {
         }
     }
 
-    async fn attempt(
-        &self,
-        shell: &mut Shell,
-        id: u64,
-        confirmed: Outcome,
-        random: &mut fastrand::Rng,
-    ) -> Outcome {
+    async fn attempt(&self, shell: &mut Shell, id: u64, random: &mut fastrand::Rng) -> Outcome {
         let began_after = self.record.borrow().saved.len();
         let statements = transfer(id, random);
         let begin = if random.bool() { "BEGIN IMMEDIATE;" } else { &format!("BEGIN; {SUMMARY}") };
         let (end, outcome) = if random.u8(..10) == 0 {
             ("ROLLBACK;", Outcome::Refused)
         } else {
-            ("COMMIT;", confirmed)
+            ("COMMIT;", Outcome::Saved)
         };
         let outcome = match shell.run(&format!("{begin} {statements} {end}")).await {
             Ok(_) => outcome,

@@ -35,10 +35,8 @@ pub fn transfer(id: u64, random: &mut fastrand::Rng) -> String {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
-    /// Confirmed under `FULL`.
+    /// Confirmed, under any level.
     Saved,
-    /// Confirmed under `NORMAL`.
-    Ingested,
     /// Busy, or rolled back on purpose.
     Refused,
     /// An I/O error, or the writer was killed.
