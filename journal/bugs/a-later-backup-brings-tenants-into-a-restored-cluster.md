@@ -8,20 +8,20 @@ used such a name itself, its indexes are overwritten.
 
 ## The cause
 
-The adoption cannot know those names, so they begin at index 1 in both clusters.
+The adoption cannot know those names, so they began at index 1 in both clusters.
 
 ## The fix
 
-It is open. Every reader of a head would have to ignore those below the label's floor, and a name's
-first index would have to lie above it. A moved cluster has a floor too, with sound heads below it, and
-servers of two versions would choose different keys for a first index. So this needs a new field in the
-label and a change of the protocol. Neither has been tried.
+The adoption of a backup writes the cluster's first generation into the label. New names begin at 1,000
+times that number, and lower indexes and objects of lower generations do not count.
+[The design](../where-a-restored-cluster-begins.md) has the options, and says which clusters stay exposed.
 
 ## The test
 
-In the index's `tests/remote/backup/only_copy/open_bugs.rs`:
-`a_later_backup_of_the_former_cluster_brings_no_tenant_into_a_restored_one`. It is expected to fail.
+In the index's `tests/remote/backup/only_copy/generations.rs`, the two tests whose names start with
+`a_later_backup_of_the_former_cluster`.
 
 ## What it cost
 
-Nothing yet.
+Earlier versions refuse a bucket that this one has restored. A new name in such a bucket is swept as if
+it had had an earlier tenant, at five listings for each sweep.

@@ -12,18 +12,24 @@ first backup then failed to copy it, and its adoption gave `no_such_tenant`. Thi
 
 ## The cause
 
-`has_successor` takes any origin whose incarnation is above the copy's generation for another
-tenant. This comes from reading.
+`has_successor` took any origin whose incarnation was above the copy's generation for another
+tenant. It likewise disowned an origin below the copy's namespace, although the copy itself may have
+been restored from there.
 
 ## The fix
 
-None has been tried yet. It could compare the namespace of that incarnation's attach index with the
-copy's. Undoing the commit would bring four losses back.
+The run traces both the head and the copy back through the name's attach indexes, in
+`backup/lineage.rs`. It marks the copy as deleted only if the two go back to different creations.
+A source that cannot be traced, such as another cluster's backup, counts as the same tenant unless it
+is older than the copy's creation.
 
 ## The test
 
-`adoption_deletes_a_tenant_restored_from_another_backup.py`, expected to fail.
+In the index's `tests/remote/backup/only_copy/runs.rs`:
+`a_purged_tenant_that_was_restored_from_a_newer_backup_is_adopted_with_its_earlier_copy`, and the same
+for an older backup.
 
 ## What it cost
 
-Nothing yet.
+One GET for each attachment of a name whose tenant fails to be copied and has a new namespace. If such
+a tenant came from another cluster's backup, an adoption may serve the name's earlier copy.

@@ -11,17 +11,21 @@ bucket as a mixture. This began with `67d71686`.
 
 ## The cause
 
-`is_fit_to_keep` takes a copied head without an entry in the manifest for a purged parent's. This
-comes from reading.
+The adoption took a copied head without an entry in the manifest for a purged parent's. But that
+manifest belonged to the backup from which the cluster had been restored, and said nothing of later
+tenants.
 
 ## The fix
 
-None has been tried yet. Copying the whole backup back avoids it.
+The manifest judges only heads that a run of its own backup has announced or recorded. Any other copied
+head need only be whole. For a manifest from before announcements, a head's generation must be above
+the time of the run.
 
 ## The test
 
-`cluster_with_one_repaired_tenant_cannot_be_moved.py`, expected to fail.
+In the index's `tests/remote/backup/only_copy/provenance.rs`:
+`a_restored_cluster_can_be_moved_after_a_new_tenant_was_repaired_from_another_backup`.
 
 ## What it cost
 
-Nothing yet.
+One listing in such an adoption.

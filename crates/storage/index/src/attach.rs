@@ -114,7 +114,7 @@ pub async fn attach(
             // The last try lost to nobody, so the store is at fault. Do not spin.
             store.pause(u32::MAX).await;
         }
-        if number == 1 {
+        if number == indexes.first_number() {
             indexes.create_name_key().await;
         }
         let confirmed = match options.force {
@@ -170,7 +170,7 @@ async fn read_base(
         Some(Head { number, .. }) => {
             Root::empty(Header { number, ..Header::unused(tenant.clone()) })
         }
-        None => Root::empty(Header::unused(tenant.clone())),
+        None => indexes.unused(),
     };
     let mut stored = root.header.generation;
     if options.force.is_some() {

@@ -7,6 +7,7 @@
 mod adopt;
 mod announcement;
 mod error;
+mod lineage;
 pub(crate) mod manifest;
 mod needed;
 mod provenance;

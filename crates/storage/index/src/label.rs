@@ -54,6 +54,10 @@ pub struct Label {
     /// A former cluster may have used the generations up to this one, so no attach uses them again.
     #[serde(skip)]
     pub generation_floor: Generation,
+    /// The generation at which the cluster was restored from a backup, or else 0. A name whose keys
+    /// are all of lower generations is the former cluster's, and counts as unused (rule 17).
+    #[serde(skip)]
+    pub first_generation: Generation,
 }
 
 /// What a process has been told about its cluster.
@@ -79,7 +83,13 @@ impl Label {
             claim: None,
             series: None,
             generation_floor: Generation(0),
+            first_generation: Generation(0),
         }
+    }
+
+    /// The same label for a backup, in which the manifest alone says which indexes count.
+    fn for_backup(self) -> Label {
+        Label { is_backup: true, first_generation: Generation(0), ..self }
     }
 
     /// Whether `url` is the cluster's bucket, or for a backup the bucket that it copies.
@@ -198,8 +208,7 @@ pub(crate) async fn label_as_backup(
     source: &Label,
     series: Nonce,
 ) -> Result<Label, LabelError> {
-    let new =
-        Label { is_backup: true, series: Some(series), endpoints: Vec::new(), ..source.clone() };
+    let new = Label { series: Some(series), endpoints: Vec::new(), ..source.clone().for_backup() };
     let newest = read_newest(store).await?;
     // Earlier versions gave a backup's label the key of a cluster's first.
     let must_move = matches!(&newest, Some(Newest { number: 1, label: Ok(label) })
@@ -245,6 +254,7 @@ impl Newest {
     }
 }
 
+/// It also tells `store` where the cluster began, so all who have read the label find the same heads.
 async fn read_newest(store: &Store) -> Result<Option<Newest>, ReadError> {
     let listed = store.list(None, LABELS, Tries::Many).await;
     let listed = listed.map_err(|why| ReadError::unavailable(LABELS, why))?;
@@ -252,7 +262,11 @@ async fn read_newest(store: &Store) -> Result<Option<Newest>, ReadError> {
         return Ok(None);
     };
     let vanished = || ReadError::unavailable(&key_of(number), "it is listed, but not found");
-    read_number(store, number).await?.ok_or_else(vanished).map(Some)
+    let newest = read_number(store, number).await?.ok_or_else(vanished)?;
+    if let Ok(label) = &newest.label {
+        store.set_first_generation(label.first_generation);
+    }
+    Ok(Some(newest))
 }
 
 async fn read_number(store: &Store, number: u64) -> Result<Option<Newest>, ReadError> {

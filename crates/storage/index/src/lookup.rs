@@ -87,7 +87,8 @@ impl Indexes<'_> {
         }
     }
 
-    /// The highest generation that has a layer or a chunk under this name.
+    /// The highest generation that has a layer or a chunk under this name, unless it is a former
+    /// cluster's.
     pub(crate) async fn newest_object(self) -> Result<Option<Generation>, ReadError> {
         let writer_of = |key: &str| {
             let generation = keys::parse_object(key)?.generation;
@@ -95,6 +96,7 @@ impl Indexes<'_> {
         };
         let prefix = keys::objects_of(self.tenant);
         let writers = self.store.list_groups(self.request(Operation::List, &prefix, 0), writer_of);
-        Ok(writers.await.map_err(|why| ReadError::unavailable(&prefix, why))?.pop_last())
+        let newest = writers.await.map_err(|why| ReadError::unavailable(&prefix, why))?.pop_last();
+        Ok(newest.filter(|&newest| newest >= self.store.first_generation()))
     }
 }

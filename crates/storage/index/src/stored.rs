@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::errors::{Corruption, IndexError, MARKED_DAMAGED, Required};
 use crate::index::{
     Chunk, ChunkRef, Header, Index, IndexBudget, LayerMap, NoRoom, Root, decode_chunk, decode_root,
+    first_number_after_loss,
 };
 use crate::keys;
 
@@ -61,6 +62,19 @@ impl<'a> Indexes<'a> {
         Request { operation, lane: Lane::Index, tenant: Some(self.tenant), key, bytes, tries }
     }
 
+    /// The number of a name's first index. Those below it are a former cluster's, and are no heads.
+    pub(crate) fn first_number(self) -> u64 {
+        first_number_after_loss(self.store.first_generation()).max(1)
+    }
+
+    /// What the name's first index follows. It is never stored.
+    pub(crate) fn unused(self) -> Root {
+        Root::empty(Header {
+            number: self.first_number() - 1,
+            ..Header::unused(self.tenant.clone())
+        })
+    }
+
     /// The head's number and its entry in the listing, without reading it.
     pub(crate) async fn list_head(self) -> Result<Option<(u64, Listed)>, ReadError> {
         let prefix = keys::indexes_of(self.tenant);
@@ -75,6 +89,7 @@ impl<'a> Indexes<'a> {
             stray = page.last().map(|listed| listed.key.clone());
             let head = page.into_iter().find_map(|it| Some((keys::parse_index(&it.key)?.1, it)));
             if head.is_some() || !more {
+                let head = head.filter(|(number, _)| *number >= self.first_number());
                 return self.in_time(began).map(|()| head);
             }
         }

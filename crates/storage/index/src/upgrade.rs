@@ -212,7 +212,10 @@ async fn upgrade_name(
         tokio::try_join!(biased; list_markers(indexes), indexes.newest_object())?;
     let evidence = Evidence { markers, newest_object };
     let (root, outcome) = convert(&previous.header, old, &evidence, Nonce(indexes.store.nonce()));
-    if previous.header.number == 0 || has_diverged || improves_on(&root, &previous) {
+    if previous.header.number < indexes.first_number()
+        || has_diverged
+        || improves_on(&root, &previous)
+    {
         // If the key is taken, an earlier attempt or another run has created the index.
         put(indexes, &root.header.key(), root.encode(), Condition::Absent).await?;
     }
@@ -237,7 +240,7 @@ async fn root_to_follow(
 ) -> Result<ControlFlow<Outcome, (Root, bool)>, LabelError> {
     use ControlFlow::{Break, Continue};
     if !has_index && !was_converted(indexes).await? {
-        return Ok(Continue((Root::empty(Header::unused(indexes.tenant.clone())), false)));
+        return Ok(Continue((indexes.unused(), false)));
     }
     let head = match indexes.read_head(None).await?.map(|head| head.root) {
         None => return Ok(Break(Outcome::Damaged(ALL_INDEXES_MISSING))),

@@ -3,12 +3,12 @@
 //! A retry sends the same request. Whoever wants to send a different one starts over.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tidewell_types::{TenantName, WriteProgress};
+use tidewell_types::{Generation, TenantName, WriteProgress};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -56,6 +56,7 @@ pub(crate) struct Shared {
     pub(crate) hedging: Mutex<Hedging>,
     pub(crate) metrics: Metrics,
     pins: Pins,
+    first_generation: AtomicU64,
     request_counts: RequestCounts,
     /// One permit for each byte of [`StoreOptions::copy_memory_bytes`].
     copy_memory: Semaphore,
@@ -109,6 +110,7 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
+            first_generation: AtomicU64::new(0),
             request_counts: RequestCounts::default(),
             copy_memory: Semaphore::new(options.copy_memory_bytes as usize),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
@@ -179,6 +181,17 @@ impl Store {
     /// The dropped layers that readers in this process still hold.
     pub fn pins(&self) -> &Pins {
         &self.0.pins
+    }
+
+    /// The generation with which the bucket's cluster began, if that cluster was restored from a
+    /// backup. It is 0 otherwise, and until the bucket's label has been read.
+    pub fn first_generation(&self) -> Generation {
+        Generation(self.0.first_generation.load(Ordering::Acquire))
+    }
+
+    /// Records what the label says of [`Store::first_generation`].
+    pub fn set_first_generation(&self, generation: Generation) {
+        self.0.first_generation.store(generation.0, Ordering::Release);
     }
 
     /// Waits until a copy to this store may hold `bytes`. One that needs all the memory runs alone.

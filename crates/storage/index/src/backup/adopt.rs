@@ -147,6 +147,8 @@ impl<'a> Adoption<'a> {
         if !creations.buffer_unordered(NAMES_IN_FLIGHT).try_all(std::future::ready).await? {
             return Err(succession.overtaken().into());
         }
+        // A later backup of the former cluster may have names that this one lacks.
+        succession.first_generation = floor;
         // A name may lose every index and receipt. A forced attach then knows only the floor.
         let highest = places.iter().map(|it| it.generation).fold(floor, Ord::max);
         succession.generation_floor = Generation(highest.0.saturating_add(FORCED_GENERATION_ROOM));

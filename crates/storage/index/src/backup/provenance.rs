@@ -4,7 +4,7 @@
 //! an interrupted run leaves heads beyond the manifest. The evidence is what no run copies: name keys,
 //! indexes that have no tenant, and an attach index unless it is the head at that moment.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_store::{Found, ReadError, Store, Tries};
@@ -72,11 +72,7 @@ pub(super) async fn find_servers_head(
             return Ok(None);
         }
         let head = Box::pin(name.indexes.read_head(None)).await?;
-        // The versions that name the cluster in a manifest also announce what they copy.
-        let recorded = announced.get(&tenant).max(manifest.other_names.get(&tenant)).copied();
-        let recorded = recorded.max(name.entry.map(|entry| entry.receipt.generation));
-        let is_unannounced =
-            |head: &Header| manifest.cluster.is_some() && Some(head.generation) > recorded;
+        let is_unannounced = |head: &Header| is_unannounced(head, manifest, announced);
         let is_servers = match (head.map(|it| it.root), label.filter(|it| !it.is_backup)) {
             (Some(Ok(root)), _) if is_by_adoption(&root.header) => false,
             (Some(Ok(root)), None) if !has_clusters_label => {
@@ -100,6 +96,7 @@ pub(super) async fn find_servers_head(
 /// It then writes the name keys that are missing.
 pub(super) async fn keep_copied_heads(store: &Store, url: &str) -> Result<(), BackupError> {
     let manifest = &read_manifest(store, url).await?;
+    let announced = &read_announced(store).await?;
     let with_key = &BTreeSet::from_iter(list_names(store).await?);
     let mixed = |tenant| BackupError::Mixed { url: url.to_owned(), tenant };
     let check = |tenant: TenantName| async move {
@@ -109,7 +106,14 @@ pub(super) async fn keep_copied_heads(store: &Store, url: &str) -> Result<(), Ba
         };
         let is_copied = !with_key.contains(&tenant) && root.header.state == IndexState::Live
             || name.lacks_attach_indexes(&root.header).await?;
-        if is_copied && !name.is_fit_to_keep(&root.header).await? {
+        // A restored cluster's generations are times, which tells for an earlier version's manifest.
+        let is_younger = manifest.number > 0 && root.header.generation.0 > manifest.started_unix_ms;
+        let is_from_another_backup = is_unannounced(&root.header, manifest, announced)
+            || manifest.cluster.is_none() && is_younger;
+        if is_copied
+            && (!is_from_another_backup && name.is_deleted_tenants(&root.header).await?
+                || !name.is_whole(&root.header).await?)
+        {
             return Err(mixed(tenant));
         }
         Ok((root.header.number > name.copied_number(), is_copied.then_some(tenant)))
@@ -141,6 +145,19 @@ async fn read_manifest(store: &Store, url: &str) -> Result<Manifest, ReadError> 
         Err(BackupError::Index(IndexError::Unavailable(why))) => Err(why),
         manifest => Ok(manifest.ok().flatten().unwrap_or_default()),
     }
+}
+
+/// Whether no run of this backup can have copied `head`. The versions that name the cluster in a
+/// manifest also announce what they copy.
+fn is_unannounced(
+    head: &Header,
+    manifest: &Manifest,
+    announced: &BTreeMap<TenantName, Generation>,
+) -> bool {
+    let tenant = head.tenant();
+    let copied = manifest.entries.get(tenant).map(|entry| &entry.receipt.generation);
+    let recorded = announced.get(tenant).max(manifest.other_names.get(tenant)).max(copied);
+    manifest.cluster.is_some() && Some(&head.generation) > recorded
 }
 
 fn is_by_adoption(header: &Header) -> bool {
@@ -217,10 +234,11 @@ impl<'a> Name<'a> {
     }
 
     /// A head without an entry may be a purged parent's, which was copied for the sake of a branch.
-    async fn is_fit_to_keep(self, head: &Header) -> Result<bool, IndexError> {
-        if self.entry.is_none_or(|it| it.is_deleted) && !self.has_committed_here(head).await? {
-            return Ok(false);
-        }
+    async fn is_deleted_tenants(self, head: &Header) -> Result<bool, ReadError> {
+        Ok(self.entry.is_none_or(|it| it.is_deleted) && !self.has_committed_here(head).await?)
+    }
+
+    async fn is_whole(self, head: &Header) -> Result<bool, IndexError> {
         match Box::pin(check_objects(self.indexes, head.number)).await {
             Err(IndexError::Corrupt(_)) => Ok(false),
             checked => checked.map(|()| true),

@@ -19,11 +19,12 @@ use tidewell_types::{Error, Generation, IndexState, Malformed, TenantName};
 use tokio::sync::Semaphore;
 
 use super::announcement::{announce, highest_of_each};
+use super::lineage::Lineage;
 use super::manifest::Entry;
 use super::needed::{KeptObjects, Needed};
 use super::{Backup, BackupError};
 use crate::errors::{Corruption, IndexError, ROLLED_BACK, Required};
-use crate::index::{Header, Index, RestoredFrom, Root};
+use crate::index::{Header, Index, Root};
 use crate::keys;
 use crate::layer_copy::{COPIES_IN_FLIGHT, checksum_of_stored, copy_layer_if};
 use crate::restore::find_newest_undamaged;
@@ -116,32 +117,9 @@ impl<'a> TenantCopy<'a> {
         if !self.follows_another_tenant(&header).await.ok()? {
             return Some(false);
         }
-        match self.origin_of(&header, earlier.number).await.ok()? {
-            // A purged tenant that is restored has a new namespace too.
-            Some(from) if from.incarnation.0 <= earlier.generation.0 => {
-                let copy = self.earlier?.read_root(self.to).await.ok()?.header;
-                Some(from.incarnation.0 < copy.namespace.created.0)
-            }
-            _ => Some(true),
-        }
-    }
-
-    /// What the tenant of `head`, which began after index `after`, was first restored from. Later
-    /// restores replace that field, but the tenant's oldest attach index still has it.
-    async fn origin_of(
-        &self,
-        head: &Header,
-        after: u64,
-    ) -> Result<Option<RestoredFrom>, ReadError> {
-        for ancestor in self.from.ancestry_back_to(head, after).await? {
-            if ancestor.attach_number > after
-                && let Found::Whole(_, root) = self.from.read(ancestor.attach_number).await?
-                && root.header.namespace == head.namespace
-            {
-                return Ok(root.header.restored_from);
-            }
-        }
-        Ok(head.restored_from)
+        let copy = self.earlier?.read_root(self.to).await.ok().map(|root| root.header);
+        let lineage = Lineage::read(self.from, &header, copy.as_ref()).await.ok()?;
+        lineage.are_unrelated(&header, copy.as_ref(), earlier.generation)
     }
 
     /// Returns `None` if the name has no tenant.

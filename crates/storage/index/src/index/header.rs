@@ -42,7 +42,7 @@ pub struct Header {
     pub incarnation: Incarnation,
     /// The generation of the attachment that wrote the index.
     pub generation: Generation,
-    /// The index's number. A name's first is 1.
+    /// The index's number. A name's first is 1, except in a restored cluster.
     pub number: u64,
     /// Whether the name has a tenant.
     pub state: IndexState,

@@ -25,6 +25,8 @@ pub(crate) struct Succession<'a> {
     pub(crate) former: Result<Label, LabelError>,
     /// The time at which it began, which is above every generation of the former cluster (rule 15).
     pub(crate) generation_floor: Generation,
+    /// As [`Label::first_generation`]. A cluster that is only moved keeps its own.
+    pub(crate) first_generation: Generation,
 }
 
 /// Gives the bucket to a new cluster: a new id, this URL, and only this endpoint. It also replaces a
@@ -57,14 +59,15 @@ impl<'a> Succession<'a> {
         });
         let now_ms = store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
         let generation_floor = Generation(now_ms.max(former_floor));
-        Ok(Succession { store, url, number, last, former, generation_floor })
+        let first_generation = former.as_ref().map_or(Generation(0), |it| it.first_generation);
+        Ok(Succession { store, url, number, last, former, generation_floor, first_generation })
     }
 
     /// Writes a label that admits no server, and that stops backups and earlier adoptions.
     pub(crate) async fn claim(&mut self) -> Result<(), LabelError> {
         let former = self.former.clone().unwrap_or_else(|_| Label::new(self.store, self.url, None));
         let claim = Some(Nonce(self.store.nonce()));
-        self.append(Label { is_backup: true, claim, ..former }).await.map(drop)
+        self.append(Label { claim, ..former.for_backup() }).await.map(drop)
     }
 
     /// Fails unless the label that it has last read or written is still in force.
@@ -77,7 +80,7 @@ impl<'a> Succession<'a> {
     pub(crate) async fn finish(mut self, name: Option<&str>) -> Result<Label, LabelError> {
         let former_name = self.former.as_ref().ok().and_then(|label| label.name.as_deref());
         let label = Label::new(self.store, self.url, name.or(former_name));
-        self.append(label).await
+        self.append(Label { first_generation: self.first_generation, ..label }).await
     }
 
     async fn append(&mut self, label: Label) -> Result<Label, LabelError> {

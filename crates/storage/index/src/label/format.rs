@@ -8,16 +8,32 @@ use super::Label;
 
 /// The format of the whole bucket. Format 1 had one mutable root for each name, and no such line.
 const FORMAT: u64 = 2;
+/// The format of a bucket whose names do not begin at index 1. A server that knows only format 2
+/// would write indexes there that no other server counts.
+const RESTORED_FORMAT: u64 = 3;
 
 pub(super) fn encode(label: &Label, number: u64) -> Bytes {
-    let Label { id, url, name, endpoints, is_backup, claim, series, generation_floor } = label;
-    let mut text = format!("format {FORMAT}\nnumber {number}\nid {id}\nstore {url}\n");
+    let Label {
+        id,
+        url,
+        name,
+        endpoints,
+        is_backup,
+        claim,
+        series,
+        generation_floor,
+        first_generation,
+    } = label;
+    let is_restored = first_generation.0 > 0;
+    let format = if is_restored { RESTORED_FORMAT } else { FORMAT };
+    let mut text = format!("format {format}\nnumber {number}\nid {id}\nstore {url}\n");
     text.extend(name.iter().map(|name| format!("name {name}\n")));
     text.extend(endpoints.iter().map(|endpoint| format!("endpoint {endpoint}\n")));
     text.extend(is_backup.then_some("kind backup\n"));
     text.extend(claim.map(|claim| format!("claim {claim}\n")));
     text.extend(series.map(|series| format!("series {series}\n")));
     text.extend((generation_floor.0 > 0).then(|| format!("floor {generation_floor}\n")));
+    text.extend(is_restored.then(|| format!("first {first_generation}\n")));
     Fields::seal(&text)
 }
 
@@ -26,8 +42,8 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
     let fields = Fields::verify(body)?;
     let required = |name| fields.values(name).next().ok_or(Malformed("a line is missing"));
     match required("format")?.parse::<u64>() {
-        Ok(FORMAT) => {}
-        Ok(format) if format > FORMAT => return Err(Malformed::LATER_FORMAT),
+        Ok(FORMAT | RESTORED_FORMAT) => {}
+        Ok(format) if format > RESTORED_FORMAT => return Err(Malformed::LATER_FORMAT),
         _ => return Err(Malformed("its format is not valid")),
     }
     if required("number")?.parse() != Ok(number) {
@@ -36,6 +52,7 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
     let claim = fields.values("claim").next().map(str::parse).transpose();
     let series = fields.values("series").next().map(str::parse).transpose();
     let floor = fields.values("floor").next().unwrap_or("0").parse();
+    let first = fields.values("first").next().unwrap_or("0").parse();
     Ok(Label {
         id: required("id")?.parse().map_err(|_| Malformed("its id is not valid"))?,
         url: required("store")?.to_owned(),
@@ -45,6 +62,7 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
         claim: claim.map_err(|_| Malformed("its claim is not valid"))?,
         series: series.map_err(|_| Malformed("its series is not valid"))?,
         generation_floor: floor.map_err(|_| Malformed("its floor is not valid"))?,
+        first_generation: first.map_err(|_| Malformed("its first generation is not valid"))?,
     })
 }
 

@@ -92,7 +92,7 @@ async fn a_damaged_label_is_not_passed_over_and_only_an_adoption_replaces_it() {
 #[tokio::test(start_paused = true)]
 async fn a_label_of_a_later_format_is_not_even_adopted() {
     let bucket = TestBucket::new(0);
-    let text = "format 3\n";
+    let text = "format 4\n";
     bucket.plant(FIRST, format!("{text}crc32c {:08x}\n", checksum(text.as_bytes())));
     let refusal = LabelError::LaterFormat { url: URL.into() };
     assert_eq!(adopt_label(&bucket.store(), URL, None).await, Err(refusal.clone()));

@@ -1,6 +1,7 @@
 //! A restored cluster uses no name, generation or number of its forerunner or of a lost history.
 
 use tidewell_index::{AttachError, TenantChange};
+use tidewell_types::Generation;
 
 use super::*;
 
@@ -65,4 +66,51 @@ async fn a_forced_change_skips_the_lost_numbers_although_the_generation_is_ahead
 #[tokio::test(start_paused = true)]
 async fn a_forced_change_that_knows_only_the_floor_skips_the_lost_numbers() {
     assert_skips_lost_numbers(true).await;
+}
+
+/// A restored cluster, and a later backup of its forerunner. Only that backup has the tenant.
+async fn restored_before_the_tenant() -> (Site, owner::Backup) {
+    let former = Site::new(1, 1).await;
+    let (whole, restored) = (owner::Backup::of(&former.live), TestBucket::new(2));
+    for prefix in [keys::INDEXES, keys::NAMES, keys::OBJECTS] {
+        lose_all(&former.live, prefix);
+    }
+    let (store, other) = (former.live.store(), "other".parse().unwrap());
+    tidewell_index::attach(&store, &other, Generation(1), Default::default()).await.unwrap();
+    former.back_up_to(&restored).await.unwrap();
+    whole.copy_over(&former.live);
+    former.back_up().await;
+    adopt(&restored.store(), LIVE, None).await.unwrap();
+    let later = owner::Backup::of(&former.vault);
+    (Site { live: restored, vault: TestBucket::new(3), ..former }, later)
+}
+
+/// Creates or attaches the tenant as a server would, which reads the label first.
+async fn attach_above_the_floor(bucket: &Arc<TestBucket>, url: &str) -> Owner {
+    let store = bucket.client().store();
+    let floor = read_label(&store, url).await.unwrap().generation_floor;
+    Owner::attach(store, floor.0 + 1).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_backup_of_the_former_cluster_overwrites_no_tenant_of_a_restored_one() {
+    let (site, later) = restored_before_the_tenant().await;
+    let mut owner = attach_above_the_floor(&site.live, LIVE).await;
+    owner.commit(owner.plan_inline("only here".into())).await.unwrap();
+    assert!(site.live.object(&keys::name(&tenant())).is_some());
+    later.copy_over(&site.live);
+    assert_eq!(site.live_contents().await, ["only here"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_backup_of_the_former_cluster_brings_no_tenant_into_a_restored_one() {
+    for url in [LIVE, "s3://moved"] {
+        let (site, later) = restored_before_the_tenant().await;
+        later.copy_over(&site.live);
+        assert_eq!(site.back_up().await, BackupReport::default());
+        if url != LIVE {
+            adopt(&site.live.store(), url, None).await.unwrap();
+        }
+        assert_eq!(attach_above_the_floor(&site.live, url).await.durable(), 0);
+    }
 }

@@ -160,3 +160,20 @@ async fn a_repaired_cluster_without_name_keys_is_not_set_back_when_it_loses_its_
         assert_eq!(site.live_contents().await, newer);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_cluster_can_be_moved_after_a_new_tenant_was_repaired_from_another_backup() {
+    let former = Site::new(1, 1).await;
+    delete(&former.live.store(), 2, None).await;
+    let site = Site { live: TestBucket::new(2), ..Site::new(3, 1).await };
+    former.back_up_to(&site.live).await.unwrap();
+    adopt(&site.live.store(), LIVE, None).await.unwrap();
+    let young = serve(&site.live).await;
+    site.back_up().await;
+    lose_all(&site.live, keys::INDEXES);
+    for key in site.vault.keys().iter().filter(|key| key.starts_with(keys::INDEXES)) {
+        site.live.restore(key, site.vault.version(key));
+    }
+    adopt(&site.live.store(), COPY, None).await.unwrap();
+    assert_eq!(site.live_contents().await, young);
+}

@@ -210,3 +210,38 @@ async fn a_purged_tenant_that_was_restored_twice_is_adopted_with_its_earlier_cop
     adopt(&site.vault.store(), VAULT, None).await.unwrap();
     assert_eq!(contents_of(&site.vault).await, copied);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_tenant_that_was_restored_from_a_newer_backup_is_adopted_with_its_earlier_copy() {
+    let site = Site::new(1, 1).await;
+    let (weekly, store) = (TestBucket::new(2), site.live.store());
+    site.back_up_to(&weekly).await.unwrap();
+    let copied = site.live_contents().await;
+    delete(&store, 2, Some(Duration::from_hours(1))).await;
+    change(&store, 3, TenantChange::Undelete(None)).await.unwrap();
+    site.back_up().await;
+    delete(&store, 4, None).await;
+    change(&store, 5, restore_of(&site.vault, site.backed_up_index().await)).await.unwrap();
+    lose_a_new_layer(&site, 6).await;
+    assert_eq!(site.back_up_to(&weekly).await.unwrap().failed.len(), 1);
+    adopt(&weekly.store(), VAULT, None).await.unwrap();
+    assert_eq!(contents_of(&weekly).await, copied);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purged_tenant_that_was_restored_from_an_older_backup_is_adopted_with_its_earlier_copy() {
+    let site = Site::new(1, 1).await;
+    let (daily, store) = (TestBucket::new(2), site.live.store());
+    site.back_up().await;
+    let restore = restore_of(&site.vault, site.backed_up_index().await);
+    delete(&store, 2, None).await;
+    change(&store, 3, restore.clone()).await.unwrap();
+    let copied = serve(&site.live).await;
+    site.back_up_to(&daily).await.unwrap();
+    delete(&store, 5, None).await;
+    change(&store, 6, restore).await.unwrap();
+    lose_a_new_layer(&site, 7).await;
+    assert_eq!(site.back_up_to(&daily).await.unwrap().failed.len(), 1);
+    adopt(&daily.store(), VAULT, None).await.unwrap();
+    assert_eq!(contents_of(&daily).await, copied);
+}
