@@ -3,20 +3,16 @@
 mod index;
 mod layer;
 
+use std::cell::Cell;
 use std::path::Path;
-use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
-use futures::StreamExt;
-use tidewell_index::{RootSummary, keys, summarize_chunk, summarize_root};
-use tidewell_store::{Bucket, S3Bucket};
-use tokio::time::timeout;
+use tidewell_index::{NamedObject, RootSummary, keys, summarize_chunk, summarize_root};
+use tidewell_store::{Failure, Found, Operation, Request, Store, StoreOptions, Tries};
+use tidewell_types::Malformed;
 
 use crate::output::{Format, doing};
-
-/// How long the store may say nothing.
-const SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,29 +31,50 @@ pub struct Args {
 pub async fn run(Args { object, store, versions, format }: Args) -> Result<()> {
     let store =
         store.or_else(|| env::var("TIDEWELL_STORE").ok().filter(|_| !Path::new(&object).exists()));
-    let bytes = match (&store, whole_index_of(&object)) {
-        (Some(store), Some(tenant)) => {
-            return index::print_whole(store, &tenant.parse()?, format).await;
+    let print = |bytes: &[u8]| print_object(&object, bytes, versions, &format);
+    match (&store, whole_index_of(&object)) {
+        (Some(store), Some(tenant)) => index::print_whole(store, &tenant.parse()?, format).await,
+        (Some(store), None) => print(
+            &(doing("downloading", download(store, &object)).await)
+                .with_context(|| format!("cannot read {object} from {store}"))?,
+        ),
+        (None, _) => {
+            print(&fs::read(&object).with_context(|| {
+                format!("cannot read the file {object} (for a key, give --store)")
+            })?)
         }
-        (Some(store), None) => (doing("downloading", download(store, &object)).await)
-            .with_context(|| format!("cannot read {object} from {store}"))?,
-        (None, _) => fs::read(&object)
-            .with_context(|| format!("cannot read the file {object} (for a key, give --store)"))?,
-    };
-    let as_index = match summarize_root(&bytes) {
+    }
+}
+
+fn print_object(object: &str, bytes: &[u8], versions: bool, format: &Format) -> Result<()> {
+    match decode(object, bytes, versions)? {
+        Object::Layer(summary) => format.print(&summary, summary.describe()),
+        Object::Root(root) => format.print(&root, index::describe_root(&root)),
+        Object::Chunk(layers) => format.print(&layers, index::describe_objects(&layers)),
+    }
+}
+
+enum Object {
+    Layer(layer::Summary),
+    Root(Box<RootSummary>),
+    Chunk(Vec<NamedObject>),
+}
+
+fn decode(object: &str, bytes: &[u8], versions: bool) -> Result<Object> {
+    let as_index = match summarize_root(bytes) {
         Ok(root) => {
-            let inline = inline_layer(&root, &bytes).map(|it| layer::Summary::of(it, versions));
+            let inline = inline_layer(&root, bytes).map(|it| layer::Summary::of(it, versions));
             let damaged = || format!("the inline layer of {object} is damaged");
             return match inline.transpose().with_context(damaged)? {
-                Some(summary) if versions => format.print(&summary, summary.describe()),
-                _ => format.print(&root, index::describe_root(&root)),
+                Some(summary) if versions => Ok(Object::Layer(summary)),
+                _ => Ok(Object::Root(root.into())),
             };
         }
         Err(why) => why,
     };
-    match (layer::Summary::of(&bytes, versions), summarize_chunk(&bytes)) {
-        (Ok(summary), _) => format.print(&summary, summary.describe()),
-        (_, Ok(layers)) => format.print(&layers, index::describe_objects(&layers)),
+    match (layer::Summary::of(bytes, versions), summarize_chunk(bytes)) {
+        (Ok(summary), _) => Ok(Object::Layer(summary)),
+        (_, Ok(layers)) => Ok(Object::Chunk(layers)),
         (Err(as_layer), _) => {
             bail!("{object} is neither a whole layer ({as_layer}) nor an index ({as_index})")
         }
@@ -76,14 +93,18 @@ fn inline_layer<'a>(root: &RootSummary, object: &'a [u8]) -> Option<&'a [u8]> {
     object.get(..root.layers.iter().find(|layer| layer.key == own_key)?.bytes as usize)
 }
 
-async fn download(store: &str, key: &str) -> Result<Vec<u8>> {
-    let variables = env::vars_os()
-        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    let bucket = S3Bucket::open(store, variables, 1)?;
-    let mut pieces = timeout(SILENCE, bucket.get(key, None)).await??.pieces;
-    let mut bytes = Vec::new();
-    while let Some(piece) = timeout(SILENCE, pieces.next()).await? {
-        bytes.extend_from_slice(&piece?);
+/// The object's bytes. If they cannot be decoded, the store holds them like that.
+async fn download(url: &str, key: &str) -> Result<Vec<u8>> {
+    let store = Store::open(url, StoreOptions::new(fastrand::u64(..)))?;
+    let request = Request::chore(Operation::Get, None, key, Tries::Few);
+    let bytes = store.head(request).await?.bytes;
+    let last_reply = Cell::default();
+    let check = |reply: &[u8]| {
+        last_reply.set(reply.to_vec());
+        decode(key, reply, true).map(drop).map_err(|_| Malformed("it cannot be decoded"))
+    };
+    match store.get_decoded(Request { bytes, ..request }, bytes, check).await? {
+        Found::Missing => Err(Failure::Missing.into()),
+        Found::Whole(..) | Found::Unreadable(..) => Ok(last_reply.take()),
     }
-    Ok(bytes)
 }

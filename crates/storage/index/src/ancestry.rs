@@ -1,7 +1,8 @@
 //! Walks back through the attachments from which an index descends (rule 14).
 //!
 //! An index lists its last 32 attachments. The attach index of the oldest lists the ones before, and
-//! attach indexes are never deleted, so the walk can reach the name's first.
+//! attach indexes are never deleted, so the walk can reach the name's first. The lists overlap, so it
+//! can pass an attach index that is damaged.
 
 use tidewell_store::{Found, ReadError};
 use tidewell_types::Receipt;
@@ -13,23 +14,36 @@ use crate::stored::Indexes;
 
 impl Indexes<'_> {
     /// The ancestors of `header`, oldest first, back to the one that wrote index `number` at least.
-    /// The list stops short of that at a break: an attach index that is lost or has been replaced.
+    /// The list stops short of that at a break, where attach indexes are lost or have been replaced.
     pub(crate) async fn ancestry_back_to(
         self,
         header: &Header,
         number: u64,
     ) -> Result<Vec<Ancestor>, ReadError> {
         let mut ancestry = header.ancestry.clone();
-        while let Some(&oldest) = ancestry.first().filter(|it| it.attach_number > number) {
-            let Found::Whole(_, root) = self.read(oldest.attach_number).await? else { break };
-            match root.header.ancestry.split_last() {
-                Some((own, older)) if *own == oldest && !older.is_empty() => {
-                    ancestry.splice(..0, older.iter().copied());
-                }
-                _ => break,
+        while ancestry.first().is_some_and(|it| it.attach_number > number) {
+            let older = self.ancestors_before(&ancestry).await?;
+            if older.is_empty() {
+                break;
             }
+            ancestry.splice(..0, older);
         }
         Ok(ancestry)
+    }
+
+    /// What the oldest attach index of `known` that can be read lists before them.
+    async fn ancestors_before(self, known: &[Ancestor]) -> Result<Vec<Ancestor>, ReadError> {
+        for (at, ancestor) in known.iter().enumerate() {
+            if let Found::Whole(_, root) = self.read(ancestor.attach_number).await? {
+                return Ok(root
+                    .header
+                    .ancestry
+                    .strip_suffix(&known[..=at])
+                    .unwrap_or_default()
+                    .into());
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// Reports the newest of `receipts` from which `header` does not descend, if there is one.

@@ -279,6 +279,13 @@ impl Attached {
         let previous = self.header();
         let mut next = previous.next().with_tenant_of(tenant);
         next.state = state;
+        if previous.state == IndexState::Live
+            && state == IndexState::Live
+            && previous.namespace == tenant.namespace
+        {
+            // A tenant that goes back to an earlier state of its own keeps the settings that it has.
+            next.settings = previous.settings;
+        }
         let store_seconds = self.store.bucket().clock_seconds().unwrap_or(0);
         let now_ms = Succession::now_ms(self.store.unix_ms(), self.leader_unix_ms, store_seconds);
         next.succession = Succession::after(previous, state, tenant, now_ms);

@@ -134,6 +134,10 @@ impl Attached {
             }
         };
         let mut header = self.changed(IndexState::Live, source.header());
+        if self.header().version == source.header().version.saturating_add(1) {
+            // No change has followed the restore, which may have brought another tenant's settings.
+            header.settings = source.settings();
+        }
         header.retired.retain(|retired| retired.number != source.number());
         self.retire_in(&mut header, RetiredFor::Restore, grace)?;
         header.restored_from = Some(RestoredFrom { lsn, ..source.header().as_restore_source() });

@@ -79,6 +79,14 @@ impl Indexes<'_> {
         Ok(matches!(self.read_name_key().await?, Found::Whole(_, (NAME_KEY_VERSION, PLAIN))))
     }
 
+    /// Fails if the name has no key, although it has an index. Lists of names then leave it out.
+    pub(crate) async fn require_name_key(self) -> Result<(), ReadError> {
+        match self.read_name_key().await? {
+            Found::Missing => Err(ReadError::Missing { key: keys::name(self.tenant) }),
+            Found::Whole(..) | Found::Unreadable(..) => Ok(()),
+        }
+    }
+
     /// The version and the kind of the name's key.
     async fn read_name_key(self) -> Result<Found<(u8, u8)>, ReadError> {
         let decode = |body: &[u8]| unseal(body).map(|envelope| (envelope.version, envelope.kind));

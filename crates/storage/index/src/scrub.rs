@@ -23,6 +23,8 @@ use crate::stored::{Indexes, read_head};
 
 const TENANTS_IN_FLIGHT: usize = 32;
 const LAYERS_IN_FLIGHT: usize = 16;
+/// How often a tenant that keeps changing is read again, to confirm what was found.
+const MOST_LOOKS: usize = 8;
 
 /// What to audit.
 #[derive(Clone, Debug, Default)]
@@ -229,6 +231,9 @@ impl Audit<'_> {
         }
         let head = read_head(self.store, self.tenant).await?;
         let header = head.header();
+        if let Err(error) = self.indexes().require_name_key().await {
+            report.note(error);
+        }
         let mut listed = self.list_objects().await?;
         match header.state {
             IndexState::Damaged => report.damaged.push(finding(header.key(), MARKED_DAMAGED)),
@@ -341,22 +346,33 @@ impl Audit<'_> {
 
     /// Withdraws the findings about objects that a commit has dropped since the head was read.
     async fn forgive_dropped(self, report: &mut ScrubReport) {
-        let mut dropped = BTreeSet::from_iter(report.damaged.iter().map(|it| it.key.clone()));
-        let read_again = async {
-            let head = read_head(self.store, self.tenant).await?;
-            layers_of(&head).keys().for_each(|key| _ = dropped.remove(key));
-            for retired in &head.header().retired {
-                self.indexes()
-                    .visit_stored_keys(retired.number, |key| _ = dropped.remove(&key))
-                    .await?;
+        let mut last_damage = None;
+        for _ in 0..MOST_LOOKS {
+            match self.dropped_among(&report.damaged).await {
+                Ok(dropped) => return report.damaged.retain(|it| !dropped.contains(&it.key)),
+                // An index may be collected during this look too. Damage counts if the next meets it.
+                Err(IndexError::Corrupt(it)) if it.is_damage() => {
+                    if last_damage.replace(it.key.clone()) == Some(it.key) {
+                        return;
+                    }
+                }
+                Err(_) => break,
             }
-            Ok(())
-        };
-        match read_again.await {
-            Ok(()) => report.damaged.retain(|finding| !dropped.contains(&finding.key)),
-            Err(IndexError::Corrupt(corruption)) if corruption.is_damage() => {}
-            Err(_) => report.unchecked.append(&mut report.damaged),
         }
+        report.unchecked.append(&mut report.damaged);
+    }
+
+    /// The keys of `findings` that neither the head nor a retired index names now.
+    async fn dropped_among(self, findings: &[Finding]) -> Result<BTreeSet<String>, IndexError> {
+        let mut dropped = BTreeSet::from_iter(findings.iter().map(|it| it.key.clone()));
+        let head = read_head(self.store, self.tenant).await?;
+        layers_of(&head).keys().for_each(|key| _ = dropped.remove(key));
+        for retired in &head.header().retired {
+            self.indexes()
+                .visit_stored_keys(retired.number, |key| _ = dropped.remove(&key))
+                .await?;
+        }
+        Ok(dropped)
     }
 }
 

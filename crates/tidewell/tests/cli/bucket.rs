@@ -78,3 +78,14 @@ async fn a_layer_and_an_index_are_inspected_in_a_bucket_and_as_files() {
     shell.fails(&format!("inspect indexes/b {STORE}"), "has no index").await;
     shell.fails("inspect indexes/a", "give --store").await;
 }
+
+#[tokio::test]
+async fn an_object_that_is_garbled_on_its_way_is_not_called_damaged() {
+    let (Site { shell, .. }, store, layer) = &store_alone().await;
+    let faults = tidewell_emulator::Faults { corrupt: 1.0, ..Default::default() };
+    store.set_faults(&faults).await.unwrap();
+    shell.fails(&format!("inspect {layer} {STORE}"), "keeps arriving damaged").await;
+    store.set_faults(&Default::default()).await.unwrap();
+    store.put(layer, "rotten").await.unwrap();
+    shell.fails(&format!("inspect {layer} {STORE}"), "is neither").await;
+}

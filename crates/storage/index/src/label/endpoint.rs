@@ -13,11 +13,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidewell_store::{Failure, Operation, ReadError, Store};
+use tidewell_store::{Found, Operation, ReadError, Store};
+use tidewell_types::Malformed;
 use tokio::time::sleep;
 
 use super::{Label, LabelError, Membership, create, read_label, request, revise};
 
+/// What the two endpoints write.
+const PERMITTED: &[u8] = b"permitted\n";
+const NEW: &[u8] = b"new\n";
 /// How many series of races run side by side.
 const SERIES: usize = 4;
 /// A series ends once a step of at most `CLOSE_STEP_MS` has changed the winner this often.
@@ -132,8 +136,8 @@ async fn run_series(
             wins(store, &key, body).await
         };
         let (permitted_wins, new_wins) = tokio::try_join!(
-            write_after(head_start_ms, permitted, b"permitted\n".as_slice()),
-            write_after(-head_start_ms, new, b"new\n".as_slice()),
+            write_after(head_start_ms, permitted, PERMITTED),
+            write_after(-head_start_ms, new, NEW),
         )?;
         if permitted_wins == new_wins {
             return Err(LabelError::Replica {
@@ -164,11 +168,15 @@ async fn wins(store: &Store, key: &str, body: &'static [u8]) -> Result<bool, Lab
     if create(store, key, Bytes::from_static(body).into()).await? {
         return Ok(true);
     }
-    match store.get(request(Operation::Get, key), 64).await {
-        Ok((_, stored, _)) => Ok(stored == body),
+    let is_own = |stored: &[u8]| match stored {
+        PERMITTED | NEW => Ok(stored == body),
+        _ => Err(Malformed("neither endpoint wrote that")),
+    };
+    match store.get_decoded(request(Operation::Get, key), 64, is_own).await? {
+        Found::Whole(_, is_own) => Ok(is_own),
         // An endpoint that forwards writes, and serves reads from a replica, does this.
-        Err(Failure::Missing) => Ok(true),
-        Err(why) => Err(ReadError::unavailable(key, why).into()),
+        Found::Missing => Ok(true),
+        Found::Unreadable(_, why) => Err(ReadError::unavailable(key, why).into()),
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use tidewell_index::testing::{Kind, TestBucket, take_over};
 use tidewell_index::{
@@ -9,7 +10,7 @@ use tidewell_index::{
     Rewind, ScrubOptions, TenantChange, attach, check_restorable, keys, scrub, write_borrower_key,
 };
 use tidewell_layer::Namespace;
-use tidewell_types::{ErrorCode, Generation, Lsn, TenantName, UsageCounts};
+use tidewell_types::{ErrorCode, Generation, Lsn, TenantName, TenantSettings, UsageCounts};
 use tokio::time::sleep;
 
 use crate::owner::{Owner, PAST_THE_DELAY, force, start_deleter, tenant, until_caught};
@@ -449,4 +450,55 @@ async fn each_tenant_of_a_name_can_have_the_most_branches() {
     }
     sweep(&change(&bucket, "t", PURGE).await.committer).await;
     assert_whole(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_return_to_a_tenants_earlier_state_undoes_a_change_of_its_settings() {
+    let bucket = TestBucket::new(1);
+    let of = |owner: &Owner| owner.committer.index().settings().layer_bytes;
+    let set = async |owner: &mut Owner, bytes| {
+        let settings = TenantSettings { layer_bytes: Some(bytes), ..TenantSettings::default() };
+        owner.commit(Edit { settings: Some(settings), ..Edit::default() }).await.unwrap();
+    };
+    let copy_of = |owner: &Owner| TenantChange::Restore {
+        store: bucket.store(),
+        index: owner.committer.index().clone(),
+        grace: Some(DEFAULT_GRACE),
+    };
+    let earlier = copy_of(&Owner::attach(bucket.store(), 1).await);
+    let mut owner = change(&bucket, "t", rewind(Rewind::To(Lsn(0)))).await;
+    set(&mut owner, 1 << 20).await;
+    assert_eq!(of(&change(&bucket, "t", rewind(Rewind::Undo)).await), Some(1 << 20));
+    assert_eq!(of(&change(&bucket, "t", earlier).await), Some(1 << 20));
+
+    // Another tenant comes and goes with its own settings.
+    let mut other = change(&bucket, "other", TenantChange::Create(TenantSettings::default())).await;
+    set(&mut other, 2 << 20).await;
+    assert_eq!(of(&change(&bucket, "t", copy_of(&other)).await), Some(2 << 20));
+    assert_eq!(of(&change(&bucket, "t", rewind(Rewind::Undo)).await), Some(1 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_finds_no_loss_in_a_state_that_is_collected_during_its_second_look() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    owner.flush(300).await;
+    let is_layer = |key: &String| owner.strata().iter().any(|it| it.tiles()[0].layer.key() == *key);
+    let chunk =
+        bucket.keys().into_iter().find(|it| it.starts_with("objects/") && !is_layer(it)).unwrap();
+    change(&bucket, "t", DELETE).await;
+    // This makes the scrub look again. The first look has read the chunk once.
+    bucket.lose(&owner.strata()[0].tiles()[0].layer.key());
+    let reads = AtomicU32::new(0);
+    let auditor = bucket.client();
+    let hold =
+        auditor.hold(move |it| it.key == chunk && reads.fetch_add(1, Ordering::Relaxed) == 1);
+    let (store, options) = (auditor.store(), ScrubOptions::default());
+    let mut scrubbing = pin!(scrub(&store, &options, |_, _| ()));
+    until_caught(&hold, &mut scrubbing).await;
+    let purge = TenantChange::Purge(owner.committer.index().incarnation());
+    sweep(&change(&bucket, "t", purge).await.committer).await;
+    hold.release();
+    let report = scrubbing.await.unwrap();
+    assert!(report.is_sound(), "{report:?}");
 }

@@ -296,3 +296,20 @@ async fn rule_15_a_forced_restore_that_crashes_at_any_point_can_be_repeated() {
         assert_eq!(bucket.dangling(), [""; 0]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_or_lost_attach_index_is_no_rollback_for_an_old_receipt() {
+    let bucket = TestBucket::new(1);
+    let mut receipts = Vec::new();
+    for generation in 1..=40 {
+        receipts.push(Owner::attach(bucket.store(), generation).await.receipt());
+    }
+    let key = |at: usize| tidewell_index::keys::index(&tenant(), receipts[at].attach_number);
+    bucket.lose(&key(8));
+    bucket.plant(&key(9), "rotten");
+    let head = async |receipt| {
+        tidewell_index::lookup(&bucket.store(), &tenant(), &[receipt]).await.unwrap().head
+    };
+    head(receipts[0]).await.unwrap();
+    head(tidewell_types::Receipt { nonce: receipts[1].nonce, ..receipts[0] }).await.unwrap_err();
+}

@@ -192,3 +192,11 @@ async fn a_deep_scrub_checks_the_root_behind_an_inline_layer() {
     bucket.plant(&key, damaged);
     assert_eq!(keys(&audit(&bucket, true).await.damaged), [&key]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn it_finds_the_loss_of_a_name_key() {
+    let bucket = TestBucket::new(1);
+    real_tenant(&bucket).await;
+    bucket.lose("indexes/t");
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+}

@@ -58,3 +58,14 @@ async fn a_distant_endpoint_of_the_same_store_is_permitted_whatever_its_jitter()
         assert!(added.is_ok(), "seed {seed}: {added:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_garbled_reply_does_not_make_the_same_store_a_replica() {
+    for seed in 0..20 {
+        let near = TestBucket::new(seed);
+        let far = near.client();
+        far.set_faults(Faults { lost_reply: 0.2, corrupt: 0.3, ..Faults::default() });
+        let added = add(&near, &far).await;
+        assert!(added.is_ok(), "seed {seed}: {added:?}");
+    }
+}
