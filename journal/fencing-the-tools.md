@@ -62,12 +62,5 @@ None of the options was timed, since they differ in safety.
 One gap is known only from reading. A run that is paused just before it replaces an object can
 still spoil a later run, if the source has meanwhile returned to the very history that it had lost.
 
-The first three bugs below each have a test that is marked `should_panic`, in the index's
-`tests/remote/backup/only_copy/open_bugs.rs` or in the program's `tests/cli/upgrade.rs`.
-
-| Bug | Why no small change fixes it |
-|---|---|
-| An earlier version's backup that has had no run since replaces the live label, if it is copied over the bucket. | No code of this version runs in between. Servers cannot accept the backup's label instead, since it lists no endpoints. `init --adopt` repairs the bucket, and keeps all data. |
-| The upgrade misses a rollback whose floor is only in a server's note. | The notes are on other machines. Each server would need the reader of old roots. |
-| The upgrade trusts the floors of any `--dir`, so another cluster's records make it mark sound tenants as damaged. | Old records name no cluster. Floors that the bucket cannot explain are exactly what a rollback looks like. |
-| The first version's forced deletion purges a tenant whose old root was put back. | [No key can stop it](bugs/the-first-version-purged-a-converted-tenant.md). Only that version's binary can show the bug. |
+The first version's forced deletion also purges a tenant whose old root was put back.
+[No key can stop it](bugs/the-first-version-purged-a-converted-tenant.md).

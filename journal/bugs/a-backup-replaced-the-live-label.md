@@ -17,9 +17,8 @@ A backup's label has the number 0, below every label of a cluster. An adoption a
 only if no server has written to the bucket, which it tells from the name keys and heads.
 
 A backup that an earlier version began has its label moved to 0 by the next run, which an
-independent test of this fix, by a model, showed to be needed. Until then, or if its adoption was
-interrupted, it can still replace a live label. Servers then refuse to start until `init --adopt` or
-`init --upgrade` has written a new one, and both keep all data.
+independent test of this fix, by a model, showed to be needed. Servers
+[protect the label](an-earlier-versions-backup-replaced-the-label.md) against one that has had no run.
 
 ## The test
 

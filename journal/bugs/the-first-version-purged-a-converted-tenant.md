@@ -20,6 +20,13 @@ deleted the layers in the same experiment. Its only other input from the bucket 
 overwrites itself, so no key can stop it. Names that were created later, or converted by an earlier
 version, have no such object.
 
+No later version can fix the rest. With its own root back, that binary has every input that it had before
+the conversion. It was able to delete the tenant then, so it is now. Its purge deletes the keys under
+`objects/TENANT/`, and it has the credentials to do so. The only defence in the bucket would be to copy
+every layer to a prefix that it does not know, and the conversion promises to copy none. The deletion also
+takes three acts of an operator: to put the root back, to start the old cluster, and to order it. Revoking
+the old binary's keys prevents it.
+
 ## The test
 
 `the_object_that_stops_the_first_versions_forced_deletion_outlasts_a_sweep`, in the index's

@@ -13,8 +13,8 @@ The upgrade went only by the bucket, and ignored the floors in the old controlle
 ## The fix
 
 The upgrade loads the records under its lock, and writes each floor back as a marker before it tests
-the root. A later run then knows the floor too. The servers' notes are not read, since they are on
-other machines, so a floor that no server has reported to the controller is still missed.
+the root. A later run then knows the floor too. Each server
+[judges its own note](the-upgrade-missed-a-rollback-in-a-servers-note.md).
 
 ## The test
 

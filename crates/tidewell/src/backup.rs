@@ -74,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
     let patience = args.connect.patience();
     let report = tokio::select! {
         report = Box::pin(backup.run()) => report?,
-        () = show_until_stalled(backup.progress, patience) => bail!(
+        () = show_until_stalled(backup.progress, [backup.from, backup.to], patience) => bail!(
             "nothing has been copied for {}; check both stores, and run the backup again",
             humantime::format_duration(patience)
         ),
@@ -87,10 +87,11 @@ pub async fn run(args: Args) -> Result<()> {
     printed
 }
 
-/// Shows the progress, and returns once there has been none for `patience`.
-async fn show_until_stalled(progress: &BackupProgress, patience: Duration) {
+/// Shows the progress, and returns once there has been none for `patience`. On a slow link many objects
+/// are under way long before one is whole, so it goes by the traffic of the stores.
+async fn show_until_stalled(progress: &BackupProgress, stores: [&Store; 2], patience: Duration) {
     let bar = bar("backing up", "names");
-    let mut last = (0, 0);
+    let mut last = (0, [0; 2]);
     let mut last_change = Instant::now();
     while last_change.elapsed() < patience {
         sleep(PROGRESS_PERIOD).await;
@@ -99,7 +100,8 @@ async fn show_until_stalled(progress: &BackupProgress, patience: Duration) {
         bar.set_length(progress.names.load(Relaxed));
         bar.set_position(done);
         bar.set_message(format!("backing up, {} so far", size(bytes)));
-        if std::mem::replace(&mut last, (done, bytes)) != (done, bytes) {
+        let now = (done, stores.map(Store::progress));
+        if std::mem::replace(&mut last, now) != now {
             last_change = Instant::now();
         }
     }
@@ -147,5 +149,33 @@ impl Pinner for ClusterPinner<'_> {
 
     async fn unpin(&self, tenant: &TenantName, number: u64) -> Result<(), Error> {
         self.tenant(tenant).await?.unpin(number).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_index::testing::TestBucket;
+    use tidewell_store::Lane;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backup_has_stalled_only_once_its_stores_have_no_traffic() {
+        let [from, to] = [1, 2].map(|seed| TestBucket::new(seed).store());
+        let (progress, patience) = (BackupProgress::default(), Duration::from_secs(6));
+        let began = Instant::now();
+        let send_parts = async {
+            for _ in 0..20 {
+                sleep(patience / 2).await;
+                let part = bytes::Bytes::from_static(b"part").into();
+                to.put(Lane::Upload, &"shop".parse().unwrap(), "key", part).await;
+            }
+        };
+        let watch = async {
+            show_until_stalled(&progress, [&from, &to], patience).await;
+            began.elapsed()
+        };
+        let ((), waited) = tokio::join!(biased; send_parts, watch);
+        assert!((11 * patience..12 * patience).contains(&waited), "{waited:?}");
     }
 }

@@ -9,7 +9,7 @@
 use std::cell::Cell;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::panic;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
@@ -71,6 +71,7 @@ impl Embedded {
             DatabaseError::DatabaseAlreadyOpen => StorageError::InUse(dir.into()),
             why => failed(&path, why),
         })?;
+        _ = give_to_owner_of(&directory, &path);
         // Saving nothing makes the tables.
         save(&database, &Records::default()).map_err(|why| failed(&path, why))?;
         directory.sync_all().map_err(|why| failed(&path, why))?;
@@ -115,6 +116,15 @@ impl Embedded {
         }
         Ok(())
     }
+}
+
+/// Root opens the records for `tidewell init`. A file that stayed root's would lock the controller out.
+fn give_to_owner_of(directory: &File, path: &Path) -> io::Result<()> {
+    let owner = directory.metadata()?;
+    if fs::symlink_metadata(path)?.uid() == 0 && owner.uid() != 0 {
+        lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+    }
+    Ok(())
 }
 
 #[async_trait]

@@ -3,7 +3,7 @@
 //! Labels are numbered and only ever created, like indexes, and the one with the highest number is
 //! in force. A cluster's labels count from 1 and a backup's label has the number 0, so a backup that
 //! is copied over the bucket neither replaces the label nor sets it back.
-//! Only the operator's commands write a label. Servers check it, and never write one.
+//! Only the operator's commands write a label. Servers check it, and never change what it says.
 
 mod adoption;
 mod endpoint;
@@ -58,6 +58,9 @@ pub struct Label {
     /// are all of lower generations is the former cluster's, and counts as unused (rule 17).
     #[serde(skip)]
     pub first_generation: Generation,
+    /// The version that made the id. Versions before 0.2.0 did not record it.
+    #[serde(skip)]
+    pub made_by: Option<String>,
 }
 
 /// What a process has been told about its cluster.
@@ -84,6 +87,7 @@ impl Label {
             series: None,
             generation_floor: Generation(0),
             first_generation: Generation(0),
+            made_by: Some(env!("CARGO_PKG_VERSION").to_owned()),
         }
     }
 
@@ -150,7 +154,23 @@ pub async fn check_label(store: &Store, membership: &Membership<'_>) -> Result<L
     };
     label.check_membership(membership)?;
     label.check_endpoint(store)?;
+    if label.made_by.is_none()
+        && let Err(why) = copy_first_label(store).await
+    {
+        tracing::warn!(%why, "an earlier version's backup could still replace the label");
+    }
     Ok(label)
+}
+
+/// Repeats label 1 as label 2, if it is in force. The backups of earlier versions have a label 1 too,
+/// which would replace it if one of them were copied over the bucket.
+async fn copy_first_label(store: &Store) -> Result<(), LabelError> {
+    if let Some(Newest { number: 1, label: Ok(label) }) = read_newest(store).await?
+        && !label.is_backup
+    {
+        create(store, &key_of(2), format::encode(&label, 2).into()).await?;
+    }
+    Ok(())
 }
 
 /// Reads the label that is in force in the bucket at `url`. If there is none, the error says which
@@ -229,9 +249,12 @@ pub(crate) async fn read_backup_series(store: &Store) -> Result<Option<Nonce>, R
     Ok(label.map(|label| label.series.unwrap_or_default()))
 }
 
-/// The name in the label of the old format, if there is such a label and it can be read.
-pub(crate) async fn read_old_cluster_name(store: &Store) -> Result<Option<String>, ReadError> {
-    let decode = |body: &[u8]| Ok(Fields::verify(body)?.values("name").next().map(str::to_owned));
+/// A field of the label of the old format, if there is such a label and it can be read.
+pub(crate) async fn read_old_label(
+    store: &Store,
+    field: &str,
+) -> Result<Option<String>, ReadError> {
+    let decode = |body: &[u8]| Ok(Fields::verify(body)?.values(field).next().map(str::to_owned));
     match store.get_decoded(request(Operation::Get, OLD_LABEL), MOST_BYTES, decode).await? {
         Found::Whole(_, name) => Ok(name),
         Found::Missing | Found::Unreadable(..) => Ok(None),

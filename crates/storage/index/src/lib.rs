@@ -78,5 +78,5 @@ pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub, scrub_backup}
 pub use scrub_label::scrub_with_label;
 pub use stored::{read_head, read_index, read_index_at, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept, needs_purge};
-pub use upgrade::{UpgradeReport, Upgraded, upgrade, upgrade_with_floors};
+pub use upgrade::{OldNote, UpgradeReport, Upgraded, upgrade, upgrade_with_floors};
 pub use upload::{MOST_INLINE_BYTES, Upload, UploadError, Uploaded};

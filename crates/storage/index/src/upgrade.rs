@@ -16,6 +16,7 @@
 mod earlier_run;
 mod frozen_root;
 mod markers;
+mod old_note;
 mod old_root;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,14 +32,17 @@ use tokio::time::sleep;
 pub(crate) use self::earlier_run::was_converted;
 use self::earlier_run::{ChangedBy, Step, find_changes};
 use self::frozen_root::{Frozen, freeze};
-use self::markers::{FLOORS, Marker, list_markers, restore_markers, write_stop_marker};
+use self::markers::{
+    FLOORS, Marker, are_of_another_bucket, list_markers, restore_markers, write_stop_marker,
+};
+pub use self::old_note::OldNote;
 use self::old_root::OldRoot;
 use crate::backup::has_been_served;
 use crate::errors::{ALL_INDEXES_MISSING, MISSING};
 use crate::index::{Header, Root};
 use crate::keys;
 use crate::label::{
-    Label, LabelError, Succession, ensure_label, has_keys, read_label, read_old_cluster_name,
+    Label, LabelError, Succession, ensure_label, has_keys, read_label, read_old_label,
 };
 use crate::name_key::list_names;
 use crate::stored::Indexes;
@@ -102,13 +106,19 @@ pub async fn upgrade_with_floors(
     progress: impl Fn(usize, usize),
 ) -> Result<Upgraded, LabelError> {
     let is_relabelled = Box::pin(replace_lost_label(store, url)).await?;
+    let are_foreign = are_of_another_bucket(store, floors).await?;
     let old_cluster_name = match read_label(store, url).await {
         Ok(label) => label.check_url(url).map(|()| None)?,
+        Err(LabelError::Unlabelled { url }) if are_foreign => {
+            return Err(LabelError::OtherRecords { url });
+        }
         Err(LabelError::Empty { .. } | LabelError::Unlabelled { .. }) => {
-            read_old_cluster_name(store).await?
+            read_old_label(store, "name").await?
         }
         Err(error) => return Err(error),
     };
+    // A cluster that was restored from a backup has no markers, but may have kept its records.
+    let floors = if are_foreign { &BTreeMap::new() } else { floors };
     let names = list_all_names(store, floors).await?;
     let total = names.len();
     let upgrade_one = |(tenant, has_index)| async move {

@@ -10,6 +10,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::bucket::Failure;
+use crate::client::Store;
 
 /// A request as S3 bills it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,11 +42,19 @@ pub(crate) struct Metrics {
     requests: Family<[Label; 2], Counter>,
     seconds: Family<[Label; 1], Histogram>,
     dollars: Counter<f64, AtomicU64>,
+    answers: Counter,
     pub(crate) read_bytes: Counter,
     pub(crate) written_bytes: Counter,
     pub(crate) hedges: Counter,
     pub(crate) clock_skew_seconds: Gauge,
     pub(crate) ignores_checksums: Gauge,
+}
+
+impl Store {
+    /// A number that rises whenever a request succeeds, or a download brings more bytes.
+    pub fn progress(&self) -> u64 {
+        self.0.metrics.answers.get() + self.0.metrics.read_bytes.get()
+    }
 }
 
 impl Metrics {
@@ -55,6 +64,7 @@ impl Metrics {
             requests: Family::default(),
             seconds: Family::new_with_constructor(histogram),
             dollars: Counter::default(),
+            answers: Counter::default(),
             read_bytes: Counter::default(),
             written_bytes: Counter::default(),
             hedges: Counter::default(),
@@ -65,6 +75,9 @@ impl Metrics {
 
     pub(crate) fn note(&self, operation: Operation, failure: Option<&Failure>, took: Duration) {
         self.dollars.inc_by(operation.dollars());
+        if matches!(failure, None | Some(Failure::Missing)) {
+            self.answers.inc();
+        }
         let operation = ("operation", ["get", "put", "list", "delete"][operation as usize]);
         let outcome = match failure {
             None => "ok",

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::PathBuf;
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -368,7 +369,6 @@ async fn a_rollback_that_only_the_old_controller_knows_of_outlasts_the_upgrade()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rolled-back tenant is served")]
 async fn a_rollback_that_only_an_old_server_knows_of_outlasts_the_upgrade() {
     const NAME: &str = "rolled-back-in-place";
     let fixture = Fixture::unpack("floor-markers").await;
@@ -388,7 +388,6 @@ async fn a_rollback_that_only_an_old_server_knows_of_outlasts_the_upgrade() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "another cluster's floors have condemned")]
 async fn an_upgrade_with_another_clusters_records_condemns_no_sound_tenant() {
     let fixture = Fixture::unpack("plain-roots").await;
     let other = Fixture::unpack("floor-markers").await;
@@ -401,4 +400,17 @@ async fn an_upgrade_with_another_clusters_records_condemns_no_sound_tenant() {
     let is_sound = |name: &&String| !fixture.expected.damaged.contains(&name.parse().unwrap());
     let condemned = Vec::from_iter(damaged.filter(is_sound));
     assert!(condemned.is_empty(), "another cluster's floors have condemned {condemned:?}");
+}
+
+#[tokio::test]
+async fn init_leaves_the_records_to_the_owner_of_their_directory() {
+    let fixture = Fixture::unpack("numbered-indexes").await;
+    let (_store, shell) = fixture.start_emulator("vault", "vault").await;
+    let dir = fixture.scratch.path().join("new");
+    fs::create_dir(&dir).unwrap();
+    // Only root can give the directory away, and only root can cause the harm.
+    _ = chown(&dir, Some(65534), Some(65534));
+    shell.text(&format!("init --adopt --store s3://vault --dir {}", dir.display())).await;
+    let owner = |path: PathBuf| fs::metadata(path).unwrap().uid();
+    assert_eq!(owner(dir.join("placement.redb")), owner(dir));
 }

@@ -1,14 +1,15 @@
 //! The file in which a server's directory keeps its receipts for the next run (rule 13).
 //!
 //! The note is a hint, for a cluster that has lost its records. Nothing waits for it to be written,
-//! and a start waits only briefly for it to be read. A note that is missing, damaged, of an earlier
-//! format or of another cluster counts as empty. `docs/formats.md` has its bytes.
+//! and a start waits only briefly for it to be read. A note that is missing, damaged or of
+//! another cluster counts as empty. `docs/formats.md` has its bytes.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_index::OldNote;
 use tidewell_layer::checksum;
 use tidewell_types::{ClusterId, Receipt, TenantName};
 use tokio::sync::oneshot;
@@ -25,24 +26,45 @@ const WRITE_PERIOD: Duration = Duration::from_secs(1);
 /// If the directory is not locked yet, or the disk is slow, the receipts come late.
 pub async fn keep_note(server: Arc<Server>, path: PathBuf, lock: Lock) -> AbortOnDropHandle<()> {
     let (recalled, has_recalled) = oneshot::channel();
+    let (judging, has_judged) = oneshot::channel();
     let is_locked = lock.initialized();
     let keeping = server.threads.background.clone().spawn(async move {
         lock.wait().await;
-        recall(&server, path.clone()).await;
+        let old_note = recall(&server, path.clone()).await;
         _ = recalled.send(());
+        judge_old_note(&server, old_note, judging).await;
         keep_writing(&server, &path).await;
     });
     let keeping = AbortOnDropHandle::new(keeping);
-    if is_locked {
-        _ = timeout(READ_LIMIT, has_recalled).await;
+    if is_locked && timeout(READ_LIMIT, has_recalled).await.is_ok() {
+        _ = has_judged.await;
     }
     keeping
 }
 
-async fn recall(server: &Server, path: PathBuf) {
-    let read = server.threads.disk.spawn_blocking(|| fs::read_to_string(path));
-    let Ok(Ok(text)) = read.await else { return };
+/// Returns the note if it is from before indexes had numbers.
+async fn recall(server: &Server, path: PathBuf) -> Option<OldNote> {
+    let text = server.threads.disk.spawn_blocking(|| fs::read_to_string(path)).await.ok()?.ok()?;
     for (tenant, receipt) in decode(&text, server.config.cluster_id).unwrap_or_default() {
+        server.host.receipts().recall(&tenant, receipt);
+    }
+    OldNote::decode(&text)
+}
+
+/// Turns the note into receipts, however long that takes. It drops `first_try` when that has ended,
+/// so that a start on a wrong bucket still fails.
+async fn judge_old_note(server: &Server, note: Option<OldNote>, first_try: oneshot::Sender<()>) {
+    let Some(note) = note else { return };
+    let find = || Box::pin(note.find_rollbacks(&server.store, &server.config.store));
+    let mut first_try = Some(first_try);
+    let receipts = loop {
+        match find().await {
+            Ok(receipts) => break receipts,
+            Err(_) => drop(first_try.take()),
+        }
+        server.store.pause(u32::MAX).await;
+    };
+    for (tenant, receipt) in receipts {
         server.host.receipts().recall(&tenant, receipt);
     }
 }
@@ -116,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn a_note_of_the_earlier_format_counts_as_none() {
+    fn a_note_of_the_earlier_format_has_no_receipts() {
         let text = format!("s3://b/prod\n{CLUSTER}\nfloors/shop/3-17\n");
         let text = format!("{text}crc32c {:08x}\n", checksum(text.as_bytes()));
         assert_eq!(decode(&text, CLUSTER), None);

@@ -27,6 +27,11 @@ pub enum LabelError {
          `tidewell init --store {url}` tells whose the bucket is now"
     )]
     Overtaken { url: String },
+    #[error(
+        "none of the tenants in the controllers' records was created in {url}; correct --store, \
+         --dir or --etcd, or remove the records if the bucket has been set back to before them all"
+    )]
+    OtherRecords { url: String },
     #[error("{url} was labelled by a later version of Tidewell; run that version")]
     LaterFormat { url: String },
     #[error(

@@ -22,6 +22,7 @@ pub(super) fn encode(label: &Label, number: u64) -> Bytes {
         claim,
         series,
         generation_floor,
+        made_by,
         first_generation,
     } = label;
     let is_restored = first_generation.0 > 0;
@@ -34,6 +35,7 @@ pub(super) fn encode(label: &Label, number: u64) -> Bytes {
     text.extend(series.map(|series| format!("series {series}\n")));
     text.extend((generation_floor.0 > 0).then(|| format!("floor {generation_floor}\n")));
     text.extend(is_restored.then(|| format!("first {first_generation}\n")));
+    text.extend(made_by.iter().map(|version| format!("version {version}\n")));
     Fields::seal(&text)
 }
 
@@ -58,6 +60,7 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
         url: required("store")?.to_owned(),
         name: fields.values("name").next().map(str::to_owned),
         endpoints: fields.values("endpoint").map(str::to_owned).collect(),
+        made_by: fields.values("version").next().map(str::to_owned),
         is_backup: fields.values("kind").any(|kind| kind == "backup"),
         claim: claim.map_err(|_| Malformed("its claim is not valid"))?,
         series: series.map_err(|_| Malformed("its series is not valid"))?,
@@ -81,6 +84,10 @@ impl<'a> Fields<'a> {
             .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))
             .map(|(text, _)| Fields(text))
             .ok_or(Malformed("its checksum is wrong"))
+    }
+
+    pub(crate) fn lines(&self) -> std::str::Lines<'a> {
+        self.0.lines()
     }
 
     pub(crate) fn values(&self, field: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {

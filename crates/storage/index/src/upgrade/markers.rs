@@ -3,8 +3,11 @@
 //! After each write of a root, its owner wrote the key `floors/TENANT/GENERATION-SEQUENCE`. A marker
 //! from which the root does not descend therefore proves that an older root has been put back.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use tidewell_store::{Condition, Operation, ReadError};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_store::{Condition, Operation, ReadError, Store, Tries};
 use tidewell_types::{Generation, IndexState, TenantName};
 
 use super::earlier_run::exists;
@@ -15,6 +18,7 @@ use crate::label::LabelError;
 use crate::stored::Indexes;
 
 pub(super) const FLOORS: &str = "floors/";
+pub(super) const READS_IN_FLIGHT: usize = 128;
 /// A longer object under such a key is a *seal*, which only kept a marker from being written.
 const BODY: Bytes = Bytes::from_static(b"\n");
 /// No root explains this marker and no attach can go above it, so old servers refuse the name.
@@ -40,11 +44,11 @@ impl Marker {
             || self.generation <= own.generation && self.sequence < own.sequence
     }
 
-    fn key(self, tenant: &TenantName) -> String {
+    pub(super) fn key(self, tenant: &TenantName) -> String {
         format!("{FLOORS}{tenant}/{}-{}", self.generation, self.sequence)
     }
 
-    fn parse(key: &str, tenant: &TenantName) -> Option<Marker> {
+    pub(super) fn parse(key: &str, tenant: &TenantName) -> Option<Marker> {
         let (generation, sequence) = key.rsplit_once('/')?.1.split_once('-')?;
         let marker =
             Marker { generation: generation.parse().ok()?, sequence: sequence.parse().ok()? };
@@ -82,7 +86,22 @@ pub(super) async fn restore_markers(
     Ok(())
 }
 
-async fn has_origin(indexes: Indexes<'_>, origin: u64) -> Result<bool, ReadError> {
+/// Whether the recorded floors have origins, and the bucket has none of them. An *origin* is a random
+/// number that a name got with its first root, and that no rollback of that name changes.
+pub(super) async fn are_of_another_bucket(
+    store: &Store,
+    floors: &BTreeMap<TenantName, Vec<Vec<u64>>>,
+) -> Result<bool, ReadError> {
+    let origins = Vec::from_iter(floors.iter().flat_map(|(tenant, floors)| {
+        floors.iter().filter_map(move |floor| Some((tenant, *floor.get(2)?)))
+    }));
+    let checks = stream::iter(&origins)
+        .map(|&(tenant, origin)| has_origin(Indexes { store, tenant, tries: Tries::Many }, origin));
+    let has_any = checks.buffered(READS_IN_FLIGHT).try_any(std::future::ready).await?;
+    Ok(!origins.is_empty() && !has_any)
+}
+
+pub(super) async fn has_origin(indexes: Indexes<'_>, origin: u64) -> Result<bool, ReadError> {
     exists(indexes, &format!("{FLOORS}{}/0-origin-{origin}", indexes.tenant)).await
 }
 

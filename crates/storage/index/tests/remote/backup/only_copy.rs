@@ -1,7 +1,6 @@
 //! No backup or adoption overwrites the only copy of something, or sets live data back.
 
 mod generations;
-mod open_bugs;
 mod provenance;
 mod runs;
 
@@ -51,6 +50,22 @@ async fn a_backup_that_is_copied_over_the_bucket_leaves_its_label() {
     site.back_up().await;
     owner::Backup::of(&site.vault).copy_over(&site.live);
     assert_eq!(read_label(&site.live.store(), LIVE).await, label);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_versions_backup_leaves_the_live_label_once_a_server_has_been_upgraded() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    label_as_earlier_version(&site).await;
+    let cluster_id = read_label(&site.live.store(), LIVE).await.unwrap().id;
+    let text = format!("format 2\nnumber 1\nid {cluster_id}\nstore {LIVE}\n");
+    let checksum = tidewell_layer::checksum(text.as_bytes());
+    site.live.plant(FIRST_LABEL, format!("{text}crc32c {checksum:08x}\n"));
+
+    let membership = Membership { cluster_id, url: LIVE, name: None };
+    let label = check_label(&site.live.store(), &membership).await.unwrap();
+    owner::Backup::of(&site.vault).copy_over(&site.live);
+    assert_eq!(check_label(&site.live.store(), &membership).await, Ok(label));
 }
 
 #[tokio::test(start_paused = true)]
