@@ -17,16 +17,20 @@ tombstone has none.
 
 ## The fix
 
-This bug is open, and no fix has been built. A newly issued token works. Taking every backup of the
-name for the same tenant would let a later tenant's tokens into an earlier one. A fix needs an
-identity that outlasts restores, in the index and in a backup's record of deleted names.
+A restore into a new namespace records the tenant's `origin`, the generation that first created it.
+Tenants are compared by that. Taking every backup of the name for the same tenant would have let a
+later tenant's tokens into an earlier one.
 
 ## The test
 
-`second_restore_refuses_the_tenants_own_token.py` and
-`restore_after_an_adoption_refuses_the_tenants_own_token.py` in `testing/known-issues/tokens/` are
-expected to fail.
+`a_tenant_keeps_its_tokens_through_restores_until_another_has_had_its_name`.
 
 ## What it cost
 
-Nothing yet.
+The index has another optional field. Its flags are now a varint, which leaves all earlier ones as they were.
+
+## What remains
+
+After an adoption the token is still refused, and a new one works. The former cluster may have given
+the name to another tenant after its last backup, and nothing in the backup can show that. Taking the
+old token would also take that tenant's later ones, so no fix is planned.

@@ -16,12 +16,13 @@ This comes from reading.
 
 ## The fix
 
-None has been tried yet. The adoption could write `deleted_unix_ms`.
+The adoption dates its tombstones with its own time. The true time of the deletion would be too early,
+since the former cluster may have used the name again after its last backup.
 
 ## The test
 
-`token_for_the_next_tenant_is_refused_after_an_adoption.py`, expected to fail.
+`a_name_that_an_adoption_leaves_vacant_passes_on_the_tokens_issued_since`.
 
 ## What it cost
 
-Nothing yet.
+Nothing.

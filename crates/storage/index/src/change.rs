@@ -281,7 +281,7 @@ impl Attached {
         next.state = state;
         if previous.state == IndexState::Live
             && state == IndexState::Live
-            && previous.namespace == tenant.namespace
+            && previous.identity() == tenant.identity()
         {
             // A tenant that goes back to an earlier state of its own keeps the settings that it has.
             next.settings = previous.settings;

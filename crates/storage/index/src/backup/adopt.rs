@@ -261,6 +261,11 @@ impl<'a> Adoption<'a> {
             usage: copied.usage,
             ..base.attached(generation, Nonce(store.nonce())).with_tenant_of(&copied)
         };
+        if header.state == IndexState::Tombstone {
+            // The former cluster may have had a tenant of this name until now.
+            header.succession.deleted_unix_ms =
+                store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
+        }
         let write_key = |borrower| write_borrower_key(store, borrower);
         stream::iter(&borrowers).for_each_concurrent(NAMES_IN_FLIGHT, write_key).await;
         header.add_borrowers(borrowers);

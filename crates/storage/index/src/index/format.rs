@@ -29,13 +29,14 @@ const OLD_CHUNK_VERSION: u8 = 1;
 const ROOT: u8 = 0;
 const CHUNK: u8 = 2;
 
-const IS_RELEASED: u8 = 1;
-const HAS_UNKNOWN_LISTS: u8 = 2;
-const HAS_SOURCE: u8 = 4;
-const IS_RESTORED: u8 = 8;
-const HAS_USAGE: u8 = 16;
-const HAS_LIMITS: u8 = 32;
-const HAS_SUCCESSION: u8 = 64;
+const IS_RELEASED: u64 = 1;
+const HAS_UNKNOWN_LISTS: u64 = 2;
+const HAS_SOURCE: u64 = 4;
+const IS_RESTORED: u64 = 8;
+const HAS_USAGE: u64 = 16;
+const HAS_LIMITS: u64 = 32;
+const HAS_SUCCESSION: u64 = 64;
+const HAS_ORIGIN: u64 = 128;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -135,6 +136,8 @@ pub(crate) fn decode_chunk(body: &[u8]) -> Result<(Vec<Stratum>, u32), Malformed
 }
 
 fn put_header(out: &mut Vec<u8>, header: &Header) {
+    let Succession { tokens_from_unix_ms, deleted_unix_ms, origin } = header.succession;
+    let has_succession = (tokens_from_unix_ms, deleted_unix_ms) != (0, 0);
     let flags = [
         (IS_RELEASED, header.is_released),
         (HAS_UNKNOWN_LISTS, header.has_unknown_lists),
@@ -142,9 +145,10 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         (IS_RESTORED, header.restored_from.is_some()),
         (HAS_USAGE, header.usage != UsageCounts::default()),
         (HAS_LIMITS, !header.settings.limits.is_unlimited()),
-        (HAS_SUCCESSION, header.succession != Succession::default()),
+        (HAS_SUCCESSION, has_succession),
+        (HAS_ORIGIN, origin.is_some()),
     ];
-    out.push(flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
+    put_varint(out, flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
     put_choice(out, &STATES, header.state);
     put_namespace(out, &header.namespace);
@@ -181,24 +185,17 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         put_numbers(out, limits.map(|limit| limit.map_or(0, NonZeroU64::get)));
         put_varint(out, header.promised_log_bytes);
     }
-    if header.succession != Succession::default() {
-        let Succession { tokens_from_unix_ms, deleted_unix_ms } = header.succession;
+    if has_succession {
         put_numbers(out, [tokens_from_unix_ms, deleted_unix_ms]);
+    }
+    if let Some(origin) = origin {
+        put_varint(out, origin.0);
     }
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
-    let flags = fields.u8()?;
-    if flags
-        & !(IS_RELEASED
-            | HAS_UNKNOWN_LISTS
-            | HAS_SOURCE
-            | IS_RESTORED
-            | HAS_USAGE
-            | HAS_LIMITS
-            | HAS_SUCCESSION)
-        != 0
-    {
+    let flags = fields.varint()?;
+    if flags >= 2 * HAS_ORIGIN {
         return Err(Malformed::LATER_FORMAT);
     }
     let number = fields.varint()?;
@@ -247,8 +244,11 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
         header.promised_log_bytes = fields.varint()?;
     }
     if flags & HAS_SUCCESSION != 0 {
-        header.succession =
-            Succession { tokens_from_unix_ms: fields.varint()?, deleted_unix_ms: fields.varint()? };
+        header.succession.tokens_from_unix_ms = fields.varint()?;
+        header.succession.deleted_unix_ms = fields.varint()?;
+    }
+    if flags & HAS_ORIGIN != 0 {
+        header.succession.origin = Some(Generation(fields.varint()?));
     }
     Ok(header)
 }

@@ -1,6 +1,6 @@
 //! Dates the passing of a name from one tenant to the next, so that servers can tell their tokens apart.
 
-use tidewell_types::IndexState;
+use tidewell_types::{Generation, IndexState, TenantName};
 
 use super::header::Header;
 
@@ -11,6 +11,8 @@ pub struct Succession {
     pub tokens_from_unix_ms: u64,
     /// When the last tenant was deleted, or 0 while the name has a tenant.
     pub deleted_unix_ms: u64,
+    /// The generation that created the last tenant, if a restore has since given it another namespace.
+    pub origin: Option<Generation>,
 }
 
 impl Succession {
@@ -29,17 +31,17 @@ impl Succession {
         source: &Header,
         now_ms: u64,
     ) -> Succession {
-        let Succession { tokens_from_unix_ms, deleted_unix_ms } = previous.succession;
+        let Succession { tokens_from_unix_ms, deleted_unix_ms, .. } = previous.succession;
         let is_same_tenant =
-            source.state != IndexState::Tombstone && source.namespace == previous.namespace;
-        let live = |tokens_from_unix_ms| Succession { tokens_from_unix_ms, deleted_unix_ms: 0 };
+            source.state != IndexState::Tombstone && source.identity() == previous.identity();
+        let origin = source.succession.origin.filter(|_| source.tenant() == previous.tenant());
         match (previous.state, state) {
             (IndexState::Tombstone, IndexState::Tombstone) => previous.succession,
             (_, IndexState::Tombstone) => {
-                Succession { tokens_from_unix_ms, deleted_unix_ms: now_ms }
+                Succession { deleted_unix_ms: now_ms, ..previous.succession }
             }
             (IndexState::Live, _) => previous.succession,
-            _ if is_same_tenant => live(tokens_from_unix_ms),
+            _ if is_same_tenant => Succession { tokens_from_unix_ms, deleted_unix_ms: 0, origin },
             _ => {
                 // A damaged index may have lost both times.
                 let known = previous.succession_with(source).tokens_from_unix_ms;
@@ -49,13 +51,19 @@ impl Succession {
                 let deleted_unix_ms =
                     if had_tenant && deleted_unix_ms == 0 { now_ms } else { deleted_unix_ms };
                 // A clock that was ahead at the deletion must not lock the new tenant's users out.
-                live(known.max(deleted_unix_ms).min(now_ms))
+                let tokens_from_unix_ms = known.max(deleted_unix_ms).min(now_ms);
+                Succession { tokens_from_unix_ms, deleted_unix_ms: 0, origin }
             }
         }
     }
 }
 
 impl Header {
+    /// What tells its tenant from all others, even after a restore into another namespace.
+    pub(crate) fn identity(&self) -> (&TenantName, Generation) {
+        (self.tenant(), self.succession.origin.unwrap_or(self.namespace.created))
+    }
+
     /// The later of each of its times and `other`'s, if that is an index of the same name.
     pub(super) fn succession_with(&self, other: &Header) -> Succession {
         let (own, theirs) = (self.succession, other.succession);
@@ -65,6 +73,7 @@ impl Header {
         Succession {
             tokens_from_unix_ms: own.tokens_from_unix_ms.max(theirs.tokens_from_unix_ms),
             deleted_unix_ms: own.deleted_unix_ms.max(theirs.deleted_unix_ms),
+            origin: theirs.origin,
         }
     }
 }
@@ -74,7 +83,6 @@ mod tests {
     use std::sync::Arc;
 
     use tidewell_layer::Namespace;
-    use tidewell_types::Generation;
     use tidewell_types::IndexState::{Damaged, Live, Tombstone};
 
     use super::*;

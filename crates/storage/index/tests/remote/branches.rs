@@ -502,3 +502,28 @@ async fn a_scrub_finds_no_loss_in_a_state_that_is_collected_during_its_second_lo
     let report = scrubbing.await.unwrap();
     assert!(report.is_sound(), "{report:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_keeps_its_tokens_through_restores_until_another_has_had_its_name() {
+    let bucket = TestBucket::new(1);
+    let index = Owner::attach(bucket.store(), 1).await.committer.index().clone();
+    let restore = TenantChange::Restore { store: bucket.store(), index, grace: None };
+    let tokens_from = async || {
+        change(&bucket, "t", DELETE).await;
+        change(&bucket, "t", restore.clone())
+            .await
+            .committer
+            .index()
+            .header()
+            .succession
+            .tokens_from_unix_ms
+    };
+    assert_eq!([tokens_from().await, tokens_from().await], [0, 0]);
+    change(&bucket, "t", DELETE).await;
+    change(&bucket, "t", TenantChange::Undelete(None)).await;
+    assert_eq!(tokens_from().await, 0);
+
+    change(&bucket, "t", DELETE).await;
+    change(&bucket, "t", TenantChange::Create(TenantSettings::default())).await;
+    assert!(tokens_from().await > 0);
+}

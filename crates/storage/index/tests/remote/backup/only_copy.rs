@@ -392,3 +392,23 @@ async fn a_cluster_that_loses_its_name_keys_may_still_be_running() {
     let outcome = adopt(&site.live.store(), LIVE, None).await;
     assert!(matches!(outcome, Err(BackupError::MayBeRunning { .. })), "{outcome:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_an_adoption_leaves_vacant_passes_on_the_tokens_issued_since() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    owner::delete(&site.live.store(), 9, None).await;
+    site.back_up().await;
+    let store = site.vault.store();
+    let before = store.unix_ms();
+    adopt(&store, VAULT, None).await.unwrap();
+    let vacated = tidewell_index::lookup(&store, &tenant(), &[])
+        .await
+        .unwrap()
+        .head
+        .unwrap()
+        .unwrap()
+        .succession
+        .deleted_unix_ms;
+    assert!((before..=store.unix_ms()).contains(&vacated), "{vacated}");
+}
