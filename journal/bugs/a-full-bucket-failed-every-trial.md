@@ -24,4 +24,4 @@ Nothing while the bucket has room.
 
 ## What remains
 
-S3 has no code for a full bucket. A reply counts if it has `InsufficientStorage`, `StorageFull` or `QuotaExceeded` in it, and only the emulator's has been tried. Another store's code belongs in `NO_ROOM`, in `remote/src/store/answer.rs`.
+S3 has no code for a full bucket. A reply counts if it has the status 507, or one of the codes in `NO_ROOM` (`store/src/answer.rs`). Only the emulator's has been tried on a running store.

@@ -45,7 +45,7 @@ The server is then `storeless`, and stays so for five minutes, since it writes n
 `narrow_path.rs` has a test for each of the two faults, and the controller's `stalls.rs` has the cases that must blame nobody.
 The test of the known issue had shown nothing: its layers were smaller than its limit, so the path was sound.
 
-## What remains
+## Trials of the failing size
 
-If no other server writes anything as large, nothing shows whose fault it is (`a_server_that_can_upload_only_a_little_more…`, which is expected to fail).
-Downloads are not compared: a read gives up after four attempts, so it leaves no request to watch. Nor are deletions, since no read or append waits for them.
+If no other server wrote anything as large, nothing showed whose fault it was. Nor were downloads or deletions compared. Servers now make [a trial](../verdicts-end-with-their-evidence.md)
+of just the class that fails, which also replaces the rest and the limit of one server. The test is `a_server_that_can_upload_only_a_little_more…`.

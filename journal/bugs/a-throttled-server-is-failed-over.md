@@ -12,7 +12,8 @@ We infer this, and have not traced it. The busy server's own requests use up its
 ## The fix
 
 A trial whose failures are all `SlowDown` no longer decides. Such a server has lost the store only once 32 reads or writes in a
-row have failed. A store that throttles with another code is still taken for a lost one.
+row have failed. The status 429 counts as `SlowDown` does, and so do the codes in `THROTTLING` (`store/src/answer.rs`).
+A 503 with any other code cannot be told from a gateway that has lost the store, and is taken for one.
 
 ## The test
 

@@ -12,11 +12,11 @@ mod packed_page;
 mod packing;
 mod part;
 mod redo;
+mod request_progress;
 mod settings;
 mod throttle;
 mod time;
 mod usage;
-mod write_progress;
 
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use changed_pages::{ChangedPages, LogStretch, MAX_CHANGED_PAGES, Unlisted};
@@ -35,11 +35,11 @@ pub use packed_page::{PackedPageWriter, TooLong, packed_page_bytes, unpack_page}
 pub use packing::{PACKABLE_BYTES, Record, pack, pack_coarsely, pack_quickly, with_unpacked};
 pub use part::{MAX_PARTS, Part};
 pub use redo::{InvalidRecord, Redo};
+pub use request_progress::{RequestClass, RequestKind, RequestProgress, StalledRequest};
 pub use settings::{Retention, TenantLimits, TenantSettings};
 pub use throttle::ThrottleCause;
 pub use time::{LATEST_UNIX_MS, TimeRun, end_of_second_ms, last_unix_ms, unix_ms};
 pub use usage::UsageCounts;
-pub use write_progress::{StalledWrite, WriteClass, WriteProgress};
 
 /// The size of every page, in bytes.
 pub const PAGE_BYTES: usize = 8192;

@@ -87,7 +87,7 @@ pub(crate) struct Signs {
     store_since: Instant,
     /// Whether it has said so itself that it has lost the store, and is not just blamed for a stall.
     has_failed_trial: bool,
-    pub(crate) write_stall: Stall,
+    pub(crate) stall: Stall,
     is_disk_stalled: bool,
     /// Since when heartbeats have said that.
     disk_since: Instant,
@@ -122,7 +122,7 @@ impl Signs {
             store: StoreReach::Untested,
             store_since: now,
             has_failed_trial: false,
-            write_stall: Stall::default(),
+            stall: Stall::default(),
             is_disk_stalled: false,
             disk_since: now,
             have_disk_reads_stalled: false,
@@ -166,12 +166,11 @@ impl Signs {
         self.heard = now;
     }
 
-    pub(crate) fn note_report(&mut self, report: &HealthReport, tenants: u64, now: Instant) {
+    pub(crate) fn note_report(&mut self, report: &HealthReport, now: Instant) {
         // Gaps in its heartbeats and late answers are signs of overload, which makes writes time out too.
         let is_calm = self.steady_from <= now && !self.is_crowded(now);
-        let stalled = report.writes.stalled.filter(|_| is_calm);
-        self.write_stall.note_report(stalled, tenants, now);
-        let is_stalled = self.write_stall.is_own_fault();
+        self.stall.note_report(report.requests.stalled, is_calm, now);
+        let is_stalled = self.stall.is_own_fault();
         self.note_store(if is_stalled { StoreReach::Lost } else { report.store }, now);
         self.has_failed_trial = report.store == StoreReach::Lost;
         self.note_disk(&report.status, now);
@@ -289,7 +288,7 @@ impl Signs {
     /// Takes an operator's word that the faults are mended which only tenants would show.
     pub(crate) fn forgive(&mut self, now: Instant) {
         self.note_any_gap(now);
-        (self.missed, self.write_stall) = Default::default();
+        (self.missed, self.stall) = Default::default();
     }
 
     /// When clients began to miss it, if they still do.

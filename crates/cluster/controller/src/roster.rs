@@ -7,6 +7,7 @@
 mod burdens;
 mod orders;
 mod overload;
+mod stalls;
 mod suspects;
 mod zones;
 
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use tidewell_protocol::control::{Heartbeat, Register, Session, StoreReach};
 use tidewell_protocol::http::{Duty, Health, ServerStatus};
-use tidewell_types::{Error, ServerId, WriteClass};
+use tidewell_types::{Error, ServerId};
 use tokio::time::Instant;
 
 use self::burdens::Burden;
@@ -151,37 +152,15 @@ impl Roster {
     /// Notes a heartbeat if it is of its server's present session, and says whether it is.
     pub(crate) fn hear(&mut self, heartbeat: &Heartbeat, now: Instant) -> bool {
         let is_current = self.session(heartbeat.server) == Some(heartbeat.session);
-        let tenants = self.burden(heartbeat.server).tenants;
         let Some(server) = self.servers.get_mut(&heartbeat.server).filter(|_| is_current) else {
             return false;
         };
         server.signs.hear(now);
         let Some(health) = &heartbeat.health else { return true };
-        server.signs.note_report(health, tenants, now);
+        server.signs.note_report(health, now);
         server.status = health.status.clone();
-        self.compare_writes(heartbeat.server, &health.writes.succeeded, now);
+        self.compare_requests(heartbeat.server, &health.requests.succeeded, now);
         true
-    }
-
-    /// One server at a time is blamed for its writes. The fault may be in the store's part for one tenant,
-    /// which would otherwise go round the cluster and leave every server resting.
-    fn compare_writes(&mut self, witness: ServerId, succeeded: &[WriteClass], now: Instant) {
-        if self
-            .members()
-            .any(|(_, it)| it.signs.write_stall.is_own_fault() && it.signs.is_heard(now))
-        {
-            return;
-        }
-        let on_probation = (self.members())
-            .find(|(_, it)| it.signs.write_stall.is_on_probation(now) && it.signs.is_heard(now))
-            .map(|(id, _)| id);
-        let may_be_blamed = |id| id != witness && on_probation.is_none_or(|it| it == id);
-        for (id, other) in self.servers.iter_mut().filter(|(id, _)| may_be_blamed(**id)) {
-            if other.signs.write_stall.note_successes_elsewhere(succeeded, now) {
-                tracing::warn!(server = %id, "its writes to the store keep failing while others' succeed");
-                break;
-            }
-        }
     }
 
     pub(crate) fn probed(&mut self, run: &Run, probed: Probed, now: Instant) {

@@ -26,7 +26,11 @@ const TRANSIENT: &[&str] = &[
     "Timeout",
 ];
 /// What the codes for a full store or bucket have in them. S3 itself has no such code.
-const NO_ROOM: &[&str] = &["InsufficientStorage", "StorageFull", "QuotaExceeded"];
+const NO_ROOM: &[&str] =
+    &["InsufficientStorage", "InsufficientCapacity", "StorageFull", "QuotaExceeded"];
+/// What the codes have in them with which stores ask for fewer requests.
+const THROTTLING: &[&str] =
+    &["SlowDown", "Throttl", "RequestLimitExceeded", "TooManyRequests", "ServerBusy"];
 
 impl Failure {
     /// What an HTTP reply that is not a success says, if anything.
@@ -53,17 +57,22 @@ impl Failure {
     /// Whether the reply, which the description quotes, said that there is no room for a write.
     pub(crate) fn is_lack_of_room(&self) -> bool {
         let (Failure::Denied(why) | Failure::Unsettled(why)) = self else { return false };
-        contains_any(why, NO_ROOM)
+        contains_any(why, NO_ROOM) || has_status(why, 507)
     }
 
     /// Whether that reply said that requests come too fast.
     pub(crate) fn is_throttling(&self) -> bool {
-        matches!(self, Failure::Unsettled(why) if why.contains("SlowDown"))
+        matches!(self, Failure::Unsettled(why) if contains_any(why, THROTTLING) || has_status(why, 429))
     }
 }
 
 fn contains_any(text: &str, parts: &[&str]) -> bool {
     parts.iter().any(|part| text.contains(part))
+}
+
+/// Whether a [`reason`] is that of a reply with this status.
+fn has_status(why: &str, status: u16) -> bool {
+    why.starts_with(&format!("status {status}")) || why.contains(&format!(" ({status}):"))
 }
 
 /// The text of an XML element. A gateway's page need not be well formed, so nothing is parsed.
@@ -164,6 +173,21 @@ impl ExpectedHeader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn throttling_and_a_full_bucket_are_told_by_code_or_by_status() {
+        let of = |status, code| Failure::of_reply(status, &format!("<Code>{code}</Code>"));
+        for (status, code) in [
+            (503, "SlowDown"),
+            (400, "ThrottlingException"),
+            (503, "RequestLimitExceeded"),
+            (429, "Other"),
+        ] {
+            assert!(of(status, code).is_throttling(), "{code}");
+        }
+        assert!(Failure::of_reply(429, "").is_throttling() && of(507, "Other").is_lack_of_room());
+        assert!(!of(503, "ServiceUnavailable").is_throttling());
+    }
 
     #[test]
     fn a_status_without_s3s_code_for_it_is_no_answer() {

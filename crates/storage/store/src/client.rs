@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tidewell_types::{Generation, TenantName, WriteProgress};
+use tidewell_types::{Generation, RequestProgress, TenantName};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,9 +22,9 @@ use crate::pace::Pace;
 use crate::pins::Pins;
 use crate::request_count::{RequestCount, RequestCounts};
 use crate::s3::S3Bucket;
+use crate::stall_watch::StallWatch;
 use crate::turns::Turns;
 use crate::variables::OpenError;
-use crate::write_watch::WriteWatch;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
@@ -51,7 +51,7 @@ pub(crate) struct Shared {
     read_outage: Outage,
     write_outage: Outage,
     has_struggled: AtomicBool,
-    write_watch: WriteWatch,
+    pub(crate) stall_watch: StallWatch,
     last_warning: Mutex<Option<Instant>>,
     pub(crate) hedging: Mutex<Hedging>,
     pub(crate) metrics: Metrics,
@@ -105,7 +105,7 @@ impl Store {
             read_outage: Outage::default(),
             write_outage: Outage::default(),
             has_struggled: AtomicBool::new(false),
-            write_watch: WriteWatch::default(),
+            stall_watch: StallWatch::default(),
             last_warning: Mutex::new(None),
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
@@ -148,9 +148,9 @@ impl Store {
         self.0.has_struggled.swap(false, Ordering::Relaxed)
     }
 
-    /// How the writes of indexes and layers have fared since the last call.
-    pub fn take_write_progress(&self) -> WriteProgress {
-        self.0.write_watch.take_report()
+    /// Which classes of requests have succeeded since the last call, and whether any is stalled.
+    pub fn take_request_progress(&self) -> RequestProgress {
+        self.0.stall_watch.take_report()
     }
 
     /// The limits that it was given.
@@ -211,7 +211,7 @@ impl Store {
         F: Future<Output = Result<T, Failure>>,
     {
         let mut setbacks = Setbacks::default();
-        let watched = self.0.write_watch.begin(request);
+        let watched = self.0.stall_watch.begin(request);
         loop {
             let slot = self.admit(request, setbacks).await?;
             let began = Instant::now();
@@ -323,6 +323,9 @@ impl Store {
         };
         if setbacks.failures >= FAILURES_IN_A_DOUBT && !failure.is_answer() {
             self.0.has_struggled.store(true, Ordering::Relaxed);
+        }
+        if setbacks.failures > 1 {
+            self.0.stall_watch.note_repeated_failure(request, &failure);
         }
         if spent || failure.is_answer() {
             return Err(failure);

@@ -26,7 +26,7 @@ use crate::read::{Priority, ReadError};
 /// How long an unused connection is kept from others that wait for it.
 const IDLE: Duration = Duration::from_millis(100);
 /// A GET that brought this much before it failed starts the count of failures afresh.
-const PROGRESS_BYTES: u64 = 1 << 20;
+pub(crate) const PROGRESS_BYTES: u64 = 1 << 20;
 
 type Reply = Result<Bytes, ReadError>;
 

@@ -30,10 +30,10 @@ mod requests;
 mod s3;
 mod secrets;
 mod signing;
+mod stall_watch;
 mod turns;
 mod upload_queue;
 mod variables;
-mod write_watch;
 
 pub use bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, StoredPart, UnfinishedUpload, Version,

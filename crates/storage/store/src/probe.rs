@@ -33,7 +33,7 @@ use crate::payload::Payload;
 
 const KEY: &str = "probe";
 /// A completion changes an object's version, so multipart uploads are tried on another key.
-const PARTS_KEY: &str = "probes/parts";
+pub(crate) const PARTS_KEY: &str = "probes/parts";
 /// Some broken paths carry small messages only, so a trial moves more than a few packets.
 static TRIAL_BODY: [u8; 64 << 10] = [0; _];
 const PARTS_PREFIX: &str = "probes/";

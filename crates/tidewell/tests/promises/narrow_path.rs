@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tidewell_client::Tenant;
 use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::http::{CreateTenant, Located, Migrate};
+use tidewell_protocol::http::{CreateTenant, Health, Located, Migrate};
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, ServerId, TenantSettings};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -144,11 +144,35 @@ async fn a_server_on_which_only_the_writes_of_indexes_hang_is_failed_over() {
     assert_eq!(shop.tenant.state().await.unwrap().server, ServerId(0));
 }
 
-/// Still open: the trial of the store is smaller than this limit, and no other server writes anything.
+/// The small trial of the store passes, and no other server writes anything.
 #[tokio::test]
-#[should_panic(expected = "it kept its tenant")]
 async fn a_server_that_can_upload_only_a_little_more_than_its_trial_is_failed_over() {
     assert_failed_over((true, 100_000), Duration::from_secs(15)).await;
+}
+
+#[tokio::test]
+async fn a_server_on_which_only_deletions_hang_is_out_until_they_work_again() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 1).await;
+    shop.save_layered().await;
+    shop.tenant.compact().await.unwrap();
+    let tip = shop.save(60).await;
+    let hold = Hold::before(Method::Delete, "objects/").sent_by("server-1");
+    let hold = rig.store().hold(hold).await.unwrap();
+    let server = async || rig.client.servers().await.unwrap().remove(1);
+    let compacting = async {
+        _ = shop.tenant.raise_horizon(tip.lsn).await;
+        _ = shop.tenant.compact().await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = compacting => {}
+        () = eventually("it was failed over", async || server().await.tenants == 0) => {}
+    }
+    assert_eq!(server().await.health, Health::Storeless);
+    rig.store().release(hold).await.unwrap();
+    eventually("it is well again", async || server().await.health == Health::Well).await;
+    shop.assert_exact_from(tip.lsn).await;
 }
 
 #[tokio::test]

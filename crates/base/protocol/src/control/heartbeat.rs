@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
-    ClusterId, Generation, Incarnation, Receipt, ServerId, TenantName, WriteProgress,
+    ClusterId, Generation, Incarnation, Receipt, RequestClass, RequestProgress, ServerId,
+    TenantName,
 };
 
 use super::Attach;
@@ -175,9 +176,9 @@ pub struct HealthReport {
     pub status: ServerStatus,
     /// What it knows of its way to the store.
     pub store: StoreReach,
-    /// How its writes of indexes and layers have fared since the report before.
-    #[serde(default)]
-    pub writes: WriteProgress,
+    /// How its requests to the store have fared since the report before.
+    #[serde(default, rename = "writes")]
+    pub requests: RequestProgress,
     /// Whether any client has asked it about a tenant since the report before.
     pub has_clients: bool,
     /// Once in each [`LOAD_PERIOD`], the load of each of its tenants that has any.
@@ -251,6 +252,9 @@ pub struct Renewal {
     pub called_off: Vec<(TenantName, Generation)>,
     /// Whether to try the store before the next [`HealthReport`], because another server has lost it.
     pub try_store: bool,
+    /// A class of requests to try, because it is stalled on another server.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub try_class: Option<RequestClass>,
     /// What an operator last ordered for this server, if anything.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub duty: Option<DutyOrder>,

@@ -151,6 +151,7 @@ impl Placement {
             changes,
             called_off: self.called_off(server, &heartbeat.handing_over),
             try_store,
+            try_class: self.roster.class_to_try(server, now),
             duty: self.roster.order(server),
             unix_ms: self.unix_ms(),
             standbys,

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewell_engine::{Host, Tenant, Traffic};
 use tidewell_protocol::control::{HEALTH_PERIOD, HealthReport, LOAD_PERIOD, Load, StoreReach};
 use tidewell_store::{Store, Trial};
-use tidewell_types::{ServerId, TenantName};
+use tidewell_types::{RequestClass, ServerId, TenantName};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -16,6 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::server::Server;
 
 const TRIAL_PAUSE: Duration = Duration::from_millis(500);
+/// The trial of a class may be as large as a layer.
+const CLASS_TRIAL_PAUSE: Duration = Duration::from_secs(1);
 const TRIAL_LIMIT: Duration = Duration::from_secs(2);
 /// A trial that has not passed by then is joined by small requests.
 const SMALL_REQUESTS_AFTER: Duration = Duration::from_millis(250);
@@ -33,7 +36,11 @@ impl HealthReporter {
         let reporting = server.threads.memory.spawn(keep_reporting(server.clone(), sender));
         let watched = server.clone();
         let watching = server.threads.background.spawn(async move {
-            watched.store_watch.keep_watching(&watched.store, watched.config.id).await;
+            let Server { store_watch, store, config, .. } = &*watched;
+            tokio::join!(
+                store_watch.keep_watching(store, config.id),
+                store_watch.keep_trying_classes(store, config.id),
+            );
         });
         HealthReporter { reports, _tasks: [reporting, watching].map(AbortOnDropHandle::new) }
     }
@@ -50,7 +57,7 @@ async fn keep_reporting(server: Arc<Server>, reports: watch::Sender<HealthReport
         reports.send_replace(HealthReport {
             status: server.status(),
             store: server.store_watch.reach(),
-            writes: server.store.take_write_progress(),
+            requests: server.store.take_request_progress(),
             has_clients: server.visits.take(),
             loads: meter.report(&server.host),
         });
@@ -61,6 +68,7 @@ async fn keep_reporting(server: Arc<Server>, reports: watch::Sender<HealthReport
 #[derive(Default)]
 pub struct StoreWatch {
     asked: AtomicBool,
+    asked_class: Mutex<Option<RequestClass>>,
     reach: watch::Sender<StoreReach>,
 }
 
@@ -72,6 +80,22 @@ impl StoreWatch {
     /// Starts or ends the trials that the controller wants.
     pub fn ask(&self, asked: bool) {
         self.asked.store(asked, Relaxed);
+    }
+
+    /// Starts or ends the trials of a class of requests that is stalled elsewhere.
+    pub fn ask_about(&self, class: Option<RequestClass>) {
+        *self.asked_class.lock() = class;
+    }
+
+    async fn keep_trying_classes(&self, store: &Store, server: ServerId) {
+        loop {
+            sleep(CLASS_TRIAL_PAUSE).await;
+            // Each renewal asks again, so the trials end with the leader that wanted them.
+            let asked = self.asked_class.lock().take();
+            if self.reach() != StoreReach::Lost {
+                store.try_doubted_class(server, asked).await;
+            }
+        }
     }
 
     pub async fn keep_watching(&self, store: &Store, server: ServerId) {
@@ -166,6 +190,8 @@ mod tests {
     use std::collections::BTreeSet;
 
     use tidewell_index::testing::{Faults, Logged, TestBucket};
+    use tidewell_store::{Lane, Operation, Request, Tries};
+    use tidewell_types::RequestKind;
 
     use super::*;
 
@@ -195,6 +221,66 @@ mod tests {
         assert_eq!(try_out(&store, ServerId(0), 0).await, StoreReach::Proved);
         let _full = bucket.refuse(Logged::is_write);
         assert_eq!(try_out(&store, ServerId(0), 1).await, StoreReach::Lost);
+    }
+
+    const LAYER_KEY: &str = "objects/shop/layer";
+    const LAYER_BYTES: u64 = 500_000;
+
+    /// Gives a tenant's request ten seconds, as if the tenant then left.
+    async fn request_in_vain(store: &Store, kind: RequestKind) {
+        let tenant = &"shop".parse().unwrap();
+        let read = Request::chore(Operation::Get, Some(tenant), LAYER_KEY, Tries::Few);
+        let layer = bytes::Bytes::from(vec![1; LAYER_BYTES as usize]).into();
+        let request = async {
+            match kind {
+                RequestKind::Write => store.put(Lane::Upload, tenant, LAYER_KEY, layer).await,
+                RequestKind::Read => {
+                    _ = store.get_part(Request { bytes: LAYER_BYTES, ..read }, 0..LAYER_BYTES).await
+                }
+                RequestKind::Delete => _ = store.delete(Some(tenant), &[LAYER_KEY.into()]).await,
+            }
+        };
+        timeout(Duration::from_secs(10), request).await.unwrap_err();
+    }
+
+    async fn stall_after_trials(store: &Store) -> Option<RequestKind> {
+        let watch = StoreWatch::default();
+        _ = timeout(Duration::from_secs(20), watch.keep_trying_classes(store, ServerId(0))).await;
+        store.take_request_progress().stalled.map(|it| it.class.kind)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_outlasts_its_tenant_and_ends_with_the_fault() {
+        for kind in [RequestKind::Write, RequestKind::Read, RequestKind::Delete] {
+            let (bucket, store) = started().await;
+            let fault = bucket.hold(move |request| match kind {
+                RequestKind::Write => request.bytes > 100_000,
+                RequestKind::Read => !request.is_write(),
+                RequestKind::Delete => request.key.starts_with("objects/"),
+            });
+            request_in_vain(&store, kind).await;
+            assert_eq!(stall_after_trials(&store).await, Some(kind));
+            drop(fault);
+            assert_eq!(stall_after_trials(&store).await, None);
+            assert!(!bucket.keys().iter().any(|key| key.contains("trial")));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_fails_one_tenants_requests_stalls_no_server() {
+        for kind in [RequestKind::Write, RequestKind::Read, RequestKind::Delete] {
+            let (bucket, store) = started().await;
+            let _fault = bucket.hold(|request| request.key == LAYER_KEY);
+            let requests = async {
+                loop {
+                    request_in_vain(&store, kind).await;
+                }
+            };
+            tokio::select! {
+                () = requests => {}
+                stall = stall_after_trials(&store) => assert_eq!(stall, None),
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -137,6 +137,7 @@ impl<'a> Heartbeats<'a> {
             host.note_leader_clock(renewal.unix_ms);
             renewal.standbys.as_ref().inspect(|orders| host.stand_by_for(orders));
             store_watch.ask(renewal.try_store);
+            store_watch.ask_about(renewal.try_class);
             *self.link.duty.lock() = renewal.duty;
             self.link.note_renewal(sent);
         }
