@@ -7,16 +7,15 @@
 //! before etcd drops the key, so a crash costs one lease and not two. A living leader just clears the
 //! challenge. Writes hold up reads on a slow disk, so one silence costs one challenge and one answer.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use tidewell_resources::{Clocks, SuspendDetector};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::gateway::{Condition, Gateway, QUICK_LIMIT, Write};
+use super::renewal::Renewal;
 use super::vacancy::{Observation, TermNote, Vacancy};
 use crate::encoding::{decode, encode};
 use crate::lease::Lease;
@@ -25,10 +24,7 @@ use crate::storage::{Standing, StorageError};
 /// No leader relies on one renewal for longer, whatever its settings. A controller that starts on a
 /// wiped etcd cannot learn the forgotten leader's lease, so this bound is part of the protocol.
 pub const LONGEST_LEADER_LEASE: Duration = Duration::from_secs(3);
-const RENEWAL_PERIOD: Duration = Duration::from_millis(250);
-/// Renewals overlap, so that one which is lost in etcd's own election does not delay the next.
-const RENEWALS_AT_ONCE: usize = 1 + (QUICK_LIMIT.as_millis() / RENEWAL_PERIOD.as_millis()) as usize;
-const NOTE: &str = "leader.term";
+pub(super) const NOTE: &str = "leader.term";
 
 pub(super) struct Election {
     gateway: Gateway,
@@ -53,7 +49,7 @@ struct Term {
 struct Look {
     /// The URL in the leader's key.
     leader: Option<String>,
-    note_revision: i64,
+    seen: Observation,
     is_clear: bool,
 }
 
@@ -86,7 +82,7 @@ impl Election {
     pub(super) async fn try_to_lead(&mut self, url: &str) -> Result<Standing, StorageError> {
         loop {
             let (suspensions, asked) = (SuspendDetector::new(self.clocks), Instant::now());
-            let Look { leader, note_revision, is_clear } = self.look().await?;
+            let Look { leader, seen, is_clear } = self.look().await?;
             if let Some(leader) = leader {
                 if !std::mem::take(&mut self.is_suspected) {
                     self.challenged_term = None;
@@ -101,33 +97,48 @@ impl Election {
                 let why = "the lease of a leader that etcd has forgotten could still be running";
                 return Err(StorageError::Interrupted(why.into()));
             }
-            let lease_id = self.gateway.grant(self.lease_time).await?;
-            let unchanged = [
-                Condition::written_in(&self.leader_key, 0),
-                Condition::written_in(&self.note_key, note_revision),
-            ];
-            let claim = [
-                Write::put_with_lease(&self.leader_key, url, lease_id),
-                Write::put(&self.note_key, encode(NOTE, &self.own_note(lease_id))),
-            ];
-            if self.gateway.transact(&unchanged, &claim, QUICK_LIMIT).await? {
-                let lease = Lease::starting(asked, self.lease_time, suspensions);
-                self.vacancy.note_own_term(lease_id);
-                self.begin_term(lease_id, lease.clone());
+            let watch = Lease::starting(asked, self.lease_time, suspensions);
+            if let Some(lease) = self.claim(url, seen, watch).await? {
                 return Ok(Standing::Leader(lease));
             }
         }
+    }
+
+    /// Claims the vacancy that `vacant` shows. `None` if another controller was quicker.
+    ///
+    /// On a slow disk the two writes can use up a whole lease. So the term runs from its first
+    /// renewal, and until then reads keep up the `watch`, in which no other term can hide.
+    async fn claim(
+        &mut self,
+        url: &str,
+        vacant: Observation,
+        watch: Lease,
+    ) -> Result<Option<Lease>, StorageError> {
+        let suspensions = SuspendDetector::new(self.clocks);
+        let lease_id = self.gateway.grant(self.lease_time).await?;
+        let unchanged = [
+            Condition::written_in(&self.leader_key, 0),
+            Condition::written_in(&self.note_key, vacant.note_revision),
+        ];
+        let claim = [
+            Write::put_with_lease(&self.leader_key, url, lease_id),
+            Write::put(&self.note_key, encode(NOTE, &self.own_note(lease_id))),
+        ];
+        let written = self.gateway.transact(&unchanged, &claim, LONGEST_LEADER_LEASE);
+        let renewed = self.renewal(lease_id).first(written, vacant, &watch).await?;
+        Ok(renewed.map(|sent| {
+            let lease = Lease::starting(sent, self.lease_time, suspensions);
+            self.vacancy.note_own_term(lease_id);
+            self.begin_term(lease_id, lease.clone());
+            lease
+        }))
     }
 
     /// Reads both keys at one moment, and shows them to the [`Vacancy`].
     async fn look(&mut self) -> Result<Look, StorageError> {
         let asked = Instant::now();
         let (leader, seen) = read(&self.gateway, &self.leader_key, &self.note_key).await?;
-        Ok(Look {
-            leader,
-            note_revision: seen.note_revision,
-            is_clear: self.vacancy.observe(asked..Instant::now(), seen),
-        })
+        Ok(Look { leader, seen, is_clear: self.vacancy.observe(asked..Instant::now(), seen) })
     }
 
     /// Challenges the leader that the last campaign found. If a call fails, the takeover is slower.
@@ -154,14 +165,18 @@ impl Election {
         TermNote { lease_id, lease_ms: self.lease_time.as_millis() as u64, is_challenged: false }
     }
 
-    pub(super) fn begin_term(&mut self, lease_id: i64, lease: Lease) {
-        let renewal = Renewal {
+    fn renewal(&self, lease_id: i64) -> Renewal {
+        Renewal {
             gateway: self.gateway.clone(),
             leader_key: self.leader_key.clone(),
             note_key: self.note_key.clone(),
             note: self.own_note(lease_id),
             rewriting: Mutex::new(()),
-        };
+        }
+    }
+
+    pub(super) fn begin_term(&mut self, lease_id: i64, lease: Lease) {
+        let renewal = self.renewal(lease_id);
         let _renewing = AbortOnDropHandle::new(tokio::spawn(renewal.repeat(lease.clone())));
         self.term = Some(Term { lease_id, lease, _renewing });
     }
@@ -192,7 +207,7 @@ impl Election {
 }
 
 /// Reads both keys at one moment. The string is the leader's URL.
-async fn read(
+pub(super) async fn read(
     gateway: &Gateway,
     leader_key: &str,
     note_key: &str,
@@ -207,51 +222,4 @@ async fn read(
         note_revision: note.map_or(0, |entry| entry.mod_revision),
     };
     Ok((leader.map(|entry| String::from_utf8_lossy(&entry.value).into()), seen))
-}
-
-struct Renewal {
-    gateway: Gateway,
-    leader_key: String,
-    note_key: String,
-    note: TermNote,
-    rewriting: Mutex<()>,
-}
-
-impl Renewal {
-    /// Counts each renewal from when it was sent, so the lease ends here before it does for anybody
-    /// who counts it.
-    async fn repeat(self, lease: Lease) {
-        let ticks = stream::repeat(()).then(|()| sleep(RENEWAL_PERIOD));
-        let mut answers = pin!(ticks.map(|()| self.send()).buffer_unordered(RENEWALS_AT_ONCE));
-        while let Some(answer) = answers.next().await.filter(|_| lease.holds()) {
-            match answer {
-                Ok(Some(sent)) => lease.renew(sent),
-                Ok(None) => break,
-                Err(_) => {}
-            }
-        }
-        lease.give_up();
-    }
-
-    /// Returns when the renewal was sent, or `None` if etcd has ended the term.
-    async fn send(&self) -> Result<Option<Instant>, StorageError> {
-        let sent = Instant::now();
-        // A member renews without a quorum, and even if the key is gone. Reading it shows both.
-        let (is_alive, (_, seen)) = tokio::try_join!(
-            self.gateway.renew(self.note.lease_id),
-            read(&self.gateway, &self.leader_key, &self.note_key)
-        )?;
-        let is_held = is_alive && seen.holder == Some(self.note.lease_id);
-        let counts = is_held && (seen.note == Some(self.note) || self.rewrite_note().await?);
-        Ok(counts.then_some(sent))
-    }
-
-    /// Answers a challenge, or repairs the note. False if the leader's key is no longer held.
-    async fn rewrite_note(&self) -> Result<bool, StorageError> {
-        let busy = |_| StorageError::Interrupted("another renewal is writing the note".into());
-        let _alone = self.rewriting.try_lock().map_err(busy)?;
-        let guard = [Condition::has_lease(&self.leader_key, self.note.lease_id)];
-        let note = [Write::put(&self.note_key, encode(NOTE, &self.note))];
-        self.gateway.transact(&guard, &note, QUICK_LIMIT).await
-    }
 }

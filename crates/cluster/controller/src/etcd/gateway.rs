@@ -163,8 +163,10 @@ impl Gateway {
         done.await.map(|done: Transaction| done.succeeded)
     }
 
+    /// A grant is a write, so it may take as long as a save.
     pub(super) async fn grant(&self, time: Duration) -> Result<i64, StorageError> {
-        let granted = self.call("lease/grant", json!({"TTL": time.as_secs()}), QUICK_LIMIT);
+        let granted =
+            self.call("lease/grant", json!({"TTL": time.as_secs()}), time.min(BULK_LIMIT));
         granted.await.map(|granted: Granted| granted.id)
     }
 

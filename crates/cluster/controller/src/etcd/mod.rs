@@ -10,6 +10,7 @@
 
 mod election;
 mod gateway;
+mod renewal;
 mod vacancy;
 
 use std::str::FromStr;

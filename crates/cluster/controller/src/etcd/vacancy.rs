@@ -43,6 +43,13 @@ pub(super) struct Observation {
 }
 
 impl Observation {
+    /// Whether nobody has claimed the key since the `earlier` read, which found it missing.
+    pub(super) fn is_same_vacancy(&self, earlier: &Observation) -> bool {
+        self.holder.is_none()
+            && (self.note, self.note_revision) == (earlier.note, earlier.note_revision)
+            && self.revision >= earlier.revision
+    }
+
     fn noted_term(&self) -> Option<i64> {
         self.note.map(|note| note.lease_id)
     }

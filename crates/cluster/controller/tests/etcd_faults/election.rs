@@ -128,3 +128,33 @@ async fn a_leader_is_challenged_once_for_each_silence() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_controller_is_elected_although_its_two_writes_outlast_a_lease() {
+    let backend = Backend::new().await;
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let member = backend.etcd.urls();
+    let slow_disk =
+        axum::Router::new().fallback(async move |uri: axum::http::Uri, body: String| {
+            if matches!(uri.path(), "/v3/lease/grant" | "/v3/kv/txn") {
+                tokio::time::sleep(Duration::from_millis(1100)).await;
+            }
+            let answer = http.post(format!("{member}{uri}")).body(body).send().await.unwrap();
+            (answer.status(), answer.text().await.unwrap())
+        });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let members = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    tokio::spawn(axum::serve(listener, slow_disk).into_future());
+    let mut only = Etcd::new(&Default::default(), members, "/test", 2).unwrap();
+    let lead = async {
+        loop {
+            if let Ok(Standing::Leader(lease)) = only.campaign("only").await
+                && lease.ended().now_or_never().is_none()
+            {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), lead).await.expect("nobody is elected");
+}
