@@ -12,8 +12,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_protocol::control::{Obstacle, WARM_LIMIT};
 use tidewell_protocol::http::{Migrate, Route, TenantState};
-use tidewell_types::{Error, ErrorCode, Incarnation, ServerId, TenantName};
+use tidewell_types::{
+    Error, ErrorCode, Incarnation, Revocation, RevocationId, ServerId, TenantName,
+};
 use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::health::Probed;
 use crate::lifecycle::Lifecycle;
@@ -85,6 +88,9 @@ impl Lifecycle {
         let server = owner.server;
         let is_leaving =
             self.ledger.without_waiting(|it| it.roster().leaving().contains(&server))?;
+        if is_leaving {
+            self.try_store(&target, &route).await?;
+        }
         let hand_over = self.servers.hand_over(&owner, &route, is_leaving);
         let flushed = self.while_in_touch(&owner, hand_over).await;
         flushed.map_err(|why| {
@@ -96,6 +102,21 @@ impl Lifecycle {
         // Every page that has changed lately needs the new layer, so nearly every first read does.
         self.warm(&target, &route, LAST_WARM_LIMIT).await?;
         Ok(preparation)
+    }
+
+    /// Fails unless the target can write to the store. An owner that is being removed hands over
+    /// without a commit, and could then take no append for as long as the target cannot attach.
+    async fn try_store(&self, target: &Run, route: &Route) -> Result<(), Error> {
+        // This revokes nothing. If it is left behind, it is removed as any other revocation is.
+        let id = xxh3_128_with_seed(route.tenant.as_str().as_bytes(), route.generation.0);
+        let trial = Revocation { id: RevocationId(id), names: [].into() };
+        let write = async {
+            self.servers.write_revocation(target, &trial).await?;
+            let ids = [trial.id];
+            _ = timeout(self.timing.handover, self.servers.remove_revocations(target, &ids)).await;
+            Ok(())
+        };
+        self.while_in_touch(target, write).await
     }
 
     /// Fails only if the target would refuse the attach too.

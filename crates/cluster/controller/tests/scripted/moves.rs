@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{
     ATTACH_PATH, DETACH_PATH, HAND_OVER_PATH, Obstacle, PROBE_PATH, PUBLISH_HEAT_PATH, WARM_PATH,
+    WRITE_REVOCATION_PATH,
 };
 
 use super::rig::{BRIEF, MIGRATE, Rig, TENANT, TIMELESS};
@@ -145,4 +146,23 @@ async fn a_removal_that_was_refused_for_taking_long_goes_on_unasked() {
     assert_eq!(rig.ask("DELETE", "/v1/servers/0", Value::Null).await.status, 503);
     old.expect(HAND_OVER_PATH, Some(1)).await.obey();
     while rig.get("/v1/servers").await.body[0]["server"] == 0 {}
+}
+
+#[tokio::test]
+async fn a_server_that_is_removed_hands_over_only_once_the_target_has_written_to_the_store() {
+    let rig = Rig::new(TIMELESS).await;
+    let [mut old, mut new] = rig.add_servers().await;
+    rig.create(&old).await;
+    old.script(&[HAND_OVER_PATH]);
+    new.script(&[WRITE_REVOCATION_PATH]);
+    let removal = rig.start("DELETE", "/v1/servers/0", Value::Null);
+    for _ in 0..2 {
+        new.expect(WRITE_REVOCATION_PATH, None).await.refuse("the store is down");
+    }
+    let trial = new.expect(WRITE_REVOCATION_PATH, None).await;
+    assert!(old.requests.is_empty());
+    new.script(&[]);
+    trial.obey();
+    old.expect(HAND_OVER_PATH, Some(1)).await.obey();
+    assert_eq!(removal.await.unwrap().status, 200);
 }
