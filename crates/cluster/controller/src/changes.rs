@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::lifecycle::Lifecycle;
 use crate::lookup::{Reading, is_vacant};
-use crate::placement::{Placement, Ticketed};
+use crate::placement::Placement;
 use crate::tenant::{Expected, Job, JobId, Request, Retirement, Tenant, obstacle_error};
 
 /// How a request for a change has ended, unless it was refused.
@@ -102,6 +102,7 @@ impl Lifecycle {
         if !placement.is_ready_for_job(name) || is_tombstone && !is_vacant(&reading) {
             return Ok(None);
         }
+        let was_vacant = is_vacant(&reading);
         let read_version = reading.iter().flatten().map(|head| head.version).next();
         let present = match with_known_damage(placement, name, reading) {
             Err(Obstacle::Corrupt { etag, .. }) if request.is_forced() => {
@@ -121,8 +122,9 @@ impl Lifecycle {
                 let expected = named.unwrap_or(&present);
                 let plan = request.plan(name, expected, head.as_ref(), None, self.timing.grace);
                 let is_denial = plan.as_ref().is_err_and(|it| it.code == ErrorCode::NoSuchTenant);
-                if is_denial {
-                    placement.tickets.void(Ticketed::Creation(name));
+                // A creation may have begun and ended since the read.
+                if is_denial && !placement.deny(name) && was_vacant {
+                    return Ok(None);
                 }
                 plan?;
                 present

@@ -7,6 +7,7 @@
 //! | [`slot`] | Takes one attachment from its attach to its end. |
 //! | [`attach`], [`change`] | Write the attach index, and the commit that creates or deletes a tenant. |
 //! | [`departures`] | Ends attachments as planned, after a last flush. |
+//! | [`notices`] | Finishes a move that has lost its leader. |
 //! | [`leases`] | Renews and checks the leases of all attachments. |
 //! | [`standby`] | Keeps the hot data of other servers' tenants on the disk. |
 //! | [`warming`] | Fetches a tenant's hot data before it moves here. |
@@ -20,6 +21,7 @@ mod images;
 mod leases;
 mod leftovers;
 mod memory;
+mod notices;
 mod orders;
 mod outcome;
 mod registry;

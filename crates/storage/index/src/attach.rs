@@ -5,6 +5,7 @@
 //! owner that is still committing is equally short for every size of tenant. The chunks are read
 //! afterwards, when the former owner can no longer drop any of them.
 
+use futures::future::BoxFuture;
 use tidewell_resources::{Charge, Meter};
 use tidewell_store::{Store, Tries, Version};
 use tidewell_types::{Generation, IndexState, Nonce, Receipt, TenantName};
@@ -37,7 +38,12 @@ pub struct AttachOptions<'a> {
     pub force: Option<Force<'a>>,
     /// Gives up after losing the race for the next number this often.
     pub most_lost_races: Option<u32>,
+    /// Awaited after each read of the head, before that head is replaced.
+    pub consent: Option<&'a Consent<'a>>,
 }
+
+/// Resolves once the head with this receipt may be replaced.
+type Consent<'a> = dyn Fn(Receipt) -> BoxFuture<'a, ()> + Sync + 'a;
 
 /// An operator's consent to give up whatever a corrupt name has lost.
 #[derive(Clone, Copy, Debug)]
@@ -102,6 +108,9 @@ pub async fn attach(
         let mut root = Box::new(Box::pin(read_base(indexes, generation, options)).await?);
         let memory = reserve(options.budget, root.memory_bytes())?;
         let map = Box::pin(load_early(indexes, &root, options)).await?;
+        if let Some(consent) = options.consent {
+            consent(root.header.receipt()).await;
+        }
         // After a loss an owner may still be answering, whatever an older index says.
         let replaced_released = root.header.is_released && options.force.is_none();
         root.header = root.header.attached(generation, Nonce(store.nonce()));

@@ -39,6 +39,8 @@ pub enum Flaw {
     AnyLowerEndCounts,
     /// S6: the end of an attachment that never opened spares the wait.
     UnopenedEndCounts,
+    /// S6: a leader's revocation is taken for the owner's notice of its end.
+    AnyRevocationIsANotice,
     /// S7: an owner commits a release and goes on answering.
     ServesAfterRelease,
     /// S7: an attachment that could not open commits a release.

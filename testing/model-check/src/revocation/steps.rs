@@ -36,6 +36,7 @@ pub enum Step {
     ExtendsLease,
     IsRenewed,
     Opens,
+    OpensOnNotice,
     ReportsEnd,
     CommitsRelease,
 }
@@ -187,6 +188,7 @@ impl Steps<'_> {
         if let Some(step) = self.reason_to_list(attachment) {
             self.send(step, at, Renewal);
         }
+        self.open_on_notice(at, attachment);
         if generation == self.model.attachments {
             // Nothing follows the highest generation, so its own lease cannot matter.
             if request.is_some() {
@@ -200,6 +202,23 @@ impl Steps<'_> {
             self.ask_without_the_leader(at, attachment);
             self.take_answer(at, attachment);
             self.end(at, attachment);
+        }
+    }
+
+    /// Opens the attachment with no leader and no lease, if its predecessor has given notice (S6).
+    fn open_on_notice(&mut self, at: usize, Attachment { generation, phase, .. }: Attachment) {
+        let has_notice = self.world.highest_reported_end + 1 == generation
+            || self.has(Flaw::AnyRevocationIsANotice)
+                && self.revocation_of(generation - 1).is_in_store;
+        if phase == Phase::Confirmed && has_notice {
+            let is_last = generation == self.model.attachments;
+            self.add(Step::OpensOnNotice, |world| {
+                world.attachments[at].phase = Phase::Open;
+                if is_last {
+                    world.attachments[at] = Attachment::default();
+                }
+                world.highest_opened = world.highest_opened.max(generation);
+            });
         }
     }
 

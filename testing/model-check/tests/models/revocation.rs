@@ -14,6 +14,7 @@ fn no_replaced_owner_has_a_lease_on_any_path() {
         visit_all(&Leases { attachments, flaw: None }, |(step, _), _| _ = taken.insert(*step));
         for step in [
             Step::Opens,
+            Step::OpensOnNotice,
             Step::ListedAfterReportedEnd,
             Step::ListedAfterRevocation,
             Step::ListedOverReleasedHead,
@@ -47,6 +48,7 @@ fn every_flaw_is_caught() {
         NoWait,
         ReliesOnInherited,
         OpensUnconfirmed,
+        AnyRevocationIsANotice,
         ServesAfterRelease,
     ];
     let with_three = [AnyLowerEndCounts, UnopenedEndCounts, UnopenedReleases, AttachKeepsRelease];

@@ -2,9 +2,9 @@
 
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
-use tidewell_protocol::control::{ATTACH_PATH, REGISTER_PATH};
+use tidewell_protocol::control::{ATTACH_PATH, INSPECT_PATH, Outcome, REGISTER_PATH};
 
-use super::rig::{BRIEF, CLUSTER, Rig, TIMELESS};
+use super::rig::{BRIEF, CLUSTER, Rig, TENANT, TIMELESS};
 
 #[tokio::test]
 async fn a_redirect_keeps_the_query_and_never_lowers_its_generation() {
@@ -139,4 +139,19 @@ async fn a_request_that_names_another_cluster_is_refused() {
         assert!(refusal["message"].as_str().unwrap().contains("does not lead to"), "{refusal}");
     }
     assert_eq!(rig.get(&format!("/v1/tenants/a/route?cluster={CLUSTER}")).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_deletion_does_not_deny_a_tenant_that_was_created_during_its_read() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    assert_eq!(rig.get(TENANT).await.body["code"], "no_such_tenant");
+    rig.converged().await;
+    server.script(&[INSPECT_PATH]);
+    let deletion = rig.start("DELETE", &format!("{TENANT}?purge=true&version=0"), Value::Null);
+    let read = server.expect(INSPECT_PATH, None).await;
+    server.script(&[]);
+    rig.create(&server).await;
+    read.answer(Outcome::Read(None));
+    assert_eq!(deletion.await.unwrap().body["code"], "conflict");
 }

@@ -30,7 +30,7 @@ impl ClusterLink {
             due = *self.renewed_from.lock() + EXTENSION_PERIOD;
             if due <= Instant::now() {
                 due = Instant::now() + EXTENSION_PERIOD;
-                if self.server.host.has_running_lease() {
+                if self.server.host.needs_revocations() {
                     self.extend_from_store();
                     reads.push(self.extend_from_records());
                 }

@@ -1,13 +1,17 @@
 //! Writes a slot's attach index (rule 5), and reads heads for the leader.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use futures::FutureExt;
 use tidewell_index::{
     AttachError, AttachOptions, Attached, Committer, Corruption, Force, IndexBudget, IndexError,
     attach, lookup, read_index,
 };
-use tidewell_protocol::control::{Inspect, Obstacle, Outcome, Purpose};
-use tidewell_types::{Error, IndexState, TenantName};
+use tidewell_protocol::control::{
+    EAGER_HEARTBEAT_PERIOD, HEARTBEAT_PERIOD, Inspect, Obstacle, Outcome, Purpose,
+};
+use tidewell_types::{Error, IndexState, Receipt, TenantName};
+use tokio::time::{Instant, sleep};
 
 use super::outcome::{head_of, refused};
 use super::slot::{Confirmed, Slot};
@@ -41,6 +45,11 @@ impl Host {
             turn = self.attach_turns.acquire_many(self.turns_per_attach.load(Relaxed)) => turn,
             turn = hurried => turn,
         };
+        if let Some(obstacle) =
+            self.obstacle_to_newcomers().filter(|_| slot.purpose != Purpose::Remove)
+        {
+            return Err(Outcome::Blocked(obstacle));
+        }
         match self.try_to_attach(slot).await {
             Ok(confirmed) => Ok(confirmed),
             Err(error) => Err(self.describe_failure(&slot.name, error).await),
@@ -57,7 +66,9 @@ impl Host {
             return Err(damage.into());
         }
         let force = |etag| Force { etag: Some(etag).filter(|etag: &&str| !etag.is_empty()) };
+        let consent = |head| self.confirm_order(slot, head).boxed();
         let options = AttachOptions {
+            consent: Some(&consent),
             receipts: &slot.receipts,
             budget: self.index_budget(slot),
             force: slot.force.as_deref().map(force),
@@ -75,6 +86,27 @@ impl Host {
             true => Ok((Confirmed::Loaded(self.load(slot, attached).await?), outcome)),
             false => Ok((Confirmed::Waiting(attached), outcome)),
         }
+    }
+
+    /// Resolves once the leader that ordered the attach is known to have led after `head` was written.
+    ///
+    /// A later leader may have called a move off, after which the owner commits and takes log as usual.
+    /// The order of a move has the owner's receipt, and a new session ends the slot.
+    async fn confirm_order(&self, slot: &Slot, head: Receipt) {
+        if !slot.has_leaders_receipt || slot.receipts.contains(&head) || slot.force.is_some() {
+            return;
+        }
+        let read = Instant::now();
+        let _eagerly = self.hurry_heartbeats();
+        while !self.shared_lease.was_renewed_after(read) {
+            sleep(EAGER_HEARTBEAT_PERIOD.max(read.elapsed() / 8).min(HEARTBEAT_PERIOD)).await;
+        }
+    }
+
+    /// A server that is stopping opens no attachment, so the leader must look for another.
+    pub(super) fn obstacle_to_newcomers(&self) -> Option<Obstacle> {
+        let why = || "the server is stopping".into();
+        self.is_shutting_down.load(SeqCst).then(|| Obstacle::NoRoom { why: why() })
     }
 
     pub(super) async fn load(

@@ -121,6 +121,24 @@ impl Host {
         Ok(())
     }
 
+    /// Treats an attachment that has yet to open as handed over. `None` if it is busy or has ended.
+    pub(super) fn write_appends_through(&self, slot: &Slot) -> Option<()> {
+        let mut turn = slot.tenant()?.0.writer.appending.try_lock().ok()?;
+        let mut hand_overs = self.hand_overs.lock();
+        if slot.has_ended() || slot.lease.has_opened() {
+            return None;
+        }
+        let hand_over = HandOver {
+            generation: slot.generation,
+            confirmed_at: Instant::now(),
+            departure: Arc::default(),
+            _pause: CancellationToken::new().drop_guard(),
+        };
+        *turn = Arc::downgrade(&hand_over.departure);
+        hand_overs.insert(slot.name.clone(), hand_over);
+        Some(())
+    }
+
     /// At most `most` of the attachments that have been handed over, and have not ended.
     pub fn handing_over(&self, most: usize) -> Vec<(TenantName, Generation)> {
         let hand_overs = self.hand_overs.lock();

@@ -63,20 +63,26 @@ impl Host {
             }
         }
         self.shared_lease.renew(sent);
-        added.retain(|slot| slot.lease.has_opened() || !self.is_shutting_down.load(SeqCst));
-        added.iter().for_each(|slot| slot.lease.list());
+        for slot in &added {
+            match slot.lease.has_opened() || !self.is_shutting_down.load(SeqCst) {
+                true => slot.lease.list(),
+                false => self.end(slot),
+            }
+        }
     }
 
-    /// Whether a read of the revocations could extend any lease.
-    pub fn has_running_lease(&self) -> bool {
+    /// Whether a read of the revocations could extend any lease, or open any attachment.
+    pub fn needs_revocations(&self) -> bool {
         let now = Instant::now();
-        self.slots().values().any(|slot| slot.lease.covers(now))
+        self.slots().values().any(|slot| slot.lease.covers(now) || slot.may_open_on_notice())
     }
 
-    /// Reads the store's revocations, and extends the running leases that none covers (S3).
+    /// Reads the store's revocations, and extends the running leases that none covers (S3). It also
+    /// opens the attachments whose predecessors have given notice (S6).
     pub async fn extend_leases_from_store(&self) {
         if let Ok(read) = self.context.revocations.list(&self.context.store).await {
             self.extend_leases(&read);
+            self.open_on_notices();
         }
     }
 

@@ -163,6 +163,7 @@ impl Host {
         let mut hand_overs = self.hand_overs.lock();
         if hand_overs.get(&slot.name).is_some_and(|it| it.generation == slot.generation) {
             hand_overs.remove(&slot.name);
+            self.give_notice(slot);
         }
     }
 

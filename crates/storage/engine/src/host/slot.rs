@@ -19,7 +19,7 @@ use tidewell_index::{Attached, Committer, HeadChecker, Sweeper};
 use tidewell_protocol::control::{Attach, Commit, Outcome, Purpose};
 use tidewell_types::{Error, Generation, IndexState, Receipt, TenantName};
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Host;
@@ -41,6 +41,8 @@ pub(super) struct Slot {
     pub force: Option<String>,
     /// The receipts that the attach tests.
     pub receipts: Vec<Receipt>,
+    /// Whether any of them came with the order.
+    pub has_leaders_receipt: bool,
     pub lease: Arc<Lease>,
     /// When the present session began, if the attachment has yet to be checked in it (S2).
     pub unchecked_since: parking_lot::Mutex<Option<Instant>>,
@@ -71,6 +73,7 @@ impl Slot {
             purpose: order.purpose,
             force: order.force.clone(),
             receipts,
+            has_leaders_receipt: !order.receipts.is_empty(),
             lease: Lease::unopened(host.shared_lease.clone()),
             unchecked_since: None.into(),
             wanted: Notify::new(),
@@ -194,20 +197,32 @@ impl Host {
         _ = slot.tenant.set(Some(tenant));
     }
 
-    /// Waits for the attachment to open, and returns whether it has.
-    async fn gets_first_lease(&self, slot: &Slot) -> bool {
+    /// Has heartbeats sent eagerly, for as long as the result is kept.
+    pub(super) fn hurry_heartbeats(&self) -> impl Drop {
         struct Counted<'a>(&'a Host);
         impl Drop for Counted<'_> {
             fn drop(&mut self) {
                 self.0.awaiting_lease.send_modify(|count| *count -= 1);
             }
         }
+        self.awaiting_lease.send_modify(|count| *count += 1);
+        Counted(self)
+    }
+
+    /// Waits for the attachment to open, and returns whether it has.
+    async fn gets_first_lease(&self, slot: &Slot) -> bool {
         let wait = async {
-            self.awaiting_lease.send_modify(|count| *count += 1);
-            let counted = Counted(self);
+            let counted = self.hurry_heartbeats();
             _ = timeout(EAGER_TIME, slot.lease.opened()).await;
             drop(counted);
-            _ = timeout(UNUSED_LIFE, slot.lease.opened()).await;
+            let unwanted = async {
+                sleep(UNUSED_LIFE).await;
+                // While no leader is heard, its predecessor's notice may come at any time.
+                if slot.may_open_on_notice() {
+                    self.shared_lease.running().await;
+                }
+            };
+            tokio::select! { biased; () = slot.lease.opened() => {}, () = unwanted => {} }
         };
         Box::pin(slot.ended.run_until_cancelled(wait)).await;
         slot.lease.has_opened()

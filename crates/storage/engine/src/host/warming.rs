@@ -33,6 +33,9 @@ impl Host {
         incarnation: Incarnation,
         limit: Duration,
     ) -> Result<Option<Obstacle>, Error> {
+        if let Some(obstacle) = self.obstacle_to_newcomers() {
+            return Ok(Some(obstacle));
+        }
         let note = |layers| self.note_warmed(&tenant, layers);
         let no_room = heat::warm(&self.context, &tenant, incarnation, limit, note).await?;
         Ok(no_room.map(|it| Obstacle::NoRoom { why: it.to_string() }))

@@ -52,6 +52,27 @@ impl SharedLease {
         }
     }
 
+    /// Whether a leader has answered a heartbeat that was sent after `time`.
+    pub fn was_renewed_after(&self, time: Instant) -> bool {
+        self.nanos(time + SERVING_LEASE) < self.end_nanos.load(SeqCst)
+    }
+
+    /// Whether a leader has answered a heartbeat that was sent less than a lease ago.
+    pub fn is_running(&self) -> bool {
+        self.lapsed_until(Instant::now()) < self.end_nanos.load(SeqCst)
+    }
+
+    /// Resolves once that is so.
+    pub async fn running(&self) {
+        loop {
+            let restarted = self.restarted.notified();
+            if self.is_running() {
+                return;
+            }
+            restarted.await;
+        }
+    }
+
     /// The latest end of a lease that does not cover `time`, because it is too early or void.
     fn lapsed_until(&self, time: Instant) -> u64 {
         let void_until = self.suspensions.last_resume().map(|resumed| resumed + SERVING_LEASE);
@@ -124,6 +145,11 @@ impl Lease {
     /// Opens the attachment with a lease that never ends, for a host that is in no cluster.
     pub fn open_for_ever(&self) {
         self.own_end_nanos.store(u64::MAX, SeqCst);
+        self.open_with(0);
+    }
+
+    /// Opens the attachment, and leaves it to earn a lease (S4).
+    pub fn open_lapsed(&self) {
         self.open_with(0);
     }
 

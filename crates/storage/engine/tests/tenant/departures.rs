@@ -6,12 +6,12 @@ use std::task::{Context, Wake};
 
 use tidewell_engine::Tenant;
 use tidewell_index::testing::Logged;
-use tidewell_protocol::control::Outcome;
+use tidewell_protocol::control::{Obstacle, Outcome, Purpose};
 use tidewell_types::{ErrorCode, Generation, PAGE_BYTES, PageNo};
 use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::leader::name;
+use crate::leader::{ask, attach_order, name};
 use crate::server::{MINUTE, SECOND, Server, Setup, simulate};
 
 const FIRST: Generation = Generation(1);
@@ -325,5 +325,83 @@ fn a_writer_that_waits_for_the_lock_hears_at_once_that_the_tenant_has_left() {
         let (waited, left_at) = tokio::join!(tenant.lock(2, MINUTE, MINUTE, MINUTE), leave);
         assert_eq!(refusal(waited), ErrorCode::Moved);
         assert!(left_at.elapsed() < SECOND);
+    });
+}
+
+#[test]
+fn a_move_that_loses_its_leader_after_the_attach_is_finished_by_the_two_servers() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let target = server.neighbour();
+        let mut owner = server.create_leased("a").await;
+        owner.fill(0..4).await;
+        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
+        let successor = target.take_over("a", 2).await;
+        target.revoke("a", 1).await;
+        target.host.extend_leases_from_store().await;
+        assert!(!successor.has_opened(), "only the owner's own notice shows that it has ended");
+
+        assert_eq!(refusal(ask(&owner.tenant).await), ErrorCode::Moved);
+        sleep(10 * MINUTE).await;
+        assert!(target.host.needs_revocations());
+        target.host.extend_leases_from_store().await;
+        ask(&successor).await.unwrap();
+        owner.tenant = successor;
+        owner.touch(0..4).await;
+        assert_eq!(owner.tenant.progress().durable, owner.end());
+        owner.check_history().await;
+        assert_eq!(target.host.handing_over(10), [(name("a"), Generation(2))]);
+    });
+}
+
+#[test]
+fn the_attach_of_a_move_that_a_later_leader_has_called_off_fences_nobody() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let target = server.neighbour();
+        let mut owner = Checked::create(&server, "a").await;
+        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
+        let mut late_order = attach_order("a", 2, Purpose::Serve);
+        late_order.receipts.push(owner.tenant.index().header().receipt());
+        sleep(SECOND).await;
+        target.host.renew_leases(Instant::now(), &[]);
+        server.host.call_off_hand_overs(Instant::now(), &server.host.handing_over(10));
+        sleep(SECOND / 2).await;
+        owner.fill(0..4).await;
+        let attached = target.host.attach(late_order);
+        sleep(SECOND).await;
+        owner.flush().await;
+
+        // A leader that is still heard has called nothing off, and merely lacks the last receipt.
+        let renew = async {
+            loop {
+                target.host.renew_leases(Instant::now(), &[]);
+                sleep(SECOND / 10).await;
+            }
+        };
+        let outcome = tokio::select! { outcome = attached => outcome, never = renew => never };
+        assert!(matches!(outcome, Ok(Outcome::Attached { .. })), "{outcome:?}");
+    });
+}
+
+#[test]
+fn a_server_that_is_stopping_keeps_no_tenant_that_it_will_not_open() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let other = server.neighbour();
+        let incarnation = Checked::create(&other, "b").await.tenant.incarnation();
+        Checked::create(&server, "a").await.fill(0..4).await;
+        let attached = server.take_over("b", 2).await;
+        let link = server.bucket.hold(|it| it.is_index_put() && it.key.starts_with("index/a/"));
+        let offer = async {
+            link.caught(1).await;
+            server.list("b", Some(2));
+            assert_eq!(refusal(attached.may_answer(Instant::now())), ErrorCode::Moved);
+            let outcome = server.attach("b", 3, Purpose::Serve).await;
+            assert!(matches!(outcome, Outcome::Blocked(Obstacle::NoRoom { .. })), "{outcome:?}");
+            assert!(server.host.warm(name("b"), incarnation, WAIT).await.unwrap().is_some());
+            link.release();
+        };
+        assert_eq!(tokio::join!(server.host.shut_down(), offer).0, 0);
     });
 }

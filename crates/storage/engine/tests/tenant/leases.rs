@@ -211,6 +211,13 @@ fn an_attachment_that_the_leader_has_forgotten_ends_by_itself() {
     simulate(async {
         let server = Server::new(Setup::manual());
         server.neighbour().create_leased("a").await;
+        let host = server.host.clone();
+        tokio::spawn(async move {
+            loop {
+                host.renew_leases(Instant::now(), &[]);
+                sleep(SECOND / 10).await;
+            }
+        });
         assert_eq!(refusal(ask(&server.take_over("a", 2).await).await), ErrorCode::Moved);
     });
 }
