@@ -47,6 +47,11 @@ impl Certificate {
         Ok(())
     }
 
+    pub fn is_out_of_date(&self) -> bool {
+        let current = self.current.read().clone();
+        check_chain(&current, &RootCertStore::empty()).is_err_and(|flaw| is_about_dates(&flaw))
+    }
+
     /// Peers may use other names and authorities than this process knows of. So apart from its dates,
     /// the new certificate is held only to the checks that the current one passes.
     fn check_renewal(&self, current: &CertifiedKey, fresh: &CertifiedKey) -> Result<(), Error> {
@@ -142,6 +147,7 @@ mod tests {
             fs::write(&paths[0], params.self_signed(&key).unwrap().pem()).unwrap();
             fs::write(&paths[1], key.serialize_pem()).unwrap();
             assert!(!is_taken(&with_authority) && !is_taken(&without), "one for {from}");
+            assert!(open(None).is_out_of_date() && !without.is_out_of_date());
         }
         install(&ours, "elsewhere");
         assert!(!is_taken(&with_authority) && !is_taken(&without));

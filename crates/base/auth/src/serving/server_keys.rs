@@ -114,6 +114,12 @@ impl ServerKeys {
         Some(claims.time_left(system_clock()).map_or(0, |left| left.as_secs()))
     }
 
+    /// Whether this process's clock is outside the dates of its certificate, so that it would refuse
+    /// a handshake with itself.
+    pub fn has_expired_certificate(&self) -> bool {
+        self.tls.as_ref().is_some_and(|(certificate, _)| certificate.is_out_of_date())
+    }
+
     /// Takes up a new token or certificate once its file has one. Ends if there are no such files.
     pub async fn keep_renewing(self) {
         let mut last_complaint = None;
