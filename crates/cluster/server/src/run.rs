@@ -246,6 +246,7 @@ pub async fn serve(
     let [affordable, affordable_http] = server.config.affordable_connections();
     let connections = affordable.min(open_files / 8 * 3) as usize;
     let http_connections = affordable_http.min(open_files / 8).min(MOST_HTTP_CONNECTIONS) as usize;
+    server.waiting_orders.add_permits(http_connections.div_ceil(4));
     ingest.spawn(accept_connections(server.clone(), binary, connections));
     let middleware = AuthMiddleware {
         router: router(server.clone()),
@@ -367,6 +368,7 @@ pub(crate) fn assemble(
         session: None.into(),
         session_began: Notify::new(),
         store_watch: StoreWatch::default(),
+        waiting_orders: tokio::sync::Semaphore::new(0),
     })
 }
 

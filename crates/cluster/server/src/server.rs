@@ -11,7 +11,7 @@ use tidewell_protocol::control::{Attach, Outcome, Session};
 use tidewell_protocol::http::{ServerStatus, ThrottledTenant};
 use tidewell_store::Store;
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, timeout};
 
 use crate::admission::caller::Admission;
@@ -62,6 +62,8 @@ pub struct Server {
     pub session: Mutex<Option<Session>>,
     pub session_began: Notify,
     pub store_watch: StoreWatch,
+    /// The connections that the leader's orders may hold while they wait for the store.
+    pub waiting_orders: Semaphore,
 }
 
 impl Server {

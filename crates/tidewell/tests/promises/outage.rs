@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_emulator::Faults;
+use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 
@@ -114,4 +114,25 @@ async fn a_drop_gets_through_a_slow_store_while_its_writer_goes_on_appending() {
     eventually("the drop is ingested", is_ingested).await;
     let page = tenant.read_page(Lsn(last), PageNo(1)).await.unwrap();
     assert_eq!(page.bytes[..8], (last - 1).to_le_bytes());
+}
+
+#[tokio::test]
+async fn attaches_that_wait_for_the_store_leave_the_http_port_to_clients() {
+    let rig = Rig::start(1).await;
+    rig.create("shop", 0).await.save(5).await;
+    let hold = rig.store().hold(Hold::before(Method::Put, "indexes/new")).await.unwrap();
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let controller = rig.cluster.url_of(Node::Controller);
+    for number in 0..250 {
+        tokio::spawn(http.put(format!("{controller}/v1/tenants/new{number}")).send());
+    }
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    // The leader gives a call up only after 30 s, and logs the first failure of each.
+    eventually("a call that is answered before its attach ends", async || {
+        let log = std::fs::read_to_string(rig.cluster.log_of(Node::Controller)).unwrap();
+        log.matches("the order is still being carried out").count() >= 100
+    })
+    .await;
+    let page = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Server(0)));
+    http.get(page).send().await.unwrap().error_for_status().unwrap();
 }

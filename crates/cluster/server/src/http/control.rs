@@ -16,7 +16,7 @@ use tidewell_protocol::control::{
 };
 use tidewell_protocol::serving::{Refusal, parse_body};
 use tidewell_types::{Error, RevocationId, TenantName};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::server::Server;
 
@@ -25,6 +25,8 @@ const START_LIMIT: Duration = Duration::from_secs(5);
 /// The largest order is a revocation of 4,000 long names.
 const MOST_ORDER_BYTES: usize = 1 << 20;
 const CONCURRENT_REMOVALS: usize = 16;
+/// How long a call may hold its connection while too many others hold theirs.
+const BRIEF_WAIT: Duration = Duration::from_millis(100);
 
 type Shared = State<Arc<Server>>;
 type Answer<T> = Result<Json<T>, Refusal>;
@@ -36,10 +38,25 @@ async fn receive<Order: DeserializeOwned>(server: &Server, body: Body) -> Result
     Ok(order)
 }
 
+/// Waits for work that goes on without the call, and that the leader's repeat joins. In an outage of
+/// the store no such work ends, so only some calls wait for long. The rest of the port is for clients.
+async fn await_outcome<T>(server: &Server, work: impl Future<Output = T>) -> Result<T, Error> {
+    let crowded_out = async {
+        if let Ok(_permit) = timeout(BRIEF_WAIT, server.waiting_orders.acquire()).await {
+            std::future::pending().await
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = work => Ok(outcome),
+        () = crowded_out => Err(Error::unavailable("the order is still being carried out")),
+    }
+}
+
 pub async fn attach(State(server): Shared, body: Body) -> Answer<Outcome> {
     let order: Attach = receive(&server, body).await?;
     let attached = server.lock_session(order.session).await.map(|_locked| server.attach(order))?;
-    Ok(Json(attached.await?))
+    Ok(Json(await_outcome(&server, attached).await??))
 }
 
 pub async fn attach_batch(State(server): Shared, body: Body) -> Answer<Vec<Option<Outcome>>> {
@@ -58,14 +75,14 @@ pub async fn commit(State(server): Shared, body: Body) -> Answer<Outcome> {
     let order: Commit = receive(&server, body).await?;
     let session = server.lock_session(order.session);
     let committed = session.await.map(|_locked| server.host.commit(order))?;
-    Ok(Json(committed.await))
+    Ok(Json(await_outcome(&server, committed).await?))
 }
 
 pub async fn stop(State(server): Shared, body: Body) -> Answer<Outcome> {
     let Stop { tenant, generation, session } = receive(&server, body).await?;
     let session = server.lock_session(session);
     let stopped = session.await.map(|_locked| server.host.stop_tenant(tenant, generation))?;
-    Ok(Json(stopped.await?))
+    Ok(Json(await_outcome(&server, stopped).await??))
 }
 
 /// It answers before the files are dropped, since the next owner's clients wait for this answer.
