@@ -4,6 +4,7 @@ mod ancestry;
 mod branches;
 mod election;
 mod index;
+mod lapse;
 mod race;
 mod renumbering;
 mod revocation;
