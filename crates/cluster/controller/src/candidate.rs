@@ -26,6 +26,7 @@ use crate::reconciler::Reconciler;
 use crate::revoker::Revoker;
 use crate::servers::Servers;
 use crate::storage::{Standing, Storage, StorageError};
+use crate::succession::Succession;
 
 const CAMPAIGN_PAUSE: Duration = Duration::from_millis(100);
 const LEADER_PROBE_LIMIT: Duration = Duration::from_millis(250);
@@ -36,6 +37,7 @@ pub(crate) struct Candidate {
     pub(crate) url: String,
     pub(crate) policy: Policy,
     pub(crate) servers: Servers,
+    pub(crate) succession: Succession,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) role: watch::Sender<Role>,
     pub(crate) stopped: CancellationToken,
@@ -147,6 +149,7 @@ impl Candidate {
                 lifecycle.keep_balancing(),
                 keep_probing(&ledger, servers, timing.silence),
                 lifecycle.keep_scanning(),
+                self.succession.keep_office(&ledger),
             )
         });
         let term = async { tokio::join!(ledger.keep_saving(storage), working).0 };

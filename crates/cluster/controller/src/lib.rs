@@ -10,7 +10,7 @@
 //! | Module | Owns |
 //! |---|---|
 //! | `records`, `storage`, `embedded`, `etcd` | what is saved, the interface that saves it, and its two forms |
-//! | `lease`, `candidate` | which controller leads, and what it does during a term |
+//! | `lease`, `candidate`, `succession` | which controller leads, and what it does during a term |
 //! | `tenant` | one name's state machine |
 //! | `health`, `weight`, `roster`, `scheduler`, `placement` | every other decision, without I/O |
 //! | `ledger` | group commit: nobody learns of a generation before it is saved |
@@ -49,6 +49,7 @@ mod scan;
 mod scheduler;
 mod servers;
 mod storage;
+mod succession;
 mod tenant;
 mod weight;
 
@@ -59,3 +60,4 @@ pub use lease::Lease;
 pub use records::{Life, Records, ServerRecord, TenantRecord};
 pub use run::{Port, RunError, run, serve};
 pub use storage::{RevocationReader, Standing, Storage, StorageError};
+pub use succession::{Offer, OfferBoard};

@@ -26,6 +26,7 @@ use crate::front::{Front, Role, router};
 use crate::metrics::Metrics;
 use crate::servers::Servers;
 use crate::storage::{Storage, StorageError};
+use crate::succession::Succession;
 
 /// How long a stopping controller waits for its last answers to be taken.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -133,7 +134,16 @@ pub async fn serve(
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = MOST_CONNECTIONS.min(open_files / 2) as usize;
     let most_held_lookups = connections / 2;
+    let succession = Succession {
+        board: storage.offer_board(),
+        servers: servers.clone(),
+        keys: keys.clone(),
+        timing: policy.timing,
+    };
+    let answering_offers = succession.clone().keep_answering_offers(role.subscribe());
+    let _answering_offers = AbortOnDropHandle::new(tokio::spawn(answering_offers));
     let candidate = Candidate {
+        succession,
         url,
         policy,
         servers,

@@ -9,6 +9,7 @@ use tidewell_types::RevocationId;
 
 use crate::lease::Lease;
 use crate::records::Records;
+use crate::succession::OfferBoard;
 
 /// Keeps records, and lets one controller at a time use them.
 #[async_trait]
@@ -32,6 +33,11 @@ pub trait Storage: Send + 'static {
     /// Only each single record needs to be atomic, provided that no server's is saved before all
     /// the tenants' are: a run that counts as registered must have had its generations raised.
     async fn save(&mut self, records: Records) -> Result<(), StorageError>;
+
+    /// A handle through which a leader offers to resign, unless there can be no other controller.
+    fn offer_board(&self) -> Option<Arc<dyn OfferBoard>> {
+        None
+    }
 
     /// A handle that reads the revocations, whether or not this controller leads.
     fn revocation_reader(&self) -> Arc<dyn RevocationReader>;

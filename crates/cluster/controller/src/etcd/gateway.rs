@@ -38,7 +38,7 @@ impl Write {
     }
 
     /// The key lasts as long as `lease`.
-    pub(super) fn put_with_lease(key: &str, value: &str, lease: i64) -> Write {
+    pub(super) fn put_with_lease(key: &str, value: impl AsRef<[u8]>, lease: i64) -> Write {
         let put = json!({"key": bytes(key), "value": bytes(value), "lease": lease.to_string()});
         Write(json!({"request_put": put}))
     }

@@ -10,6 +10,7 @@
 
 mod election;
 mod gateway;
+mod offers;
 mod renewal;
 mod vacancy;
 
@@ -30,9 +31,11 @@ use tidewell_types::{Revocation, RevocationId};
 use self::election::Election;
 pub use self::election::LONGEST_LEADER_LEASE;
 use self::gateway::{Entry, Gateway, WRITES_IN_A_TRANSACTION, Write};
+use self::offers::{EtcdOffers, OFFER};
 use crate::encoding::{decode, encode, has_checksum};
 use crate::records::Records;
 use crate::storage::{RevocationReader, Standing, Storage, StorageError};
+use crate::succession::OfferBoard;
 
 const TRANSACTIONS_AT_ONCE: usize = 8;
 /// A revocation has up to 350 KB, and etcd takes 1.5 MB in a request.
@@ -209,6 +212,11 @@ impl Storage for Etcd {
             .iter()
             .map(|id| Write::delete(self.key(&format!("{REVOKED}{id}"))));
         self.save_all(removed.collect(), WRITES_IN_A_TRANSACTION).await
+    }
+
+    fn offer_board(&self) -> Option<Arc<dyn OfferBoard>> {
+        let (leader_key, key) = (self.key("leader"), self.key(OFFER));
+        Some(Arc::new(EtcdOffers { gateway: self.gateway.clone(), leader_key, key }))
     }
 
     fn revocation_reader(&self) -> Arc<dyn RevocationReader> {

@@ -1,4 +1,5 @@
-//! An etcd that drops a living leader's key, or damages a record.
+//! Faults of etcd, and of the leader that it has chosen.
 
 mod election;
 mod records;
+mod succession;

@@ -9,8 +9,8 @@ use async_trait::async_trait;
 use serde_json::{Value, json};
 use tidewell_auth::serving::ServerKeys;
 use tidewell_controller::{
-    Policy, Port, Records, RevocationReader, RunError, Standing, Storage, StorageError, Timing,
-    serve,
+    OfferBoard, Policy, Port, Records, RevocationReader, RunError, Standing, Storage, StorageError,
+    Timing, serve,
 };
 use tidewell_net::Network;
 use tidewell_protocol::control::{
@@ -78,6 +78,10 @@ impl Storage for Gated {
             released.await.map_err(failure)?;
         }
         self.0.save(records).await
+    }
+
+    fn offer_board(&self) -> Option<Arc<dyn OfferBoard>> {
+        self.0.offer_board()
     }
 
     fn revocation_reader(&self) -> Arc<dyn RevocationReader> {
