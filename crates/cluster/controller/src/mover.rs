@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::health::Probed;
 use crate::lifecycle::Lifecycle;
-use crate::placement::{Balancer, Move, Placement, Preparation};
+use crate::placement::{Balancer, Move, Placement};
 use crate::roster::Run;
 use crate::tenant::{Owner, Tenant, obstacle_error};
 
@@ -38,8 +38,9 @@ impl Lifecycle {
         request: &Migrate,
     ) -> Result<TenantState, Error> {
         let mut deadline = None;
+        let mut preparation = self.ledger.without_waiting(|it| it.begin_preparation(name))?;
         loop {
-            let preparation = self.prepare_move(name, request).await?;
+            preparation.flushed = self.prepare_move(name, request).await?;
             let deadline = *deadline.get_or_insert(Instant::now() + self.timing.operation);
             let moved = self.ledger.with(|placement| {
                 placement.check_incarnation(name, meant)?;
@@ -51,11 +52,14 @@ impl Lifecycle {
                         Err(placement.explain_delay(name))
                     };
                 }
+                preparation.grant(name, request.server)?;
                 let was_unconfirmed = placement.tenant(name).is_some_and(Tenant::is_unconfirmed);
                 placement.migrate(name, request, now).map(|()| Some(was_unconfirmed))
             });
-            let Some(was_unconfirmed) = moved.await?? else { continue };
-            drop(preparation);
+            let Some(was_unconfirmed) = moved.await?? else {
+                sleep(ORDER_POLL).await;
+                continue;
+            };
             match self.state_once_served(name, deadline).await? {
                 state if state.server == request.server => return Ok(state),
                 // The record was old, and mending it undid the move.
@@ -68,16 +72,16 @@ impl Lifecycle {
         }
     }
 
-    /// Does what comes before the attach.
-    async fn prepare_move(&self, name: &TenantName, to: &Migrate) -> Result<Preparation, Error> {
+    /// Does what comes before the attach, and returns the owner that has handed over. The caller must
+    /// have begun a preparation.
+    async fn prepare_move(&self, name: &TenantName, to: &Migrate) -> Result<Option<Owner>, Error> {
         let look = self.ledger.with(|placement| {
             let route = placement.prepare_move(name, to, Instant::now())?;
             let run = |server| placement.roster().run(server);
             let parties = route.and_then(|it| Some((run(it.server)?, run(to.server)?, it)));
-            Ok::<_, Error>((placement.begin_preparation(name), parties))
+            Ok::<_, Error>(parties)
         });
-        let (mut preparation, parties) = look.await??;
-        let Some((owner, target, route)) = parties else { return Ok(preparation) };
+        let Some((owner, target, route)) = look.await?? else { return Ok(None) };
         // A run that has just ended still counts as alive, as when a fill follows a restart at once.
         let probed = self.servers.probe(&target, self.timing.silence).await;
         if !matches!(probed, Probed::Answered | Probed::Late) {
@@ -98,10 +102,9 @@ impl Lifecycle {
                 "server {server} could not flush {name} ({why}); only force moves it without that"
             ))
         })?;
-        preparation.flushed = Some(Owner { server, generation: route.generation });
         // Every page that has changed lately needs the new layer, so nearly every first read does.
         self.warm(&target, &route, LAST_WARM_LIMIT).await?;
-        Ok(preparation)
+        Ok(Some(Owner { server, generation: route.generation }))
     }
 
     /// Fails unless the target can write to the store. An owner that is being removed hands over
@@ -166,7 +169,8 @@ impl Lifecycle {
     async fn make_move(&self, planned: &Move) -> Result<(), Error> {
         let Move { tenant, to, .. } = planned;
         let to = Migrate { server: *to, force: false };
-        let preparation = self.prepare_move(tenant, &to).await?;
+        let mut preparation = self.ledger.without_waiting(|it| it.begin_preparation(tenant))?;
+        preparation.flushed = self.prepare_move(tenant, &to).await?;
         let made = self.ledger.with(move |placement| {
             let now = Instant::now();
             let is_prepared = placement.admit_move(tenant, &to, &preparation, now)?;

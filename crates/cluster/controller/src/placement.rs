@@ -35,7 +35,6 @@ use tokio::time::Instant;
 pub(crate) use self::balance::{Balancer, Move};
 use self::census::Census;
 pub(crate) use self::census::CensusPage;
-pub(crate) use self::hand_overs::Preparation;
 use self::leases::LeaseLists;
 use self::placed::Placed;
 pub(crate) use self::revocations::RELIANCE;
@@ -69,7 +68,7 @@ pub(crate) struct Placement {
     census: Census,
     pub(crate) tickets: Tickets,
     /// Each [`Preparation`] holds a copy of its tenant's entry.
-    preparations: HashMap<TenantName, Arc<()>>,
+    preparations: HashMap<TenantName, Arc<hand_overs::Rivals>>,
 
     // These follow from `tenants`, and `apply` keeps them so.
     /// The tenants that each server is to own, with their weights.

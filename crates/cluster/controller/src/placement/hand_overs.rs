@@ -5,7 +5,9 @@
 //! matter how a move was given up, how late its call arrived, or which leader began it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use tidewell_protocol::http::{Health, Migrate};
 use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::time::Instant;
@@ -17,14 +19,40 @@ use crate::tenant::{Event, Owner, Tenant, TenantState};
 pub(crate) struct Preparation {
     /// The attachment that has confirmed a hand-over since the preparation began.
     pub(crate) flushed: Option<Owner>,
-    _alive: Arc<()>,
+    number: u64,
+    rivals: Arc<Rivals>,
+}
+
+/// What the moves of one tenant share, for as long as any of them is being prepared.
+#[derive(Default)]
+pub(super) struct Rivals {
+    begun: AtomicU64,
+    /// The number and the target of the latest that a user has asked for and got.
+    granted: Mutex<Option<(u64, ServerId)>>,
+}
+
+impl Preparation {
+    /// Grants a user's move, unless one that began later has taken the tenant elsewhere. This one's
+    /// sender may have given up long ago, and it must not undo a later request.
+    pub(crate) fn grant(&self, name: &TenantName, target: ServerId) -> Result<(), Error> {
+        let mut granted = self.rivals.granted.lock();
+        match granted.filter(|&(number, other)| number > self.number && other != target) {
+            Some((_, other)) => {
+                Err(Error::conflict(format!("another request moved {name} to server {other}")))
+            }
+            None => {
+                *granted = granted.max(Some((self.number, target)));
+                Ok(())
+            }
+        }
+    }
 }
 
 impl Placement {
     pub(crate) fn begin_preparation(&mut self, name: &TenantName) -> Preparation {
         self.preparations.retain(|_, alive| Arc::strong_count(alive) > 1);
-        let alive = self.preparations.entry(name.clone()).or_default();
-        Preparation { flushed: None, _alive: alive.clone() }
+        let rivals = self.preparations.entry(name.clone()).or_default().clone();
+        Preparation { flushed: None, number: rivals.begun.fetch_add(1, Relaxed), rivals }
     }
 
     /// Whether the move may be made now. If not, the present owner has yet to hand over, and it is
@@ -38,9 +66,11 @@ impl Placement {
     ) -> Result<bool, Error> {
         let tenant = self.movable(name)?;
         let owner @ Owner { server, .. } = tenant.newest();
-        // An attachment that has not opened has acknowledged nothing.
-        let is_safe =
-            server == to.server || tenant.is_between_owners() || preparation.flushed == Some(owner);
+        // An attachment that has not opened has acknowledged nothing that it has not saved. But an old
+        // record may hide an owner elsewhere, until its attach has been tried against the bucket.
+        let was_tried = tenant.obstacle().is_some() || tenant.refused_by().is_some();
+        let has_no_owner = tenant.is_between_owners() && (was_tried || !tenant.is_unconfirmed());
+        let is_safe = server == to.server || has_no_owner || preparation.flushed == Some(owner);
         if is_safe {
             return Ok(true);
         }

@@ -166,3 +166,18 @@ async fn a_server_that_is_removed_hands_over_only_once_the_target_has_written_to
     old.expect(HAND_OVER_PATH, Some(1)).await.obey();
     assert_eq!(removal.await.unwrap().status, 200);
 }
+
+#[tokio::test]
+async fn a_migration_that_was_still_warming_does_not_undo_a_later_one() {
+    let rig = Rig::new(TIMELESS).await;
+    let [old, mut new] = rig.add_servers().await;
+    rig.create(&old).await;
+    new.script(&[WARM_PATH]);
+    let earlier = rig.start("POST", MIGRATE, json!({"server": 1}));
+    let warm = new.expect(WARM_PATH, None).await;
+    new.script(&[]);
+    assert_eq!(rig.ask("POST", MIGRATE, json!({"server": 0})).await.status, 200);
+    warm.obey();
+    assert_eq!(earlier.await.unwrap().body["code"], "conflict");
+    assert_eq!(rig.leases(&old).await, json!([["a", 1]]));
+}

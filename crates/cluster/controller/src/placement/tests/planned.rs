@@ -110,3 +110,17 @@ fn writers_also_get_time_to_resend_after_a_forced_move_and_under_a_new_leader() 
         assert_eq!(world.result(job), Some(Ok(())));
     }
 }
+
+#[test]
+fn an_attach_that_rests_on_an_old_record_is_not_moved_past_the_real_owner() {
+    let mut world = World::with_a(3);
+    let backup = world.records();
+    world.migrate(1);
+    world.converge(&a());
+    world.restore(backup);
+    assert_eq!(world.reconnect(0).len(), 1);
+    world.reconnect(2);
+    let preparation = world.placement.begin_preparation(&a());
+    let to = Migrate { server: ServerId(2), force: false };
+    assert_eq!(world.placement.admit_move(&a(), &to, &preparation, world.now), Ok(false));
+}
