@@ -31,7 +31,8 @@ hand-over, or die with its leader. The owner applies an answer only to a hand-ov
 the heartbeat. The leader holds a `Preparation` from before it asks for the flush until it has ordered
 the attach. So no hand-over is called off on which a move can still rest.
 
-The bucket's protocol has not changed, and so neither have its models.
+That left the bucket's protocol as it was. A later fix lets the two servers
+[finish a move without a leader](bugs/a-move-without-its-leader-stopped-the-tenant.md).
 
 ## The check
 
@@ -54,13 +55,6 @@ showed. They wait for `--silence-ms`, as before.
 - Heartbeats and their answers have three more fields, all optional. No stored format has changed.
 
 ## What remains
-
-If every controller is down once the target's attach index has landed, the tenant stops at its next
-append, until a controller returns. The old owner is fenced, and only a leader can open the target.
-Nothing is lost. Before, the tenant stopped at its next flush, and lost what it had acknowledged until
-then. A fenced owner can save nothing, so the only fix is to let the target open on the old owner's
-word, and to route clients there without a controller. That changes rule S6 and its model, and has not
-been tried.
 
 The old owner serves reads after its last flush, and their count is not saved.
 

@@ -12,13 +12,28 @@ leases. So it does if the one challenge is lost.
 
 The test is `a_leader_is_challenged_once_for_each_silence`. It does not cover the single answer.
 
-## What remains open
+## Nobody was elected on such a disk
 
-A leader that is cut off from its follower now stays. **One that pauses for 0.5 s on that disk still loses
-its term,** and nobody led for 29 s in one run. The likely cause is that the pause, the challenge and its
-answer together outlast the lease of 2 s. Nobody is elected on such a disk, as in earlier versions, since a
-campaign's calls time out after 1 s.
+A leader that paused for 0.5 s still lost its term, because the pause, the challenge and its answer
+together outlast a lease of 2 s. Nobody then led for 29 s. A campaign gave up each of its two writes
+after 1 s, and its lease ran from before both, so it had run out by the time of the victory.
 
-Two remedies were considered and not built. A later challenge slows every takeover from a frozen leader,
-and only moves the fault to a longer pause. A renewal that counts before the answer is written makes two
-leaders in the model (`IgnoresAChallenge`). The next thing to try is a campaign that succeeds on a slow disk.
+The grant may now take a whole lease, and the claim 3 s. The term runs from the first renewal that finds
+the claim. Until then, reads must show the same vacancy without a gap of a whole lease, so no other term
+can hide in between. These are the steps `Look`, `Claim` and `Renew` of the model `election`, with the
+wait before the claim drawn out.
+
+The test is `a_controller_is_elected_although_its_two_writes_outlast_a_lease`.
+
+In four runs, nobody now led for 5.5 to 6.6 s. We also killed the leader and a server together, once for
+each delay, and timed the failover on a busy machine.
+
+| Delay of each sync | Before | After |
+|---|---|---|
+| 0.25 s | 5.8 s | 6.0 s |
+| 0.4 s | None in 75 s | 13.3 s |
+| 0.6 s | None in 75 s | 16.5 s |
+
+An election takes one more read. A challenge can still cost a term on such a disk. A later challenge
+would slow every takeover from a frozen leader, and a renewal that counts before its answer is written
+makes two leaders in the model (`IgnoresAChallenge`).

@@ -69,7 +69,11 @@ impl Placement {
         // An attachment that has not opened has acknowledged nothing that it has not saved. But an old
         // record may hide an owner elsewhere, until its attach has been tried against the bucket.
         let was_tried = tenant.obstacle().is_some() || tenant.refused_by().is_some();
-        let has_no_owner = tenant.is_between_owners() && (was_tried || !tenant.is_unconfirmed());
+        // A move that an earlier leader began may be taken back, once no known server claims the tenant.
+        let is_taken_back = tenant.former_servers().any(|it| it == to.server)
+            && self.roster.runs().iter().all(|it| self.roster.session(it.server).is_some());
+        let has_no_owner =
+            tenant.is_between_owners() && (was_tried || is_taken_back || !tenant.is_unconfirmed());
         let is_safe = server == to.server || has_no_owner || preparation.flushed == Some(owner);
         if is_safe {
             return Ok(true);
