@@ -17,16 +17,15 @@ and the visits of clients that connected earlier refute the reports of new ones.
 
 ## The fix
 
-This bug is open, and no fix has been tried. Renewing the certificate ends the fault. A process
-could check its own dates, and a server could report their end in its heartbeat while a leader
-resigns. Certificates that were made together expire together, so that must not stop a cluster whose
+Such a leader [now resigns](a-useless-leader-kept-its-office.md). For a server the bug is open.
+Renewing the certificate ends the fault. A process
+could check its own dates, and a server could report their end in its heartbeat.
+Certificates that were made together expire together, so that must not stop a cluster whose
 open connections still work.
 
 ## The test
 
-`server_with_an_expired_certificate_is_well.py` and
-`leader_with_an_expired_certificate_keeps_leading.py` in `testing/known-issues/tls/` are expected to
-fail.
+`server_with_an_expired_certificate_is_well.py` in `testing/known-issues/tls/` is expected to fail.
 
 ## What it cost
 

@@ -1,1 +1,0 @@
-../changes/small_cluster.py
