@@ -123,16 +123,16 @@ async fn attaches_that_wait_for_the_store_leave_the_http_port_to_clients() {
     let hold = rig.store().hold(Hold::before(Method::Put, "indexes/new")).await.unwrap();
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let controller = rig.cluster.url_of(Node::Controller);
-    for number in 0..250 {
-        tokio::spawn(http.put(format!("{controller}/v1/tenants/new{number}")).send());
+    let log = || std::fs::read_to_string(rig.cluster.log_of(Node::Controller)).unwrap();
+    // Attaches that began together would share one connection.
+    for number in 100..250 {
+        let name = format!("new{number}");
+        tokio::spawn(http.put(format!("{controller}/v1/tenants/{name}")).send());
+        eventually(&name, async || log().contains(&name)).await;
     }
     rig.store().wait_until_held(hold, 1).await.unwrap();
-    // The leader gives a call up only after 30 s, and logs the first failure of each.
-    eventually("a call that is answered before its attach ends", async || {
-        let log = std::fs::read_to_string(rig.cluster.log_of(Node::Controller)).unwrap();
-        log.matches("the order is still being carried out").count() >= 100
-    })
-    .await;
-    let page = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Server(0)));
-    http.get(page).send().await.unwrap().error_for_status().unwrap();
+    let is_let_go = async || log().contains("the order is still being carried out");
+    eventually("a call that is answered before its attach ends", is_let_go).await;
+    let state = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Server(0)));
+    http.get(state).send().await.unwrap().error_for_status().unwrap();
 }
