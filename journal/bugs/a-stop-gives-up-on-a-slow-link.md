@@ -48,5 +48,5 @@ oldest attempt [goes on beside its retries](../../crates/storage/store/src/overd
 succeed counts. One tenant's 25 MB were saved in 39 s, and those of eight in 45 s. The test is
 `an_upload_that_misses_its_deadline_loses_none_of_its_progress`.
 
-The retries take half of such a link or more, so a stop can save about 35 MB at 1.5 MB/s before its
-minute ends. Overdue uploads hold up to 128 more sockets.
+The retries still took half of the link, until [they were paced](a-backlog-on-a-slow-link-was-never-saved.md).
+Those times are now 36 s and 29 s.

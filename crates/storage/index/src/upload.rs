@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_layer::{Layer, ObjectName};
 use tidewell_store::{
-    Attempts, Condition, Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries,
+    Condition, Failure, Lane, Operation, Payload, Request, Store, StoredPart, Tries,
     UnfinishedUpload,
 };
 use tidewell_types::TenantName;
@@ -205,9 +205,8 @@ impl Upload {
         let part = self.parts.len();
         self.parts.push(None);
         self.in_flight.spawn(async move {
-            let attempts = Attempts::new(&store);
-            let put = || attempts.make(store.bucket().put_part(&upload, part, payload.clone()));
-            (part, store.send(request(&tenant, &upload.key, payload.bytes()), put).await.ok())
+            let put = || store.bucket().put_part(&upload, part, payload.clone());
+            (part, store.upload(request(&tenant, &upload.key, payload.bytes()), put).await.ok())
         });
     }
 

@@ -210,9 +210,24 @@ impl Store {
     where
         F: Future<Output = Result<T, Failure>>,
     {
+        self.send_in_turns(request, || std::future::ready(()), send).await
+    }
+
+    /// The same, but each attempt first waits for `turn`.
+    pub(crate) async fn send_in_turns<T, F, W>(
+        &self,
+        request: Request<'_>,
+        turn: impl Fn() -> W,
+        send: impl Fn() -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+        W: Future<Output = ()>,
+    {
         let mut setbacks = Setbacks::default();
         let watched = self.0.stall_watch.begin(request);
         loop {
+            turn().await;
             let slot = self.admit(request, setbacks).await?;
             let began = Instant::now();
             let outcome = self.attempt(request, setbacks, send()).await;

@@ -45,7 +45,6 @@ pub use download::Download;
 pub use link::{Lane, Request, Tries};
 pub use metrics::Operation;
 pub use options::{StoreOptions, WallClock};
-pub use overdue::Attempts;
 pub use payload::Payload;
 pub use pins::Pins;
 pub use probe::{Checksums, ProbeError, Trial};

@@ -5,16 +5,17 @@
 //! commit or a small read finds a connection however many uploads wait. No tenant can fill a lane.
 //! Uploads have [a queue of their own](super::upload_queue) in the place of the first two.
 //!
-//! A slot lasts for one attempt, and nobody asks for one while holding another.
+//! A slot lasts for one attempt or until its deadline, and nobody asks for one while holding another.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidewell_types::TenantName;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::metrics::Operation;
 use crate::options::StoreOptions;
+use crate::overdue::Overdue;
 use crate::upload_queue::{Ticket, UploadQueue};
 
 /// Tenants are hashed into this many shares, which needs no record of who is active.
@@ -79,7 +80,7 @@ pub(crate) struct Link {
     lanes: [LaneQueues; 5],
     uploads: UploadQueue,
     pool: Arc<Semaphore>,
-    overdue: Arc<Semaphore>,
+    pub(crate) overdue: Overdue,
     waiting: AtomicUsize,
 }
 
@@ -103,7 +104,7 @@ impl Link {
             all: queue(limit),
         });
         let uploads = UploadQueue::new(options.uploads, options.part_bytes);
-        let (pool, overdue) = (queue(options.connections), queue(options.uploads));
+        let (pool, overdue) = (queue(options.connections), Overdue::new(options));
         Link { lanes, uploads, pool, overdue, waiting: AtomicUsize::new(0) }
     }
 
@@ -136,11 +137,6 @@ impl Link {
     pub(crate) fn spare_slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Option<Slot> {
         let [share, lane, pool] = self.queues(lane, tenant).map(|q| q.try_acquire_owned().ok());
         Some(Slot([share?, lane?, pool?], None))
-    }
-
-    /// The right of an upload to [outlast its slot](super::overdue), if one is free.
-    pub(crate) fn leave_to_be_overdue(&self) -> Option<SemaphorePermit<'_>> {
-        self.overdue.try_acquire().ok()
     }
 
     /// Whether another request may be waiting for this slot.

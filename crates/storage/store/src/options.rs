@@ -17,7 +17,7 @@ pub struct StoreOptions {
     pub link_bytes_per_second: u64,
     /// Requests in flight in all, and so open sockets.
     pub connections: usize,
-    /// Of those, writes of layers and their parts. As many again may go on after their deadlines.
+    /// Of those, writes of layers and their parts. Twice as many may go on after their deadlines.
     pub uploads: usize,
     /// Of those, downloads that readers wait for.
     pub downloads: usize,

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, TryFutureExt, TryStreamExt};
 use tidewell_types::TenantName;
 
 use crate::bucket::{Body, Condition, Failure, Listed, UnfinishedUpload, Version};
 use crate::client::Store;
 use crate::link::{Lane, Request, Tries};
 use crate::metrics::Operation;
-use crate::overdue::Attempts;
 use crate::payload::Payload;
 use crate::read::ReadError;
 use crate::turns::REQUEST_BYTES;
@@ -103,14 +102,17 @@ impl Store {
     ) -> bool {
         let bytes = payload.bytes();
         let (operation, tenant, tries) = (Operation::Put, Some(tenant), Tries::ForEver);
-        let attempts = Attempts::new(self);
         let put = || async {
-            match attempts.make(self.bucket().put(key, payload.clone(), condition.clone())).await {
+            match self.bucket().put(key, payload.clone(), condition.clone()).await {
                 Err(Failure::ConditionFailed) if *condition != Condition::None => Ok(false),
                 outcome => outcome.map(|_| true),
             }
         };
-        self.insist(Request { operation, lane, tenant, key, bytes, tries }, put).await
+        let request = Request { operation, lane, tenant, key, bytes, tries };
+        self.retry_forever(|| {
+            self.upload(request, &put).inspect_err(|why| warn_of_refusal(key, why))
+        })
+        .await
     }
 
     /// Sends a request that has no reason to be refused until it succeeds.
@@ -118,13 +120,10 @@ impl Store {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        loop {
-            match self.send(request, &send).await {
-                Ok(reply) => return reply,
-                Err(failure) => tracing::warn!(key = request.key, %failure, "unexpected refusal"),
-            }
-            self.pause(u32::MAX).await;
-        }
+        self.retry_forever(|| {
+            self.send(request, &send).inspect_err(|why| warn_of_refusal(request.key, why))
+        })
+        .await
     }
 
     /// Discards an unfinished upload, however long the store takes to answer. False if it refuses.
@@ -283,6 +282,10 @@ impl Store {
             after = next;
         }
     }
+}
+
+fn warn_of_refusal(key: &str, failure: &Failure) {
+    tracing::warn!(key, %failure, "unexpected refusal");
 }
 
 fn stuck() -> Failure {

@@ -113,6 +113,23 @@ async fn an_upload_that_misses_its_deadline_loses_none_of_its_progress() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn overdue_uploads_are_repeated_slowly_until_a_later_one_overtakes_them() {
+    let bucket = TestBucket::new(1);
+    let (owner, body) = (Owner::attach(bucket.store(), 1).await, noise(8 << 20));
+    let end_of_fault = Instant::now() + Duration::from_secs(60);
+    let _vanished = bucket.hold(move |it| it.kind == Kind::Put && Instant::now() < end_of_fault);
+    bucket.take_log();
+    let uploads = (0..24).map(|_| upload(&owner.store, owner.committer.names().next(), &body));
+    let mut uploads = pin!(futures::future::try_join_all(uploads));
+    assert!(tokio::time::timeout_at(end_of_fault, &mut uploads).await.is_err());
+    // At 2 MB/s, there is time for 14 retries.
+    let puts = bucket.take_log().len();
+    assert!((25..=24 + 14).contains(&puts), "{puts}");
+    // A retry that has vanished too keeps its deadline of 12 s.
+    timeout(Duration::from_secs(15), uploads).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_upload_that_cannot_be_aborted_holds_up_neither_a_sweep_nor_a_purge() {
     let bucket = TestBucket::new(1);
     Owner::attach(bucket.store(), 1).await;
