@@ -90,6 +90,8 @@ impl Name {
             (old, from.lsn)
         };
         let mut tenant = self.tenants[&source].cut(root, lsn);
+        // An undo must not take back a change of the settings that followed the restore.
+        tenant.settings = Vec::from_iter(self.tenants[&old].settings.last().copied());
         demand!(tenant.settings == [root.settings], "Names", "{} lost its settings", root.tenant);
         tenant.may_be_deleted = self.is_being_deleted;
         tenant.taken_over(root);
