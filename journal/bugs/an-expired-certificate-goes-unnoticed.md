@@ -17,16 +17,18 @@ and the visits of clients that connected earlier refute the reports of new ones.
 
 ## The fix
 
-Such a leader [now resigns](a-useless-leader-kept-its-office.md). For a server the bug is open.
-Renewing the certificate ends the fault. A process
-could check its own dates, and a server could report their end in its heartbeat.
-Certificates that were made together expire together, so that must not stop a cluster whose
-open connections still work.
+Such a leader [now resigns](a-useless-leader-kept-its-office.md). A server reports that its
+certificate is out of date, and is `clientless` until it is renewed.
+
+Certificates that were made together expire together, and that must not stop a cluster whose open
+connections still work. So the report counts only while there is a sound server for each such server.
 
 ## The test
 
-`server_with_an_expired_certificate_is_well.py` in `testing/known-issues/tls/` is expected to fail.
+`a_server_is_out_while_its_certificate_has_expired_unless_most_have`, in the controller's
+`placement/tests/failover.rs`.
 
 ## What it cost
 
-Nothing yet.
+One field in the health report. The server goes by its own clock, so a clock that is outside the
+certificate's dates fails it over too.

@@ -4,7 +4,7 @@
 //! controller, it reaches the store, and clients reach it. Every verdict follows from when each last
 //! worked. A client's report is never a verdict by itself, since any token can make one: a server is
 //! clientless only if the controller cannot connect to its port for clients either, or if another
-//! server answers there.
+//! server answers there, or if it says itself that its certificate has expired.
 //!
 //! A verdict lasts for as long as the test behind it keeps failing, and no longer. So each test is
 //! one that can be repeated on a server that has lost its tenants.
@@ -82,6 +82,10 @@ pub(crate) struct Signs {
     sought: Option<(Instant, Instant)>,
     /// Since when another server has answered every check of its address for clients.
     wrong_address_since: Option<Instant>,
+    /// What it last said of its certificate.
+    pub(crate) has_expired_certificate: bool,
+    /// Since when that has counted against it.
+    expired_since: Option<Instant>,
     store: StoreReach,
     /// Since when heartbeats have said `store`.
     store_since: Instant,
@@ -119,6 +123,8 @@ impl Signs {
             greeted: None,
             sought: None,
             wrong_address_since: None,
+            has_expired_certificate: false,
+            expired_since: None,
             store: StoreReach::Untested,
             store_since: now,
             has_failed_trial: false,
@@ -173,6 +179,7 @@ impl Signs {
         let is_stalled = self.stall.is_own_fault();
         self.note_store(if is_stalled { StoreReach::Lost } else { report.store }, now);
         self.has_failed_trial = report.store == StoreReach::Lost;
+        self.has_expired_certificate = report.has_expired_certificate;
         self.note_disk(&report.status, now);
         if report.has_clients {
             self.note_visit(now);
@@ -271,6 +278,16 @@ impl Signs {
         self.wrong_address_since = is_wrong.then(|| self.wrong_address_since.unwrap_or(now));
     }
 
+    /// An expired certificate counts only if other servers could do better.
+    pub(crate) fn judge_certificate(&mut self, counts: bool, now: Instant) {
+        self.expired_since = counts.then(|| self.expired_since.unwrap_or(now));
+    }
+
+    /// Since when it has been certain that no new client can use its address.
+    fn unusable_since(&self) -> Option<Instant> {
+        self.wrong_address_since.or(self.expired_since)
+    }
+
     pub(crate) fn has_greeted_lately(&self, now: Instant) -> bool {
         self.greeted.is_some_and(|at| now - at < self.silence)
     }
@@ -308,7 +325,7 @@ impl Signs {
     fn note_any_gap(&mut self, now: Instant) {
         if self.health(now) != Health::Well {
             self.well_since = now;
-            if !self.is_only_misaddressed(now) && !self.is_only_impaired(now) {
+            if !self.has_only_a_bad_address(now) && !self.is_only_impaired(now) {
                 self.in_sight_since = now;
             }
         }
@@ -322,7 +339,7 @@ impl Signs {
             Health::Unreachable
         } else if self.store == StoreReach::Lost {
             Health::Storeless
-        } else if self.is_address_wrong() || self.is_shut_to_clients() {
+        } else if self.unusable_since().is_some() || self.is_shut_to_clients() {
             Health::Clientless
         } else {
             Health::Well
@@ -339,7 +356,7 @@ impl Signs {
             // It is running, and may only be very busy.
             Health::Unreachable => (now - self.answered) / 2,
             Health::Storeless => now - self.store_since,
-            Health::Clientless => match self.wrong_address_since {
+            Health::Clientless => match self.unusable_since() {
                 Some(since) => now - since,
                 None => {
                     let reported = self.missed_since(now)?;
@@ -355,9 +372,10 @@ impl Signs {
             && self.answered_late.is_some_and(|at| now - at < 2 * self.failover)
     }
 
-    /// Whether all that ails it is that another server answers at its address for clients.
-    pub(crate) fn is_only_misaddressed(&self, now: Instant) -> bool {
-        self.is_address_wrong() && self.health(now) == Health::Clientless
+    /// Whether all that ails it is that its address for clients leads to another server, or to an
+    /// expired certificate.
+    pub(crate) fn has_only_a_bad_address(&self, now: Instant) -> bool {
+        self.unusable_since().is_some() && self.health(now) == Health::Clientless
     }
 
     /// Whether it is not well, but would still serve some clients or some requests.
@@ -400,7 +418,7 @@ impl Signs {
 
     /// Whether it is such a witness, or would be one if its address for clients were right.
     pub(crate) fn is_in_sight_as_witness_to(&self, failure: Health, now: Instant) -> bool {
-        let is_in_sight = self.health(now) == Health::Well || self.is_only_misaddressed(now);
+        let is_in_sight = self.health(now) == Health::Well || self.has_only_a_bad_address(now);
         is_in_sight
             && now - self.in_sight_since >= self.failover
             && self.has_what_is_lacking(failure, now)

@@ -160,7 +160,21 @@ impl Roster {
         server.signs.note_report(health, now);
         server.status = health.status.clone();
         self.compare_requests(heartbeat.server, &health.requests.succeeded, now);
+        let counts = health.has_expired_certificate && self.has_enough_valid_certificates(now);
+        self.servers
+            .entry(heartbeat.server)
+            .and_modify(|it| it.signs.judge_certificate(counts, now));
         true
+    }
+
+    /// Certificates that were made together expire together, and open connections go on working. So the
+    /// tenants stay unless there is a sound server for each one whose certificate has expired.
+    fn has_enough_valid_certificates(&self, now: Instant) -> bool {
+        let valid = self.takers(now).filter(|id| !self.servers[id].signs.has_expired_certificate);
+        let expired = self
+            .members()
+            .filter(|(_, it)| it.signs.has_expired_certificate && it.signs.is_heard(now));
+        valid.count() >= expired.count()
     }
 
     pub(crate) fn probed(&mut self, run: &Run, probed: Probed, now: Instant) {
@@ -376,7 +390,7 @@ impl Roster {
     /// A server with a wrong address is in sight, but cannot be the only witness, since it takes no tenants.
     /// A server that is a last resort is a witness to another's silence, and to nothing else.
     pub(crate) fn failed(&self, now: Instant) -> BTreeMap<ServerId, Health> {
-        let is_proven = |it: &Signs| it.is_surely_dead(now) || it.is_only_misaddressed(now);
+        let is_proven = |it: &Signs| it.is_surely_dead(now) || it.has_only_a_bad_address(now);
         let is_doubtful = |signs: &Signs| signs.well_for(now).is_none() && !is_proven(signs);
         let (votes, signs_of) = (self.votes(now), |id| &self.servers[&id].signs);
         let verdict = |(id, signs): (ServerId, &Signs)| {

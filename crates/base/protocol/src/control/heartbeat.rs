@@ -181,6 +181,9 @@ pub struct HealthReport {
     pub requests: RequestProgress,
     /// Whether any client has asked it about a tenant since the report before.
     pub has_clients: bool,
+    /// Whether its certificate is out of date, so that no new client can connect.
+    #[serde(default)]
+    pub has_expired_certificate: bool,
     /// Once in each [`LOAD_PERIOD`], the load of each of its tenants that has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loads: Option<Vec<(TenantName, Load)>>,

@@ -59,6 +59,7 @@ async fn keep_reporting(server: Arc<Server>, reports: watch::Sender<HealthReport
             store: server.store_watch.reach(),
             requests: server.store.take_request_progress(),
             has_clients: server.visits.take(),
+            has_expired_certificate: server.admission.keys.has_expired_certificate(),
             loads: meter.report(&server.host),
         });
     }

@@ -28,6 +28,8 @@ pub(super) enum Seems {
     Visited,
     /// Clients try to reach it, and none does. Nor does the controller, on their port.
     Missed,
+    /// Its certificate has expired, and clients that connected earlier still reach it.
+    Expired,
     /// No client tries it, and the controller cannot connect to their port.
     Shut,
     /// Some clients reach it. Others cannot, and nor can the controller, on their port.
@@ -102,9 +104,10 @@ impl World {
             (_, true) => StoreReach::Proved,
             (_, false) => StoreReach::Untested,
         };
-        let has_clients = matches!(seems, Visited | MissedBySome | VisitedBehindFirewall);
+        let has_clients = matches!(seems, Visited | Expired | MissedBySome | VisitedBehindFirewall);
         let mut health = HealthReport { store, has_clients, ..HealthReport::default() };
         health.status.disk_stalled = matches!(seems, Stalled | StalledForChanges);
+        health.has_expired_certificate = seems == Expired;
         health.status.disk_reads_stalled = seems == Stalled;
         self.report(server, health);
     }
@@ -407,6 +410,20 @@ fn a_clientless_server_takes_over_only_if_no_other_is_left() {
         world.pass(6, &[Shut, gone, gone]);
         assert_eq!(world.counts(), [6, 0, 0]);
     }
+}
+
+#[test]
+fn a_server_is_out_while_its_certificate_has_expired_unless_most_have() {
+    let mut world = World::with_tenants(&[2; 3], false);
+    world.pass(10, &[Well; 3]);
+    world.pass(60, &[Expired; 3]);
+    world.pass(60, &[Expired, Expired, Well]);
+    assert_eq!((world.counts(), world.placement.roster.takers(world.now).count()), (vec![2; 3], 3));
+    world.pass(10, &[Well; 3]);
+    world.pass(6, &[Expired, Well, Well]);
+    assert_eq!(world.counts(), [0, 3, 3]);
+    world.pass(1, &[Well; 3]);
+    assert!(world.placement.roster.is_well(ServerId(0), world.now));
 }
 
 #[test]
