@@ -87,7 +87,7 @@ def split_index(data):
 
 def parse_root(data):
     r = open_envelope(data, 0)
-    flags = r.take(1)[0]
+    flags = r.varint()
     root = {
         "released": bool(flags & 1),
         "number": r.varint(),
@@ -129,8 +129,8 @@ def parse_root(data):
         r.take(1),
         [r.varint() for _ in range(2 * r.varint())],
     )  # the timeline
-    # Usage, limits and succession.
-    for _ in range(3 * bool(flags & 16) + 4 * bool(flags & 32) + 2 * bool(flags & 64)):
+    # Usage, limits, succession and origin.
+    for _ in range(sum(n for flag, n in {16: 3, 32: 4, 64: 2, 128: 1}.items() if flags & flag)):
         r.varint()
     for _ in range(r.varint()):
         key = f"objects/{root['tenant']}/{root['created']}/{r.varint()}-{r.varint()}.chunk"
