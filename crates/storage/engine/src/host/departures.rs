@@ -80,7 +80,8 @@ impl Host {
         let slot = self.slot_of(name, generation).ok_or_else(|| gone(name, generation))?;
         let tenant = tenant_of(&slot).await?;
         // Writers need not wait for the bulk of the log, nor for a store that is down.
-        tenant.flush(None, ORDER_LIMIT).await.map_err(Error::unavailable)?;
+        let saved = tenant.flush(None, ORDER_LIMIT).await;
+        saved.inspect_err(|_| tenant.clear_backlog()).map_err(Error::unavailable)?;
         if !is_being_removed {
             // This saves the usage. It is made even if there is none, since the successor cannot
             // attach to a store that is down, and appends could not be written through meanwhile.

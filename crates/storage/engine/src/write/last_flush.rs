@@ -7,12 +7,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_types::Error;
-use tokio::time::timeout;
+use tidewell_types::{Error, Lsn};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::state::cancel_flag::ReadRefusal;
 use crate::state::writer::{AppendTurn, Departure};
 use crate::tenant::Tenant;
+use crate::write::flush::flush_through;
+
+/// A backlog is given up once the store has confirmed none of it for this long.
+const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
+/// How long a backlog that has been cleared is kept away, for the leader or the user to try again.
+const RETRY_TIME: Duration = Duration::from_secs(10);
 
 /// Proves that all acknowledged log is durable. Appends wait for as long as this is kept.
 pub struct LastFlush(AppendTurn);
@@ -35,7 +41,25 @@ impl Tenant {
             Ok(LastFlush(turn))
         };
         let late = |_| Error::unavailable("the tenant's log could not be saved in time");
-        timeout(limit, save).await.map_err(late)?
+        timeout(limit, save).await.map_err(late).flatten().inspect_err(|_| self.clear_backlog())
+    }
+
+    /// For a flush that ran out of time. It keeps writers from refilling the backlog while the store
+    /// works that off, so that a later try finds none. A store that confirms nothing holds no writer.
+    pub(crate) fn clear_backlog(&self) {
+        let tenant = self.clone();
+        drop(self.0.spawn(|_| async move {
+            let mut _departure = None;
+            while !tenant.is_durable(tenant.progress().ingested.lsn) {
+                let next = Lsn(tenant.progress().durable.lsn.0.saturating_add(1));
+                let next = next.min(tenant.progress().ingested.lsn);
+                flush_through(&tenant.0, next, Instant::now() + PROGRESS_LIMIT).await?;
+                let turn = tenant.0.writer.appending.clone().lock_owned().await;
+                _departure = Some(LastFlush(turn).departure());
+            }
+            sleep(RETRY_TIME).await;
+            Ok(())
+        }));
     }
 
     /// Saves the usage so far. Reads go on meanwhile.

@@ -405,3 +405,27 @@ fn a_server_that_is_stopping_keeps_no_tenant_that_it_will_not_open() {
         assert_eq!(tokio::join!(server.host.shut_down(), offer).0, 0);
     });
 }
+
+#[test]
+fn a_writer_cannot_refill_the_backlog_for_which_a_hand_over_or_a_stop_was_refused() {
+    for is_stop in [false, true] {
+        simulate(async move {
+            let server = Server::new(Setup::manual());
+            let mut owner = Checked::create(&server, "a").await;
+            owner.fill(0..4).await;
+            let link = server.bucket.hold(Logged::is_index_put);
+            match is_stop {
+                true => _ = server.host.stop_tenant(name("a"), FIRST).await,
+                false => _ = server.host.hand_over(&name("a"), FIRST, false).await.unwrap_err(),
+            }
+            owner.touch(0..4).await;
+            link.release();
+            sleep(SECOND).await;
+            owner.touch(0..4).await;
+            assert_eq!(owner.tenant.progress().durable, owner.end());
+            sleep(MINUTE).await;
+            owner.touch(0..4).await;
+            assert_ne!(owner.tenant.progress().durable, owner.end());
+        });
+    }
+}
