@@ -46,4 +46,4 @@ audited in 78 s. The leader lagged 35 times, and failed no sound server over.
 
 ## What remains
 
-A leader that lags all the time never fails a frozen server over. Under starvation like the above, the final version has not been seen to settle.
+A leader that lags all the time [takes at least 33 s](a-lagging-leader-failed-nobody-over.md) to fail a frozen server over. Under starvation like the above, the final version has not been seen to settle.

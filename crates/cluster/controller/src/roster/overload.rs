@@ -14,6 +14,8 @@ use crate::health::Signs;
 
 /// How long a server may take to start, if most of the others have restarted with it.
 const JOINT_RESTART_PATIENCE: Duration = Duration::from_secs(30);
+/// For how long a leader that keeps lagging lets a server be silent, while it does hear the others.
+const OWN_LAG_PATIENCE: Duration = Duration::from_secs(30);
 
 impl Roster {
     /// Notes that the leader has kept a heartbeat waiting for long, or would have.
@@ -29,7 +31,12 @@ impl Roster {
     pub(super) fn may_be_overload(&self, signs: &Signs, failure: Health, now: Instant) -> bool {
         matches!(failure, Health::Silent | Health::Unreachable)
             && !signs.is_surely_dead(now)
-            && (self.has_lagged_lately(now) || self.is_last_of_a_restart(signs, now))
+            && (self.may_be_own_lag(signs, now) || self.is_last_of_a_restart(signs, now))
+    }
+
+    fn may_be_own_lag(&self, signs: &Signs, now: Instant) -> bool {
+        self.has_lagged_lately(now)
+            && now.checked_sub(OWN_LAG_PATIENCE).is_none_or(|then| signs.is_heard(then))
     }
 
     fn is_last_of_a_restart(&self, signs: &Signs, now: Instant) -> bool {

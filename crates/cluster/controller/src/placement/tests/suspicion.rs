@@ -377,3 +377,15 @@ fn a_server_that_returns_halfway_through_its_failover_is_renewed_for_just_what_i
         }
     }
 }
+
+#[test]
+fn a_leader_that_never_catches_up_fails_a_frozen_server_over_in_the_end() {
+    for (others, kept) in [(Up, 0), (Frozen, 2)] {
+        let mut it = Watched::new(3);
+        for _ in 0..35 {
+            it.world.placement.roster.note_own_lag(it.world.now);
+            it.pass(1000, &[Frozen, others, others]);
+        }
+        assert_eq!(it.tenants_of_first(), kept);
+    }
+}
