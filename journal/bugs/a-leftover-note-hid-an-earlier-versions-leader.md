@@ -20,3 +20,8 @@ loses its key between two of that controller's reads, and the revision does not 
 that look exactly like a pause of etcd, after which
 [the long wait was a bug](a-long-lease-prolonged-an-etcd-outage.md). It needs both versions at once and
 a setting above 3.
+
+No rule can tell the two cases apart, since the controller's reads are the same in both, and an earlier
+version leaves no other trace. `a_term_of_an_earlier_version_that_a_restore_has_erased_is_waited_out` is
+expected to fail. It feeds the election the very reads after which `a_long_setting_prolongs_an_outage…`
+demands a claim within 3 s.

@@ -36,3 +36,10 @@ no flush. The model `revocation` has the new step, `OpensOnNotice`.
 An attachment that has not opened used to end after a minute. It now stays until a leader is heard, so
 `an_attachment_that_the_leader_has_forgotten_ends_by_itself` has gained a leader that answers
 heartbeats.
+
+## What remains
+
+Only a client that knows the target's address is served. The client library, and so SQLite, learn routes
+from a controller alone, and wait for one as before. The old owner could forward them, if the call for
+the hand-over told it the target's route. That has not been built.
+`the_library_follows_a_move_that_was_finished_without_a_controller` is expected to fail.

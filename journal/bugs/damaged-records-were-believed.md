@@ -30,3 +30,6 @@ A start reads the file once more. With a damaged file go the pins, the drains an
 
 A lone controller exits when its disk fails, though [no longer when it is full](../deploying.md). It may hand out no generation that it has not saved, so it could not fail anything over.
 It could go on answering lookups, which was not built. Controllers on etcd have no disk of their own.
+
+Waiting for the disk instead of exiting was considered, and rejected. The package's unit restarts the process, so it recovers once the disk does. A process that stayed would keep the
+file system from being unmounted. A controller whose full disk has ended its term is like one that is down, until there is room.

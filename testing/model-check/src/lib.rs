@@ -11,6 +11,7 @@ pub mod index;
 pub mod lapse;
 pub mod race;
 pub mod renumbering;
+pub mod replacement;
 pub mod revocation;
 pub mod suspension;
 pub mod upgrade;

@@ -136,3 +136,28 @@ async fn attaches_that_wait_for_the_store_leave_the_http_port_to_clients() {
     let state = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Server(0)));
     http.get(state).send().await.unwrap().error_for_status().unwrap();
 }
+
+/// A known issue: the target serves, but only a controller can tell the library where that is.
+#[tokio::test]
+#[should_panic(expected = "the library finds the target")]
+async fn the_library_follows_a_move_that_was_finished_without_a_controller() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (saved, old) = (shop.save(5).await, shop.owner().await);
+    let attach = Hold::after(Method::Put, "index/shop/").sent_by("server-1");
+    let hold = rig.store().hold(attach).await.unwrap();
+    let store = rig.store();
+    tokio::select! {
+        () = rig.migrate(&shop, 1, false) => unreachable!("its attach is held"),
+        held = store.wait_until_held(hold, 1) => held.map(drop).unwrap(),
+    }
+    rig.cluster.kill(Node::Controller).await;
+    store.release(hold).await.unwrap();
+    let entries = shop.compose(1);
+    eventually("the old owner's end", async || {
+        refusal(old.append(saved, &entries).await) == ErrorCode::Moved
+    })
+    .await;
+    let tenant = shop.tenant.with_deadline(Duration::from_secs(4));
+    tenant.read(saved.lsn, &[PageNo(0)]).await.map(drop).expect("the library finds the target");
+}

@@ -7,6 +7,7 @@ mod index;
 mod lapse;
 mod race;
 mod renumbering;
+mod replacement;
 mod revocation;
 mod suspension;
 mod upgrade;

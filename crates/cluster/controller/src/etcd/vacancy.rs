@@ -218,6 +218,19 @@ mod tests {
         }
     }
 
+    /// A known issue. In second 35 a leader of an earlier version won a term of 30 s, and a restore
+    /// then erased it. These reads are just those of the test above, which demands a claim in second 43.
+    #[test]
+    #[should_panic(expected = "two controllers lead")]
+    fn a_term_of_an_earlier_version_that_a_restore_has_erased_is_waited_out() {
+        let seconds = Duration::from_secs;
+        let (mut vacancy, start) = (Vacancy::new(seconds(3), seconds(3)), Instant::now());
+        vacancy.longest_old_lease = seconds(30);
+        let mut look = |at, seen| vacancy.observe(start + seconds(at)..start + seconds(at), seen);
+        assert!(!(0..=30).any(|at| look(at, led(1))));
+        assert!(!(40..65).any(|at| look(at, without_key(led(1)))), "two controllers lead");
+    }
+
     #[test]
     fn a_note_from_a_snapshot_hides_no_leader_of_an_earlier_version() {
         // The last of the looks is repeated in each second.
