@@ -75,6 +75,10 @@ pub trait LogEntry {
     fn encoded_bytes(&self) -> usize;
     /// Appends the entry's encoding to `out`, or nothing if the entry is invalid.
     fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error>;
+    /// Whether the entry is known to do nothing but drop pages, which even a full tenant accepts.
+    fn has_only_drops(&self) -> bool {
+        false
+    }
 }
 
 impl<D: AsRef<[u8]>> LogEntry for Entry<D> {
@@ -88,6 +92,10 @@ impl<D: AsRef<[u8]>> LogEntry for Entry<D> {
 
     fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
         Entry::encode(self, out)
+    }
+
+    fn has_only_drops(&self) -> bool {
+        self.changes.iter().all(|(_, change)| matches!(change, Change::Drop { .. }))
     }
 }
 
@@ -103,6 +111,10 @@ impl<D: AsRef<[u8]>> LogEntry for DatedEntry<D> {
     fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
         self.entry.encode_at(self.unix_ms, out)
     }
+
+    fn has_only_drops(&self) -> bool {
+        self.entry.has_only_drops()
+    }
 }
 
 impl<P: Deref<Target: LogEntry>> LogEntry for P {
@@ -116,6 +128,10 @@ impl<P: Deref<Target: LogEntry>> LogEntry for P {
 
     fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
         (**self).encode(out)
+    }
+
+    fn has_only_drops(&self) -> bool {
+        (**self).has_only_drops()
     }
 }
 

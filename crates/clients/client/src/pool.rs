@@ -33,7 +33,7 @@ const SHORT_QUEUE: u64 = 16;
 /// These take a thread about half a millisecond.
 const FLOOD_PAGES: usize = 64;
 /// A writer that has more than this to send at once is behind already.
-const SHORT_APPEND_BYTES: usize = 256 << 10;
+pub(crate) const SHORT_APPEND_BYTES: usize = 256 << 10;
 
 /// Which kind of traffic a request is.
 #[derive(Clone, Copy, Debug)]

@@ -75,10 +75,13 @@ impl Pen {
     }
 
     async fn append(&self, lsn: Lsn, changes: Vec<(PageNo, Change<&[u8]>)>) -> Result<(), Error> {
-        let stamp = self.stamp(lsn);
+        let (stamp, last) = (self.stamp(lsn), self.progress().appended.lsn);
         let mut entry = Entry { lsn, changes };
         entry.changes.push((STAMP_PAGE, Change::Patch { offset: 0, data: &stamp }));
-        self.within(self.writer.append(&entry.at(now_unix_ms()))).await
+        let outcome = self.within(self.writer.append(&entry.at(now_unix_ms()))).await;
+        // The writer may take the entry and report that earlier ones were refused. So will the next wait.
+        let is_taken = last < lsn && self.progress().appended.lsn == lsn;
+        if is_taken { Ok(()) } else { outcome }
     }
 
     fn stamp(&self, lsn: Lsn) -> Vec<u8> {

@@ -9,6 +9,7 @@ mod lock;
 mod parts;
 mod resend_buffer;
 mod send_task;
+mod sent_appends;
 mod state;
 
 use std::fmt;
@@ -29,8 +30,8 @@ pub use parts::LargeEntry;
 pub use resend_buffer::Progress;
 use resend_buffer::ResendBuffer;
 use send_task::{READ_MARKS, SendTask, ask_for_marks};
-use state::WriterState;
 pub use state::{OnProgress, WriterOptions};
+use state::{Role, WriterState};
 
 /// The one writer of a tenant's log, from [`Tenant::open_writer`].
 ///
@@ -39,7 +40,8 @@ pub use state::{OnProgress, WriterOptions};
 /// its waits have no deadline; [`LogWriter::trouble`] tells what is holding them up.
 ///
 /// It fails for good if the server's log is not the one that it wrote (`conflict`: there is a
-/// second writer), or if the tenant is deleted.
+/// second writer), or if the tenant is deleted. If that writer has only continued its whole log, it
+/// takes no more entries, but still makes its own durable.
 ///
 /// `unauthorized`, `full`, `corrupt` and a server's `invalid` may pass, as when a token is renewed or requests
 /// were damaged in memory. A call that is waiting returns such a refusal, but the writer keeps its log
@@ -151,8 +153,8 @@ impl Tenant {
     /// writers to send it again, and then fails with `conflict`.
     pub fn open_writer_at(&self, marks: Marks, options: WriterOptions) -> LogWriter {
         let state = Arc::new(WriterState::new(ResendBuffer::continuing(marks), options));
-        let task = || SendTask::new(self.clone(), state.clone());
-        let tasks = [tokio::spawn(task().send_log()), tokio::spawn(task().see_to_durability())];
+        let spawn = |role| tokio::spawn(SendTask::new(role, self.clone(), state.clone()).run());
+        let tasks = [Role::Appending, Role::Saving].map(spawn);
         LogWriter { tenant: self.clone(), state, _tasks: tasks.map(AbortOnDropHandle::new) }
     }
 }
@@ -165,7 +167,7 @@ impl LogWriter {
         self.state.withdraw()
     }
 
-    /// Takes one entry, waiting while the writer is full. It is sent in the background.
+    /// Takes one entry, as [`LogWriter::append_all`] does. It is sent in the background.
     ///
     /// The server dates the entry, unless it has a time from [`Entry::at`](tidewell_types::Entry::at).
     pub async fn append(&self, entry: &impl LogEntry) -> Result<(), Error> {
@@ -176,6 +178,10 @@ impl LogWriter {
     ///
     /// It takes all or none: none if one is `invalid`, which leaves the writer usable, and none if
     /// the future is dropped. They may become readable and durable in parts, but never an entry.
+    ///
+    /// If earlier log is refused as `unauthorized`, `full` or `corrupt` during the wait, this returns
+    /// that refusal and **has taken the entries**. The writer exceeds its capacity in that way only once
+    /// until it has had room again. Any other wait that a refusal ends takes nothing, and is `overloaded`.
     pub async fn append_all(&self, entries: &[impl LogEntry]) -> Result<(), Error> {
         self.state.push(entries).await
     }

@@ -12,7 +12,8 @@ use tidewell_types::{Change, EntryHeader, Error, ErrorCode, Lsn, MAX_PARTS, Mark
 use tokio::time::Instant;
 
 use super::LogWriter;
-use super::send_task::{ask_for_marks, has_changed_nothing};
+use super::resend_buffer::second_writer;
+use super::send_task::ask_as_writer;
 use crate::connection::transfer_time;
 use crate::read::Position;
 use crate::routes::Owner;
@@ -53,8 +54,8 @@ impl LogWriter {
     /// Each part is retried for the tenant's [deadline](crate::Tenant::with_deadline). Once the first is
     /// taken, the others wait for as long as the tenant's `log_bytes_per_second` demands.
     ///
-    /// After `invalid` the entry is not in the log.
-    /// After a retryable error, or if the future is dropped, it may be: repeat
+    /// The writer does not keep the entry. A final refusal means that this call has not appended it.
+    /// After a retryable error, or if the future is dropped, it may be in the log: repeat
     /// the call to settle that. Any other entry would stop the writer with `conflict` if this one is there.
     pub async fn append_in_parts<D, Changes>(
         &self,
@@ -68,25 +69,37 @@ impl LogWriter {
         let _alone = self.state.hold_appends()?;
         self.flush().await?;
         let previous = self.state.start_of_parts(entry.lsn)?;
+        let was_settled = self.state.is_settled();
         for _ in 0..MOST_ATTEMPTS {
             let changes = changes().into_iter().peekable();
             let mut parts =
                 Parts { entry, changes, previous, count: 0, end: previous, spare: Vec::new() };
             let marks = match self.send_parts(&mut parts).await {
-                Err(error) if error.code == ErrorCode::Conflict => self.tenant.marks().await?,
-                marks => marks?,
+                Err(error) if error.code == ErrorCode::Conflict => self.tenant.marks().await,
+                marks => marks,
             };
+            // An earlier copy of the last part may have been taken, whatever a later one was told.
+            let marks = marks.map_err(|error| match error.code {
+                ErrorCode::Unauthorized | ErrorCode::Corrupt
+                    if was_settled && !self.state.is_settled() =>
+                {
+                    error.in_doubt()
+                }
+                _ => error,
+            })?;
             if marks.ingested == previous {
                 continue;
             }
             // An earlier attempt may have succeeded, which only the digest of the whole entry shows.
             while marks.ingested.lsn == entry.lsn && parts.next_append()?.is_some() {}
             if marks.ingested != parts.end || !parts.is_complete() {
-                let error = Error::conflict(format!(
-                    "the server's log reaches {}, which this writer did not write: \
-                     the tenant has a second writer",
-                    marks.ingested
-                ));
+                if marks.ingested == self.progress().appended {
+                    let lsn = entry.lsn;
+                    return Err(Error::invalid(format!(
+                        "entry {lsn} was appended with other changes"
+                    )));
+                }
+                let error = second_writer(marks.ingested);
                 self.state.fail(error.clone());
                 return Err(error);
             }
@@ -124,39 +137,28 @@ impl LogWriter {
 
     async fn send_part(&self, append: Operation) -> Result<Marks, Error> {
         let (tenant, append) = (&self.tenant, &append);
-        // Only the last part can change the log.
-        let continued = match append {
-            Operation::Append { previous, part: Some(part), .. } if part.is_last => {
-                Some(previous.lsn)
-            }
-            _ => None,
-        };
         // The earlier parts have been charged, so an entry that gave up for the rate would do so at every
         // attempt. Each such refusal, which the server has paced, begins the deadline anew.
         let is_begun =
             matches!(append, Operation::Append { part: Some(part), .. } if part.number > 0);
         let send = |owner: Arc<Owner>, timing: Timing| async move {
             let timing = Timing { deadline: timing.deadline + transfer_time(append), ..timing };
-            continued.inspect(|_| self.state.note_sent(append));
-            let answer = ask_for_marks(tenant, &owner, append.clone(), timing).await;
-            if let (Some(previous), Err(Setback::Refused(error, _))) = (continued, &answer)
-                && (has_changed_nothing(error) || error.code == ErrorCode::Conflict)
-            {
-                self.state.note_refused(previous);
-            }
-            match answer {
+            match ask_as_writer(&self.state, tenant, &owner, append.clone(), timing).await {
+                // The marks settle a conflict. To take it as final would need a controller.
                 Err(Setback::Refused(error, _))
-                    if is_begun && error.code == ErrorCode::RateLimited =>
+                    if error.code == ErrorCode::Conflict
+                        || is_begun && error.code == ErrorCode::RateLimited =>
                 {
-                    Ok(None)
+                    Ok(Err(error))
                 }
-                answer => answer.map(Some),
+                answer => answer.map(Ok),
             }
         };
         loop {
             let deadline = Instant::now() + tenant.context.deadline;
-            if let Some(marks) = tenant.persist(Retries::Unbudgeted, deadline, send).await.0? {
-                return Ok(marks);
+            match tenant.persist(Retries::Unbudgeted, deadline, send).await.0? {
+                Err(error) if error.code == ErrorCode::RateLimited => {}
+                answer => return answer,
             }
         }
     }

@@ -11,6 +11,10 @@
 //!
 //! A writer may begin above `durable`, on other writers' log. That *foreign* log is a first segment
 //! without entries. It cannot be sent again, and the marks within it are ignored.
+//!
+//! A server's log may also reach beyond `appended`. The buffer then takes no more entries, but the
+//! other writer may have *continued* this history. That is so if the same generation has acknowledged
+//! all of it, or if a flush through `appended` succeeds.
 
 use std::collections::VecDeque;
 
@@ -18,14 +22,18 @@ use bytes::Bytes;
 use tidewell_protocol::wire::{MAX_APPEND_BYTES, Marks, Operation};
 use tidewell_types::{Error, Generation, LogEntry, Lsn, Mark};
 
+use crate::pool::SHORT_APPEND_BYTES;
 use crate::read::Position;
 
 /// The most log in one append, unless a single entry is larger.
 pub(super) const APPEND_BYTES: usize = 4 << 20;
 /// The open segment's buffer is used again unless it has grown beyond this.
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
-/// A writer gives up after this many answers that lack its foreign log, which take about two seconds.
+/// A writer gives up after this many answers in a row that bring no more of its foreign log. They take
+/// about two seconds.
 const MAX_ANSWERS_WITHOUT_FOREIGN_LOG: u32 = 24;
+/// A server remembers the ends of this many durable appends, and anybody may flush through those.
+const REMEMBERED_APPENDS: usize = 32;
 
 /// Where a writer's log stands: `durable <= ingested <= appended`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,12 +66,24 @@ pub(super) enum NextAction {
     Watch,
     /// Ask the server to save what it holds.
     Flush,
+    /// Find out by a flush whether the server's log, which is longer, has all of this one.
+    Confirm,
+}
+
+/// Appends that are sent together, each of which continues the one before it.
+#[derive(Debug)]
+pub(super) struct Appends {
+    pub first: Operation,
+    pub pipelined: Vec<Operation>,
+    pub end: Mark,
 }
 
 #[derive(Debug)]
 struct Segment {
     entries: Bytes,
     end: Mark,
+    /// A full tenant takes an append of drops alone, so no later entry of another kind joins one.
+    has_only_drops: bool,
 }
 
 #[derive(Debug)]
@@ -74,6 +94,7 @@ pub(super) struct ResendBuffer {
     /// How many of the segments the server holds.
     ingested_segments: usize,
     open: Vec<u8>,
+    open_has_only_drops: bool,
     appended: Mark,
     held_bytes: usize,
     /// What the next flush must cover. It waits until that much is ingested, so it must not follow
@@ -85,10 +106,15 @@ pub(super) struct ResendBuffer {
     in_parts: Option<[Mark; 2]>,
     /// The end of the last append, until a server has given marks again.
     unanswered_end: Option<Lsn>,
+    /// How far the foreign log has been sent again, and how many answers have said so.
+    foreign_resent: Lsn,
     answers_without_foreign_log: u32,
     /// The ends of the acknowledged appends above `durable`. A resend never splits one of those,
     /// since a tenant that has become full takes only an append that it would have taken before.
+    /// Nor does it join the last [`REMEMBERED_APPENDS`].
     acknowledged: VecDeque<Lsn>,
+    /// The last generation whose log was seen to reach beyond `appended`, and how far.
+    overtaken: Option<(Generation, Mark)>,
 }
 
 impl ResendBuffer {
@@ -100,14 +126,17 @@ impl ResendBuffer {
             segments: VecDeque::new(),
             ingested_segments: 0,
             open: Vec::new(),
+            open_has_only_drops: false,
             appended: durable,
             held_bytes: 0,
             flush_due: durable.lsn,
             flush_wanted: durable.lsn,
             in_parts: None,
             unanswered_end: None,
+            foreign_resent: Lsn(0),
             answers_without_foreign_log: 0,
             acknowledged: VecDeque::new(),
+            overtaken: None,
         }
     }
 
@@ -115,7 +144,11 @@ impl ResendBuffer {
     pub fn continuing(marks: Marks) -> Self {
         let mut buffer = ResendBuffer::new(marks.generation, marks.durable);
         if marks.ingested != marks.durable {
-            buffer.segments.push_back(Segment { entries: Bytes::new(), end: marks.ingested });
+            buffer.segments.push_back(Segment {
+                entries: Bytes::new(),
+                end: marks.ingested,
+                has_only_drops: false,
+            });
             (buffer.ingested_segments, buffer.appended) = (1, marks.ingested);
         }
         buffer
@@ -141,40 +174,72 @@ impl ResendBuffer {
 
     /// Takes all of the entries, or none if one is invalid.
     pub fn push(&mut self, entries: &[impl LogEntry]) -> Result<(), Error> {
+        self.check_not_overtaken()?;
         let before = self.open.len();
         // A buffer that grew by doubling would be copied at each step, and again when it is sealed.
         self.open
             .reserve(entries.iter().map(LogEntry::encoded_bytes).sum::<usize>().min(APPEND_BYTES));
         let (mut end, mut cuts, mut last_cut) = (self.appended, Vec::new(), 0);
+        let mut has_only_drops = self.open_has_only_drops;
         for entry in entries {
             let start = self.open.len();
             let next = encode(entry, end, &mut self.open).inspect_err(|_| {
                 self.open.truncate(before);
                 self.open.shrink_to(APPEND_BYTES);
             })?;
-            if self.open.len() - last_cut > APPEND_BYTES && start > last_cut {
-                cuts.push((last_cut..start, end));
+            let is_drop = entry.has_only_drops();
+            let is_apart = self.open.len() - last_cut > APPEND_BYTES || has_only_drops && !is_drop;
+            if is_apart && start > last_cut {
+                cuts.push((last_cut..start, end, has_only_drops));
                 last_cut = start;
             }
+            has_only_drops = is_drop && (has_only_drops || start == last_cut);
             end = next;
         }
         self.held_bytes += self.open.len() - before;
-        self.appended = end;
-        for (range, end) in cuts {
+        (self.appended, self.open_has_only_drops) = (end, has_only_drops);
+        for (range, end, has_only_drops) in cuts {
             let entries = Bytes::copy_from_slice(&self.open[range]);
-            self.segments.push_back(Segment { entries, end });
+            self.segments.push_back(Segment { entries, end, has_only_drops });
         }
         self.open.drain(..last_cut);
         Ok(())
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.ingested_segments < self.segments.len() || !self.open.is_empty()
+        (self.ingested_segments < self.segments.len() || !self.open.is_empty())
+            && !self.is_overtaken()
     }
 
-    /// The append that continues what the server is believed to hold.
-    pub fn next_append(&mut self) -> Option<Operation> {
-        self.append_after(self.ingested()).map(|(append, _)| append)
+    /// Whether the present attachment's log reaches beyond `appended`.
+    fn is_overtaken(&self) -> bool {
+        self.overtaken.is_some_and(|(generation, _)| generation == self.generation)
+    }
+
+    fn check_not_overtaken(&self) -> Result<(), Error> {
+        self.overtaken.map_or(Ok(()), |(_, mark)| Err(second_writer(mark)))
+    }
+
+    /// What to send after a mark of this history. Short appends that a resend may not join are
+    /// pipelined, so that they still take one round trip. One that is executed too early is refused.
+    pub fn appends_after(&mut self, previous: Mark) -> Option<Appends> {
+        let bytes_of = |append: &Operation| match append {
+            Operation::Append { entries, .. } => entries.len(),
+            _ => 0,
+        };
+        let (first, mut end) = self.append_after(previous)?;
+        let (mut bytes, mut pipelined) = (bytes_of(&first), Vec::new());
+        while bytes < SHORT_APPEND_BYTES
+            && self.acknowledged.back() > Some(&end.lsn)
+            && let Some((next, reached)) = self.append_after(end)
+        {
+            bytes += bytes_of(&next);
+            if bytes <= SHORT_APPEND_BYTES {
+                pipelined.push(next);
+                end = reached;
+            }
+        }
+        Some(Appends { first, pipelined, end })
     }
 
     /// The append that continues a mark of this history, and the mark that it leads to.
@@ -184,8 +249,17 @@ impl ResendBuffer {
     pub fn append_after(&mut self, previous: Mark) -> Option<(Operation, Mark)> {
         self.seal();
         let sent = self.segments_through(previous).ok()?;
+        let start = self.foreign_end().filter(|_| sent == 0).unwrap_or(previous);
         let retried = self.unanswered_end.filter(|&end| end > previous.lsn);
-        let is_due = move |segment: &&Segment| retried.is_none_or(|end| segment.end.lsn <= end);
+        let next_acknowledged = self.acknowledged.partition_point(|&end| end <= start.lsn);
+        let first_remembered = self.acknowledged.len().saturating_sub(REMEMBERED_APPENDS);
+        let remembered = self.acknowledged.get(next_acknowledged.max(first_remembered)).copied();
+        let last = retried.into_iter().chain(remembered).min();
+        let is_of_drops = self.segments.get(sent)?.has_only_drops;
+        let is_due = move |segment: &&Segment| {
+            last.is_none_or(|end| segment.end.lsn <= end)
+                && (segment.has_only_drops || !is_of_drops)
+        };
         let unsent = self.segments.range(sent..).take_while(is_due).map(|segment| &segment.entries);
         let first = unsent.clone().next()?;
         let mut size = 0;
@@ -210,8 +284,10 @@ impl ResendBuffer {
         };
         let end = self.segments[sent + count - 1].end;
         self.unanswered_end = Some(end.lsn);
-        let previous = self.foreign_end().filter(|_| sent == 0).unwrap_or(previous);
-        Some((Operation::Append { previous, end_digest: end.digest, part: None, entries }, end))
+        Some((
+            Operation::Append { previous: start, end_digest: end.digest, part: None, entries },
+            end,
+        ))
     }
 
     /// Segments are held for a long time, so each gets an allocation of exactly its size.
@@ -225,7 +301,11 @@ impl ResendBuffer {
             Bytes::copy_from_slice(&self.open)
         };
         self.open.clear();
-        self.segments.push_back(Segment { entries, end: self.appended });
+        self.segments.push_back(Segment {
+            entries,
+            end: self.appended,
+            has_only_drops: self.open_has_only_drops,
+        });
     }
 
     /// Asks that everything appended so far be made durable.
@@ -245,7 +325,9 @@ impl ResendBuffer {
     }
 
     pub fn next_action(&self) -> NextAction {
-        if self.ingested_segments == 0 {
+        if self.is_overtaken() {
+            NextAction::Confirm
+        } else if self.ingested_segments == 0 {
             NextAction::Rest
         } else if self.is_flushing() && self.flush_due <= self.ingested().lsn {
             NextAction::Flush
@@ -257,6 +339,7 @@ impl ResendBuffer {
     /// What an entry at `lsn` that is sent in parts continues. If an earlier call has turned out to have
     /// appended that entry, this is still the mark before it.
     pub fn start_of_parts(&self, lsn: Lsn) -> Result<Mark, Error> {
+        self.check_not_overtaken()?;
         match self.in_parts {
             Some([start, end]) if end == self.appended && end.lsn == lsn => Ok(start),
             _ => check_follows(lsn, self.appended).map(|()| self.appended),
@@ -288,6 +371,11 @@ impl ResendBuffer {
             return Ok(());
         }
         let is_new = marks.generation > self.generation;
+        let mut marks = marks;
+        if marks.ingested.lsn > self.appended.lsn && self.open.is_empty() {
+            self.overtaken = Some((marks.generation, marks.ingested));
+            marks = self.own_part_of(marks);
+        }
         if marks.durable.lsn >= self.durable.lsn {
             let saved = self.segments_through(marks.durable)?;
             self.held_bytes -= self.segments.drain(..saved).map(|s| s.entries.len()).sum::<usize>();
@@ -319,7 +407,14 @@ impl ResendBuffer {
                 self.acknowledged.push_back(end);
             }
         }
-        if let Some(end) = self.foreign_end().filter(|_| self.ingested_segments == 0) {
+        if self.durable == self.appended {
+            self.check_not_overtaken()?;
+        }
+        let is_missing = self.ingested_segments == 0 && !self.is_overtaken();
+        if let Some(end) = self.foreign_end().filter(|_| is_missing) {
+            if marks.ingested.lsn > self.foreign_resent {
+                (self.foreign_resent, self.answers_without_foreign_log) = (marks.ingested.lsn, 0);
+            }
             self.answers_without_foreign_log += 1;
             if self.answers_without_foreign_log > MAX_ANSWERS_WITHOUT_FOREIGN_LOG {
                 return Err(Error::conflict(format!(
@@ -328,6 +423,15 @@ impl ResendBuffer {
             }
         }
         Ok(())
+    }
+
+    /// What marks that reach beyond `appended` prove of this history.
+    fn own_part_of(&self, marks: Marks) -> Marks {
+        // The log of one attachment only grows, so it still has whatever it has acknowledged.
+        let known =
+            if marks.generation == self.generation { self.ingested() } else { self.durable };
+        let durable = if marks.durable.lsn > self.appended.lsn { known } else { marks.durable };
+        Marks { ingested: durable, durable, ..marks }
     }
 
     /// Lets go of the log above `durable`, which then counts as neither held nor ingested.
@@ -349,13 +453,18 @@ impl ResendBuffer {
             _ => self.segments.partition_point(|segment| segment.end.lsn <= mark.lsn),
         };
         if count == 0 || self.segments[count - 1].end != mark {
-            return Err(Error::conflict(format!(
-                "the server's log reaches {mark}, which this writer did not write: \
-                 the tenant has a second writer"
-            )));
+            return Err(second_writer(mark));
         }
         Ok(count)
     }
+}
+
+/// The error for a server whose log reaches a `mark` that this writer cannot account for.
+pub(super) fn second_writer(mark: Mark) -> Error {
+    Error::conflict(format!(
+        "the server's log reaches {mark}, which this writer did not write: \
+         the tenant has a second writer"
+    ))
 }
 
 /// Appends the entry's encoding to `out`, and returns the mark that it leads to from `previous`.

@@ -13,12 +13,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tidewell_protocol::wire::{Marks, Operation, Response};
-use tidewell_types::{Error, ErrorCode, Generation, Lsn};
+use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark};
 use tokio::time::Instant;
 
-use super::resend_buffer::NextAction;
-use super::state::WriterState;
+use super::resend_buffer::{Appends, NextAction, second_writer};
+use super::sent_appends::{Outcome, has_changed_nothing};
+use super::state::{Role, WriterState};
 use crate::connection::transfer_time;
 use crate::routes::Owner;
 use crate::tenant::{Setback, Tenant, Timing, late, misfit};
@@ -42,19 +44,46 @@ pub(super) async fn ask_for_marks(
     operation: Operation,
     timing: Timing,
 ) -> Result<Marks, Setback> {
-    let is_append = matches!(operation, Operation::Append { .. });
-    match tenant.send(owner, operation, timing).await? {
-        Response::Marks(marks) => {
-            if is_append {
-                tenant.note_checked(marks.generation, marks.ingested.lsn);
-            }
-            Ok(marks)
-        }
+    marks_in(tenant.send(owner, operation, timing).await?, owner)
+}
+
+fn marks_in(response: Response, owner: &Owner) -> Result<Marks, Setback> {
+    match response {
+        Response::Marks(marks) => Ok(marks),
         _ => Err(misfit(owner)),
     }
 }
 
+/// The same for a writer, which must know what has become of each of its appends.
+pub(super) async fn ask_as_writer(
+    state: &WriterState,
+    tenant: &Tenant,
+    owner: &Owner,
+    operation: Operation,
+    timing: Timing,
+) -> Result<Marks, Setback> {
+    let mut in_flight = match &operation {
+        Operation::Append { previous, part, .. } => {
+            Some(state.begin_append(previous.lsn, part.is_none_or(|part| part.is_last))?)
+        }
+        _ => None,
+    };
+    let response = tenant.request(owner, operation, Generation(0), timing).await?;
+    if let Some(in_flight) = &mut in_flight {
+        in_flight.outcome = match &response {
+            Response::Refused { error, .. } => Outcome::Refused(error.code),
+            _ => Outcome::Acknowledged,
+        };
+    }
+    let marks = marks_in(tenant.interpret(owner, response)?, owner)?;
+    if in_flight.is_some() {
+        tenant.note_checked(marks.generation, marks.ingested.lsn);
+    }
+    Ok(marks)
+}
+
 pub(super) struct SendTask {
+    role: Role,
     tenant: Tenant,
     state: Arc<WriterState>,
     /// Whether the next request might reach another attachment than the one last heard from.
@@ -62,8 +91,8 @@ pub(super) struct SendTask {
     /// Whether a request has been `invalid` since the log last moved on.
     was_invalid: bool,
     retries: u32,
-    /// The generation of the route on which log was last sent early. `None` if this loop sends no log.
-    sent_early_in: Option<Generation>,
+    /// The generation of the route on which log was last sent early.
+    sent_early_in: Generation,
 }
 
 impl Drop for SendTask {
@@ -73,53 +102,56 @@ impl Drop for SendTask {
 }
 
 impl SendTask {
-    pub fn new(tenant: Tenant, state: Arc<WriterState>) -> Self {
+    pub fn new(role: Role, tenant: Tenant, state: Arc<WriterState>) -> Self {
         SendTask {
+            role,
             tenant,
             state,
             in_doubt: false,
             was_invalid: false,
             retries: 0,
-            sent_early_in: None,
+            sent_early_in: Generation(0),
         }
     }
 
-    /// Keeps one append in flight for as long as there is log that the server lacks.
-    pub async fn send_log(mut self) {
-        self.sent_early_in = Some(Generation(0));
-        let Err(error) = self.append_for_ever().await;
-        self.fail(error);
-    }
-
-    /// Keeps a watch or a flush in flight for as long as the server holds log that it could lose.
-    pub async fn see_to_durability(mut self) {
-        let Err(error) = self.watch_for_ever().await;
-        self.fail(error);
-    }
-
-    fn fail(&self, Error { code, message }: Error) {
+    pub async fn run(mut self) {
+        let Err(Error { code, message }) = match self.role {
+            Role::Appending => self.append_for_ever().await,
+            Role::Saving => self.watch_for_ever().await,
+        };
         let message = format!("the writer of {} has stopped: {message}", self.tenant.name());
         self.state.fail(Error { code, message });
     }
 
+    /// Keeps an append in flight for as long as there is log that the server lacks.
     async fn append_for_ever(&mut self) -> Result<Infallible, Error> {
         loop {
             self.state.unsent().await;
             self.settle_doubt().await?;
-            if let Some(append) = self.state.next_append() {
-                self.exchange(append, APPEND_WAIT).await?;
+            if let Some(Appends { first, pipelined, .. }) = self.state.next_appends() {
+                self.exchange(first, pipelined, APPEND_WAIT).await?;
             }
         }
     }
 
+    /// Keeps a watch or a flush in flight for as long as the server holds log that it could lose.
     async fn watch_for_ever(&mut self) -> Result<Infallible, Error> {
         let (state, whereabouts) = (self.state.clone(), self.tenant.whereabouts.clone());
         loop {
-            state.action_other_than(NextAction::Rest).await?;
-            self.settle_doubt().await?;
             let (action, known) = state.next_action()?;
+            if self.in_doubt && action != NextAction::Rest {
+                self.settle_doubt().await?;
+                continue;
+            }
+            if matches!(action, NextAction::Rest | NextAction::Watch) {
+                state.set_trouble(self.role, None);
+            }
             let operation = match action {
-                NextAction::Rest => continue,
+                NextAction::Rest => {
+                    state.action_other_than(action).await?;
+                    continue;
+                }
+                NextAction::Confirm => Operation::Flush { through: known.appended },
                 NextAction::Watch => Operation::Watch { durable_above: known.durable.lsn },
                 NextAction::Flush => Operation::Flush { through: known.ingested },
             };
@@ -127,7 +159,7 @@ impl SendTask {
             tokio::select! {
                 biased;
                 () = whereabouts.superseded(known.generation) => self.in_doubt = true,
-                outcome = self.exchange(operation, DURABILITY_WAIT) => outcome?,
+                outcome = self.exchange(operation, Vec::new(), DURABILITY_WAIT) => outcome?,
                 changed = state.action_other_than(action) => changed?,
             }
         }
@@ -135,7 +167,7 @@ impl SendTask {
 
     async fn settle_doubt(&mut self) -> Result<(), Error> {
         while self.in_doubt {
-            self.exchange(READ_MARKS, Duration::ZERO).await?;
+            self.exchange(READ_MARKS, Vec::new(), Duration::ZERO).await?;
         }
         Ok(())
     }
@@ -143,17 +175,16 @@ impl SendTask {
     /// Sends the log above durable to an owner that has yet to open, and then waits for it to open.
     /// Whatever goes wrong here is made good once the marks have been read.
     async fn send_early(&mut self, owner: &Owner) {
-        self.sent_early_in = Some(owner.route.generation);
-        let send = async |append: Operation, wait| {
+        self.sent_early_in = owner.route.generation;
+        let timing = |append: &Operation, wait| {
             let started = Instant::now();
-            let deadline = started + transfer_time(&append) + APPEND_WAIT + wait;
-            self.tenant
-                .send(owner, append, Timing { began: started, started, wait, deadline })
-                .await
+            let deadline = started + transfer_time(append) + APPEND_WAIT + wait;
+            Timing { began: started, started, wait, deadline }
         };
         let mut previous = self.state.progress().durable;
-        while let Some((append, end)) = self.state.append_after(previous) {
-            match send(append, Duration::ZERO).await {
+        while let Some(Appends { first, pipelined, end }) = self.state.appends_after(previous) {
+            let timing = timing(&first, Duration::ZERO);
+            match self.ask(owner, first, pipelined, timing).await {
                 Err(Setback::Refused(error, _)) if error.code == ErrorCode::NotYetIngested => {}
                 _ => return,
             }
@@ -165,12 +196,57 @@ impl SendTask {
             part: None,
             entries: Bytes::new(),
         };
-        _ = send(nothing, APPEND_WAIT).await;
+        let timing = timing(&nothing, APPEND_WAIT);
+        _ = self.tenant.send(owner, nothing, timing).await;
+    }
+
+    /// Sends requests together. Returns the last acknowledgement, or else the setback of the `first`.
+    async fn ask(
+        &self,
+        owner: &Owner,
+        first: Operation,
+        pipelined: Vec<Operation>,
+        mut timing: Timing,
+    ) -> Result<Marks, Setback> {
+        timing.deadline += pipelined.iter().map(transfer_time).sum();
+        let ask = |operation| ask_as_writer(&self.state, &self.tenant, owner, operation, timing);
+        if pipelined.is_empty() {
+            return ask(first).await;
+        }
+        let mut answers = join_all(std::iter::once(first).chain(pipelined).map(ask)).await;
+        answers.swap_remove(answers.iter().rposition(Result::is_ok).unwrap_or(0))
+    }
+
+    /// Makes a flush say whether a log that reaches beyond this writer's has all of it. A `conflict` is
+    /// final in a generation that the writer was already `overtaken_in` when it asked.
+    fn judge_flush(
+        &self,
+        overtaken_in: Option<Generation>,
+        through: Mark,
+        answer: &Result<Marks, Setback>,
+    ) -> Result<(), Error> {
+        let known = self.state.progress();
+        match *answer {
+            Ok(marks)
+                if marks.durable.lsn > known.appended.lsn && through.lsn > known.durable.lsn =>
+            {
+                self.state.observe(Marks { durable: through, ..marks }).map(drop)
+            }
+            Err(Setback::Refused(_, Some(marks))) if overtaken_in == Some(marks.generation) => {
+                self.state.observe(marks).and(Err(second_writer(marks.ingested)))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Sends one request and learns from the answer. If that taught nothing, it has the route
     /// checked and pauses, though for no time after a wait that ran its course.
-    async fn exchange(&mut self, operation: Operation, wait: Duration) -> Result<(), Error> {
+    async fn exchange(
+        &mut self,
+        operation: Operation,
+        pipelined: Vec<Operation>,
+        wait: Duration,
+    ) -> Result<(), Error> {
         let started = Instant::now();
         let deadline = started + transfer_time(&operation) + wait + GRACE;
         let owner = match self.tenant.owner(deadline).await {
@@ -178,23 +254,30 @@ impl SendTask {
             Err(error) => return self.note(error).await,
         };
         let timing = Timing { began: started, started, wait, deadline };
-        let continued = match &operation {
-            Operation::Append { previous, .. } => Some(previous.lsn),
+        let flush = match operation {
+            Operation::Flush { through } => Some((through, self.state.next_action()?)),
             _ => None,
         };
-        match ask_for_marks(&self.tenant, &owner, operation, timing).await {
+        let answer = self.ask(&owner, operation, pipelined, timing).await;
+        if let Some((through, (action, known))) = flush {
+            let overtaken_in = (action == NextAction::Confirm && through == known.appended)
+                .then_some(known.generation);
+            self.judge_flush(overtaken_in, through, &answer)?;
+        }
+        match answer {
             Ok(marks)
             | Err(Setback::Refused(Error { code: ErrorCode::Conflict, .. }, Some(marks))) => {
-                self.state.set_trouble(None);
                 let is_news = match self.state.observe(marks) {
                     Err(error) if error.code == ErrorCode::Corrupt => {
                         return self.note(error).await;
                     }
                     is_news => is_news?,
                 };
+                // That the marks can be read does not end the trouble of an append or a flush.
                 if std::mem::take(&mut self.in_doubt) {
                     return Ok(());
                 }
+                self.state.set_trouble(self.role, None);
                 if is_news {
                     (self.retries, self.was_invalid) = (0, false);
                     return Ok(());
@@ -202,14 +285,14 @@ impl SendTask {
             }
             Err(Setback::Refused(error, _))
                 if error.code == ErrorCode::NotYetIngested
-                    && self.sent_early_in.is_some_and(|it| it != owner.route.generation) =>
+                    && self.role == Role::Appending
+                    && self.sent_early_in != owner.route.generation =>
             {
                 self.note(error).await?;
                 Box::pin(self.send_early(&owner)).await;
                 return Ok(());
             }
-            Err(Setback::Refused(error, _)) if has_changed_nothing(&error) => {
-                continued.inspect(|&previous| self.state.note_refused(previous));
+            Err(Setback::Refused(error, _)) if has_changed_nothing(error.code) => {
                 // All earlier log has been saved, which the user should know on hearing of this.
                 if error.code == ErrorCode::Full
                     && let timing = (Timing { wait: Duration::ZERO, ..timing })
@@ -243,17 +326,12 @@ impl SendTask {
         if !(error.code.is_retryable() || may_pass || may_be_garbled) {
             return Err(error);
         }
-        self.in_doubt |= !has_changed_nothing(&error);
-        self.state.set_trouble(Some(error.clone()));
+        self.in_doubt |= !has_changed_nothing(error.code);
+        self.state.set_trouble(self.role, Some(error.clone()));
         // The user hears of it only the second time.
         if may_pass || may_be_garbled && std::mem::replace(&mut self.was_invalid, true) {
             self.state.refuse(error, REFUSAL_PAUSE).await;
         }
         Ok(())
     }
-}
-
-/// Whether the owner has turned a request away, so that the log is as it was.
-pub(super) fn has_changed_nothing(refusal: &Error) -> bool {
-    matches!(refusal.code, ErrorCode::Overloaded | ErrorCode::RateLimited | ErrorCode::Full)
 }

@@ -12,13 +12,14 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewell_protocol::wire::{Marks, Operation};
-use tidewell_types::{Error, LogEntry, Lsn, Mark};
+use tidewell_protocol::wire::Marks;
+use tidewell_types::{Error, ErrorCode, LogEntry, Lsn, Mark};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::budget::{LogBudget, Share};
-use super::resend_buffer::{NextAction, Progress, ResendBuffer};
+use super::resend_buffer::{Appends, NextAction, Progress, ResendBuffer};
+use super::sent_appends::{Outcome, SentAppends};
 
 /// See [`WriterOptions::on_progress`].
 pub type OnProgress = Arc<dyn Fn(Progress) + Send + Sync>;
@@ -57,6 +58,8 @@ pub(super) struct WriterState {
     share: Share,
     /// Whether an entry is being sent in parts, which no other may pass.
     are_appends_held: AtomicBool,
+    /// Whether the last entries were taken although there was no room.
+    is_overdrawn: AtomicBool,
     /// Locked from before marks are observed until they are reported, to keep reports in order.
     on_progress: Mutex<Option<OnProgress>>,
     /// Wakes the user.
@@ -72,23 +75,38 @@ pub(super) struct WriterState {
 struct Guarded {
     buffer: ResendBuffer,
     failure: Option<Error>,
-    trouble: Option<Error>,
+    /// What holds up the task of each [`Role`].
+    troubles: [Option<Error>; 2],
     /// The last refusal that may pass, and how many have come.
     refusal: Option<Error>,
     refusals: u64,
-    /// The highest position that an append has continued.
-    last_continued: Lsn,
-    /// How many of the appends that continued it have not been refused.
-    unrefused_appends: u32,
+    sent: SentAppends,
 }
 
 impl Guarded {
-    fn note_sent(&mut self, append: &Operation) {
-        let Operation::Append { previous, .. } = append else { return };
-        if previous.lsn > self.last_continued {
-            (self.last_continued, self.unrefused_appends) = (previous.lsn, 0);
-        }
-        self.unrefused_appends += u32::from(previous.lsn == self.last_continued);
+    fn is_settled(&self) -> bool {
+        self.sent.are_settled_by(self.buffer.progress().durable.lsn)
+    }
+}
+
+/// What one of a writer's two tasks does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    Appending,
+    Saving,
+}
+
+/// An append that is on its way. Its `outcome` is recorded when this is dropped.
+pub(super) struct AppendInFlight<'a> {
+    state: &'a WriterState,
+    previous: Lsn,
+    can_extend_log: bool,
+    pub outcome: Outcome,
+}
+
+impl Drop for AppendInFlight<'_> {
+    fn drop(&mut self) {
+        self.state.guarded.lock().sent.end(self.previous, self.can_extend_log, self.outcome);
     }
 }
 
@@ -108,15 +126,15 @@ impl WriterState {
             guarded: Mutex::new(Guarded {
                 buffer,
                 failure: None,
-                trouble: None,
+                troubles: [None, None],
                 refusal: None,
                 refusals: 0,
-                last_continued: Lsn(0),
-                unrefused_appends: 0,
+                sent: SentAppends::default(),
             }),
             capacity_bytes: options.capacity_bytes.max(1),
             share: Share::of(options.budget.unwrap_or_else(|| LogBudget::new(usize::MAX))),
             are_appends_held: AtomicBool::new(false),
+            is_overdrawn: AtomicBool::new(false),
             on_progress: Mutex::new(options.on_progress),
             progressed: Notify::new(),
             unsent: Notify::new(),
@@ -162,12 +180,36 @@ impl WriterState {
 
     /// Takes the entries if there is room, and says whether there was.
     pub fn try_push(&self, entries: &[impl LogEntry]) -> Result<bool, Error> {
+        self.take(entries, false)
+    }
+
+    /// Also takes them without room if it `may_overdraw`, but never twice in a row.
+    fn take(&self, entries: &[impl LogEntry], may_overdraw: bool) -> Result<bool, Error> {
         self.change(|buffer| {
-            let has_room = buffer.held_bytes() < self.capacity_bytes
-                && self.share.has_room()
+            let has_room = buffer.held_bytes() < self.capacity_bytes && self.share.has_room();
+            let may_take = (has_room || may_overdraw && !self.is_overdrawn.load(SeqCst))
                 && !self.are_appends_held.load(SeqCst);
-            if has_room { buffer.push(entries).map(|()| true) } else { Ok(false) }
+            if may_take {
+                buffer.push(entries)?;
+                self.is_overdrawn.store(!has_room, SeqCst);
+            }
+            Ok(may_take)
         })
+    }
+
+    /// The error for entries whose wait for room has been ended by the `refusal` of earlier log. After
+    /// such a refusal the user repeats only the wait, so the entries must be taken with it. `invalid`
+    /// would say that they are at fault themselves.
+    fn end_push(&self, entries: &[impl LogEntry], refusal: Error) -> Result<(), Error> {
+        let is_invalid = refusal.code == ErrorCode::Invalid;
+        match self.take(entries, !is_invalid)? {
+            true if is_invalid => Ok(()),
+            true => Err(refusal),
+            false => Err(Error::overloaded(format!(
+                "the writer has no room and has not taken this append, because earlier WAL was \
+                 refused with {refusal}"
+            ))),
+        }
     }
 
     pub async fn push(&self, entries: &[impl LogEntry]) -> Result<(), Error> {
@@ -177,7 +219,10 @@ impl WriterState {
             if self.try_push(entries)? {
                 return Ok(());
             }
-            self.go_on_waiting(&self.guarded.lock(), &mut refusals)?;
+            let waiting = self.go_on_waiting(&self.guarded.lock(), &mut refusals);
+            if let Err(refusal) = waiting {
+                return self.end_push(entries, refusal);
+            }
             tokio::select! { biased; () = own => {} () = shared => {} }
         }
     }
@@ -249,37 +294,41 @@ impl WriterState {
     /// Waits until there is log that the server is not believed to hold.
     pub async fn unsent(&self) {
         while !self.guarded.lock().buffer.has_unsent() {
+            self.set_trouble(Role::Appending, None);
             self.unsent.notified().await;
         }
     }
 
-    pub fn next_append(&self) -> Option<Operation> {
+    pub fn next_appends(&self) -> Option<Appends> {
+        let buffer = &mut self.guarded.lock().buffer;
+        buffer.appends_after(buffer.progress().ingested)
+    }
+
+    pub fn appends_after(&self, previous: Mark) -> Option<Appends> {
+        self.guarded.lock().buffer.appends_after(previous)
+    }
+
+    /// Must come before any append is sent. It fails if the writer has, as by a withdrawal.
+    pub fn begin_append(
+        &self,
+        previous: Lsn,
+        can_extend_log: bool,
+    ) -> Result<AppendInFlight<'_>, Error> {
         let mut guarded = self.guarded.lock();
-        guarded.buffer.next_append().inspect(|append| guarded.note_sent(append))
+        guarded.failure.clone().map_or(Ok(()), Err)?;
+        guarded.sent.begin(previous);
+        Ok(AppendInFlight { state: self, previous, can_extend_log, outcome: Outcome::Unanswered })
     }
 
-    pub fn append_after(&self, previous: Mark) -> Option<(Operation, Mark)> {
-        let mut guarded = self.guarded.lock();
-        guarded.buffer.append_after(previous).inspect(|(append, _)| guarded.note_sent(append))
-    }
-
-    /// Notes an append that does not come from the buffer.
-    pub fn note_sent(&self, append: &Operation) {
-        self.guarded.lock().note_sent(append);
-    }
-
-    /// Notes that an append after `previous` has changed nothing.
-    pub fn note_refused(&self, previous: Lsn) {
-        let guarded = &mut *self.guarded.lock();
-        guarded.unrefused_appends -= u32::from(previous == guarded.last_continued);
+    /// Whether none of the appends that have been sent can extend the durable log.
+    pub fn is_settled(&self) -> bool {
+        self.guarded.lock().is_settled()
     }
 
     /// See [`LogWriter::withdraw`](super::LogWriter::withdraw).
     pub fn withdraw(&self) -> bool {
         let guarded = self.guarded.lock();
-        let durable = guarded.buffer.progress().durable.lsn;
-        let is_certain = (guarded.last_continued, guarded.unrefused_appends) <= (durable, 0)
-            && !self.are_appends_held.load(SeqCst);
+        let is_certain = guarded.is_settled() && !self.are_appends_held.load(SeqCst);
         if is_certain {
             self.fail_under(guarded, Error::invalid("the writer has withdrawn its log"));
         }
@@ -323,14 +372,14 @@ impl WriterState {
         verdict.map(|()| is_news)
     }
 
-    /// Notes why the last request must be retried, or that it need not be.
-    pub fn set_trouble(&self, trouble: Option<Error>) {
-        self.guarded.lock().trouble = trouble;
+    /// Notes what holds a task up, or that nothing does.
+    pub fn set_trouble(&self, role: Role, trouble: Option<Error>) {
+        self.guarded.lock().troubles[role as usize] = trouble;
     }
 
     pub fn trouble(&self) -> Option<Error> {
         let guarded = self.guarded.lock();
-        guarded.failure.clone().or_else(|| guarded.trouble.clone())
+        guarded.failure.clone().or_else(|| guarded.troubles.iter().flatten().next().cloned())
     }
 
     /// Ends the writer for good. The first reason given is the one that is kept.

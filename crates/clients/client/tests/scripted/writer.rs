@@ -1,6 +1,8 @@
 //! The log writer: what it sends, keeps, resends and reports.
 
 mod parts;
+mod refusals;
+mod turns;
 
 use std::sync::Arc;
 
@@ -161,9 +163,11 @@ async fn an_idle_writer_resends_to_a_server_that_came_back_on_another_port() {
     drop((watch, scene.replace_server(2).await));
 
     // The old server saved entry 1 without having said so.
-    let resent = scene.server.next_work(marks(2, mark(1), mark(1))).await.appends(1, 3);
+    let resent = scene.server.next_work(marks(2, mark(1), mark(1))).await.appends(1, 2);
+    let pipelined = scene.server.next_work(marks(2, mark(1), mark(1))).await.appends(2, 3);
     assert_eq!((writer.progress().ingested, writer.progress().durable), (mark(1), mark(1)));
-    resent.tell(marks(2, mark(3), mark(1)));
+    resent.tell(marks(2, mark(2), mark(1)));
+    pipelined.tell(marks(2, mark(3), mark(1)));
     assert_eq!(soon(writer.wait_ingested(Lsn(3))).await.unwrap().generation, Generation(2));
 }
 
@@ -191,7 +195,8 @@ async fn a_replaced_owner_is_left_and_disbelieved_once_the_client_knows_better()
     assert_eq!((writer.progress().ingested, writer.progress().durable), (mark(1), EMPTY));
 
     [probe, second_probe].iter().for_each(|probe| probe.tell(marks(2, EMPTY, EMPTY)));
-    scene.server.next().await.appends(0, 2);
+    scene.server.next().await.appends(0, 1).tell(marks(2, mark(1), EMPTY));
+    scene.server.next_work(marks(2, mark(1), EMPTY)).await.appends(1, 2);
 }
 
 #[tokio::test]

@@ -164,7 +164,14 @@ async fn check_size(
             ));
         }
         if lacks_room() {
-            let waits = attachment.writer.log.lock().size_limit.waits_for_cuts(0);
+            // After `full`, a writer may give up every append of its own that has been answered.
+            let log = attachment.writer.log.lock();
+            let is_committing =
+                log.written_through.as_ref().is_some_and(|it| it.committing().is_some());
+            if is_committing || log.ingested != previous {
+                return Err(Error::overloaded("another append to this log is being saved"));
+            }
+            let waits = log.size_limit.waits_for_cuts(0);
             return Err(if waits { merge_must_end() } else { full(attachment) });
         }
     }

@@ -21,7 +21,8 @@ fn empty() -> ResendBuffer {
 
 /// The next append's start, end and size.
 fn next(buffer: &mut ResendBuffer) -> Option<(Mark, Mark, usize)> {
-    let Operation::Append { previous, end_digest, part: None, entries } = buffer.next_append()?
+    let Operation::Append { previous, end_digest, part: None, entries } =
+        buffer.append_after(buffer.ingested())?.0
     else {
         unreachable!()
     };
@@ -95,8 +96,9 @@ fn log_that_a_server_lost_is_flushed_once_it_has_been_sent_again_and_no_other() 
         buffer.push(&[entry(2, 0)]).unwrap();
         let saved = if is_lost { Mark::default() } else { first };
         buffer.observe(marks(2, saved, saved)).unwrap();
-        let (_, end, _) = next(&mut buffer).unwrap();
-        buffer.observe(marks(2, end, saved)).unwrap();
+        while let Some((_, end, _)) = next(&mut buffer) {
+            buffer.observe(marks(2, end, saved)).unwrap();
+        }
         assert_eq!(
             buffer.next_action(),
             if is_lost { NextAction::Flush } else { NextAction::Watch }

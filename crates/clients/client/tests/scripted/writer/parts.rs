@@ -29,3 +29,56 @@ async fn a_long_part_follows_its_tenant_although_no_ping_is_overdue() {
     let append = writer.append_in_parts(LargeEntry::new(Lsn(1)), || images(100));
     assert_eq!(tokio::join!(soon(append), script).0.unwrap().generation, Generation(2));
 }
+
+#[tokio::test]
+async fn a_lost_answer_to_the_last_part_is_settled_without_a_controller() {
+    let mut scene = Scene::new().await;
+    let writer = open(&mut scene).await;
+    scene.controller.directory.send_modify(|directory| directory.is_down = true);
+    let script = async {
+        scene.server.next().await.hang_up();
+        let again = scene.server.next().await;
+        again.conflict(marks_after(&again, 1));
+        scene.server.next_work(marks_after(&again, 1)).await
+    };
+    tokio::select! {
+        saved = soon(writer.append_in_parts(LargeEntry::new(Lsn(1)), || images(1))) => assert_eq!(saved.unwrap().lsn, Lsn(1)),
+        _ = script => panic!("it was sent a third time"),
+    }
+}
+
+#[tokio::test]
+async fn another_entry_at_the_last_ones_lsn_is_invalid_and_does_not_stop_the_writer() {
+    let mut scene = Scene::new().await;
+    let (writer, at_1) = (open(&mut scene).await, LargeEntry::new(Lsn(1)));
+    let script = async {
+        let first = scene.server.next().await;
+        let saved = marks_after(&first, 1);
+        first.tell(saved);
+        loop {
+            scene.server.next_work(saved).await.conflict(saved);
+        }
+    };
+    let calls = async {
+        writer.append_in_parts(at_1, || images(1)).await.unwrap();
+        let other = writer.append_in_parts(at_1, || images(2)).await;
+        assert_eq!((other.unwrap_err().code, writer.trouble()), (ErrorCode::Invalid, None));
+    };
+    tokio::select! { () = soon(calls) => {} () = script => {} }
+}
+
+#[tokio::test]
+async fn a_refusal_is_not_final_if_an_earlier_copy_of_the_last_part_went_unanswered() {
+    for (is_lost, code) in [(false, ErrorCode::Unauthorized), (true, ErrorCode::Unavailable)] {
+        let mut scene = Scene::new().await;
+        let writer = open(&mut scene).await;
+        let script = async {
+            if is_lost {
+                scene.server.next().await.hang_up();
+            }
+            scene.server.next().await.refuse(Error::unauthorized("expired"));
+        };
+        let append = writer.append_in_parts(LargeEntry::new(Lsn(1)), || images(1));
+        assert_eq!(tokio::join!(soon(append), script).0.unwrap_err().code, code);
+    }
+}

@@ -98,3 +98,24 @@ fn drops_that_free_nothing_stop_at_a_mebibyte_and_those_that_free_pages_go_on() 
         tenant.append(tip(), None, &futile_drops(tip(), 10), WAIT).await.unwrap();
     });
 }
+
+#[test]
+fn no_append_is_refused_as_full_while_a_drop_may_still_extend_the_log() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..4).await;
+        checked.flush().await;
+        limit(&checked, 1).await;
+        let (end, tenant) = (checked.end(), &checked.tenant);
+        let append = async |change| {
+            let mut encoded = Vec::new();
+            Entry { lsn: Lsn(end.lsn.0 + 1), changes: vec![change] }.encode(&mut encoded).unwrap();
+            refusal(tenant.append(end.lsn, None, &encoded, Duration::from_secs(1)).await)
+        };
+        assert_eq!(append(add_to(0)).await, ErrorCode::Full);
+        let _commit = server.bucket.hold(tidewell_index::testing::Logged::is_index_put);
+        assert_eq!(append(drop_of(0, 3)).await, ErrorCode::Unavailable);
+        assert_eq!(append(add_to(0)).await, ErrorCode::Overloaded);
+    });
+}
