@@ -458,11 +458,14 @@ impl ClusterQuery {
     /// Fails, so that the sender looks its route up again, if it names another cluster than `own`.
     pub fn check(self, own: ClusterId) -> Result<(), Error> {
         match self.cluster {
-            Some(named) if named != own => Err(Error::unavailable(format!(
-                "this address does not lead to the cluster {named}"
-            ))),
+            Some(named) if named != own => Err(ClusterQuery::refusal(named)),
             _ => Ok(()),
         }
+    }
+
+    /// What a process of another cluster answers to a request for `named`. Clients know it by its text.
+    pub fn refusal(named: ClusterId) -> Error {
+        Error::unavailable(format!("this address does not lead to the cluster {named}"))
     }
 }
 

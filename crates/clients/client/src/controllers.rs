@@ -1,12 +1,19 @@
 //! Finds a controller that works. One that does not lead redirects to the one that does.
+//!
+//! One of several URLs may have passed to another cluster, which would deny all of this one's tenants.
+//! So calls name the cluster of the first route, until most of the URLs have said that they lead
+//! elsewhere. The cluster has then been replaced, as by a restore.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqwest::{Method, Url};
 use serde::de::{DeserializeOwned, IgnoredAny};
+use tidewell_protocol::http::ClusterQuery;
 use tidewell_protocol::peers::Peers;
-use tidewell_types::{Error, ErrorCode};
+use tidewell_types::{ClusterId, Error, ErrorCode};
 use tokio::time::{sleep, timeout};
 
 use crate::http::{Call, Http};
@@ -20,11 +27,46 @@ pub(crate) struct Controllers {
     pub name: String,
     pub peers: Peers,
     http: Http,
+    home: Arc<Mutex<Option<HomeCluster>>>,
+}
+
+/// The cluster that a client and its sessions belong to.
+#[derive(Debug)]
+struct HomeCluster {
+    id: ClusterId,
+    /// The URLs that have led to another cluster since this one last answered.
+    foreign_urls: BTreeSet<String>,
 }
 
 impl Controllers {
     pub fn new(peers: Peers, http: Http) -> Self {
-        Controllers { name: peers.to_string(), peers, http }
+        Controllers { name: peers.to_string(), peers, http, home: Arc::default() }
+    }
+
+    /// The same controllers, asked with other tokens.
+    pub fn session(&self, http: Http) -> Self {
+        Controllers { home: self.home.clone(), ..Controllers::new(self.peers.clone(), http) }
+    }
+
+    /// Stays with the cluster that has given a route. A lone URL is believed in any case.
+    pub fn stay_with(&self, id: ClusterId) {
+        if self.peers.urls().len() > 1 {
+            self.home.lock().get_or_insert(HomeCluster { id, foreign_urls: BTreeSet::new() });
+        }
+    }
+
+    /// Notes whether the `refusal` from `controller`, if any, was another cluster's.
+    fn note_cluster_at(&self, controller: &str, refusal: Option<&Error>) {
+        self.home.lock().take_if(|home| {
+            match refusal {
+                None => home.foreign_urls.clear(),
+                Some(refusal) if *refusal == ClusterQuery::refusal(home.id) => {
+                    home.foreign_urls.insert(controller.to_owned());
+                }
+                Some(_) => {}
+            }
+            2 * home.foreign_urls.len() > self.peers.urls().len()
+        });
     }
 
     /// Makes one attempt. If that finds nobody, the next goes to another controller.
@@ -48,7 +90,13 @@ impl Controllers {
         limit: Option<Duration>,
     ) -> Result<T, Error> {
         let controller = self.peers.current();
-        let asked = Mutex::new(call.url(controller)?);
+        let mut url = call.url(controller)?;
+        if let Some(home) = &*self.home.lock()
+            && !url.query_pairs().any(|(key, _)| key == "cluster")
+        {
+            url.query_pairs_mut().append_pair("cluster", &home.id.to_string());
+        }
+        let asked = Mutex::new(url);
         let silence = async {
             match limit {
                 Some(limit) => sleep(limit).await,
@@ -62,13 +110,14 @@ impl Controllers {
             answer = self.http.follow_openly(call, &asked) => answer,
             silent = silence => Err(silent),
         };
+        self.note_cluster_at(controller, answer.as_ref().err());
         if answer.is_ok() {
             self.peers.prefer(asked.lock().as_str());
         }
-        if answer
-            .as_ref()
-            .is_err_and(|it| matches!(it.code, ErrorCode::Unavailable | ErrorCode::Moved))
-        {
+        // A cluster with other keys refuses the token before it looks at the query.
+        if answer.as_ref().is_err_and(|it| {
+            matches!(it.code, ErrorCode::Unavailable | ErrorCode::Moved | ErrorCode::Unauthorized)
+        }) {
             self.peers.pass_over(controller);
         }
         answer

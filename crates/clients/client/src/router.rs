@@ -20,9 +20,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::Method;
 use tidewell_auth::{Credentials, Token};
-use tidewell_protocol::http::{Located, RouteAnswer, RoutesQuery};
+use tidewell_protocol::http::{Located, Route, RouteAnswer, RoutesQuery};
 use tidewell_protocol::peers::Peers;
-use tidewell_types::{Error, Generation, TenantName};
+use tidewell_types::{Error, ErrorCode, Generation, TenantName};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -109,7 +109,7 @@ impl Router {
     pub fn session(&self, credentials: Credentials) -> Router {
         let http = self.http.session(credentials);
         Router {
-            controllers: Controllers::new(self.controllers.peers.clone(), http.clone()),
+            controllers: self.controllers.session(http.clone()),
             http,
             is_session: true,
             tenants: Mutex::default(),
@@ -266,10 +266,17 @@ impl Router {
             let serial = self.shared.next_serial.fetch_add(1, SeqCst);
             let limit =
                 LOOKUP_TIMEOUT + known.map_or(Duration::ZERO, |_| RoutesQuery::LONGEST_HOLD);
-            let located: Vec<Located> = self.controllers.ask_within(&call, limit).await?;
-            let mut answers: BTreeMap<_, _> = located.into_iter().map(to_answer).collect();
+            let located = self.controllers.ask_within::<Vec<Located>>(&call, limit).await;
+            let is_refused = located.as_ref().is_err_and(|it| it.code == ErrorCode::Unauthorized);
+            for tenant in names.iter().flat_map(|name| tenants[name].values()) {
+                tenant.was_token_refused.store(is_refused, SeqCst);
+            }
+            let mut answers: BTreeMap<_, _> = located?.into_iter().map(to_answer).collect();
             for name in names {
                 let answer = answers.remove(name).unwrap_or(Answer::Missing);
+                if let Answer::At { route: Route { cluster: Some(cluster), .. }, .. } = answer {
+                    self.controllers.stay_with(cluster);
+                }
                 self.remember(name, &answer, &tenants[name]);
                 for tenant in tenants[name].values() {
                     tenant.store_answer(serial, &answer, self.pools());

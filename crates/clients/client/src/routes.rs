@@ -106,6 +106,8 @@ pub(crate) struct Whereabouts {
     pub id: TenantId,
     /// The tokens of the session that it belongs to, if it belongs to one.
     session: Option<Credentials>,
+    /// The last of those tokens that a server has rejected.
+    rejected_token: Mutex<Option<Token>>,
     /// The serial number of the last lookup whose answer was taken.
     last_lookup: Mutex<u64>,
     owner: ArcSwapOption<Owner>,
@@ -119,6 +121,8 @@ pub(crate) struct Whereabouts {
     pub checked_wal: Mutex<(Generation, Lsn)>,
     /// What is wrong with its index, if that kept the controller from a route when last asked.
     damage: Mutex<Option<String>>,
+    /// Whether the last lookup was refused as `unauthorized`.
+    pub was_token_refused: AtomicBool,
     /// Whether some request is pausing until the tenant answers again.
     missed: AtomicBool,
     /// Rung when the owner changes or the generation rises.
@@ -138,6 +142,7 @@ impl Whereabouts {
             name,
             id,
             session,
+            rejected_token: Mutex::new(None),
             last_lookup: Mutex::new(0),
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
@@ -145,6 +150,7 @@ impl Whereabouts {
             is_confirmed: Mutex::new(false),
             checked_wal: Mutex::default(),
             damage: Mutex::new(None),
+            was_token_refused: AtomicBool::new(false),
             missed: AtomicBool::new(false),
             moved: Notify::new(),
             news: Notify::new(),
@@ -334,9 +340,20 @@ impl Whereabouts {
         self.announce_move();
     }
 
+    /// Takes a session whose `token` has been rejected off the connections of the others.
+    pub fn isolate(&self, owner: &Owner, token: Token, pools: &Pools) {
+        if owner.membership.as_ref().is_some_and(|it| !it.is_among_rejected_tokens()) {
+            *self.rejected_token.lock() = Some(token);
+            self.regroup(owner, pools);
+        }
+    }
+
     fn new_owner(&self, route: &Route, pools: &Pools) -> Arc<Owner> {
         let token = self.session.as_ref().map(|credentials| credentials.token(Some(&self.name)));
-        let membership = token.map(|token| pools.token_groups.lock().join(token));
+        let membership = token.map(|token| {
+            let is_rejected = token.is_some() && token == *self.rejected_token.lock();
+            pools.token_groups.lock().join(token, is_rejected)
+        });
         let group = membership.as_ref().map(Membership::group_id);
         Arc::new(Owner {
             route: route.clone(),

@@ -200,6 +200,18 @@ impl Tenant {
         Ok(backoff.retry(&router.controllers.name, deadline, || self.ask_for_owner()).await?.0)
     }
 
+    /// Fails if the controller refuses the token. An owner that is out of reach cannot say so, and its
+    /// successor is not found without a new token.
+    pub(crate) async fn check_token(&self, deadline: Instant) -> Result<(), Error> {
+        if self.whereabouts.was_token_refused.load(SeqCst)
+            && let Ok(Err(error)) = Box::pin(timeout_at(deadline, self.ask_for_owner())).await
+            && error.code == ErrorCode::Unauthorized
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
     /// Also says whether the controller has confirmed that owner.
     async fn ask_for_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
         self.context.router.look_up(&self.whereabouts).await?;
@@ -314,9 +326,15 @@ impl Tenant {
                 return Ok(Response::Refused { error, marks: None });
             }
             response =
-                match Box::pin(connection.call(&Request::Token(token), timing.deadline)).await? {
+                match Box::pin(connection.call(&Request::Token(token.clone()), timing.deadline))
+                    .await?
+                {
                     Response::Pong => {
                         Box::pin(self.call_owner(&connection, &request, generation, timing)).await?
+                    }
+                    Response::Refused { error, marks } if error.code == ErrorCode::Unauthorized => {
+                        self.whereabouts.isolate(owner, token, self.context.router.pools());
+                        Response::Refused { error, marks }
                     }
                     refusal => refusal,
                 };
@@ -493,6 +511,7 @@ impl Tenant {
                 return Err(error);
             }
         } else if error.code.is_retryable() {
+            self.check_token(run.cutoff).await?;
             if self.whereabouts.was_corrupt() {
                 // The cached route leads to a server that is gone or lacks the tenant, and a corrupt
                 // tenant gets no other route. So only the controller can tell if it still is corrupt.

@@ -5,6 +5,9 @@
 //! covers a tenant at a time: a token gives way to its renewal once it has expired and is out of use.
 //! The tokens of different tenants can share a group. A token that is not for one
 //! tenant has a group to itself, and so have all sessions without a token.
+//!
+//! A server checks only a few forged tokens a second on each connection, and turns all others away
+//! meanwhile. So a token that has been rejected shares a group only with other such tokens.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -28,6 +31,7 @@ struct Group {
     /// It is never used again, so a new group gets new connections.
     id: u64,
     tokens: Tokens,
+    has_rejected_tokens: bool,
 }
 
 impl Group {
@@ -77,6 +81,10 @@ impl Membership {
         self.group.id
     }
 
+    pub fn is_among_rejected_tokens(&self) -> bool {
+        self.group.has_rejected_tokens
+    }
+
     pub fn is_for(&self, token: &Token) -> bool {
         self.token.as_deref() == Some(token)
     }
@@ -91,12 +99,16 @@ pub(crate) struct TokenGroups {
 
 impl TokenGroups {
     /// Joins the oldest group that can take the token, or else a new one.
-    pub fn join(&mut self, token: Option<Token>) -> Membership {
+    pub fn join(&mut self, token: Option<Token>, is_rejected: bool) -> Membership {
         // A server rejects a token whose claims are forged, so they need no verifying here.
         let claims = token.as_ref().and_then(|token| Claims::unverified(token).ok());
         let tenant = claims.as_ref().and_then(|claims| claims.scope.tenant());
         self.groups.retain(|group| group.strong_count() > 0);
-        let mut groups = self.groups.iter().filter_map(Weak::upgrade);
+        let mut groups = self
+            .groups
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|group| group.has_rejected_tokens == is_rejected);
         if let Some(membership) = groups.find_map(|group| group.admit(token.as_ref(), tenant)) {
             return membership;
         }
@@ -106,7 +118,7 @@ impl TokenGroups {
             None => Tokens::Only(token),
         };
         self.last_id += 1;
-        let group = Arc::new(Group { id: self.last_id, tokens });
+        let group = Arc::new(Group { id: self.last_id, tokens, has_rejected_tokens: is_rejected });
         self.groups.push(Arc::downgrade(&group));
         Membership { group, token: held }
     }
@@ -129,9 +141,10 @@ mod tests {
         };
         let (expired, valid) = (1, 1 << 40);
         let mut groups = TokenGroups::default();
-        let neighbour = groups.join(token(Scope::Write, "inn", valid));
-        let old = groups.join(token(Scope::Write, "shop", expired));
-        let mut joins_neighbour = |token| groups.join(token).group_id() == neighbour.group_id();
+        let neighbour = groups.join(token(Scope::Write, "inn", valid), false);
+        let old = groups.join(token(Scope::Write, "shop", expired), false);
+        let mut joins_neighbour =
+            |token| groups.join(token, false).group_id() == neighbour.group_id();
         assert!(!joins_neighbour(token(Scope::Write, "shop", valid)), "the old one is in use");
         drop(old);
         assert!(!joins_neighbour(token(Scope::Read, "shop", valid)), "the rights differ");

@@ -308,7 +308,11 @@ impl SendTask {
                 let verdict = Box::pin(self.tenant.look_up(deadline)).await.err();
                 self.note(verdict.unwrap_or(error)).await?;
             }
-            Err(Setback::Refused(error, _) | Setback::Astray(error)) => self.note(error).await?,
+            Err(Setback::Astray(error)) => {
+                let verdict = self.tenant.check_token(deadline).await.err();
+                self.note(verdict.unwrap_or(error)).await?;
+            }
+            Err(Setback::Refused(error, _)) => self.note(error).await?,
             Err(Setback::TimedOut) => self.note(late(&owner)).await?,
         }
         // A writer takes no turns: the reads ahead of it might be waiting for its log.

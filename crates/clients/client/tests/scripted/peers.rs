@@ -4,18 +4,21 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::RawQuery;
+use axum::extract::{Query, RawQuery};
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use axum::routing::post;
 use axum::{Json, Router};
 use bytes::{Bytes, BytesMut};
 use tidewell_auth::serving::with_crcs;
 use tidewell_client::{Client, ClientOptions, Tenant};
-use tidewell_protocol::http::Route;
+use tidewell_protocol::http::{ClusterQuery, ErrorBody, Route};
 use tidewell_protocol::wire::{
     Frame, GREETING, Header, Marks, Operation, Pages, Request, Response, Target,
 };
-use tidewell_types::{Error, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, ServerId, TenantName};
+use tidewell_types::{
+    ClusterId, Error, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, ServerId, TenantName,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
@@ -24,6 +27,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Longer than any passing test takes.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A [`Server`] rejects the tokens that end in this.
+pub const FORGED: &str = "AAAAAAAA";
 
 pub fn name(text: &str) -> TenantName {
     text.parse().unwrap()
@@ -178,6 +184,12 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
                     let asked = Asked { target, wait_ms, operation, connection, id, socket };
                     wiring.asked.send(asked).ok()?;
                 }
+                Request::Token(token) if token.expose().ends_with(FORGED) => {
+                    let error = Error::unauthorized("forged");
+                    socket
+                        .send(frame(id, Response::Refused { error, marks: None }).freeze())
+                        .ok()?;
+                }
                 Request::Ping | Request::Token(_) | Request::Cluster(_) => {
                     socket.send(frame(id, Response::Pong).freeze()).ok()?;
                     wiring.pings.send_modify(|count| *count += 1);
@@ -206,6 +218,9 @@ pub async fn serve_http(router: Router) -> (String, AbortOnDropHandle<()>) {
 pub struct Directory {
     pub routes: HashMap<TenantName, Route>,
     pub is_down: bool,
+    pub cluster: Option<ClusterId>,
+    /// The answer to every lookup, if it is set.
+    pub refusal: Option<Error>,
     pub lookups: usize,
     /// The query of the last lookup.
     pub query: String,
@@ -222,15 +237,27 @@ impl Controller {
     pub async fn start(more: Router) -> Controller {
         let directory = Arc::new(watch::Sender::new(Directory::default()));
         let shared = directory.clone();
-        let look_up = async move |RawQuery(query), Json(names): Json<Vec<TenantName>>| {
+        let look_up = async move |RawQuery(query),
+                                  Query(named): Query<ClusterQuery>,
+                                  Json(names): Json<Vec<TenantName>>| {
             shared.send_modify(|directory| {
                 directory.lookups += 1;
                 directory.query = query.unwrap_or_default();
             });
             let directory = shared.borrow();
+            let foreign = directory.cluster.and_then(|own| named.check(own).err());
+            if let Some(refusal) = directory.refusal.clone().or(foreign) {
+                return Err(
+                    (StatusCode::BAD_REQUEST, Json(ErrorBody::from(refusal))).into_response()
+                );
+            }
             let routes = names.iter().filter_map(|name| directory.routes.get(name).cloned());
             let routes = Json(routes.collect::<Vec<_>>());
-            if directory.is_down { Err(StatusCode::BAD_GATEWAY) } else { Ok(routes) }
+            if directory.is_down {
+                Err(StatusCode::BAD_GATEWAY.into_response())
+            } else {
+                Ok(routes)
+            }
         };
         let (url, _serving) = serve_http(more.route("/v1/routes", post(look_up))).await;
         Controller { url, directory, _serving }

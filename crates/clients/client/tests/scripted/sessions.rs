@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use tidewell_auth::{Claims, Keyring, Scope};
 use tidewell_client::{Credentials, RouteCheck, Tenant};
 use tidewell_protocol::wire::Response;
-use tidewell_types::{ErrorCode, Generation, Mark};
+use tidewell_types::{Error, ErrorCode, Generation, Mark};
 
-use crate::peers::{Scene, marks, name, route, soon};
+use crate::peers::{FORGED, Scene, marks, name, route, soon};
 
 fn in_new_session(scene: &Scene) -> Tenant {
     scene.client.session(Credentials::default()).tenant(&name("t"))
@@ -71,4 +72,26 @@ async fn no_session_falls_back_on_the_route_of_a_tenant_that_is_known_to_be_dele
     scene.controller.directory.send_modify(|directory| directory.is_down = true);
     let second = in_new_session(&scene).with_deadline(Duration::from_millis(100));
     assert_eq!(second.check_route().await.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test]
+async fn a_session_whose_token_is_rejected_leaves_the_connection_of_the_others() {
+    let (mut scene, directory) = (Scene::new().await, tempfile::tempdir().unwrap());
+    let keyring = Keyring::at(directory.path());
+    keyring.generate().unwrap();
+    scene.controller.set(route("inn", &scene.server.address, 1));
+    let [good, bad] = [("t", ""), ("inn", FORGED)].map(|(tenant, suffix)| {
+        let claims = Claims::lasting(Scope::Write(name(tenant)), Duration::from_secs(3600));
+        let token = format!("{}{suffix}", keyring.issue(&claims).unwrap().expose());
+        scene.client.session(Credentials::of(token.parse().unwrap()).unwrap()).tenant(&name(tenant))
+    });
+    let shared = ask(&mut scene, &good).await.1;
+    let refuse = async {
+        let asked = scene.server.next().await;
+        assert_eq!(asked.connection, shared);
+        asked.refuse(Error::unauthorized("no token"));
+    };
+    assert_eq!(tokio::join!(bad.marks(), refuse).0, Err(Error::unauthorized("forged")));
+    assert_ne!(ask(&mut scene, &bad).await.1, shared);
+    assert_eq!(ask(&mut scene, &good).await.1, shared);
 }
