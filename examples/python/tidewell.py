@@ -11,6 +11,7 @@ TIDEWELL_TLS_CA names the authorities to trust.
 """
 
 import contextlib
+import functools
 import http.client
 import json
 import os
@@ -19,9 +20,11 @@ import socket
 import ssl
 import struct
 import sys
+import threading
 import time
 import urllib.parse
 from collections import namedtuple
+from collections.abc import Callable
 
 from checksums import (
     ECHO_CRC,
@@ -45,6 +48,7 @@ CLUSTER = 0x0A
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 SILENCE_SECONDS = WAIT_MS / 1000 + 10
+LOOKUP_SECONDS = 2  # How long a silent controller keeps a known route from being tried again.
 SLOWEST_BYTES_PER_SECOND = 32_000  # Rule 8.
 SEND_BYTES = 64 << 10  # The timeout is for a whole `sendall`, so a frame is sent in pieces.
 CODES = {
@@ -134,11 +138,23 @@ def _marks(body):
     return Marks(generation, Mark(*marks[:2]), Mark(*marks[2:]), horizon)
 
 
+def _in_turn(method: Callable) -> Callable:
+    """Lets one thread at a time use a tenant and its writers."""
+
+    @functools.wraps(method)
+    def locked(self: "Tenant | Writer", *arguments: object, **options: object) -> object:
+        with getattr(self, "tenant", self)._own_lock():
+            return method(self, *arguments, **options)
+
+    return locked
+
+
 class Tenant:
     """One tenant, wherever it is served. Requests are retried for `patience` seconds.
 
     `authorities` is a file of certificates, which is read again after a failure. With that or an
     https:// controller, nothing is sent without TLS. To renew the token, set `token`.
+    Threads that share it take turns, and a forked process makes a connection of its own.
     """
 
     def __init__(self, controller, name, create=False, token=None, authorities=None, patience=60):
@@ -149,8 +165,10 @@ class Tenant:
         self.authorities, self.last_id = authorities, 0
         self.unanswered_bytes = 0  # The size of the last request, if it timed out.
         self.answered_in = 0  # The highest generation in which a server has answered.
+        self._locks = {}  # By process.
+        self._connected_in = None  # The process that has opened the socket.
         if create:
-            self.retry(lambda: self._http("PUT", self.url))
+            self._create()
         self.retry(self._look_up)
 
     @property
@@ -167,19 +185,22 @@ class Tenant:
     def marks(self):
         return self.retry(lambda: _marks(self.call(WATCH, bytes(8), wait_ms=0)))
 
+    @_in_turn
     def read(self, lsn, *pages, generation=None):
         """Up to 256 pages at `lsn`. Pass the `generation` that the position came with, if any."""
         if generation and generation < self.route["incarnation"]:
             raise Refused("no_such_tenant", "the position is from an earlier tenant of this name")
-        self.answered_in = max(self.answered_in, generation or 0)
+        earlier_route = self.route
 
         def attempt():
-            body = self.call(READ, struct.pack(f"<{1 + len(pages)}Q", lsn, *pages))
+            is_route_fresh = self.route is not earlier_route and not self.route.get("unconfirmed")
+            if is_route_fresh and (generation or 0) > self._generation():
+                raise Refused("invalid", f"{self.name} has not reached generation {generation}")
+            request = struct.pack(f"<{1 + len(pages)}Q", lsn, *pages)
+            body = self.call(READ, request, lowest_generation=generation or 0)
             starts = range(8, len(body), 1 + PAGE_BYTES)
-            if not generation and any(body[at] & ABOVE_DURABLE for at in starts):  # Rule 2.
-                self._look_up()
-                if self.route.get("unconfirmed") or self.route["generation"] > self.answered_in:
-                    raise Refused("moved", "the server that answered may have been replaced")
+            if not generation and any(body[at] & ABOVE_DURABLE for at in starts):
+                self._confirm_owner()
             return [body[at + 1 : at + 1 + PAGE_BYTES] for at in starts]
 
         return self.retry(attempt)
@@ -188,22 +209,23 @@ class Tenant:
         """The last entry dated at or before a time. Read it with the `generation` that comes with it."""
 
         def attempt():
-            generation = max(self.answered_in, self.route["generation"])  # Rule 1.
-            target = f"incarnation={self.route['incarnation']}&generation={generation}"
+            target = f"incarnation={self.route['incarnation']}&generation={self._generation()}"
             if "cluster" in self.route:
                 target += f"&cluster={self.route['cluster']}"
             found = self._http("GET", f"{self.url}/lsn-at?unix_ms={int(unix_ms)}&{target}")
+            self.answered_in = max(self.answered_in, found["generation"])
             return Found(found["lsn"], found["generation"], found["exact"])
 
         return self.retry(attempt)
 
-    def call(self, kind, rest, wait_ms=WAIT_MS):
+    @_in_turn
+    def call(self, kind, rest, wait_ms=WAIT_MS, lowest_generation=0):
         """Makes one request, once, and returns the body of the response."""
-        generation = max(self.answered_in, self.route["generation"])  # Rule 1.
+        generation = max(self._generation(), lowest_generation)
         target = struct.pack("<QQI", self.route["incarnation"], generation, wait_ms)
         request = kind, bytes([len(self.name)]) + self.name.encode() + target + rest
         kind, body = self._exchange(*request)
-        if kind == REFUSED and CODES[body[0]] == "unauthorized" and self.token:
+        if kind == REFUSED and CODES.get(body[0]) == "unauthorized" and self.token:
             kind, body = self._exchange(TOKEN, self.token.encode())
             if kind != REFUSED:
                 kind, body = self._exchange(*request)
@@ -212,7 +234,7 @@ class Tenant:
             self.socket.settimeout(SILENCE_SECONDS)
         refusal = None
         if kind == REFUSED:
-            code, has_marks, body = CODES[body[0]], body[1], body[2:]
+            code, has_marks, body = CODES.get(body[0], "unavailable"), body[1], body[2:]
             if code == "no_such_tenant":  # Rule 3: the next lookup tells whether that is so.
                 raise Refused("moved", body.decode())
             if not has_marks:
@@ -232,6 +254,40 @@ class Tenant:
             self.socket.close()
             self.socket = None
 
+    def _own_lock(self) -> contextlib.AbstractContextManager:
+        """A forked process cannot use its parent's lock, which another thread may have held."""
+        return self._locks.setdefault(os.getpid(), threading.RLock())
+
+    def _generation(self) -> int:
+        """Rule 1."""
+        return max(self.answered_in, self.route["generation"])
+
+    def _confirm_owner(self) -> None:
+        """Rule 2."""
+        self._look_up()
+        if self.route.get("unconfirmed") or self.route["generation"] > self.answered_in:
+            raise Refused("moved", "the server that answered may have been replaced")
+
+    def _create(self, refused_version: object = None) -> None:
+        """Every attempt names the same version of the name, so none can undo a later deletion."""
+        found = self.retry(lambda: self._http("GET", f"{self.url}/version?for_creation=true"))
+        named = {key: found[key] for key in ("version", "etag", "cluster", "ticket") if key in found}
+        version, attempts = named.get("version", named.get("etag")), 0
+
+        def attempt() -> None:
+            nonlocal attempts
+            attempts += 1
+            self._http("PUT", f"{self.url}?{urllib.parse.urlencode(named)}")
+
+        try:
+            self.retry(attempt)
+        except Refused as error:
+            if error.code in FINAL and attempts > 1:
+                raise Refused("unavailable", f"{error}; an earlier attempt may have succeeded") from None
+            if error.code != "conflict" or version == refused_version:
+                raise
+            self._create(version)  # Another change may have taken that version.
+
     def _connect(self):
         host, port = self.route["address"].rsplit(":", 1)
         # With one request at a time, a timeout does the work of rule 8's pings.
@@ -240,6 +296,7 @@ class Tenant:
         if self.needs_tls or self.route["url"].startswith("https://"):
             stream = self.tls.wrap_socket(stream, server_hostname=host.strip("[]"))
         self.socket, self.stream = stream, stream.makefile("rb")
+        self._connected_in = os.getpid()
         self.socket.sendall(GREETING)
         if self._receive(len(GREETING)) != GREETING:
             raise ConnectionError("the server's greeting differs")
@@ -251,6 +308,8 @@ class Tenant:
 
     def _exchange(self, kind, body):
         try:
+            if self._connected_in != os.getpid():  # Two processes would read each other's answers.
+                self.close()
             if not self.socket:
                 self._connect()
             self.last_id += 1
@@ -297,12 +356,13 @@ class Tenant:
         headers = {"Host": host, **request_headers(method, target)}
         if self.token:
             headers["Authorization"] = f"Bearer {self.token}"
+        timeout = LOOKUP_SECONDS if self.route and path.endswith("/route") else 30
         if scheme == "https":
-            connection = http.client.HTTPSConnection(host, timeout=30, context=self.tls)
+            connection = http.client.HTTPSConnection(host, timeout=timeout, context=self.tls)
         elif self.needs_tls:
             raise Refused("invalid", f"with TLS, {scheme}://{host} must start with https://")
         else:
-            connection = http.client.HTTPConnection(host, timeout=30)
+            connection = http.client.HTTPConnection(host, timeout=timeout)
         echoes = set()
         for _ in range(EQUAL_ECHOES):
             with contextlib.closing(connection):  # The next request opens it again.
@@ -323,6 +383,7 @@ class Tenant:
             raise Refused(body["code"], body["message"])
         return body
 
+    @_in_turn
     def retry(self, attempt):
         """Rule 7. If the controller is down too, the route that we have is tried again."""
         deadline = time.monotonic() + self.patience
@@ -335,7 +396,7 @@ class Tenant:
                         return result
                 except (OSError, http.client.HTTPException, Refused) as error:
                     final = isinstance(error, Refused) and error.code in FINAL
-                    if final or time.monotonic() > deadline:
+                    if final or (step is attempt and time.monotonic() > deadline):
                         self.close()
                         raise
             self.close()
@@ -354,7 +415,9 @@ class Writer:
         self.unsaved = []  # Rule 4: each entry above `durable`, and the mark at its end.
         self.durable = self.sent = tenant.retry(self._inherit)
         self.in_doubt = None  # The changes of the last append, if it raised and may have been applied.
+        self._is_unanswered = False  # Whether a copy of the last append may still be on its way.
 
+    @_in_turn
     def append(self, *changes, unix_ms=None):
         """Adds an entry, and returns its position once it can be read. It is not saved yet.
 
@@ -370,21 +433,24 @@ class Writer:
             last = self._last()
             entry = _entry(last.lsn + 1, changes, unix_ms)
             mark = Mark(last.lsn + 1, xxh3_64(entry, last.digest))
-            self.in_doubt = changes
+            self.in_doubt, self._is_unanswered = changes, False
             self.unsaved += [(mark, entry)]
 
         def attempt():
             nonlocal may_have_arrived
             is_repeat, may_have_arrived = may_have_arrived, True
+            was_unanswered, self._is_unanswered = self._is_unanswered, True
             try:
                 self._send()
             except Refused as error:
                 if error.code == "invalid" and is_repeat:  # Only this copy may be garbled.
                     if self._send_again():
                         return
+                self._is_unanswered = was_unanswered
                 if error.code in ("overloaded", "rate_limited"):  # Nothing changed.
                     may_have_arrived = is_repeat
-                if error.code in ("invalid", "unauthorized", "full") and not is_repeat:
+                is_settled = error.code == "full" and not was_unanswered
+                if is_settled or (error.code in ("invalid", "unauthorized") and not is_repeat):
                     self._drop()  # It was not applied, and must not go with the next.
                 raise
 
@@ -392,6 +458,7 @@ class Writer:
         lsn, self.in_doubt = self._last().lsn, None
         return lsn
 
+    @_in_turn
     def flush(self):
         """Returns once every entry is durable."""
 
@@ -408,8 +475,7 @@ class Writer:
             self.append(*self.in_doubt)
 
     def _drop(self):
-        self.unsaved.pop()
-        self.in_doubt = None
+        self.unsaved, self.in_doubt = self.unsaved[:-1], None  # Ctrl-C must not part these.
 
     def _last(self):
         return self.unsaved[-1][0] if self.unsaved else self.durable
@@ -451,6 +517,7 @@ class Writer:
             marks = error.marks
         ours = [self.durable] + [mark for mark, _ in self.unsaved]
         if marks.durable not in ours or marks.ingested not in ours:
+            self.tenant._confirm_owner()
             raise Refused("conflict", "the tenant has a second writer", marks)
         self.durable, self.sent = marks.durable, marks.ingested
         self.unsaved = [(mark, entry) for mark, entry in self.unsaved if mark.lsn > marks.durable.lsn]

@@ -4,6 +4,8 @@
 mod limits;
 #[path = "python/proxy.rs"]
 mod proxy;
+#[path = "python/rules.rs"]
+mod rules;
 #[path = "python/tokens.rs"]
 mod tokens;
 

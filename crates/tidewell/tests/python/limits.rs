@@ -34,9 +34,14 @@ assert shop.marks().durable.lsn == last > 0
 #[tokio::test]
 async fn an_entry_that_is_refused_as_full_is_kept_only_if_a_copy_may_have_arrived() {
     let script = r#"
-for first, is_kept in (b"\x0b\0rate_limited", False), (b"\x02\0unavailable", True):
-    refusals = [b"\x0c\0full", first]
-    writer.tenant._exchange = lambda *_: (REFUSED, refusals.pop())
+def answer(*_):
+    if refusal := refusals.pop():
+        return REFUSED, refusal
+    raise ConnectionError("the request went unanswered")
+
+for first in b"\x0b\0rate_limited", b"\x02\0unavailable", b"\x04\0moved", None:
+    refusals, is_kept = [b"\x0c\0full", first], first is None
+    writer.tenant._exchange = answer
     raises(Refused, writer.append, add(0, 0, 100))
     del writer.tenant._exchange
     assert not refusals and bool(writer.in_doubt) == is_kept

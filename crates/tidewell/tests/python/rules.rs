@@ -1,0 +1,91 @@
+//! The example client keeps the protocol's rules when it is shared, misled or left without answers.
+
+use crate::assert_passes;
+
+#[tokio::test]
+async fn threads_take_turns_and_a_forked_process_has_its_own_connection() {
+    let script = r#"
+import threading
+reader.marks()
+parents = reader.socket.getsockname()
+if not os.fork():
+    reader.marks()
+    os._exit(reader.socket.getsockname() == parents)
+assert os.wait()[1] == 0, "the child has used its parent's connection"
+
+def work(page):
+    for count in range(1, 100):
+        lsn = writer.append(add(page, 0, 1), patch(page, 8, bytes([page])))
+        assert reader.read(lsn, page)[0][:9:8] == bytes([count, page])
+
+threads = [threading.Thread(target=work, args=[page]) for page in (1, 2)]
+[thread.start() for thread in threads], [thread.join() for thread in threads]
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn a_creation_whose_answer_was_lost_does_not_undo_a_later_deletion() {
+    let script = r#"
+class Unlucky(Tenant):
+    is_lost = False
+
+    def _http(self, method, url):
+        answer = super()._http(method, url)
+        if method == "PUT" and not self.is_lost:
+            self.is_lost = True
+            super()._http("DELETE", self.url)
+            raise ConnectionError("the answer was lost")
+        return answer
+
+raises(Refused, Unlucky, sys.argv[1], "inn", True)
+raises(Refused, Tenant, sys.argv[1], "inn")
+assert Tenant(sys.argv[1], "inn", True).route == Tenant(sys.argv[1], "inn", True).route
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn another_tenants_generation_is_refused_and_stops_no_later_request() {
+    let script = r#"
+try:
+    writer.tenant.read(0, 0, generation=9)
+    sys.exit("it was answered")
+except Refused as refusal:
+    assert refusal.code == "invalid"
+writer.append(add(0, 0, 1))
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn a_silent_controller_does_not_keep_it_from_trying_its_server_again() {
+    let script = r#"
+def refuse_once(*_):
+    del reader._exchange
+    return REFUSED, b"\xc8\0a code of a later version"
+
+silent = socket.create_server(("127.0.0.1", 0))
+reader.url = f"http://127.0.0.1:{silent.getsockname()[1]}/v1/tenants/shop"
+reader.patience, reader._exchange = 20, refuse_once
+reader.marks()
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn a_conflict_is_final_only_on_a_confirmed_route() {
+    let script = r#"
+def conflict_once(*_):
+    del writer.tenant._exchange
+    return REFUSED, b"\x07\x01" + struct.pack("<6Q", writer.tenant.answered_in, 1, 7, 0, 0, 0)
+
+def unconfirmed_once(*_):
+    del writer.tenant._http
+    return {**writer.tenant.route, "unconfirmed": True}
+
+writer.tenant._exchange, writer.tenant._http = conflict_once, unconfirmed_once
+assert writer.append(add(0, 0, 1)) == 1
+"#;
+    assert_passes(script).await;
+}
