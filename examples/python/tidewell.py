@@ -185,17 +185,12 @@ class Tenant:
     def marks(self):
         return self.retry(lambda: _marks(self.call(WATCH, bytes(8), wait_ms=0)))
 
-    @_in_turn
     def read(self, lsn, *pages, generation=None):
         """Up to 256 pages at `lsn`. Pass the `generation` that the position came with, if any."""
         if generation and generation < self.route["incarnation"]:
             raise Refused("no_such_tenant", "the position is from an earlier tenant of this name")
-        earlier_route = self.route
 
         def attempt():
-            is_route_fresh = self.route is not earlier_route and not self.route.get("unconfirmed")
-            if is_route_fresh and (generation or 0) > self._generation():
-                raise Refused("invalid", f"{self.name} has not reached generation {generation}")
             request = struct.pack(f"<{1 + len(pages)}Q", lsn, *pages)
             body = self.call(READ, request, lowest_generation=generation or 0)
             starts = range(8, len(body), 1 + PAGE_BYTES)

@@ -17,10 +17,12 @@ had the same mistake.
 
 ## The fix
 
-A position's generation is a floor for that request alone. If the owner says `moved`, and a lookup
-that began after the call has confirmed a lower generation, the request is `invalid`. The request
-does not wait for that lookup, since a rightful position would then depend on the controller during
-a failover.
+A position's generation is a floor for that request alone. Such a read ends in `moved` at its
+deadline, with a message that names the likely mistake.
+
+The first fix refused the read as `invalid` once a later lookup had confirmed a lower generation. The
+simulation's seeds 576 and 100062 then failed *RetryableRefusals*. In the first, a new owner had written
+generation 2 to the index while the client's confirmed route still had generation 1. That refusal is gone.
 
 To answer such a read was rejected. The library cannot tell a parent's position from one of an
 unrelated tenant.

@@ -49,7 +49,7 @@ impl Tenant {
         through: Option<Position>,
         longest_wait: Duration,
     ) -> Result<ChangedPages, Error> {
-        let floor = self.floor(after.generation.max(through.unwrap_or(after).generation));
+        let floor = after.generation.max(through.unwrap_or(after).generation);
         let stretch = LogStretch {
             after: after.lsn,
             after_generation: Some(after.generation).filter(|generation| generation.0 > 0),

@@ -199,7 +199,6 @@ impl Tenant {
         pages: &[PageNo],
         deadline: Instant,
     ) -> Result<Part, ReadError> {
-        let floor = self.floor(at.generation);
         let attempts = self.persist(Retries::Budgeted, deadline, |owner, timing| async move {
             // An incarnation is the generation that created it, so a lower one was another tenant's.
             if (1..owner.route.incarnation.0).contains(&at.generation.0) {
@@ -212,7 +211,7 @@ impl Tenant {
                 return Err(Error::no_such_tenant(why).into());
             }
             let read = Operation::Read { lsn: at.lsn, pages: pages.to_vec() };
-            match self.send_above(floor, &owner, read, timing).await? {
+            match self.send_above(at.generation, &owner, read, timing).await? {
                 Response::Pages(answer) if answer.iter().len() == pages.len() => {
                     if at.generation == Generation(0) && !answer.is_durable() {
                         Box::pin(self.confirm_owner(&owner, answer.generation, deadline)).await?;

@@ -134,11 +134,6 @@ impl Router {
         tenants.entry(name.clone()).or_insert_with(fresh).clone()
     }
 
-    /// The serial number that the next lookup will have.
-    pub fn next_lookup(&self) -> u64 {
-        self.shared.next_serial.load(SeqCst)
-    }
-
     /// Whether some session has been given a confirmed route for the name.
     pub fn can_recall(&self, name: &TenantName) -> bool {
         self.shared.confirmed.lock().contains_key(name)

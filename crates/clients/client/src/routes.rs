@@ -186,13 +186,6 @@ impl Whereabouts {
         self.proved_generation().max(routed.unwrap_or_default())
     }
 
-    /// The same, if a lookup with at least this serial number has ruled out any higher one.
-    pub fn generation_confirmed_since(&self, serial: u64) -> Option<Generation> {
-        let last_lookup = self.last_lookup.lock();
-        let (Some(owner), true) = self.last_answer() else { return None };
-        (*last_lookup >= serial).then(|| self.proved_generation().max(owner.route.generation))
-    }
-
     /// A route's generation may never reach the index, so it proves nothing.
     pub fn proved_generation(&self) -> Generation {
         Generation(self.generation.load(SeqCst))

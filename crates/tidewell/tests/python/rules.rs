@@ -48,11 +48,9 @@ assert Tenant(sys.argv[1], "inn", True).route == Tenant(sys.argv[1], "inn", True
 #[tokio::test]
 async fn another_tenants_generation_is_refused_and_stops_no_later_request() {
     let script = r#"
-try:
-    writer.tenant.read(0, 0, generation=9)
-    sys.exit("it was answered")
-except Refused as refusal:
-    assert refusal.code == "invalid"
+writer.tenant.patience = 0
+raises(Refused, lambda: writer.tenant.read(0, 0, generation=9))
+writer.tenant.patience = 60
 writer.append(add(0, 0, 1))
 "#;
     assert_passes(script).await;

@@ -441,11 +441,13 @@ async fn another_tenants_position_is_refused_and_stops_no_other_request() {
         }
     };
     let calls = async {
-        let (refused, beside) = (read_at(&scene.tenant, foreign, 1), read(&scene.tenant));
+        let _clock = crate::peers::stop_the_clock_during_stalls();
+        let hasty = scene.tenant.with_deadline(Duration::from_millis(500));
+        let (refused, beside) = (read_at(&hasty, foreign, 1), read(&scene.tenant));
         assert_eq!(retries(beside).await, 0);
-        assert_eq!(refusal(refused).await, ErrorCode::Invalid);
-        let listed = scene.tenant.changed_pages(Lsn(0), foreign).await;
-        assert_eq!(listed.unwrap_err().code, ErrorCode::Invalid);
+        assert_eq!(refusal(refused).await, ErrorCode::Moved);
+        let listed = hasty.changed_pages(Lsn(0), foreign).await;
+        assert_eq!(listed.unwrap_err().code, ErrorCode::Moved);
         assert_eq!(retries(read(&scene.tenant)).await, 0);
     };
     tokio::select! { () = soon(calls) => {} () = serve => {} }
