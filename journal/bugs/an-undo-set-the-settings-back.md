@@ -15,14 +15,17 @@ Every restore took the settings from the index that it brought back.
 
 ## The fix
 
-A live tenant that goes back to an earlier state of its own keeps its settings, whether that state
-is retired or in a backup. Another tenant that replaces it still brings its own, since a shorter
-retention would collect its history. An undo reverses that if no change has followed the restore.
+A restore over a live tenant keeps its settings, with the longer of the two retentions. So neither
+history expires early. An undo brings back the exact settings if no change has followed the restore.
+
+The first fix kept the present settings only if the source was the same tenant. An independent test,
+by a model, made it lose history in two ways. Tenants of different clusters passed for the same, and
+a tenant that came back after a mistaken restore kept the other's retention.
 
 ## The test
 
-`no_return_to_a_tenants_earlier_state_undoes_a_change_of_its_settings`.
+`no_restore_takes_back_a_setting_or_shortens_the_retention`.
 
 ## What it cost
 
-Nothing.
+A restore can still lengthen a retention that was shortened.

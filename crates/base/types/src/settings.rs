@@ -69,6 +69,19 @@ impl Retention {
         Retention::Positions { positions, min_seconds: Retention::default_min_seconds() }
     }
 
+    /// The shortest retention that keeps all that this one or `other` keeps.
+    #[must_use]
+    pub fn covering(self, other: Retention) -> Retention {
+        let [own, theirs] = [self, other].map(|retention| match retention {
+            Retention::Seconds(seconds) => (None, seconds),
+            Retention::Positions { positions, min_seconds } => (Some(positions), min_seconds),
+        });
+        match (own.0.max(theirs.0), own.1.max(theirs.1)) {
+            (None, seconds) => Retention::Seconds(seconds),
+            (Some(positions), min_seconds) => Retention::Positions { positions, min_seconds },
+        }
+    }
+
     /// A week, in which an operator can notice a writer that has gone wrong.
     fn default_min_seconds() -> u64 {
         7 * 24 * 60 * 60

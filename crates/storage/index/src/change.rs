@@ -228,7 +228,12 @@ impl Attached {
             TenantChange::Undelete(number) => self.undeleted(number, budget).await?,
             TenantChange::Restore { store, index, grace } => {
                 self.reserve_instead(budget, index.memory_bytes())?;
-                let header = self.restored(index.header(), grace)?;
+                let mut source = index.header().clone();
+                if self.is_another_clusters(&source).await {
+                    // Generations tell tenants apart only within one cluster.
+                    source.succession.origin = Some(self.header().generation);
+                }
+                let header = self.restored(&source, grace)?;
                 let map = self.copy_layers(&store, &index, &header, &mut names_used).await?;
                 (header, map)
             }
@@ -263,6 +268,18 @@ impl Attached {
         Ok(Committer::new(self.store, index, version, names_used, self.memory))
     }
 
+    /// Whether `source` is to follow a tombstone of its name, whose ancestry shows that it was not written here.
+    async fn is_another_clusters(&self, source: &Header) -> bool {
+        let (own, writer) = (self.header(), source.receipt());
+        if own.state != IndexState::Tombstone || own.identity() != source.identity() {
+            return false;
+        }
+        let walk = || self.indexes().ancestry_back_to(own, writer.attach_number);
+        let ancestry = self.store.retry_forever(walk).await;
+        ancestry.first().is_some_and(|it| it.attach_number <= writer.attach_number)
+            && ancestry.iter().all(|it| it.nonce != writer.nonce)
+    }
+
     pub(crate) fn reserve_instead(
         &mut self,
         budget: Option<IndexBudget<'_>>,
@@ -279,12 +296,10 @@ impl Attached {
         let previous = self.header();
         let mut next = previous.next().with_tenant_of(tenant);
         next.state = state;
-        if previous.state == IndexState::Live
-            && state == IndexState::Live
-            && previous.identity() == tenant.identity()
-        {
-            // A tenant that goes back to an earlier state of its own keeps the settings that it has.
-            next.settings = previous.settings;
+        if previous.state == IndexState::Live && state == IndexState::Live {
+            // A restore takes back no limit, and lets neither history expire sooner than it would have.
+            let retention = previous.settings.retention.covering(tenant.settings.retention);
+            next.settings = TenantSettings { retention, ..previous.settings };
         }
         let store_seconds = self.store.bucket().clock_seconds().unwrap_or(0);
         let now_ms = Succession::now_ms(self.store.unix_ms(), self.leader_unix_ms, store_seconds);

@@ -135,7 +135,7 @@ impl Attached {
         };
         let mut header = self.changed(IndexState::Live, source.header());
         if self.header().version == source.header().version.saturating_add(1) {
-            // No change has followed the restore, which may have brought another tenant's settings.
+            // No change has followed the restore, which may have lengthened the retention.
             header.settings = source.settings();
         }
         header.retired.retain(|retired| retired.number != source.number());

@@ -10,7 +10,9 @@ use tidewell_index::{
     Rewind, ScrubOptions, TenantChange, attach, check_restorable, keys, scrub, write_borrower_key,
 };
 use tidewell_layer::Namespace;
-use tidewell_types::{ErrorCode, Generation, Lsn, TenantName, TenantSettings, UsageCounts};
+use tidewell_types::{
+    ErrorCode, Generation, Lsn, Retention, TenantName, TenantSettings, UsageCounts,
+};
 use tokio::time::sleep;
 
 use crate::owner::{Owner, PAST_THE_DELAY, force, start_deleter, tenant, until_caught};
@@ -453,29 +455,29 @@ async fn each_tenant_of_a_name_can_have_the_most_branches() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_return_to_a_tenants_earlier_state_undoes_a_change_of_its_settings() {
+async fn no_restore_takes_back_a_setting_or_shortens_the_retention() {
     let bucket = TestBucket::new(1);
-    let of = |owner: &Owner| owner.committer.index().settings().layer_bytes;
-    let set = async |owner: &mut Owner, bytes| {
-        let settings = TenantSettings { layer_bytes: Some(bytes), ..TenantSettings::default() };
+    let of = |owner: Owner| owner.committer.index().settings();
+    let settings = |megabytes: u64, seconds| TenantSettings {
+        layer_bytes: Some(megabytes << 20),
+        retention: Retention::Seconds(seconds),
+        ..TenantSettings::default()
+    };
+    let set = async |mut owner: Owner, settings| {
         owner.commit(Edit { settings: Some(settings), ..Edit::default() }).await.unwrap();
+        let index = owner.committer.index().clone();
+        TenantChange::Restore { store: bucket.store(), index, grace: Some(DEFAULT_GRACE) }
     };
-    let copy_of = |owner: &Owner| TenantChange::Restore {
-        store: bucket.store(),
-        index: owner.committer.index().clone(),
-        grace: Some(DEFAULT_GRACE),
-    };
-    let earlier = copy_of(&Owner::attach(bucket.store(), 1).await);
-    let mut owner = change(&bucket, "t", rewind(Rewind::To(Lsn(0)))).await;
-    set(&mut owner, 1 << 20).await;
-    assert_eq!(of(&change(&bucket, "t", rewind(Rewind::Undo)).await), Some(1 << 20));
-    assert_eq!(of(&change(&bucket, "t", earlier).await), Some(1 << 20));
+    let undo = async || of(change(&bucket, "t", rewind(Rewind::Undo)).await);
+    let earlier = set(Owner::attach(bucket.store(), 1).await, settings(1, 5)).await;
+    set(change(&bucket, "t", rewind(Rewind::To(Lsn(0)))).await, settings(2, 90)).await;
+    assert_eq!(undo().await, settings(2, 90));
+    assert_eq!(of(change(&bucket, "t", earlier).await), settings(2, 90));
 
-    // Another tenant comes and goes with its own settings.
-    let mut other = change(&bucket, "other", TenantChange::Create(TenantSettings::default())).await;
-    set(&mut other, 2 << 20).await;
-    assert_eq!(of(&change(&bucket, "t", copy_of(&other)).await), Some(2 << 20));
-    assert_eq!(of(&change(&bucket, "t", rewind(Rewind::Undo)).await), Some(1 << 20));
+    let other = change(&bucket, "other", TenantChange::Create(TenantSettings::default())).await;
+    let other = set(other, settings(3, 900)).await;
+    assert_eq!(of(change(&bucket, "t", other).await), settings(2, 900));
+    assert_eq!(undo().await, settings(2, 90));
 }
 
 #[tokio::test(start_paused = true)]
@@ -526,4 +528,15 @@ async fn a_tenant_keeps_its_tokens_through_restores_until_another_has_had_its_na
     change(&bucket, "t", DELETE).await;
     change(&bucket, "t", TenantChange::Create(TenantSettings::default())).await;
     assert!(tokens_from().await > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_clusters_tenant_of_the_same_name_takes_no_older_tokens() {
+    let (bucket, elsewhere) = (TestBucket::new(1), TestBucket::new(2));
+    let index = Owner::attach(elsewhere.store(), 1).await.committer.index().clone();
+    Owner::attach(bucket.store(), 1).await;
+    change(&bucket, "t", PURGE).await;
+    let restore = TenantChange::Restore { store: elsewhere.store(), index, grace: None };
+    let restored = change(&bucket, "t", restore).await;
+    assert!(restored.committer.index().header().succession.tokens_from_unix_ms > 0);
 }
