@@ -1,6 +1,6 @@
 # After a burst of log, a small server stayed collapsed
 
-**The server now recovers, but not within the 20 s that `memory-500.toml` allows. That is still a known issue.**
+**With these changes the server recovered, but not within the 20 s that `memory-500.toml` allows. That took [a later fix](cuts-kept-a-small-server-behind.md).**
 
 ## How it showed
 

@@ -458,6 +458,11 @@ impl LayerCache {
         self.disk_cache.queue.is_compaction_late.store(is_late, Relaxed);
     }
 
+    /// Says whether it is late to free the disk or memory, so that most downloads would be in vain.
+    pub fn set_room_overdrawn(&self, is_overdrawn: bool) {
+        self.disk_cache.queue.is_room_overdrawn.store(is_overdrawn, Relaxed);
+    }
+
     /// What [`LayerCache::set_compaction_late`] last said.
     pub fn is_compaction_late(&self) -> bool {
         self.disk_cache.queue.is_compaction_late.load(Relaxed)

@@ -130,6 +130,8 @@ pub struct DiskQueue {
     reads: Meter,
     pieces_since_a_read: AtomicU32,
     pub is_compaction_late: AtomicBool,
+    /// Whether late compaction is needed to free the disk or memory.
+    pub is_room_overdrawn: AtomicBool,
     pub are_writes_late: AtomicBool,
     watchdog: Arc<Watchdog>,
     background: Handle,
@@ -162,6 +164,7 @@ impl DiskQueue {
             reads,
             pieces_since_a_read,
             is_compaction_late,
+            is_room_overdrawn: false.into(),
             are_writes_late: false.into(),
             watchdog,
             background,
@@ -172,9 +175,10 @@ impl DiskQueue {
         &self.watchdog
     }
 
-    /// Whether compaction or the writes of flushes are late. Either would soon send readers to the store.
+    /// Whether compaction is late to free room, or the writes of flushes are late. Either would soon send
+    /// readers to the store.
     pub fn is_upkeep_late(&self) -> bool {
-        self.is_compaction_late.load(Relaxed) || self.are_writes_late.load(Relaxed)
+        self.is_room_overdrawn.load(Relaxed) || self.are_writes_late.load(Relaxed)
     }
 
     /// Counts a reader's small read, which does not wait here, for as long as the result lives.

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use tidewell_layer::StratumKind;
 
-use super::plan::{Strata, above_damage};
+use super::plan::{Demand, Strata, above_damage};
 use crate::state::attachment::Attachment;
 use crate::state::depth_limits::{SLOWING_DEPTH, STOPPING_DEPTH};
 
 /// No job goes further ahead in the queue than that of a tenant this deep.
 const URGENT_DEPTH: usize = 24;
+/// Reads through fewer deltas than this are too cheap to keep compaction from its work.
+pub const COSTLY_DEPTH: usize = 8;
 /// Each delta of a tenant counts as much as having waited this long. So the job that would unblock a
 /// writer runs first, and no job waits for ever.
 const HEAD_START_PER_DELTA: Duration = Duration::from_secs(20);
@@ -39,6 +41,15 @@ pub fn handicap(attachment: &Attachment) -> Duration {
 /// Whether the host, readers or soon a writer wait for the tenant's jobs.
 pub fn is_urgent(attachment: &Attachment) -> bool {
     handicap(attachment) <= PAYOFF_SPREAD
+}
+
+/// Whether reads through the tenant's deltas have cost more than the images that would end them. Such
+/// reads take the cores and the disk that the job needs, so the longer it waits, the slower it gets.
+pub fn is_late_for_readers(attachment: &Attachment) -> bool {
+    let view = attachment.reader.view.load();
+    let of_readers = || Demand { wants_images: false, ..attachment.demand() };
+    view.deltas_above_image >= COSTLY_DEPTH
+        && of_readers().payoff(view.compactable()).is_some_and(|payoff| payoff > 1.0)
 }
 
 /// The depth that back-pressure goes by. While compaction is paused there is none. The inline run

@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::Host;
 use crate::compact::TopSizes;
+use crate::compact::depth::is_late_for_readers;
 use crate::shared::memory_split::TAIL_SHARE;
 use crate::state::attachment::Attachment;
 use crate::tenant::Tenant;
@@ -68,7 +69,10 @@ impl Host {
             }
             // Readers give way to late compaction, which is of no use while that cannot work.
             let can_work = context.compactions.is_busy() && !context.store.seems_down_for_writes();
-            context.cache.set_compaction_late(can_work && (is_memory_late || is_disk_late));
+            let is_overdrawn = is_memory_late || is_disk_late;
+            let is_late_for_any = || self.tenants().iter().any(|it| is_late_for_readers(&it.0));
+            context.cache.set_room_overdrawn(can_work && is_overdrawn);
+            context.cache.set_compaction_late(can_work && (is_overdrawn || is_late_for_any()));
             sleep(REVIEW_PERIOD).await;
             context.memory_was_divided.notified().await;
         }

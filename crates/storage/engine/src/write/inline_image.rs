@@ -26,6 +26,7 @@ use itertools::Itertools;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::compact::depth::COSTLY_DEPTH;
 use crate::memtable::{LONG_CHAIN, Memtable};
 use crate::read::{peek_cached, read_from_layers, stale_view};
 use crate::shared::config::Config;
@@ -267,9 +268,19 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
 }
 
 /// Whether the page trickles through so many layers that the merge which is due will cut it for far less.
+///
+/// While compaction is late, fewer are enough, unless the tails cover them. Such a cut reads a block of each
+/// layer on the threads that compaction needs, so every flush would make cuts dearer and compaction slower.
 fn is_left_to_a_merge(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn) -> bool {
-    records_in(layer, page, lsn).is_some_and(|records| records * MOST_LAYERS < LONG_CHAIN.into())
-        && attachment.reader.view.load().sources(page, lsn).nth(MOST_LAYERS).is_some()
+    let Some(records) = records_in(layer, page, lsn) else { return false };
+    let view = attachment.reader.view.load();
+    let trickles_through = |layers: usize, below: Lsn| {
+        records * layers < LONG_CHAIN.into() && view.sources(page, below).nth(layers).is_some()
+    };
+    let below_tails = view.tails_for(lsn).map_or(lsn, |tails| tails.start().max(view.newest_image));
+    trickles_through(MOST_LAYERS, lsn)
+        || attachment.context.cache.is_compaction_late()
+            && trickles_through(COSTLY_DEPTH, below_tails)
 }
 
 /// Returns once `view` keeps a retired memtable whose memory [others need](stale_view).

@@ -1,12 +1,12 @@
 //! A server that has fallen behind does nothing that would keep it there.
 
-use tidewell_types::PageNo;
+use tidewell_types::{Change, PageNo};
 use tokio::time::sleep;
 
 use crate::compaction::depth;
 use crate::image_demand::{PAGES, imaged, patch_every_page};
 use crate::long_jobs::{keys, pile_up, reads_of};
-use crate::server::{SECOND, Server, Setup, settle, simulate};
+use crate::server::{SECOND, Server, Setup, is_layer_write, settle, simulate};
 
 #[test]
 fn shedding_does_not_spread_to_every_tenant_while_slow_reads_keep_what_was_shed() {
@@ -81,6 +81,64 @@ fn no_merge_begins_beside_images_that_are_late() {
         assert!(depth(&checked) < 6 && !server.cache.is_compaction_late());
         checked.check_at(checked.tip()).await;
     });
+}
+
+/// A tenant that has lost its tails takes no memory for them, and here the disk has room too.
+#[test]
+fn compaction_is_late_once_reads_through_the_deltas_have_cost_more_than_images() {
+    simulate(async {
+        let server = Server::new(Setup::manual().without_cache().without_inline_layers());
+        let mut checked = imaged(&server, "a").await;
+        server.host.fit_process(0, 0);
+        for _ in 0..24 {
+            patch_every_page(&mut checked).await;
+        }
+        let job = server.bucket.hold(is_layer_write);
+        server.host.pause_compaction(false);
+        job.caught(1).await;
+        sleep(3 * SECOND).await;
+        assert!(!server.cache.is_compaction_late(), "nobody has read the deltas");
+
+        checked.check_at(checked.tip()).await;
+        sleep(3 * SECOND).await;
+        assert!(server.cache.is_compaction_late(), "the job still gives way to those reads");
+
+        drop(job);
+        sleep(60 * SECOND).await;
+        assert!(depth(&checked) < 6 && !server.cache.is_compaction_late());
+    });
+}
+
+/// How many cuts read files when a page reaches 112 records, of which `last_records` are in the memtable
+/// and the others in a dozen deltas or more, without tails.
+async fn cold_cuts(is_late: bool, last_records: usize) -> u64 {
+    let server = Server::new(Setup::manual().without_cache().without_inline_layers());
+    let mut checked = imaged(&server, "a").await;
+    server.host.fit_process(0, 0);
+    let records = |count| vec![vec![(PageNo(0), Change::Add { offset: 0, value: 1 })]; count];
+    for _ in 0..(112 - last_records) / 4 {
+        checked.append(records(3)).await;
+        patch_every_page(&mut checked).await;
+    }
+    let job = server.bucket.hold(is_layer_write);
+    server.host.pause_compaction(false);
+    job.caught(1).await;
+    if is_late {
+        checked.check_at(checked.tip()).await;
+    }
+    sleep(3 * SECOND).await;
+    assert_eq!(server.cache.is_compaction_late(), is_late);
+    checked.append(records(last_records)).await;
+    sleep(3 * SECOND).await;
+    checked.check_at(checked.tip()).await;
+    server.metric("cold_cuts_total")
+}
+
+#[test]
+fn late_compaction_is_not_slowed_by_cuts_of_pages_that_trickle_through_many_deltas() {
+    assert_eq!(simulate(cold_cuts(false, 4)), 1);
+    assert_eq!(simulate(cold_cuts(true, 4)), 0);
+    assert_eq!(simulate(cold_cuts(true, 20)), 1, "a busy page must still be cut");
 }
 
 #[test]
