@@ -78,14 +78,8 @@ impl Servers {
             Action::Inspect => {
                 post(INSPECT_PATH).json(&Inspect { tenant, receipts }).timeout(LISTING_LIMIT)
             }
-            Action::Attach { session, purpose, force } => post(ATTACH_PATH).json(&Attach {
-                tenant,
-                generation,
-                session,
-                purpose,
-                receipts,
-                force,
-            }),
+            Action::Attach { session, purpose, force, restores } => post(ATTACH_PATH)
+                .json(&Attach { tenant, generation, session, purpose, receipts, force, restores }),
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
             Action::Stop { session } => post(STOP_PATH).json(&Stop { tenant, generation, session }),
             Action::Commit { session, change } => {

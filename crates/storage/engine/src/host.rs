@@ -40,7 +40,7 @@ use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
 use tidewell_protocol::control::Ended;
 use tidewell_store::Store;
-use tidewell_types::{Generation, Incarnation, Redo, TenantName};
+use tidewell_types::{Generation, Incarnation, Receipt, Redo, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
@@ -69,6 +69,8 @@ pub struct Host {
     hurried_turns: Semaphore,
     /// Why the last attach of each name failed, where that changes how the next is made.
     setbacks: Mutex<HashMap<TenantName, Setback>>,
+    /// The verified source of each forced restore whose attach must be ordered again.
+    verified_sources: Mutex<HashMap<TenantName, Receipt>>,
     shared_lease: Arc<SharedLease>,
     /// How many live tenants have just been attached, and wait for their first lease.
     awaiting_lease: watch::Sender<usize>,
@@ -128,6 +130,7 @@ impl Host {
             context: Arc::new(Context::new(config, store, cache, redo, background.clone())),
             slots: ShardedLock::default(),
             setbacks: Mutex::default(),
+            verified_sources: Mutex::default(),
             awaiting_lease: watch::Sender::new(0),
             unreported_ends: Mutex::default(),
             hand_overs: Mutex::default(),

@@ -40,12 +40,35 @@ pub(crate) async fn copy_layer_if(
     // An upload holds one part that is being sent, and one that is being filled.
     let held_bytes = layer.bytes.min(2 * to.options().part_bytes as u64 + PIECE_BYTES);
     let _memory = to.reserve_for_copy(held_bytes).await;
+    until_settled(from, layer, || transfer(from, to, layer, copy, condition)).await
+}
+
+/// Reads `layer` as a copy would, and fails as that would, but writes nothing.
+pub(crate) async fn verify_layer(from: &Store, layer: &Layer) -> Result<(), IndexError> {
+    let read = || async {
+        let checksum = checksum_of_stored(from, layer).await?;
+        Ok(if checksum == layer.checksum {
+            Transfer::Whole
+        } else {
+            Transfer::WrongChecksum(checksum)
+        })
+    };
+    until_settled(from, layer, read).await.map(drop)
+}
+
+/// Repeats `attempt` until the layer has arrived whole, or is known to be damaged. Returns false if
+/// the copy's key is taken.
+async fn until_settled<F: Future<Output = Result<Transfer, ReadError>>>(
+    from: &Store,
+    layer: &Layer,
+    attempt: impl Fn() -> F,
+) -> Result<bool, IndexError> {
     let mut failures = 0;
     let mut evidence = from.evidence_against(layer, Priority::Background);
     loop {
         failures += 1;
-        match transfer(from, to, layer, copy, condition).await {
-            Ok(Transfer::Stored) => return Ok(true),
+        match attempt().await {
+            Ok(Transfer::Whole) => return Ok(true),
             Ok(Transfer::KeyTaken) => return Ok(false),
             Ok(Transfer::WrongChecksum(wrong)) => {
                 match evidence.weigh(wrong, WRONG_CHECKSUM).await? {
@@ -73,7 +96,7 @@ pub(crate) async fn checksum_of_stored(store: &Store, layer: &Layer) -> Result<u
 }
 
 enum Transfer {
-    Stored,
+    Whole,
     KeyTaken,
     WrongChecksum(u32),
 }
@@ -96,7 +119,7 @@ async fn transfer(
     match upload.finish(copy.clone()).await {
         Ok(_) => {
             to.pins().forget(std::slice::from_ref(copy));
-            Ok(Transfer::Stored)
+            Ok(Transfer::Whole)
         }
         Err(UploadError::KeyTaken(_)) => Ok(Transfer::KeyTaken),
         Err(UploadError::WrongLayer(_, checksum)) => Ok(Transfer::WrongChecksum(checksum)),

@@ -70,7 +70,7 @@ pub use ledger::{Names, NewObject};
 pub use lookup::{Lookup, lookup};
 pub use name_key::list_names;
 pub use ownership::{HeadChecker, Ownership};
-pub use restore::{check_restorable, find_newest_undamaged};
+pub use restore::{check_restorable, find_newest_undamaged, verify_layers};
 pub use revocations::{
     StoredRevocation, list_revocations, read_revocation, remove_revocation, write_revocation,
 };

@@ -20,7 +20,7 @@ use crate::commit::CommitError;
 use crate::errors::{Corruption, IndexError, MISSING, Required};
 use crate::index::{Header, Index, LayerMap, Rejection, RetiredFor, lay_out};
 use crate::keys;
-use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer};
+use crate::layer_copy::{COPIES_IN_FLIGHT, copy_layer, verify_layer};
 use crate::stored::Indexes;
 
 /// The number of a name's newest index whose root is neither unreadable nor marked as damaged.
@@ -68,6 +68,18 @@ pub async fn check_restorable(
         Found::Unreadable(..) => {}
     }
     check_objects(indexes, number).await.map_err(|error| error.refusal())
+}
+
+/// Downloads every layer of `index`, and fails if a restore could not copy it.
+pub async fn verify_layers(store: &Store, index: &Index) -> Result<(), Error> {
+    check_has_tenant(index.header())?;
+    let mut seen = HashSet::default();
+    let layers = index.map().iter().flat_map(Stratum::tiles).map(|tile| &tile.layer);
+    let layers = Vec::from_iter(layers.filter(|layer| seen.insert(&layer.object)).cloned());
+    let verify = |layer: Arc<Layer>| async move { verify_layer(store, &layer).await };
+    let all =
+        futures::stream::iter(layers).map(Ok).try_for_each_concurrent(COPIES_IN_FLIGHT, verify);
+    all.await.map_err(|error| error.refusal())
 }
 
 /// It keeps only hashes of the keys, since no memory has been reserved for this index.

@@ -414,3 +414,20 @@ async fn init_leaves_the_records_to_the_owner_of_their_directory() {
     let owner = |path: PathBuf| fs::metadata(path).unwrap().uid();
     assert_eq!(owner(dir.join("placement.redb")), owner(dir));
 }
+
+/// `node list` and the packages show this number, and an upgrade is checked by it.
+#[tokio::test]
+async fn no_version_that_wrote_a_fixture_has_this_versions_number() {
+    let own = format!(r#""version":"{}""#, env!("CARGO_PKG_VERSION"));
+    let mut with_number = 0;
+    for entry in fs::read_dir(root().join("testing/fixtures")).unwrap() {
+        let file = entry.unwrap().file_name().into_string().unwrap();
+        let Some(name) = file.strip_suffix(".tar.gz") else { continue };
+        let fixture = Fixture::unpack(name).await;
+        let records = fs::read(fixture.data().join("controller/placement.redb")).unwrap();
+        let records = String::from_utf8_lossy(&records);
+        assert!(!records.contains(&own), "raise the version in Cargo.toml above that of {file}");
+        with_number += usize::from(records.contains(r#""version":""#));
+    }
+    assert!(with_number > 0);
+}

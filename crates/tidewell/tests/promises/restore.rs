@@ -407,6 +407,32 @@ async fn a_garbled_layer_in_a_backup_fails_the_restore_and_leaves_the_tenant() {
 }
 
 #[tokio::test]
+async fn a_lost_index_still_repairs_its_tenant_after_a_forced_restore_was_refused() {
+    let rig = Rig::start(1).await;
+    let mut shop = backed_up(&rig).await;
+    shop.tip = durable(&shop.state().await);
+    let store = rig.store();
+    let layer = store.list("vault/objects/").await.unwrap().remove(0).key;
+    let mut body = store.get(&layer).await.unwrap().unwrap().to_vec();
+    body[20] ^= 1;
+    store.put(&layer, body).await.unwrap();
+    let mut lost = Vec::new();
+    for object in store.list(keys::INDEXES).await.unwrap() {
+        lost.push((object.key.clone(), store.get(&object.key).await.unwrap().unwrap()));
+        store.delete(&object.key).await.unwrap();
+    }
+
+    let restored = rig.client.restore_tenant(shop.tenant.name(), VAULT, true).await;
+    assert_eq!(refusal(restored), ErrorCode::Corrupt);
+    assert!(store.list(keys::INDEXES).await.unwrap().is_empty(), "the refusal has left an index");
+    for (key, body) in lost.into_iter().rev() {
+        store.put(&key, body.to_vec()).await.unwrap();
+    }
+    eventually("the tenant recovered", async || shop.tenant.state().await.is_ok()).await;
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
 async fn a_backup_and_a_cluster_are_never_taken_for_each_other() {
     let rig = Rig::start(1).await;
     backed_up(&rig).await;

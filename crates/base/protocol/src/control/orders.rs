@@ -86,6 +86,10 @@ pub struct Attach {
     /// [`Obstacle::Corrupt::etag`]. It tests no receipt, and writes a damaged attach index.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub force: Option<String>,
+    /// The source of the restore that follows a forced attach. That attach cannot be undone, so the
+    /// server first reads the whole source, and refuses if it could not restore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restores: Option<Box<RestoreSource>>,
 }
 
 /// What the leader means to do with an attachment.

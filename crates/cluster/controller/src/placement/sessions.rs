@@ -107,9 +107,19 @@ impl Placement {
 
     /// What the call would send now, if it is an attach.
     pub(crate) fn attach_order(&self, name: &TenantName, call: &Call) -> Option<Attach> {
-        let Action::Attach { session, purpose, force } = call.action.clone() else { return None };
+        let Action::Attach { session, purpose, force, restores } = call.action.clone() else {
+            return None;
+        };
         let (tenant, receipts) = (name.clone(), self.tenant(name)?.receipts());
-        Some(Attach { tenant, generation: call.generation, session, purpose, receipts, force })
+        Some(Attach {
+            tenant,
+            generation: call.generation,
+            session,
+            purpose,
+            receipts,
+            force,
+            restores,
+        })
     }
 
     pub(crate) fn note_starting(&mut self, run: &Starting) {

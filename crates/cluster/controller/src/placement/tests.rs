@@ -244,11 +244,11 @@ impl World {
         let tenant = name.clone();
         match call.action.clone() {
             Action::Inspect => self.model.inspect(name, receipts),
-            Action::Attach { session, purpose, force } => {
+            Action::Attach { session, purpose, force, restores } => {
                 let receipts = receipts.to_vec();
                 self.model.attach(
                     run.server,
-                    &Attach { tenant, generation, session, purpose, receipts, force },
+                    &Attach { tenant, generation, session, purpose, receipts, force, restores },
                 )
             }
             Action::Detach | Action::Stop { .. } => self.model.detach(run.server, name, generation),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_protocol::control::{Change, Purpose, Session};
+use tidewell_protocol::control::{Change, Purpose, RestoreSource, Session};
 use tidewell_types::{Generation, Receipt};
 use tokio::time::Instant;
 
@@ -23,10 +23,20 @@ pub(crate) struct Call {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     Inspect,
-    Attach { session: Session, purpose: Purpose, force: Option<String> },
+    Attach {
+        session: Session,
+        purpose: Purpose,
+        force: Option<String>,
+        restores: Option<Box<RestoreSource>>,
+    },
     Detach,
-    Stop { session: Session },
-    Commit { session: Session, change: Change },
+    Stop {
+        session: Session,
+    },
+    Commit {
+        session: Session,
+        change: Change,
+    },
     Purge,
 }
 
@@ -45,7 +55,8 @@ impl Tenant {
         let attach = || {
             let purpose = self.job().map_or(Purpose::Serve, Job::purpose);
             let force = self.job().and_then(Job::forced_etag).cloned();
-            of_owner(Action::Attach { session: session?, purpose, force })
+            let restores = self.job().and_then(Job::forced_source).cloned().map(Box::new);
+            of_owner(Action::Attach { session: session?, purpose, force, restores })
         };
         let awaits_resend = matches!(self.resend, Resend::Until(end) if now < end);
         let has_untested = self.has_receipts_to_test();

@@ -87,6 +87,14 @@ impl Job {
         }
     }
 
+    /// What it restores after a forced attach.
+    pub(super) fn forced_source(&self) -> Option<&RestoreSource> {
+        match &self.request {
+            Request::Restore { source, .. } => self.forced_etag().and(Some(source)),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_creation(&self) -> bool {
         matches!(self.request, Request::Create(_) | Request::Branch(_))
     }

@@ -42,6 +42,7 @@ impl Host {
             purpose: Purpose::Serve,
             receipts: Vec::new(),
             force: None,
+            restores: None,
         };
         let slot = self.slot_for(&order);
         let attaching = self.attach(order);

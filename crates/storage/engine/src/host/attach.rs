@@ -32,10 +32,26 @@ impl Host {
     }
 
     /// Gives the answer to the leader's order in either case.
-    pub(super) async fn attach_in_turn(
+    pub(super) async fn verify_and_attach(
         &self,
         slot: &Slot,
     ) -> Result<(Confirmed, Outcome), Outcome> {
+        let verified = self.verified_sources.lock().remove(&slot.name);
+        let verified = match &slot.restores {
+            Some(source) => {
+                Some(Box::pin(self.verify_source(slot, source, verified)).await.map_err(refused)?)
+            }
+            None => None,
+        };
+        let attached = self.attach_in_turn(slot).await;
+        // A forced generation must be a recent time, which none would be after a long verification.
+        if let (Some(source), Err(Outcome::Superseded { .. })) = (verified, &attached) {
+            self.verified_sources.lock().insert(slot.name.clone(), source);
+        }
+        attached
+    }
+
+    async fn attach_in_turn(&self, slot: &Slot) -> Result<(Confirmed, Outcome), Outcome> {
         let hurried = async {
             slot.wanted.notified().await;
             self.hurried_turns.acquire().await

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tidewell_index::{
     Attached, BackupError, ChangeError, Committer, Header, Rewind, TenantChange, backup_url,
-    check_restorable, find_in_backup, find_newest_undamaged, lookup, read_index_at,
+    check_restorable, find_in_backup, find_newest_undamaged, lookup, read_index_at, verify_layers,
 };
 use tidewell_protocol::control::{Change, CheckRestore, Commit, Outcome, RestoreSource};
 use tidewell_store::Store;
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{Error, Receipt, TenantName};
 
 use super::Host;
 use super::outcome::refused;
@@ -80,6 +80,27 @@ impl Host {
             Ok((_, newer)) if newer != number => Ok(()),
             _ => Err(refused(error)),
         }
+    }
+
+    /// Reads all that the slot is to restore after a forced attach. Once that has been written, the
+    /// lost index could no longer be put back (rule 15). Returns the receipt of the source's index,
+    /// whose layers are not read again if it is the `verified` one.
+    pub(super) async fn verify_source(
+        &self,
+        slot: &Slot,
+        source: &RestoreSource,
+        verified: Option<Receipt>,
+    ) -> Result<Receipt, Error> {
+        let (store, number) = self.find_restore_source(&slot.name, source).await?;
+        let index = read_index_at(&store, &slot.name, number).await;
+        let index = index.map_err(|error| error.refusal())?;
+        let memory = self.index_budget(slot).map(|budget| budget.reserve(index.memory_bytes()));
+        let _memory = memory.transpose().map_err(|error| error.refusal())?;
+        let receipt = index.header().receipt();
+        if verified != Some(receipt) {
+            verify_layers(&store, &index).await?;
+        }
+        Ok(receipt)
     }
 
     /// The store that has the index to restore, and the number of that index.

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewell_index::{Attached, Committer, HeadChecker, Sweeper};
-use tidewell_protocol::control::{Attach, Commit, Outcome, Purpose};
+use tidewell_protocol::control::{Attach, Commit, Outcome, Purpose, RestoreSource};
 use tidewell_types::{Error, Generation, IndexState, Receipt, TenantName};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
@@ -39,6 +39,7 @@ pub(super) struct Slot {
     pub generation: Generation,
     pub purpose: Purpose,
     pub force: Option<String>,
+    pub restores: Option<Box<RestoreSource>>,
     /// The receipts that the attach tests.
     pub receipts: Vec<Receipt>,
     /// Whether any of them came with the order.
@@ -72,6 +73,7 @@ impl Slot {
             generation: order.generation,
             purpose: order.purpose,
             force: order.force.clone(),
+            restores: order.restores.clone(),
             receipts,
             has_leaders_receipt: !order.receipts.is_empty(),
             lease: Lease::unopened(host.shared_lease.clone()),
@@ -135,7 +137,7 @@ impl Host {
 
     /// Attaches, and commits the leader's change if it orders one.
     async fn establish(&self, slot: &Arc<Slot>) -> Option<Box<Committer>> {
-        let attached = match self.attach_in_turn(slot).await {
+        let attached = match self.verify_and_attach(slot).await {
             Ok((confirmed, outcome)) => {
                 _ = slot.attach_outcome.set(outcome);
                 match confirmed {

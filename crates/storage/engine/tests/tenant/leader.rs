@@ -29,6 +29,7 @@ pub fn attach_order(tenant: &str, generation: u64, purpose: Purpose) -> Attach {
         purpose,
         receipts: Vec::new(),
         force: None,
+        restores: None,
     }
 }
 

@@ -3,7 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use tidewell_index::testing::{Kind, Logged};
-use tidewell_protocol::control::{Attach, Change, HAND_OVER_PAUSE, Obstacle, Outcome, Purpose};
+use tidewell_protocol::control::{
+    Attach, Change, HAND_OVER_PAUSE, Obstacle, Outcome, Purpose, RestoreSource,
+};
 use tidewell_types::{ErrorCode, Generation, Incarnation, Receipt, TenantSettings};
 use tokio::time::{Instant, sleep};
 
@@ -234,6 +236,41 @@ fn a_servers_own_receipt_shows_a_lost_head_until_a_forced_deletion_voids_it() {
         assert!(matches!(server.commit("a", now, PURGE).await, Outcome::Committed(_)));
         Checked::create_in(&server, "a", Generation(now + 1)).await;
         assert_eq!(server.host.receipts().all().len(), 1);
+    });
+}
+
+#[test]
+fn a_forced_restore_whose_generation_grew_stale_does_not_verify_its_source_again() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = server.create_leased("a").await;
+        for _ in 0..2 {
+            owner.touch(0..4).await;
+            owner.tenant.flush(None, WAIT).await.unwrap();
+        }
+        server.bucket.lose(&server.bucket.head_key(&name("a")));
+        let outcome = server.attach("a", 2, Purpose::Serve).await;
+        let Outcome::Blocked(Obstacle::Corrupt { etag, .. }) = outcome else {
+            panic!("{outcome:?}")
+        };
+        let force_with_slow_layers = async || {
+            let layers = server.bucket.hold(|it| it.kind == Kind::Get && it.range.is_some());
+            let attaching = server.host.attach(Attach {
+                force: Some(etag.clone()),
+                restores: Some(RestoreSource::Newest.into()),
+                ..attach_order("a", server.bucket.seconds() * 1000, Purpose::Replace)
+            });
+            if tokio::time::timeout(MINUTE, layers.caught(1)).await.is_ok() {
+                server.bucket.set_clock(server.bucket.seconds() + 600);
+            }
+            layers.release();
+            attaching.await
+        };
+        let outcome = force_with_slow_layers().await.unwrap();
+        assert!(matches!(outcome, Outcome::Superseded { .. }), "{outcome:?}");
+        let indexes = server.bucket.index_numbers(&name("a")).len();
+        drop(force_with_slow_layers().await);
+        assert_eq!(server.bucket.index_numbers(&name("a")).len(), indexes + 2);
     });
 }
 

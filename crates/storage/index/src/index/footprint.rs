@@ -52,7 +52,8 @@ impl NoRoom {
 }
 
 impl IndexBudget<'_> {
-    pub(crate) fn reserve(self, bytes: u64) -> Result<Charge, NoRoom> {
+    /// Takes `bytes` from the budget until the result is dropped.
+    pub fn reserve(self, bytes: u64) -> Result<Charge, NoRoom> {
         let free_bytes = self.limit_bytes.saturating_sub(self.used.bytes());
         self.used.try_charge(bytes, self.limit_bytes).ok_or(NoRoom { bytes, free_bytes })
     }

@@ -248,6 +248,47 @@ async fn a_tenant_that_replaces_each_layer_before_it_is_read_is_pinned_and_then_
     assert_eq!(head(&site.live, &[]).await.unwrap().retired, []);
 }
 
+/// A cluster that the backup has no URL or no token for.
+struct OutOfReach;
+
+#[async_trait]
+impl Pinner for OutOfReach {
+    async fn pin(&self, _: &TenantName) -> Result<u64, Error> {
+        Err(Error::unavailable("no controller answers"))
+    }
+
+    async fn unpin(&self, _: &TenantName, _: u64) -> Result<(), Error> {
+        unreachable!("nothing was pinned")
+    }
+}
+
+/// This is open. `journal/bugs/a-backup-that-cannot-pin-is-outrun.md` says why.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "could not be pinned")]
+async fn a_backup_that_cannot_pin_copies_a_tenant_that_replaces_each_layer_before_it_is_read() {
+    let site = Site::new(1, 1).await;
+    let outrun = async {
+        loop {
+            let read =
+                site.live.hold(|it| it.kind == Kind::Get && it.key.starts_with(keys::OBJECTS));
+            read.caught(1).await;
+            site.rewrite().await;
+        }
+    };
+    let backup = Backup {
+        from: &site.live.store(),
+        from_url: LIVE,
+        to: &site.vault.store(),
+        to_url: VAULT,
+        pinner: &OutOfReach,
+        witness: None,
+        progress: &BackupProgress::default(),
+    };
+    let run = Box::pin(backup.run());
+    let report = tokio::select! { biased; report = outrun => report, report = run => report };
+    assert_eq!(report.unwrap().failed, [].into());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_number_that_was_written_again_does_not_pass_for_the_inline_layer_that_it_held() {
     let site = Site::new(1, 1).await;

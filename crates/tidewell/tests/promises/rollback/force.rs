@@ -30,25 +30,45 @@ async fn a_forced_restore_that_lacks_a_layer_writes_nothing_and_does_not_stay_in
     shop.assert_exact().await;
 }
 
-#[tokio::test]
-async fn a_forced_restore_whose_layers_are_removed_while_it_runs_does_not_stay_in_force() {
+/// A forced restore reads its layers twice: before its attach, and then to copy them.
+async fn remove_layers_under_a_forced_restore(is_after_attach: bool) {
     let (rig, mut shop, earlier) = scene(1).await;
     let objects = layers(&rig).await;
     restart_with(&rig, &earlier).await;
     let store = rig.store();
-    let copying = store.hold(Hold::before(Method::Get, "objects/")).await.unwrap();
+    let layer_reads = || Hold::before(Method::Get, "objects/");
+    let first = if is_after_attach { Hold::before(Method::Put, "index/") } else { layer_reads() };
+    let mut held = store.hold(first).await.unwrap();
     let (answer, ()) = tokio::join!(accept(&rig), async {
-        store.wait_until_held(copying, 1).await.unwrap();
+        if is_after_attach {
+            store.wait_until_held(held, 1).await.unwrap();
+            let attach = std::mem::replace(&mut held, store.hold(layer_reads()).await.unwrap());
+            store.release(attach).await.unwrap();
+        }
+        store.wait_until_held(held, 1).await.unwrap();
         nothing_under("objects/").set_back(&rig).await;
-        store.release(copying).await.unwrap();
+        store.release(held).await.unwrap();
     });
     assert_refused(answer, "missing");
 
     objects.copy_over(&rig).await;
     rig.restart(Node::Server(0)).await;
-    assert_refused(state(&rig).await, "history was lost");
+    assert_refused(
+        state(&rig).await,
+        if is_after_attach { "history was lost" } else { "gone back" },
+    );
     shop.tip = shop.model.cut(shop.tip, accept(&rig).await.unwrap().durable_lsn);
     assert_restored(&rig, &mut shop).await;
+}
+
+#[tokio::test]
+async fn a_forced_restore_whose_layers_are_removed_while_it_verifies_does_not_stay_in_force() {
+    remove_layers_under_a_forced_restore(false).await;
+}
+
+#[tokio::test]
+async fn a_forced_restore_whose_layers_are_removed_while_it_runs_does_not_stay_in_force() {
+    remove_layers_under_a_forced_restore(true).await;
 }
 
 #[tokio::test]
