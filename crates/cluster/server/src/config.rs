@@ -140,7 +140,13 @@ impl Config {
         let usable = || std::thread::available_parallelism().map_or(1, |it| it.get() as u32);
         let cores = self.capacity_cores.unwrap_or_else(usable);
         let capacity = Capacity { cores, memory_mb: self.memory_mb(), disk_mb: self.disk_mb };
-        ServerProfile { zone: self.zone.clone(), capacity, version: VERSION.into() }
+        let declines_standbys = self.standby_link_percent == 0;
+        ServerProfile {
+            zone: self.zone.clone(),
+            capacity,
+            version: VERSION.into(),
+            declines_standbys,
+        }
     }
 
     /// The memory budget, whether or not one was given.

@@ -12,6 +12,9 @@ pub struct ServerProfile {
     pub capacity: Capacity,
     /// The version of Tidewell that it runs. It is empty if the server has not said.
     pub version: String,
+    /// Whether its `--standby-link-percent` is 0, so that it would keep nothing as a standby.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub declines_standbys: bool,
 }
 
 /// The resources against which a server's load is weighed.

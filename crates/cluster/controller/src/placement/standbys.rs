@@ -81,7 +81,8 @@ impl Placement {
     /// The servers that may stand by for `owner`, loaded as if the rest of its zone had been lost.
     fn heirs_of(&self, owner: ServerId, now: Instant) -> Scheduler {
         let neighbours = Vec::from_iter(self.roster.neighbours(owner));
-        let others = self.roster.takers(now).filter(|&id| id != owner);
+        let others =
+            self.roster.takers(now).filter(|&id| id != owner && !self.roster.declines_standbys(id));
         let (near, far): (Vec<_>, Vec<_>) = others.partition(|id| neighbours.contains(id));
         let heirs = if far.is_empty() { near } else { far };
         let mut scheduler = Scheduler::among(&self.roster, heirs.into_iter());

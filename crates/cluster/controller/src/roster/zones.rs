@@ -30,6 +30,10 @@ impl Roster {
         self.record(id)?.profile.zone.as_deref()
     }
 
+    pub(crate) fn declines_standbys(&self, id: ServerId) -> bool {
+        self.record(id).is_some_and(|it| it.profile.declines_standbys)
+    }
+
     /// The other servers of its zone. A server that was given no zone has none.
     pub(crate) fn neighbours(&self, id: ServerId) -> impl Iterator<Item = ServerId> {
         let zone = self.zone(id);

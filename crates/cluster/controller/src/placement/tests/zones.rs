@@ -223,3 +223,12 @@ fn a_balanced_cluster_of_any_sizes_seldom_moves_a_tenant_because_loads_waver() {
     }
     assert!(late_moves <= 40, "20 clusters made {late_moves} moves in their second half hour");
 }
+
+#[test]
+fn a_server_that_would_keep_nothing_is_no_standby() {
+    let profile = |declines_standbys| ServerProfile { declines_standbys, ..Default::default() };
+    let profiles = [false, true, false].map(profile).into();
+    let mut world = World::with_tenants(&[4, 0, 0], false).with_profiles(profiles);
+    (0..2).for_each(|_| world.report_busy(4, 5000));
+    assert_eq!(Vec::from_iter(world.standbys().into_values()), [2; 4]);
+}
