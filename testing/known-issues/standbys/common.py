@@ -5,15 +5,11 @@ A script takes some 20 ports from FIRST_PORT, or else any that are free. Its mou
 
 import contextlib
 import functools
-import glob
 import importlib
-import json
 import os
-import random
 import signal
 import subprocess
 import sys
-import threading
 import time
 import traceback
 
@@ -74,25 +70,6 @@ def slow_down(disk, read_ms=0, write_mb_s=0):
     disk.control[3], disk.control[4] = read_ms // 10, int(write_mb_s * 10)
 
 
-def device(stack, megabytes, sector=512):
-    """A loop device with an empty ext4 file system."""
-    image = rig.scratch(stack) + "/image"
-    run("truncate", "-s", f"{megabytes}M", image)
-    loop = run("losetup", "--find", "--show", "--sector-size", str(sector), image)
-    stack.enter_context(open(loop, "rb"))
-    run("losetup", "--detach", loop)  # takes effect at the last close
-    run("mkfs.ext4", "-q", "-b", "4096", "-m", "0", loop)
-    return loop
-
-
-def mount_point(stack):
-    private_mounts()
-    path = rig.scratch(stack) + "/mounted"
-    os.mkdir(path)
-    stack.callback(rig.libc.umount2, path.encode(), 2)
-    return path
-
-
 def filled(cluster, name, server, pages, **settings):
     tenant = cluster.create(name, server, **settings)
     tenant.write(range(pages), 30000)
@@ -100,47 +77,8 @@ def filled(cluster, name, server, pages, **settings):
     return tenant
 
 
-def keep_busy(stack, tenants, reads_per_second=600):
-    """Reads each tenant at random until the returned function is called."""
-    stopped = threading.Event()
-
-    def read():
-        with contextlib.suppress(OSError):
-            while not stopped.is_set():
-                began = time.time()
-                for tenant in tenants:
-                    tenant.read(random.choices(range(len(tenant.written)), k=reads_per_second // 5))
-                stopped.wait(began + 0.2 - time.time())
-
-    def stop():
-        stopped.set()
-        thread.join(30)
-
-    thread = threading.Thread(target=read, daemon=True)
-    thread.start()
-    stack.callback(stop)
-    return stop
-
-
 def servers(cluster):
     return {it["server"]: it for it in cluster.call("GET", "/v1/servers")}
-
-
-def owner(cluster, name):
-    return cluster.call("GET", f"/v1/tenants/{name}/route")["server"]
-
-
-def cached_mb(directory):
-    total = 0
-    for path in glob.glob(f"{directory}/layers/*/*"):
-        with contextlib.suppress(OSError):
-            total += os.path.getsize(path)
-    return round(total / 1e6, 1)
-
-
-def downloaded_mb(cluster, server):
-    stats = json.loads(http("GET", cluster.store + "/_emulator/stats")[1])
-    return stats["clients"][f"server-{server}"]["get_bytes"] / 1e6
 
 
 def finish(check):

@@ -23,11 +23,12 @@ mod metrics;
 mod staging;
 
 pub use cache::{Config, LayerCache, Sourced, TableExcerpt};
+pub use disk::directory::needs_repair;
 pub use disk::eviction_guards::LayerGuard;
 pub use error::Error;
 pub use extent::{EXTENT_BYTES, ExtentFile, size_class};
 pub use fetch::prefetcher::{PrefetchFor, Prefetcher};
-pub use io::file_system::{FileSystem, LocalFiles, OpenFile};
+pub use io::file_system::{DirectoryId, FileSystem, LocalFiles, OpenFile};
 pub use io::late_files::LateFiles;
 pub use io::mount::Mount;
 pub use io::submitter::DiskSubmitters;

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::cache_directory::Lock;
+use crate::cache_directory::{Lock, Locker};
 use crate::server::Server;
 
 const READ_LIMIT: Duration = Duration::from_secs(1);
@@ -29,11 +29,11 @@ pub async fn keep_note(server: Arc<Server>, path: PathBuf, lock: Lock) -> AbortO
     let (judging, has_judged) = oneshot::channel();
     let is_locked = lock.initialized();
     let keeping = server.threads.background.clone().spawn(async move {
-        lock.wait().await;
+        let locker = lock.wait().await.locker.clone();
         let old_note = recall(&server, path.clone()).await;
         _ = recalled.send(());
         judge_old_note(&server, old_note, judging).await;
-        keep_writing(&server, &path).await;
+        keep_writing(&server, &path, &locker).await;
     });
     let keeping = AbortOnDropHandle::new(keeping);
     if is_locked && timeout(READ_LIMIT, has_recalled).await.is_ok() {
@@ -70,17 +70,17 @@ async fn judge_old_note(server: &Server, note: Option<OldNote>, first_try: onesh
 }
 
 /// A disk that hangs holds one thread.
-async fn keep_writing(server: &Arc<Server>, path: &Path) {
+async fn keep_writing(server: &Arc<Server>, path: &Path, locker: &Arc<Locker>) {
     let mut written = None;
     loop {
         let revision = Some(server.host.receipts().revision());
         if revision != written {
-            let writer = server.clone();
+            let (writer, locker) = (server.clone(), locker.clone());
             let path = path.to_owned();
             let write = move || {
                 let text = encode(writer.config.cluster_id, &writer.host.receipts().all());
                 let new = path.with_extension("new");
-                fs::write(&new, text).and_then(|()| fs::rename(new, path))
+                locker.change(|| fs::write(&new, text).and_then(|()| fs::rename(new, path)))
             };
             if let Ok(Ok(())) = server.threads.disk.spawn_blocking(write).await {
                 written = revision;

@@ -39,13 +39,23 @@ pub struct Bundles {
     member_bytes: u64,
     most_unused_bytes: u64,
     sector_bytes: u64,
+    /// Where slots may begin. It passes `sector_bytes`, by which they are counted, after a change of disks.
+    pub alignment_bytes: u64,
 }
 
 impl Bundles {
     pub fn new(budget_bytes: u64, sector_bytes: u64) -> Bundles {
         let (all, owners, bundle_bytes, member_bytes) = Default::default();
         let most_unused_bytes = budget_bytes / 8;
-        Bundles { all, owners, bundle_bytes, member_bytes, most_unused_bytes, sector_bytes }
+        Bundles {
+            all,
+            owners,
+            bundle_bytes,
+            member_bytes,
+            most_unused_bytes,
+            sector_bytes,
+            alignment_bytes: sector_bytes,
+        }
     }
 
     /// HashTable are as small as direct writes allow, since their padding is read with them.
@@ -58,7 +68,12 @@ impl Bundles {
         let slot_bytes = self.slot_bytes(file);
         let owner = self.owners.get(&file.tenant).filter(|_| is_tiny(file))?;
         let fits = |slot: &Slot| slot.offset + slot_bytes <= slot.bundle_bytes;
-        if let Some(next) = owner.next.filter(|it| fits(it) && self.all.contains_key(&it.bundle)) {
+        let align = |slot: Slot| Slot {
+            offset: slot.offset.next_multiple_of(self.alignment_bytes),
+            ..slot
+        };
+        let next = owner.next.map(align);
+        if let Some(next) = next.filter(|it| fits(it) && self.all.contains_key(&it.bundle)) {
             return Some(next);
         }
         let bundle_bytes =

@@ -185,6 +185,25 @@ impl DiskCache {
         read
     }
 
+    /// False if a file turns out to be gone, in which case it is dropped.
+    pub async fn probe(self: &Arc<Self>, file: Arc<ExtentFile>) -> bool {
+        let request = Request::new(Class::Lookup, file.tenant.clone(), 0);
+        let (key, disk, (reply, probed)) = (file.key, self.disk.clone(), oneshot::channel());
+        let queued = Arc::downgrade(&file);
+        drop(file);
+        self.queue.submit(request, move |_| {
+            _ = reply.send(queued.upgrade().map_or(Ok(()), |file| disk.look_up(&file)));
+        });
+        match self.unless_stalled(probed).await {
+            Some(Ok(Err(error))) if !is_transient(&error) => {
+                tracing::debug!(%error, "a local copy is gone");
+                self.evict([key].into_iter(), Disposal::Remove).await;
+                false
+            }
+            _ => true,
+        }
+    }
+
     /// A read without a class waits for nothing but a thread of the pool.
     async fn read_on_pool(
         &self,
@@ -299,7 +318,11 @@ impl DiskCache {
     ) -> Option<Site> {
         let (mut disposals, mut freed_bytes) = (Vec::new(), 0);
         loop {
-            let room = self.extent_table().reserve(tenant, key);
+            let room = {
+                let mut extent_table = self.extent_table();
+                extent_table.align_slots(self.disk.sector_bytes());
+                extent_table.reserve(tenant, key)
+            };
             match room {
                 Room::Reserved(site) => return Some(site),
                 Room::After(removal) => {
@@ -332,7 +355,7 @@ impl DiskCache {
         }
     }
 
-    /// `None` if the disk stalls first.
+    /// `None` if it is [given up](DiskCache::unless_given_up) first.
     async fn write(
         self: &Arc<Self>,
         site: Site,

@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
 use bytes::Bytes;
@@ -74,6 +75,8 @@ pub struct Disk {
     root: PathBuf,
     files: Arc<dyn FileSystem>,
     descriptors: SharedMap<Inode, Arc<dyn OpenFile>>,
+    /// Whether the last change showed that the file system [needs repair](needs_repair).
+    is_broken: AtomicBool,
     /// Temporary files that a failed write could not remove, as on a disk that is unmounted.
     leftovers: Mutex<Vec<PathBuf>>,
     /// The [identity](FileSystem::identity) of the directory whose files are all accounted for.
@@ -105,7 +108,34 @@ impl Disk {
         }
         let (root, descriptors) = (root.to_owned(), shared_map(open_files));
         let (leftovers, identity) = (Mutex::default(), Mutex::new(files.identity()));
-        Ok((Disk { root, files, descriptors, leftovers, identity, queue }, found))
+        Ok((
+            Disk { root, files, descriptors, is_broken: false.into(), leftovers, identity, queue },
+            found,
+        ))
+    }
+
+    pub fn sector_bytes(&self) -> usize {
+        self.files.sector_bytes()
+    }
+
+    /// Opens a file by its name, since a descriptor would outlast its erasure.
+    pub fn look_up(&self, file: &ExtentFile) -> io::Result<()> {
+        self.files.open(&self.path(file)).map(drop)
+    }
+
+    /// No file stays open on a file system that needs repair, or it could not be unmounted.
+    fn close_if_broken(&self, inode: Inode) {
+        if self.is_broken.load(SeqCst) {
+            self.descriptors.remove(&inode);
+        }
+    }
+
+    fn note_change<T>(&self, outcome: io::Result<T>) -> io::Result<T> {
+        let is_broken = outcome.as_ref().is_err_and(needs_repair);
+        if !self.is_broken.swap(is_broken, SeqCst) && is_broken {
+            self.descriptors.clear();
+        }
+        outcome
     }
 
     /// `range` counts from the start of the extent, and may go on into the rest of its bundle.
@@ -113,6 +143,7 @@ impl Disk {
         let (inode, range) = locate(file, range);
         let descriptor =
             self.descriptors.get_or_insert_with(&inode, || self.files.open(&self.path(file)))?;
+        self.close_if_broken(inode);
         let (mut span, mut filled) = (AlignedBuffer::around(range, self.files.sector_bytes()), 0);
         let target = &mut span.buffer[span.target.clone()];
         turn.in_pieces(target.len(), |piece| {
@@ -163,7 +194,7 @@ impl Disk {
         if written.is_err() && self.unlink(&temporary).is_err() && may_exist {
             self.leftovers.lock().push(temporary);
         }
-        written
+        self.note_change(written)
     }
 
     /// Removes the files of a disk that has taken another's place, since no account covers them. That
@@ -212,7 +243,7 @@ impl Disk {
 
     pub fn remove(&self, file: &ExtentFile) -> io::Result<()> {
         self.descriptors.remove(&inode_of(file));
-        self.unlink(&self.path(file))
+        self.note_change(self.unlink(&self.path(file)))
     }
 
     /// Gives a file the name of a spare in place of its own.
@@ -239,6 +270,7 @@ impl Opener for Disk {
         let descriptor = self.descriptors.get(&inode).or_else(|| {
             let opened = self.files.open_at_once(&self.path(file))?;
             self.descriptors.insert(inode, opened.clone());
+            self.close_if_broken(inode);
             Some(opened)
         });
         descriptor?.descriptor()
@@ -277,6 +309,12 @@ pub fn remove_all(files: &dyn FileSystem, root: &Path) -> io::Result<()> {
     let remove =
         |path: &PathBuf| files.remove(path).or_else(|it| is_no_file(&it).then_some(()).ok_or(it));
     files.list(&directories)?.iter().try_for_each(remove)
+}
+
+/// Whether a change failed in a way that the operator may have to unmount the file system to mend.
+pub fn needs_repair(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ReadOnlyFilesystem
+        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG))
 }
 
 /// Whether an error is about this process, and says nothing against the file.

@@ -169,6 +169,11 @@ impl<A: Clone> ExtentTable<A> {
         }
     }
 
+    /// Makes new slots in bundles suit the sectors of the present disk.
+    pub fn align_slots(&mut self, sector_bytes: usize) {
+        self.bundles.alignment_bytes = sector_bytes as u64;
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes
     }

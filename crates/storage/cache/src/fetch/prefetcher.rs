@@ -107,6 +107,19 @@ impl Prefetcher {
         Extent::all(layer).for_each(|extent| self.disk_cache.extent_table().adopt(extent.key));
     }
 
+    /// Forgets the files of `layer` that are gone from the disk, and says whether there were any.
+    /// Nothing reads a standby's files, so nothing else would find that out.
+    pub async fn forget_lost_files(&self, layer: &Layer) -> bool {
+        let mut is_any_lost = false;
+        for extent in Extent::all(layer) {
+            let location = self.disk_cache.extent_table().location(extent.key);
+            if let ExtentLocation::Disk(file) = location {
+                is_any_lost |= !self.disk_cache.probe(file).await;
+            }
+        }
+        is_any_lost
+    }
+
     /// Removes the files of `layer` that only a standby has wanted.
     pub async fn drop_standby_copy(&self, layer: &Layer) {
         let keys = Extent::all(layer).map(|extent| extent.key);
@@ -167,7 +180,7 @@ impl Prefetcher {
         layer: Arc<Layer>,
         extent: Extent,
         purpose: PrefetchFor,
-        _turn: Turn,
+        turn: Turn,
         called_off: CancellationToken,
     ) -> bool {
         let (began, key, bytes) = (Instant::now(), extent.key, extent.bytes());
@@ -190,9 +203,20 @@ impl Prefetcher {
             }
             allowance.left -= charged_bytes as f64;
         }
+        let (turns, bytes_per_second) = self.share_of(purpose);
+        let all_bytes = bytes * turns.0.lock().turns as u64;
+        let paced =
+            began + Duration::from_secs_f64(all_bytes as f64 / bytes_per_second.max(1) as f64);
+        // The turn stays taken until its bytes are paid for, even if the prefetch is called off.
+        let turn = Arc::new(turn);
+        let unpaid = turn.clone();
+        let pause = tokio::spawn(sleep_until(paced).map(move |()| drop(unpaid)));
         let mut stream = self.store.download(&layer, extent.range, Priority::Background);
         let data = match called_off.run_until_cancelled(stream.next(bytes as usize)).await {
-            Some(data) => data.map_err(|error| Error::from_store(&layer.object, error)),
+            Some(data) => data.map_err(|error| {
+                pause.abort();
+                Error::from_store(&layer.object, error)
+            }),
             None => Err(Error::interrupted()),
         };
         drop(stream);
@@ -212,10 +236,6 @@ impl Prefetcher {
         let Metrics { standby_bytes, prefetched_bytes, .. } = &self.metrics;
         if is_standby { standby_bytes } else { prefetched_bytes }.inc_by(bytes);
         let kept = self.disk_cache.keep(layer.object.namespace.tenant.clone(), key, data).await;
-        let (turns, bytes_per_second) = self.share_of(purpose);
-        let all_bytes = bytes * turns.0.lock().turns as u64;
-        let paced =
-            began + Duration::from_secs_f64(all_bytes as f64 / bytes_per_second.max(1) as f64);
         called_off.run_until_cancelled(sleep_until(paced)).await;
         kept
     }

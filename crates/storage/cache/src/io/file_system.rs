@@ -9,6 +9,7 @@ use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use rustix::fs::{
@@ -54,7 +55,7 @@ pub trait FileSystem: Debug + Send + Sync {
         None
     }
 
-    /// What reads must be aligned to.
+    /// What reads must be aligned to. It grows if a disk with larger sectors is mounted.
     fn sector_bytes(&self) -> usize {
         ALIGNMENT
     }
@@ -94,7 +95,7 @@ pub trait OpenFile: Send + Sync {
 #[derive(Debug)]
 pub struct LocalFiles {
     flags: OFlags,
-    sector_bytes: usize,
+    sector_bytes: AtomicUsize,
     pool: Option<Handle>,
     directory: PathBuf,
     mount: Mount,
@@ -121,16 +122,14 @@ impl LocalFiles {
         let (flags, mount) = (OFlags::DIRECT | OFlags::NOATIME, Mount::of(directory));
         let mut files = LocalFiles {
             flags,
-            sector_bytes: ALIGNMENT,
+            sector_bytes: ALIGNMENT.into(),
             pool,
             directory: directory.to_owned(),
             mount,
         };
         let opened = files.options().append(true).create(true).open(&probe);
-        if let Ok(status) = statx(CWD, &probe, AtFlags::empty(), StatxFlags::DIOALIGN)
-            && status.stx_dio_offset_align > 0
-        {
-            files.sector_bytes = status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize;
+        if let Ok(probe) = &opened {
+            files.sector_bytes = sector_bytes_of(probe).into();
         }
         let _ = fs::remove_file(probe);
         if opened.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::INVAL)) {
@@ -147,6 +146,16 @@ impl LocalFiles {
         let mut options = File::options();
         options.custom_flags(self.flags.bits() as i32).mode(FILE_MODE);
         options
+    }
+}
+
+/// What direct I/O on `file` must be aligned to.
+fn sector_bytes_of(file: &File) -> usize {
+    match statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN) {
+        Ok(status) if status.stx_dio_offset_align > 0 => {
+            status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize
+        }
+        _ => ALIGNMENT,
     }
 }
 
@@ -205,7 +214,7 @@ impl FileSystem for LocalFiles {
     }
 
     fn sector_bytes(&self) -> usize {
-        self.sector_bytes
+        self.sector_bytes.load(Relaxed)
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
@@ -217,6 +226,8 @@ impl FileSystem for LocalFiles {
             }
             _ => Err(error),
         })?;
+        // This may be another disk than the last. Only files that were made here are read from it.
+        self.sector_bytes.fetch_max(sector_bytes_of(&file), Relaxed);
         Ok(Arc::new(file))
     }
 
@@ -253,5 +264,20 @@ impl OpenFile for File {
 
     fn descriptor(self: Arc<Self>) -> Option<Arc<File>> {
         Some(self)
+    }
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use super::*;
+
+    /// To mount a disk takes privileges, so the earlier disk is one with sectors of a byte.
+    #[test]
+    fn a_disk_with_larger_sectors_is_noticed_with_its_first_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = LocalFiles::under(directory.path()).unwrap();
+        let sector_bytes = files.sector_bytes.swap(1, Relaxed);
+        files.create(&directory.path().join("first")).unwrap();
+        assert_eq!(files.sector_bytes(), sector_bytes);
     }
 }

@@ -4,9 +4,11 @@
 //! The cache has begun with no files, so that attempt removes whatever the directory holds. The extent
 //! table is then true of the disk, and nothing has to be reconciled with the attached tenants.
 //!
-//! There is one attempt at a time, so a disk that hangs holds one thread.
+//! There is one attempt at a time, so a disk that hangs holds one thread. Writes wait while the disk
+//! is being opened, so the watchdog sees a disk that hangs then, as it sees any other.
 
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fmt, io};
@@ -14,13 +16,14 @@ use std::{fmt, io};
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::directory::remove_all;
 use crate::io::file_system::{DirectoryId, FileSystem, OpenFile};
 
-/// Writes wait for an attempt until it is this old, which is well within the watchdog's limit.
+/// Writes wait this long for the directory to be emptied, which is well within the watchdog's limit.
+/// A sound disk with many files can take far longer.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// After an attempt has failed, the next waits this many times as long as that took, within a limit.
 const REST_PER_WORK: u32 = 10;
@@ -36,8 +39,8 @@ struct Shared {
     root: PathBuf,
     run: Box<dyn Fn(Work) + Send + Sync>,
     open: Box<dyn Fn() -> io::Result<Files> + Send + Sync>,
-    /// When the last attempt began, and what tells its end. It stays until its rest is over.
-    attempt: Mutex<Option<(Instant, CancellationToken)>>,
+    /// Tells writes to wait no longer for the last attempt. It stays until that one's rest is over.
+    attempt: Mutex<Option<CancellationToken>>,
     disk: OnceLock<Files>,
 }
 
@@ -60,25 +63,36 @@ impl LateFiles {
 }
 
 impl Shared {
-    /// Waits a little for the present attempt, which it begins if there is none.
+    /// Waits for the present attempt, which it begins if there is none.
     async fn join_attempt(self: &Arc<Self>) {
         let begin = || {
-            let attempt = (Instant::now(), CancellationToken::new());
-            tokio::spawn(self.clone().attempt(attempt.clone()));
-            attempt
+            let ended = CancellationToken::new();
+            tokio::spawn(self.clone().attempt(ended.clone()));
+            ended
         };
-        let (began, ended) = self.attempt.lock().get_or_insert_with(begin).clone();
-        let _ = timeout_at(began + PATIENCE, ended.cancelled()).await;
+        let ended = self.attempt.lock().get_or_insert_with(begin).clone();
+        ended.cancelled().await;
     }
 
-    async fn attempt(self: Arc<Self>, (began, ended): (Instant, CancellationToken)) {
-        let (shared, (reply, done)) = (self.clone(), oneshot::channel());
+    async fn attempt(self: Arc<Self>, ended: CancellationToken) {
+        let (began, shared) = (Instant::now(), self.clone());
+        let ((opened, has_opened), (reply, done)) = (oneshot::channel(), oneshot::channel());
         let open = move || {
             let files = (shared.open)()?;
+            let _ = opened.send(());
             remove_all(&*files, &shared.root).map(|()| files)
         };
         (self.run)(Box::new(move || _ = reply.send(open())));
-        match done.await.map_err(io::Error::other).flatten() {
+        let _ = has_opened.await;
+        let mut done = pin!(done);
+        let outcome = match timeout(PATIENCE, &mut done).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                ended.cancel();
+                done.await
+            }
+        };
+        match outcome.map_err(io::Error::other).flatten() {
             Ok(files) => {
                 let _ = self.disk.set(files);
                 ended.cancel();
@@ -166,9 +180,11 @@ mod tests {
 
     use super::*;
     use crate::LocalFiles;
+    use crate::disk::watchdog::Watchdog;
+    use crate::io::queue::{Class, DiskQueue, Request};
 
     #[tokio::test(start_paused = true)]
-    async fn an_attempt_that_hangs_holds_up_no_later_write_and_counts_once_it_ends() {
+    async fn an_attempt_that_hangs_is_a_stall_and_counts_once_it_ends() {
         let (directory, hung) = (TempDir::new().unwrap(), Arc::new(Mutex::new(None)));
         let (root, first, has_begun) =
             (directory.path().to_owned(), hung.clone(), AtomicBool::new(false));
@@ -177,18 +193,20 @@ mod tests {
             true => work(),
         };
         let files = LateFiles::new(root.clone(), run, move || Ok(LocalFiles::under(&root)? as _));
+        let watchdog = Watchdog::new(Handle::current(), Default::default());
+        let queue = DiskQueue::new(files.clone(), watchdog.clone(), Handle::current());
         let write = async || {
             let (own, path, (reply, done)) =
                 (files.clone(), directory.path().join("new"), oneshot::channel());
-            files.run(
-                &Handle::current(),
-                Box::new(move || _ = reply.send(own.create(&path).is_ok())),
-            );
-            done.await.unwrap()
+            let request = Request::new(Class::SmallChange, "t".parse().unwrap(), 0);
+            queue.submit(request, move |_| _ = reply.send(own.create(&path).is_ok()));
+            watchdog.unless(Watchdog::is_stalled, done).await == Some(Ok(true))
         };
+        assert!(!timeout(Duration::from_secs(5), write()).await.unwrap());
+        assert!(watchdog.is_stalled());
         let began = Instant::now();
-        assert!(!write().await && !write().await && !write().await);
-        assert_eq!(began.elapsed(), PATIENCE);
+        assert!(!write().await && !write().await);
+        assert_eq!(began.elapsed(), Duration::ZERO);
 
         hung.lock().take().unwrap()();
         sleep(PATIENCE).await;

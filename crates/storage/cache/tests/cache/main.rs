@@ -7,6 +7,7 @@ mod bundles;
 mod damage;
 mod full_disk;
 mod hanging_disk;
+mod prefetch;
 mod rig;
 mod ring;
 mod scan;

@@ -169,3 +169,28 @@ async fn a_full_disk_that_has_turned_read_only_goes_on_serving_its_files() {
     disk.set(SOUND);
     rig.assert_accounted_for(&[&kept[0], &kept[1]]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_file_stays_open_on_a_disk_that_needs_repair() {
+    let (rig, disk) = rig_with(|_| {});
+    let directory = rig.config.directory.canonicalize().unwrap();
+    let open_files = || {
+        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap();
+        let paths = descriptors.filter_map(|it| it.ok()?.path().read_link().ok());
+        paths.filter(|path| path.starts_with(&directory)).count()
+    };
+    let layer = rig.local(1, SMALL).await;
+    rig.read(&layer, 0).await.unwrap();
+    assert_eq!(open_files(), 1);
+
+    disk.set(Behaviour { is_read_only: true, ..SOUND });
+    rig.local(2, SMALL).await;
+    assert_eq!(open_files(), 0);
+    assert!(!rig.read(&layer, 1).await.unwrap(), "the store was asked");
+    assert_eq!(open_files(), 0);
+
+    disk.set(SOUND);
+    rig.local(3, SMALL).await;
+    rig.read(&layer, 2).await.unwrap();
+    assert_eq!(open_files(), 1);
+}

@@ -32,6 +32,8 @@ const POLL_PERIOD_PER_PLACE: Duration = Duration::from_millis(500);
 const SHORTEST_POLL_PERIOD: Duration = Duration::from_secs(2);
 /// The heat map of a tenant that commits nothing is read this often.
 const HEAT_PERIOD: Duration = Duration::from_secs(60);
+/// A standby makes sure this often that its files are still on the disk.
+const PROBE_PERIOD: Duration = Duration::from_secs(60);
 /// A pass ends after this long, since compaction may have replaced the layers that are left.
 const PASS_LIMIT: Duration = Duration::from_secs(10);
 /// A tenant leaves the list when it fails over to this server, and its attach may come later than that.
@@ -114,8 +116,13 @@ impl Follower {
         let period = || POLL_PERIOD_PER_PLACE * place.load(Relaxed) as u32;
         // The first polls of a long list are spread out too.
         let mut pause = period() / 10;
+        let mut probed_at = Instant::now();
         while unlisted.run_until_cancelled(sleep(pause)).await.is_some() {
             if !self.is_owner() && !self.host.context.flushes_are_behind() {
+                if probed_at.elapsed() >= PROBE_PERIOD {
+                    unlisted.run_until_cancelled(Box::pin(self.forget_lost_files())).await;
+                    probed_at = Instant::now();
+                }
                 Box::pin(self.poll(&unlisted)).await;
             }
             pause = period().max(SHORTEST_POLL_PERIOD);
@@ -125,6 +132,14 @@ impl Follower {
             slot.tenant.wait().await;
         }
         self.hold_only(BTreeMap::new()).await;
+    }
+
+    async fn forget_lost_files(&mut self) {
+        for layer in self.held.values() {
+            if self.host.context.cache.prefetcher().forget_lost_files(layer).await {
+                self.complete = None;
+            }
+        }
     }
 
     fn is_owner(&self) -> bool {

@@ -182,3 +182,19 @@ fn a_standby_that_has_restarted_takes_over_warm() {
         assert_eq!(warm_places(&second, &subject, subject.tip()).await, PLACES);
     });
 }
+
+#[test]
+fn a_standby_whose_files_are_erased_fetches_them_again() {
+    simulate(async {
+        let first = Server::new(setup());
+        let subject = spread_out(&first, "t").await;
+        make_hot(&subject, &PLACES).await;
+        let second = first.neighbour();
+        stand_by(&second, &[&subject]).await;
+        let files = BTreeSet::from_iter(second.local_files());
+        assert_eq!(files.len(), PLACES.len());
+        files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+        sleep(MINUTE + 5 * SECOND).await;
+        assert_eq!(BTreeSet::from_iter(second.local_files()), files);
+    });
+}
