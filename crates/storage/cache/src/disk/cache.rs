@@ -8,7 +8,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{io, mem};
 
@@ -37,11 +36,6 @@ use crate::metrics::Metrics;
 const SMALL_READ_BYTES: u64 = 256 << 10;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
-/// A disk *crawls* if one extent of a compaction takes it this long. Appends are refused if compaction
-/// falls too far behind, so one that is late goes round such a disk, as it would round one that hangs.
-const CRAWLING_WRITE: Duration = Duration::from_secs(4);
-/// It tries the disk again after this long, and so spends about a tenth of its time on such tries.
-const REST_AFTER_CRAWL: Duration = Duration::from_secs(36);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
 /// A spare goes after one to two of these, since it may hold pages of a tenant that has been deleted.
 const SPARE_LIFE: Duration = Duration::from_secs(25);
@@ -74,7 +68,6 @@ pub struct DiskCache {
     /// One is added only under that lock, and so not once its removal has begun.
     readable: SharedMap<ExtentKey, Arc<ExtentFile>>,
     failed_at: Mutex<Option<Instant>>,
-    crawled_at: Mutex<Option<Instant>>,
     /// Whether a task is removing old spares.
     is_expiring: Mutex<bool>,
     /// Whether a task is removing the files that failed writes have left.
@@ -97,7 +90,6 @@ impl DiskCache {
             disk: Arc::new(disk),
             readable: shared_map(open_files),
             failed_at: Mutex::new(None),
-            crawled_at: Mutex::new(None),
             is_expiring: Mutex::default(),
             is_tidying: Mutex::default(),
             background,
@@ -292,41 +284,10 @@ impl DiskCache {
         }
     }
 
-    /// Runs a step of a write, but drops it if the disk stalls, or crawls under a compaction that is late.
-    async fn unless_given_up<T>(
-        &self,
-        request: &Request,
-        step: impl Future<Output = T>,
-    ) -> Option<T> {
-        let crawls = async {
-            loop {
-                if self.queue.is_compaction_late.load(Relaxed) {
-                    let mut crawled_at = self.crawled_at.lock();
-                    if crawled_at.is_some_and(|at| at.elapsed() < REST_AFTER_CRAWL) {
-                        break;
-                    }
-                    if request.since.elapsed() >= CRAWLING_WRITE {
-                        *crawled_at = Some(Instant::now());
-                        break;
-                    }
-                }
-                sleep(TICK).await;
-            }
-            self.metrics.skipped_write_bytes.inc_by(request.bytes);
-        };
-        tokio::select! {
-            biased;
-            () = crawls, if matches!(request.class, Class::Compaction) => None,
-            done = self.unless_stalled(step) => done,
-        }
-    }
-
     async fn put(self: &Arc<Self>, request: &Request, key: ExtentKey, data: Bytes) -> bool {
         let bytes = data.len() as u64;
-        while let Some(site) = self
-            .unless_given_up(request, self.make_room(&request.tenant, key, bytes))
-            .await
-            .flatten()
+        while let Some(site) =
+            self.unless_stalled(self.make_room(&request.tenant, key, bytes)).await.flatten()
         {
             let joins_a_bundle = site.neighbour.is_some();
             let Some(written) = self.write(site, data.clone(), request.clone()).await else {
@@ -402,8 +363,8 @@ impl DiskCache {
         request: Request,
     ) -> Option<io::Result<()>> {
         let (key, data) = (site.file.key, Arc::new(Payload::new(data)));
-        let mut write = Box::pin(self.clone().write_payload(site, data.clone(), request.clone()));
-        let written = self.unless_given_up(&request, &mut write).await;
+        let mut write = Box::pin(self.clone().write_payload(site, data.clone(), request));
+        let written = self.unless_stalled(&mut write).await;
         if written.is_none() {
             data.withdraw();
             self.extent_table().abandon_write(key);

@@ -44,9 +44,6 @@ const RESERVE: usize = 8;
 const MAX_QUEUED: usize = 16_384;
 /// A read is slow if it is in flight at two looks that are this far apart.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
-/// A read that is in flight for so many looks, a second, shows a device that is far slower than the store.
-/// A flood of reads does not cause that, since those wait in the queue and not in the device.
-const MOST_LOOKS: u32 = 20;
 
 thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
 
@@ -104,7 +101,7 @@ struct InFlight {
     opened: Arc<File>,
     transfer: Transfer,
     _counted: Charge,
-    looks: u32,
+    has_been_seen: bool,
     /// Set once it is slow.
     call: Option<Call>,
     span: AlignedBuffer,
@@ -272,7 +269,7 @@ impl Ring {
             opened,
             _counted: transfer.opener.queue().count_read(),
             transfer,
-            looks: 0,
+            has_been_seen: false,
             call: None,
             span,
             reply: Some(reply),
@@ -284,18 +281,17 @@ impl Ring {
         self.must_ring = true;
     }
 
-    /// Tells the watchdog of slow reads. If the disk has stalled or crawls, all who wait go round it.
+    /// Tells the watchdog of slow reads. If the disk has stalled, all who wait go round it.
     fn look_for_slow_reads(&mut self) {
         // The kernel leaves entries behind if it is short of memory.
         self.must_ring = !self.uring.submission().is_empty();
         self.hand_out_completed();
         for (_, read) in &mut self.in_flight {
             let watchdog = read.transfer.opener.queue().watchdog();
-            read.looks = read.looks.saturating_add(1);
-            if read.looks > 1 {
+            if std::mem::replace(&mut read.has_been_seen, true) {
                 read.call.get_or_insert_with(|| watchdog.begin(Lane::Reads));
             }
-            if watchdog.have_reads_stalled() || read.looks > MOST_LOOKS {
+            if watchdog.have_reads_stalled() {
                 (read.reply, self.queue) = (None, FairQueue::default());
             }
         }

@@ -191,28 +191,3 @@ fn the_submitter_carries_out_the_reads_of_a_ring() {
         assert!(scene.ring.is_finished() || after[1] > before[1]);
     });
 }
-
-/// An empty pipe in place of the file keeps reads in flight.
-#[test]
-fn reads_go_round_a_disk_that_crawls_although_it_has_not_stalled() {
-    on_a_ring(async |scene| {
-        if scene.busy_pool.take().is_none() {
-            return;
-        }
-        let rig = Rig::new();
-        let layer = rig.local(2, SMALL).await;
-        let table = rig.cache.table_cached(&layer).unwrap();
-        let path = rig.files().pop().unwrap();
-        std::fs::remove_file(&path).unwrap();
-        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
-        let writer = File::options().read(true).write(true).open(&path).unwrap();
-        pause();
-        let read = |number| rig.cache.blocks(&layer, &table, number..number + 1);
-        let outcomes = join_all((0..SMALL as u32).map(read)).await;
-        assert!(outcomes.into_iter().all(|it| it.unwrap().waited_on_store));
-        assert!(!rig.cache.is_disk_stalled());
-        tokio::time::resume();
-        drop(writer);
-        rig.cache.evict(&layer).await;
-    });
-}

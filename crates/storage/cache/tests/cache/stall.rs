@@ -194,24 +194,3 @@ async fn no_file_stays_open_on_a_disk_that_needs_repair() {
     rig.read(&layer, 2).await.unwrap();
     assert_eq!(open_files(), 1);
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_late_compaction_goes_round_a_disk_that_crawls_and_comes_back_to_it() {
-    let (rig, disk) = rig_with(|_| {});
-    rig.cache.set_compaction_late(true);
-    disk.set(Behaviour { service_time: Duration::from_secs(2), ..SOUND });
-    let made = async {
-        let layers = join_all((1..9).map(|number| rig.local(number, SMALL))).await;
-        rig.local(9, LARGE).await;
-        layers
-    };
-    let mut layers = in_time(made).await;
-    assert!(!rig.cache.is_disk_stalled());
-
-    disk.set(SOUND);
-    settle().await;
-    let later = rig.local(10, SMALL).await;
-    assert_eq!(rig.cache.local_bytes(&later), later.bytes);
-    layers.push(later);
-    rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
-}
