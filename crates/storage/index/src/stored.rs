@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::errors::{Corruption, IndexError, MARKED_DAMAGED, Required};
 use crate::index::{
-    Chunk, ChunkRef, Header, Index, IndexBudget, LayerMap, NoRoom, Root, decode_chunk, decode_root,
-    first_number_after_loss,
+    Chunk, ChunkRef, Header, Index, IndexBudget, LayerMap, NoRoom, Root, Succession, decode_chunk,
+    decode_root, first_number_after_loss,
 };
 use crate::keys;
 
@@ -71,6 +71,11 @@ impl<'a> Indexes<'a> {
     pub(crate) fn unused(self) -> Root {
         Root::empty(Header {
             number: self.first_number() - 1,
+            // The former cluster may have used the name after its backup. This generation is a time.
+            succession: Succession {
+                deleted_unix_ms: self.store.first_generation().0,
+                ..Succession::default()
+            },
             ..Header::unused(self.tenant.clone())
         })
     }

@@ -412,3 +412,19 @@ async fn a_name_that_an_adoption_leaves_vacant_passes_on_the_tokens_issued_since
         .deleted_unix_ms;
     assert!((before..=store.unix_ms()).contains(&vacated), "{vacated}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_the_adopted_backup_lacks_takes_no_token_of_the_former_cluster() {
+    let site = Site::new(1, 1).await;
+    site.back_up().await;
+    let store = site.vault.store();
+    let before = store.unix_ms();
+    let cluster_id = adopt(&store, VAULT, None).await.unwrap().id;
+    check_label(&store, &Membership { cluster_id, url: VAULT, name: None }).await.unwrap();
+    let (name, generation) = ("younger".parse().unwrap(), tidewell_types::Generation(1 << 50));
+    let attached = tidewell_index::attach(&store, &name, generation, Default::default()).await;
+    let create = tidewell_index::TenantChange::Create(Default::default());
+    let created = attached.unwrap().change(create, None).await.unwrap();
+    let from = created.index().header().succession.tokens_from_unix_ms;
+    assert!((before..=store.unix_ms()).contains(&from), "{from}");
+}
