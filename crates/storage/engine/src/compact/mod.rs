@@ -39,8 +39,9 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 use self::beside::Beside;
 use self::job::FirstTurn;
 pub use self::plan::{Demand, TopSizes};
-use self::plan::{Plan, plan_around, plan_thorough};
+use self::plan::{Plan, plan_around, plan_thorough, plan_unwritten_branch};
 use self::requester::Requester;
+use crate::gc::retention::expire_now;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
 
@@ -76,6 +77,7 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
 
 /// Makes images at `tip`, which is durable, merges small files, and drops what has expired.
 pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result<(), Error> {
+    expire_now(&attachment).await?;
     // The answer does not wait for a merge that is still running beside the last step.
     let (answer, answered) = oneshot::channel();
     drop(attachment.spawn(|attachment| async move {
@@ -111,14 +113,17 @@ fn next_plan(attachment: &Attachment) -> Option<Plan> {
 
 fn plan_for_horizon(attachment: &Attachment, view: &View, horizon: Lsn) -> Option<Plan> {
     let (strata, layer_bytes) = (view.compactable(), attachment.layer_bytes());
+    if view.index.is_unwritten_branch() {
+        let is_sound = attachment.damage.to_avoid().is_none();
+        return plan_unwritten_branch(strata, horizon)
+            .filter(|plan| is_sound || matches!(plan, Plan::Collect(_)));
+    }
     let demand = attachment.demand();
     match attachment.damage.to_avoid() {
         Some((damaged, _)) => plan_around(strata, horizon, layer_bytes, demand, damaged),
         None => plan::plan(strata, horizon, layer_bytes, demand),
     }
     .or_else(|| uncut::plan(attachment, view))
-    // A branch copies nothing until it has log of its own. What it inherits never holds its log back.
-    .filter(|plan| matches!(plan, Plan::Collect(_)) || !view.index.is_unwritten_branch())
 }
 
 async fn compact_once(attachment: &Attachment) -> Result<(), Error> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidewell_index::Edit;
 use tidewell_types::Error;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::sweep::sweep_once_through;
@@ -21,16 +22,36 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(60 * 60);
 
 /// A standing job. It sleeps without a timer while no index is retired.
 pub async fn expire_retired_indexes(attachment: Arc<Attachment>) -> Result<(), Error> {
+    let expired = Notify::new();
+    // A sweep may fail or hang for long, and must not hold up the next expiry.
+    let sweep_after_each = async {
+        loop {
+            expired.notified().await;
+            Box::pin(sweep_once_through(&attachment, &expired)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        ended = expire_when_due(&attachment, &expired) => ended,
+        never = sweep_after_each => never,
+    }
+}
+
+async fn expire_when_due(attachment: &Attachment, expired: &Notify) -> Result<(), Error> {
     let mut commits = attachment.commits();
     loop {
-        match first_expiry_seconds(&attachment) {
-            Some(expiry_seconds) => Box::pin(expire_or_wait(&attachment, expiry_seconds)).await?,
+        match first_expiry_seconds(attachment) {
+            Some(seconds) => Box::pin(expire_or_wait(attachment, seconds, expired)).await?,
             None => drop(commits.changed().await),
         }
     }
 }
 
-async fn expire_or_wait(attachment: &Attachment, expiry_seconds: u64) -> Result<(), Error> {
+async fn expire_or_wait(
+    attachment: &Attachment,
+    expiry_seconds: u64,
+    expired: &Notify,
+) -> Result<(), Error> {
     let leader_seconds = attachment.context.leader_unix_ms.load(Relaxed) / 1000;
     if leader_seconds < expiry_seconds {
         // Until the first heartbeat is answered, nothing is known of how long is left.
@@ -43,7 +64,7 @@ async fn expire_or_wait(attachment: &Attachment, expiry_seconds: u64) -> Result<
         let overdue = Duration::from_secs(leader_seconds - expiry_seconds + 1);
         sleep(REVIEW_PERIOD.min(overdue)).await;
     } else {
-        sweep_once_through(attachment).await;
+        expired.notify_one();
     }
     Ok(())
 }

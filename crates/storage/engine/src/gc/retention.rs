@@ -35,6 +35,15 @@ pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error>
     }
 }
 
+/// Moves the horizon as far as the retention allows, without waiting for the next step.
+pub async fn expire_now(attachment: &Attachment) -> Result<(), Error> {
+    let due = attachment.reader.view.load().index.retention_horizon_now(&attachment.context.store);
+    if due > attachment.progress().horizon {
+        Box::pin(attachment.commit(Edit::default())).await?;
+    }
+    Ok(())
+}
+
 /// Whether history has expired, or has aged by more than a change of owner should forget.
 fn needs_commit(attachment: &Attachment) -> bool {
     let index = &attachment.reader.view.load().index;

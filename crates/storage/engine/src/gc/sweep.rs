@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tidewell_index::{Edit, SweepError, Swept};
 use tidewell_types::Error;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::state::attachment::Attachment;
 
@@ -54,13 +55,14 @@ async fn sweep_until_done(attachment: &Attachment) {
 }
 
 /// Repeats a sweep until one has run to its end, and leaves what that could not remove to the standing
-/// job. A locked object may stay for years, and must not hold up the caller.
-pub async fn sweep_once_through(attachment: &Attachment) {
+/// job. A locked object may stay for years, and must not hold up the caller. `hurry` ends the pause
+/// after a failure.
+pub async fn sweep_once_through(attachment: &Attachment, hurry: &Notify) {
     loop {
         match sweep_what_can_go(attachment).await {
             Ok(Swept { hindrance: None, .. }) => return,
             Ok(_) => return attachment.wake.sweeper.notify_one(),
-            Err(_) => sleep(stretched(attachment, AFTER_FAILURE)).await,
+            Err(_) => _ = timeout(stretched(attachment, AFTER_FAILURE), hurry.notified()).await,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Dropped pages read as zeros at once, and their bytes leave the bucket when the horizon passes.
 //! `random.rs` mixes drops with everything else.
 
+mod branch;
 mod full;
 mod repeated;
 

@@ -1,11 +1,11 @@
 //! Settings change only at the version that is expected, and retired indexes expire by a commit.
 
 use tidewell_index::{AttachOptions, TenantChange, attach};
-use tidewell_types::{ErrorCode, Generation, TenantSettings};
+use tidewell_types::{ErrorCode, Generation, Retention, TenantSettings};
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, Server, Setup, simulate, simulate_for};
+use crate::server::{HOUR, MINUTE, Server, Setup, simulate, simulate_for};
 
 #[test]
 fn of_two_changes_that_expect_one_version_the_second_conflicts_even_after_a_move() {
@@ -84,5 +84,62 @@ fn a_tenant_with_a_retired_index_leaks_nothing_and_makes_no_request_while_it_is_
         server.bucket.take_log();
         pass_hours(&server, 6, 0).await;
         assert_eq!(server.bucket.take_log().len(), 0);
+    });
+}
+
+#[test]
+fn a_failed_sweep_delays_neither_the_next_expiry_nor_its_sweep() {
+    simulate_for(100 * HOUR, async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..4).await;
+        checked.flush().await;
+        let key = checked.tenant.layers()[0].layer.key();
+        checked.tenant.pin().await.unwrap();
+        sleep(5 * MINUTE).await;
+        checked.tenant.pin().await.unwrap();
+        checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+        checked.compact().await;
+        let pass_minutes = async |minutes| {
+            for _ in 0..6 * minutes {
+                server.host.note_leader_clock(server.bucket.seconds() * 1000);
+                sleep(MINUTE / 6).await;
+            }
+        };
+        let retired = || checked.tenant.index().header().retired.len();
+        pass_minutes(24 * 60 - 6).await;
+        // The sweep after the first expiry cannot tell what the second pin names.
+        let damaged = Vec::from_iter(server.bucket.keys().into_iter().filter_map(|key| {
+            Some((server.bucket.object(&key).filter(|_| key.starts_with("index"))?, key))
+        }));
+        damaged.iter().for_each(|(_, key)| server.bucket.plant(key, vec![0; 9]));
+        pass_minutes(3).await;
+        assert_eq!(retired(), 1);
+        damaged.into_iter().for_each(|(bytes, key)| server.bucket.plant(&key, bytes));
+        pass_minutes(5).await;
+        assert_eq!((retired(), server.bucket.object(&key).is_some()), (0, false));
+    });
+}
+
+#[test]
+fn a_requested_compaction_collects_what_a_shortened_retention_has_let_expire() {
+    simulate_for(100 * HOUR, async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        let retain = |hours: u64| TenantSettings {
+            retention: Retention::Seconds(hours * 3600),
+            ..Default::default()
+        };
+        checked.tenant.configure(retain(50), None).await.unwrap();
+        for _ in 0..5 {
+            checked.fill(0..20).await;
+            checked.flush().await;
+        }
+        let bytes = checked.tenant.index().map().bytes();
+        sleep(20 * HOUR).await;
+        checked.tenant.configure(retain(10), None).await.unwrap();
+        checked.compact().await;
+        assert!(checked.tenant.index().map().bytes() < bytes / 2);
+        checked.check_at(checked.tip()).await;
     });
 }
