@@ -220,7 +220,11 @@ impl Deleter {
             if keys.is_empty() {
                 self.0.released.has_keys.notified().await;
             } else {
-                self.0.store.delete(None, &keys).await;
+                let objects = keys.iter().filter_map(|key| keys::parse_object(key));
+                let mut tenants = Vec::from_iter(objects.map(|it| it.namespace.tenant.clone()));
+                tenants.sort();
+                tenants.dedup();
+                self.0.store.delete_shared(&tenants, &keys).await;
             }
         }
     }

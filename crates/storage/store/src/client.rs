@@ -278,6 +278,10 @@ impl Store {
         Ok(slot)
     }
 
+    pub(crate) fn count_attempt(&self, tenant: &TenantName) {
+        self.0.request_counts.record(tenant);
+    }
+
     /// Gives one admitted request its time, and records how it went.
     pub(crate) async fn attempt<T>(
         &self,
@@ -286,7 +290,7 @@ impl Store {
         reply: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         let (outage, started) = (self.outage(request), Instant::now());
-        request.tenant.inspect(|tenant| self.0.request_counts.record(tenant));
+        request.tenant.inspect(|tenant| self.count_attempt(tenant));
         // A request that vanished into an outage must not keep its long deadline afterwards.
         let overtaken = async {
             outage.ended().await;

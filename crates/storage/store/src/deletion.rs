@@ -16,9 +16,23 @@ impl Store {
     /// Deletes objects that no index can name, however long the store takes to answer. Returns the keys
     /// that it refused several times, as it does for a locked object, so that those hold up no others.
     pub async fn delete(&self, tenant: Option<&TenantName>, keys: &[String]) -> Vec<String> {
+        self.delete_counted(tenant, &[], keys).await
+    }
+
+    /// As [`Store::delete`], for a batch that several tenants share. Each attempt counts for each of them.
+    pub async fn delete_shared(&self, sharers: &[TenantName], keys: &[String]) -> Vec<String> {
+        self.delete_counted(None, sharers, keys).await
+    }
+
+    async fn delete_counted(
+        &self,
+        tenant: Option<&TenantName>,
+        sharers: &[TenantName],
+        keys: &[String],
+    ) -> Vec<String> {
         let mut refused = Vec::new();
         for batch in keys.chunks(DELETE_BATCH_KEYS) {
-            let Err(why) = self.delete_batch(tenant, batch).await else { continue };
+            let Err(why) = self.delete_batch(tenant, sharers, batch).await else { continue };
             let left = if let Failure::NotDeleted { keys, .. } = &why { keys } else { batch };
             if refused.is_empty() {
                 tracing::warn!(key = left.first(), %why, "the store refuses to delete some objects");
@@ -32,13 +46,14 @@ impl Store {
     pub(crate) async fn delete_batch(
         &self,
         tenant: Option<&TenantName>,
+        sharers: &[TenantName],
         batch: &[String],
     ) -> Result<(), Failure> {
-        let mut outcome = self.send_deletion(tenant, batch).await;
+        let mut outcome = self.send_deletion(tenant, sharers, batch).await;
         for failures in 1..DELETE_ATTEMPTS {
             let Err(Failure::NotDeleted { keys, .. }) = &outcome else { break };
             self.pause(failures).await;
-            outcome = self.send_deletion(tenant, keys).await;
+            outcome = self.send_deletion(tenant, sharers, keys).await;
         }
         outcome
     }
@@ -46,11 +61,16 @@ impl Store {
     async fn send_deletion(
         &self,
         tenant: Option<&TenantName>,
+        sharers: &[TenantName],
         batch: &[String],
     ) -> Result<(), Failure> {
         let request = Request::chore(Operation::Delete, tenant, &batch[0], Tries::UntilDenied);
         // The store does a piece of work for each key, so a batch is given time like a transfer.
         let request = Request { bytes: 4096 * batch.len() as u64, ..request };
-        self.send(request, || self.bucket().delete(batch)).await
+        let attempt = || {
+            sharers.iter().for_each(|sharer| self.count_attempt(sharer));
+            self.bucket().delete(batch)
+        };
+        self.send(request, attempt).await
     }
 }

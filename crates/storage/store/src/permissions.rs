@@ -42,7 +42,7 @@ impl Store {
                 outcome => outcome.map(Some),
             }
         };
-        let delete = || self.delete_batch(None, std::slice::from_ref(key));
+        let delete = || self.delete_batch(None, &[], std::slice::from_ref(key));
         let (listed, read, written, uploads, deleted) = tokio::join!(
             self.list_page_as(request(Operation::List), None, Some(1)),
             self.get(request(Operation::Get), 0),

@@ -271,7 +271,7 @@ impl Store {
         let keys = [format!("{LISTING_PREFIX}{:032x}", self.nonce())];
         let put = || self.bucket().put(&keys[0], BODY.into(), Condition::None);
         self.send(probe(Operation::Put, Tries::UntilDenied), put).await?;
-        self.delete_batch(None, &keys).await
+        self.delete_batch(None, &[], &keys).await
     }
 
     async fn prove_abort(&self) -> Result<(), Failure> {

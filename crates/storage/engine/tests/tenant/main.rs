@@ -58,6 +58,7 @@ mod times;
 mod tip;
 mod turns;
 mod upgrade;
+mod usage;
 mod verify;
 mod warming;
 mod write_through;
