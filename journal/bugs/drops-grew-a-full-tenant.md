@@ -33,3 +33,13 @@ pages still pass. The 29 repetitions now add 2 KB. See [the design](../one-check
 A wasteful drop is refused only after its upload, which is then deleted. The run is not stored. So
 after a change of owner, a tenant can waste another MiB, and write zeros once more for the pages
 that it has dropped since its last images. A writer cannot cause a change of owner.
+
+## Why a full tenant cannot take every drop
+
+`lsn-at` is exact, so each dated entry's position and time must be stored until the horizon passes it.
+The writer chooses both, and can make them incompressible. So no store of bounded size can take such
+entries without end, even if they empty no page. Either the limit, the exact times or those drops
+must give way, and only the refusal of the drops harms nobody else and gives no wrong answer.
+
+The allowance is stricter than that argument needs. Most of the waste of a small append is its layer's
+fixed size, which a merge frees later, and which is not given back.

@@ -568,12 +568,13 @@ impl Tenant {
                 )));
             }
             let edit = Edit { settings: Some(settings), ..Edit::default() };
-            let limits_before = committer.index().settings().limits;
+            let before = committer.index().settings().limits;
             attachment.commit_with(&mut committer, edit, || ()).await?;
-            if settings.limits != limits_before {
-                attachment.read_rate.reset();
-                attachment.log_rate.reset();
-            }
+            let after = settings.limits;
+            attachment.read_rate.change_limit(before.reads_per_second, after.reads_per_second);
+            attachment
+                .log_rate
+                .change_limit(before.log_bytes_per_second, after.log_bytes_per_second);
             Ok(())
         };
         self.0.spawn(configure).await

@@ -9,6 +9,8 @@ use tidewell_resources::Clocks;
 
 use crate::compact::buffers::{FULL_JOB_BYTES, LEAST_JOB_BYTES};
 
+pub const DEFAULT_MAX_UNDURABLE_BYTES: u64 = 3_900_000_000;
+
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
 /// What layers that wait for the store leave to the cache, to waiting reads and to the process itself.
@@ -81,7 +83,7 @@ impl Config {
                 .clamp(memtable_memory_bytes, divided + divided / 16),
             memtable_memory_bytes,
             write_through_memory_bytes: memory_bytes / 16,
-            max_undurable_bytes: 3_900_000_000,
+            max_undurable_bytes: DEFAULT_MAX_UNDURABLE_BYTES,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,
             inline_layer_bytes: MOST_INLINE_BYTES,

@@ -1,6 +1,6 @@
 //! The state of an append that is being [written through](crate::write::write_through).
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ pub struct PendingAppend {
     pub uploading: Arc<()>,
     /// How many layers those uploads have ended.
     pub layers: Arc<AtomicUsize>,
+    /// What its parts store. Each counts as its log until its upload has ended.
+    pub stored_bytes: Arc<AtomicU64>,
     /// When its writer last made a request, or was seen waiting for the tenant's rate.
     pub heard_at: Instant,
     /// When the last request arrived that could begin the commit, in Unix milliseconds.
@@ -85,6 +87,7 @@ impl PendingAppend {
             uploads,
             uploading: Arc::default(),
             layers: Arc::default(),
+            stored_bytes: Arc::default(),
             heard_at: Instant::now(),
             received_ms: 0,
             ready: None,

@@ -31,9 +31,14 @@ impl RateLimiter {
         delay.is_zero().then(|| bucket.take(cost(amount, per_second), now)).ok_or(delay)
     }
 
-    /// Forgives what was charged under an earlier limit.
-    pub fn reset(&self) {
-        *self.0.lock() = TokenBucket::default();
+    /// Lets a higher limit pay the debt off sooner. A lower one leaves the wait as it is, or a second's
+    /// burst under the old limit could stop the tenant for days.
+    pub fn change_limit(&self, before: Option<NonZeroU64>, after: Option<NonZeroU64>) {
+        let (mut bucket, now) = (self.0.lock(), Instant::now());
+        let debt = std::mem::take(&mut *bucket).delay(Duration::ZERO, now);
+        if let Some((before, after)) = before.zip(after) {
+            bucket.take(debt.mul_f64((before.get() as f64 / after.get() as f64).min(1.0)), now);
+        }
     }
 }
 

@@ -17,6 +17,8 @@ use tidewell_index::{Edit, Index};
 use tidewell_resources::{Charge, Meter};
 use tidewell_types::{Lsn, PAGE_BYTES};
 
+use crate::shared::config::DEFAULT_MAX_UNDURABLE_BYTES;
+
 /// The most that a cut stores: a page, in a block of its own.
 const CUT_BYTES: u64 = PAGE_BYTES as u64 + 128;
 
@@ -33,16 +35,21 @@ pub struct SizeLimit {
     /// The memtables' part of that, by the position that each starts from.
     memtable_cuts: BTreeMap<Lsn, Charge>,
     durable: Lsn,
+    /// This owner acknowledges no more log than this beyond the durable offset.
+    max_undurable_bytes: u64,
 }
 
 impl SizeLimit {
-    /// For the attachment that begins with `index`. No owner holds over `max_undurable_bytes`.
+    /// For the attachment that begins with `index`. Its owner holds at most `max_undurable_bytes`.
     pub fn new(index: &Index, max_undurable_bytes: u64) -> SizeLimit {
         let (header, stored_bytes) = (index.header(), index.settings().limits.stored_bytes);
-        let mut limit = SizeLimit::default();
+        let mut limit = SizeLimit { max_undurable_bytes, ..SizeLimit::default() };
         if header.incarnation.0 != header.generation.0 {
             let room = stored_bytes.map_or(0, |limit| room_bytes(index, limit));
-            let promised = header.promised_log_bytes.max(room).min(max_undurable_bytes);
+            // Earlier versions recorded all the room, however little log they could hold.
+            let most_bytes = max_undurable_bytes.max(DEFAULT_MAX_UNDURABLE_BYTES);
+            let promised =
+                header.promised_log_bytes.min(most_bytes).max(room.min(max_undurable_bytes));
             limit.inherited_offset = header.usage.log_bytes.saturating_add(promised);
         }
         limit.follow(index);
@@ -102,7 +109,9 @@ impl SizeLimit {
         }
         let begun = self.ingested_offset.saturating_add(is_inserting.into());
         let durable_offset = index.header().usage.plus(edit.used).log_bytes;
-        self.end_offset.unwrap_or(0).max(begun).saturating_sub(durable_offset)
+        let reach =
+            durable_offset.saturating_add(self.max_undurable_bytes).max(self.inherited_offset);
+        self.end_offset.unwrap_or(0).min(reach).max(begun).saturating_sub(durable_offset)
     }
 
     /// Takes note of a committed index.

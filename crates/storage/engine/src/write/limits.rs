@@ -5,6 +5,7 @@
 //! since what they store is not known until they have been written.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_types::{Error, Mark, TenantLimits};
@@ -20,7 +21,7 @@ use crate::write::flush::flush_through;
 const MOST_UNSWEPT_APPENDS: u32 = 2;
 /// How often a part that waits for the rate shows that its writer is still there.
 const RATE_POLL: Duration = Duration::from_secs(1);
-const SWEEP_POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(50);
 
 pub fn limits_of(attachment: &Attachment) -> TenantLimits {
     attachment.reader.view.load().index_load.limits
@@ -43,7 +44,10 @@ pub async fn check_limits(
         // Anything may have changed during a wait, so each is followed by all checks again.
         while is_next(&attachment.writer.log.lock(), previous, part) {
             if !part.has_only_drops {
-                check_size_after_parts(attachment, part)?;
+                if !check_size_after_parts(attachment, part)? {
+                    pause_until("the earlier parts must be uploaded", attachment, deadline).await?;
+                    continue;
+                }
                 check_size(attachment, previous, deadline).await?;
             }
             if !(wait_for_rate(attachment, part, deadline).await?
@@ -106,14 +110,22 @@ async fn wait_for_sweep(attachment: &Attachment, deadline: Instant) -> Result<bo
     if attachment.writer.log.lock().unswept_appends < MOST_UNSWEPT_APPENDS {
         return Ok(false);
     }
+    pause_until("the uploads of unfinished appends must be deleted", attachment, deadline).await?;
+    Ok(true)
+}
+
+/// Pauses briefly for what is `awaited`, or refuses the append if its deadline has passed.
+async fn pause_until(
+    awaited: &str,
+    attachment: &Attachment,
+    deadline: Instant,
+) -> Result<(), Error> {
     attachment.check_live()?;
     if Instant::now() >= deadline {
-        return Err(Error::overloaded(
-            "under the limit stored_bytes, the uploads of unfinished appends must be deleted first",
-        ));
+        return Err(Error::overloaded(format!("under the limit stored_bytes, {awaited} first")));
     }
-    sleep_until(deadline.min(Instant::now() + SWEEP_POLL)).await;
-    Ok(true)
+    sleep_until(deadline.min(Instant::now() + POLL)).await;
+    Ok(())
 }
 
 /// Only log that is taken is charged, so a retry costs the tenant nothing.
@@ -123,14 +135,21 @@ pub fn charge_log(attachment: &Attachment, log_bytes: u64) {
     }
 }
 
-/// Gives up the entry that `part` continues, if its earlier parts have used up the tenant's room.
-fn check_size_after_parts(attachment: &Attachment, part: &CheckedPart) -> Result<(), Error> {
+/// Gives up the entry that `part` continues, if its earlier parts have used up the tenant's room. Gives
+/// false if only the end of their uploads will tell.
+fn check_size_after_parts(attachment: &Attachment, part: &CheckedPart) -> Result<bool, Error> {
     let Log { written_through, size_limit, .. } = &mut *attachment.writer.log.lock();
-    let pending = written_through.as_ref().filter(|it| it.part_before(part.part).is_some());
-    let Some(pending) = pending else { return Ok(()) };
-    let taken_bytes = pending.parts.iter().map(|it| it.log_bytes).sum();
+    let pending = written_through.as_mut().filter(|it| it.part_before(part.part).is_some());
+    let Some(pending) = pending else { return Ok(true) };
+    // Unlike a look at the count, this also orders the load after the uploads' last writes.
+    let is_uploading = Arc::get_mut(&mut pending.uploading).is_none();
+    let taken_bytes = pending.stored_bytes.load(Relaxed);
     if size_limit.has_room_after(taken_bytes) {
-        return Ok(());
+        return Ok(true);
+    }
+    if is_uploading {
+        pending.heard_at = Instant::now();
+        return Ok(false);
     }
     if size_limit.waits_for_cuts(taken_bytes) {
         return Err(merge_must_end());

@@ -1,6 +1,7 @@
 //! When log is flushed, when ingest is held back, and that no limit or neighbour stops a tenant.
 
 mod cuts;
+mod successors;
 
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};

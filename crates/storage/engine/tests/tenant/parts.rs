@@ -10,6 +10,7 @@ use tidewell_types::{Digest, Entry, Error, ErrorCode, Lsn, MAX_PARTS, Mark, Page
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
+use crate::model::Changes;
 use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, simulate, simulate_for};
 
 /// An entry that continues a log, cut into parts.
@@ -24,11 +25,17 @@ impl InParts {
     /// Each part has an image and a later change for its pages, in descending order.
     fn of(checked: &mut Checked, pages: impl IntoIterator<Item = Range<u64>>) -> InParts {
         let previous = checked.end();
+        let changes = pages.into_iter().map(|pages| {
+            let images = checked.images(pages.clone().rev().filter(|page| page % 3 == 0));
+            [images, checked.deltas(pages.rev())].concat().concat()
+        });
+        InParts::after(previous, changes)
+    }
+
+    fn after(previous: Mark, changes: impl Iterator<Item = Changes>) -> InParts {
         let mut whole = Entry { lsn: Lsn(previous.lsn.0 + 5), changes: Vec::new() };
         let (mut parts, mut after) = (Vec::new(), previous.digest);
-        for (number, pages) in (0..).zip(pages) {
-            let images = checked.images(pages.clone().rev().filter(|page| page % 3 == 0));
-            let changes = [images, checked.deltas(pages.rev())].concat().concat();
+        for (number, changes) in (0..).zip(changes) {
             let (part, mut encoded) = (Entry { lsn: whole.lsn, changes }, Vec::new());
             part.encode(&mut encoded).unwrap();
             whole.changes.extend(part.changes);

@@ -158,7 +158,14 @@ fn take(
         pending.failure.clone(),
         pending.layers.clone(),
     );
-    let upload = attachment.context.background.spawn(async move { (upload.await, held).0 });
+    let stored_bytes = pending.stored_bytes.clone();
+    stored_bytes.fetch_add(part.log_bytes, Relaxed);
+    let upload = attachment.context.background.spawn(async move {
+        let _held = held;
+        let uploaded = upload.await?;
+        stored_bytes.fetch_sub(part.log_bytes.saturating_sub(uploaded.stratum.bytes()), Relaxed);
+        Some(uploaded)
+    });
     pending.parts.push(part);
     charge_log(attachment, part.log_bytes);
     // The receiver is gone only if the attachment has ended.

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use tidewell_types::{ErrorCode, TenantLimits, TenantSettings};
+use tidewell_types::{Change, ErrorCode, PAGE_BYTES, PageNo, TenantLimits, TenantSettings};
 use tokio::time::{Instant, sleep};
 
 use super::InParts;
@@ -159,4 +159,56 @@ fn abandoned_parts_are_deleted_soon_after_an_outage_or_a_change_of_owner() {
             assert_eq!(stored_layers(&server), 0);
         });
     }
+}
+
+#[test]
+fn a_change_of_limits_shortens_a_wait_only_as_far_as_the_rate_has_risen() {
+    for (rate, share) in [(50, 1), (100, 1), (400, 4)] {
+        simulate(async {
+            let server = Server::new(Setup::manual());
+            let mut checked = limited(&server, rate_of(100)).await;
+            let entry = InParts::of(&mut checked, [0..9, 9..18]);
+            entry.send(&checked, [0]).await;
+            let limits = TenantLimits { reads_per_second: NonZeroU64::new(9), ..rate_of(rate) };
+            let settings = TenantSettings { limits, ..Default::default() };
+            checked.tenant.configure(settings, None).await.unwrap();
+            let (began, seconds) = (Instant::now(), entry.parts[0].1.len() as u64 / 100 / share);
+            entry.offer(&checked, 1, 60 * MINUTE).await.unwrap();
+            assert!(seconds > 4 && began.elapsed().as_secs().abs_diff(seconds) <= 2, "{rate}");
+        });
+    }
+}
+
+#[test]
+fn parts_count_against_stored_bytes_as_they_are_stored() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let limits = TenantLimits { stored_bytes: NonZeroU64::new(100_000), ..Default::default() };
+        let mut checked = limited(&server, limits).await;
+        let image = |page| (PageNo(page), Change::Image { data: vec![7; PAGE_BYTES] });
+        let parts = (0..5).map(|part| (20 * part..20 * part + 20).map(image).collect());
+        let entry = InParts::after(checked.end(), parts);
+        let uploads = server.bucket.hold(is_layer_write);
+        entry.send(&checked, [0]).await;
+        assert_eq!(refusal(entry.offer(&checked, 1, SECOND).await), ErrorCode::Overloaded);
+        uploads.release();
+        entry.finish(&mut checked, 1).await;
+        assert!(checked.tenant.index().map().bytes() < 100_000);
+        checked.check_history().await;
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the debt was forgiven")]
+fn a_wait_for_the_rate_outlasts_a_change_of_owner() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = limited(&server, rate_of(100)).await;
+        checked.fill(0..9).await;
+        checked.flush().await;
+        checked.reattach(&server).await;
+        let next = checked.images([0]);
+        assert!(checked.try_append(next, SECOND).await.is_err(), "the debt was forgiven");
+    });
 }
