@@ -74,7 +74,7 @@ async fn a_full_tenant_with_a_new_owner_confirms_transactions_that_change_nothin
             assert_eq!(rig.open("shop").await.ok(&sql).await, "1");
         }
     };
-    join_all(["IMMEDIATE", "EXCLUSIVE"].repeat(2).into_iter().map(|kind| read(kind))).await;
+    join_all(["IMMEDIATE", "EXCLUSIVE"].repeat(2).into_iter().map(read)).await;
     shell.fails("INSERT INTO t VALUES (1);", FULL).await;
     limit(&rig, "shop", 0).await;
     assert_eq!(shell.ok(&format!("INSERT INTO t VALUES (1); {READ}")).await, "2");
