@@ -19,7 +19,7 @@ clients that is the leader's probe of their port. For the store it is a trial:
    of one tenant's objects ends here.
 3. If the trial fails too, the server reports a stall. The leader has two other servers try the class,
    and blames the first once an attempt has failed between two successes elsewhere.
-4. The first report without a stall ends the verdict.
+4. The first report that clears that kind of request ends the verdict.
 
 The rests, the probation and the limit of one server are gone. If no server is well, one with such a
 verdict takes over from a silent one.
@@ -41,7 +41,8 @@ Only the last was built, so the others have no figures.
   begins again. Two witnesses do so once a second until there is a verdict. On a slow link a trial
   competes with the upload that raised it.
 - An idle witness would always beat a server whose link is only full. So for timeouts none is asked
-  until all of that server's open writes could have been sent at 250 kB/s.
+  until all of that server's open writes could have been sent at 250 kB/s, nor while they are
+  [too many for one attempt](bugs/a-slow-link-for-all-failed-the-busy-server.md).
 - The trial of a layer ends with a multipart upload of one byte. If only its later steps fail, it leaves
   unfinished uploads, which the next server to start aborts.
 - A server of an earlier version makes no trials. Its verdict ends when its tenants have left.

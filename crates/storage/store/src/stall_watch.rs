@@ -46,7 +46,20 @@ struct Doubt {
     last_attempt: Instant,
     /// The classes that have succeeded since.
     succeeded: Vec<RequestClass>,
-    trial_failure: Option<Failure>,
+    /// How the last trial failed, and the shortest time after which one has failed like that.
+    trial_failure: Option<(Failure, Duration)>,
+}
+
+impl Doubt {
+    /// Whether open writes of this size in all may be why a trial timed out after `trial_time`.
+    ///
+    /// Writes that share a link can all time out, again and again. So age alone rules out nothing:
+    /// the others must also fit into the time that one attempt had.
+    fn may_be_crowding(&self, unwritten_bytes: u64, trial_time: Duration) -> bool {
+        let time_for = |bytes| Duration::from_secs(bytes / CROWDED_BYTES_PER_SECOND);
+        self.first_attempt.elapsed() < time_for(unwritten_bytes)
+            || trial_time < time_for(unwritten_bytes.saturating_sub(self.bytes))
+    }
 }
 
 /// One write, from before its first attempt until it succeeds or is given up.
@@ -130,7 +143,9 @@ impl StallWatch {
             self.drop_doubt(class);
         } else if let Some(doubt) = self.0.lock().doubts.get_mut(&class) {
             doubt.last_attempt = doubt.last_attempt.max(began);
-            doubt.trial_failure = Some(failure.clone());
+            let alike = doubt.trial_failure.take().filter(|(earlier, _)| earlier == failure);
+            let shortest = alike.map_or(Duration::MAX, |(_, time)| time).min(began.elapsed());
+            doubt.trial_failure = Some((failure.clone(), shortest));
         }
     }
 
@@ -140,13 +155,13 @@ impl StallWatch {
 
     pub(crate) fn take_report(&self) -> RequestProgress {
         let state = &mut *self.0.lock();
-        let crowded_for = Duration::from_secs(state.unwritten_bytes / CROWDED_BYTES_PER_SECOND);
         let stalled = state.doubts.iter().find_map(|(&class, doubt)| {
-            let (failure, age) = (doubt.trial_failure.as_ref()?, doubt.first_attempt.elapsed());
-            (age >= STALL_TIME).then(|| StalledRequest {
+            let (failure, trial_time) = doubt.trial_failure.as_ref()?;
+            (doubt.first_attempt.elapsed() >= STALL_TIME).then(|| StalledRequest {
                 class,
                 attempted_ms_ago: doubt.last_attempt.elapsed().as_millis() as u64,
-                is_unexplained: *failure != Failure::TimedOut || age >= crowded_for,
+                is_unexplained: *failure != Failure::TimedOut
+                    || !doubt.may_be_crowding(state.unwritten_bytes, *trial_time),
             })
         });
         let succeeded = Vec::from_iter(std::mem::take(&mut state.unreported_successes));
@@ -176,4 +191,31 @@ impl Drop for WatchedWrite<'_> {
 fn may_be_the_path(failure: &Failure) -> bool {
     let is_refusal = failure.is_answer() || matches!(failure, Failure::Denied(_));
     !(is_refusal || failure.is_throttling() || failure.is_lack_of_room())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn writes_that_crowd_each_other_out_explain_their_timeouts_at_any_age() {
+        let tenant = "shop".parse().unwrap();
+        let chore = Request::chore(Operation::Put, Some(&tenant), "key", Tries::ForEver);
+        let request = Request { bytes: 250_000, ..chore };
+        let cut = Failure::Unsettled("the connection was reset".into());
+        for (count, failure, is_unexplained) in
+            [(20, Failure::TimedOut, false), (1, Failure::TimedOut, true), (20, cut, true)]
+        {
+            let watch = StallWatch::default();
+            let writes = Vec::from_iter((0..count).map(|_| watch.begin(request).unwrap()));
+            writes[0].note_attempt(Instant::now(), Some(&failure));
+            sleep(Duration::from_secs(600)).await;
+            let began = Instant::now();
+            sleep(Duration::from_secs(5)).await;
+            watch.note_failed_trial(writes[0].class, began, &failure);
+            assert_eq!(watch.take_report().stalled.unwrap().is_unexplained, is_unexplained);
+        }
+    }
 }

@@ -2,18 +2,18 @@
 //!
 //! The path is to blame once an attempt has failed that lay between two successes of such requests on
 //! other servers. So the uneven end of an outage blames nobody. The server goes on trying such requests
-//! when its tenants have left, and the blame ends with the first report that has no stall.
+//! when its tenants have left, and the blame ends with the first report that clears that kind.
 
-use std::mem;
 use std::time::Duration;
 
-use tidewell_types::{RequestClass, StalledRequest};
+use tidewell_types::{RequestClass, RequestKind, StalledRequest};
 use tokio::time::Instant;
 
 #[derive(Default)]
 pub(crate) struct Stall {
     request: Option<Request>,
-    is_own_fault: bool,
+    /// The kind of requests for which its own path is to blame.
+    own_fault: Option<RequestKind>,
 }
 
 struct Request {
@@ -31,7 +31,8 @@ impl Stall {
         is_calm: bool,
         now: Instant,
     ) {
-        self.is_own_fault &= stalled.is_some();
+        // A report names only the first class that is stalled, so it clears the kinds before that.
+        self.own_fault.take_if(|kind| stalled.is_none_or(|it| *kind < it.class.kind));
         let earlier = self.request.take();
         self.request = stalled.filter(|_| is_calm).map(|stalled| Request {
             class: stalled.class,
@@ -52,23 +53,25 @@ impl Stall {
         now: Instant,
     ) -> bool {
         let request = self.request.as_mut().filter(|it| it.class.is_vouched_for_by(succeeded));
-        request.is_some_and(|it| *it.first_success_elsewhere.get_or_insert(now) < it.last_attempt)
-            && !mem::replace(&mut self.is_own_fault, true)
+        request.is_some_and(|it| {
+            *it.first_success_elsewhere.get_or_insert(now) < it.last_attempt
+                && self.own_fault.replace(it.class.kind).is_none()
+        })
     }
 
     pub(crate) fn is_own_fault(&self) -> bool {
-        self.is_own_fault
+        self.own_fault.is_some()
     }
 
-    pub(crate) fn is_reported(&self) -> bool {
-        self.request.is_some()
+    pub(crate) fn is_of(&self, kind: RequestKind) -> bool {
+        self.request.as_ref().is_some_and(|it| it.class.kind == kind)
     }
 
     /// The class that other servers should try, to show whose fault it is.
     pub(crate) fn open_question(&self) -> Option<RequestClass> {
         self.request
             .as_ref()
-            .filter(|it| it.is_unexplained && !self.is_own_fault)
+            .filter(|it| it.is_unexplained && !self.is_own_fault())
             .map(|it| it.class)
     }
 }

@@ -26,7 +26,8 @@ impl Roster {
     pub(crate) fn class_to_try(&self, id: ServerId, now: Instant) -> Option<RequestClass> {
         let well = || self.members().filter(|&(id, _)| self.is_well(id, now));
         let class = well().filter_map(|(_, it)| it.signs.stall.open_question()).min()?;
-        let mut witnesses = well().filter(|(_, it)| !it.signs.stall.is_reported()).take(WITNESSES);
+        let mut witnesses =
+            well().filter(|(_, it)| !it.signs.stall.is_of(class.kind)).take(WITNESSES);
         witnesses.any(|(witness, _)| witness == id).then_some(class)
     }
 }

@@ -268,6 +268,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_server_with_a_stall_of_its_own_still_tries_what_the_leader_asks() {
+        let (bucket, store) = started().await;
+        let _fault = bucket.hold(|request| !request.is_write());
+        request_in_vain(&store, RequestKind::Read).await;
+        let asked = RequestClass { kind: RequestKind::Write, is_index: true, most_bytes: 1 << 16 };
+        store.try_doubted_class(ServerId(0), Some(asked)).await;
+        assert_eq!(store.take_request_progress().succeeded, [asked]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_store_that_fails_one_tenants_requests_stalls_no_server() {
         for kind in [RequestKind::Write, RequestKind::Read, RequestKind::Delete] {
             let (bucket, store) = started().await;

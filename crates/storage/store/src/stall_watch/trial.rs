@@ -30,12 +30,17 @@ fn request(operation: Operation, key: &str, bytes: u64) -> Request<'_> {
 }
 
 impl Store {
-    /// Tries a class of requests that is in doubt here, or else the one that the leader has `asked`
+    /// Tries a class of requests that is in doubt here, and the one that the leader has `asked`
     /// about. [`Store::take_request_progress`] tells the result.
     pub async fn try_doubted_class(&self, server: ServerId, asked: Option<RequestClass>) {
-        let watch = &self.0.stall_watch;
         let asked = asked.map(|class| (class, class.most_bytes));
-        let Some((class, bytes)) = watch.next_trial().or(asked) else { return };
+        for (class, bytes) in asked.into_iter().chain(self.0.stall_watch.next_trial()) {
+            self.try_class(server, class, bytes).await;
+        }
+    }
+
+    async fn try_class(&self, server: ServerId, class: RequestClass, bytes: u64) {
+        let watch = &self.0.stall_watch;
         let bytes = bytes.clamp(1, MOST_TRIAL_BYTES);
         let scratch = &format!("probes/trial-{server}-large");
         let prefix = if class.is_index { "index" } else { "objects" };

@@ -128,3 +128,25 @@ fn two_servers_whose_own_trials_fail_are_both_failed_over() {
     }
     assert_eq!(world.counts(), [0, 0, 4, 4]);
 }
+
+#[test]
+fn deletions_that_fail_everywhere_neither_hide_a_servers_own_fault_nor_prolong_it() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    let deletion = RequestClass { kind: RequestKind::Delete, ..LAYER };
+    for first_stall in [LAYER, deletion] {
+        for _ in 0..40 {
+            world.now += Duration::from_millis(500);
+            for (server, class) in [(0, first_stall), (1, deletion)] {
+                let asked = world.placement.roster.class_to_try(ServerId(server), world.now);
+                let stalled = StalledRequest { class, attempted_ms_ago: 0, is_unexplained: true };
+                let succeeded = Vec::from_iter(asked.filter(|&it| it == LAYER));
+                let requests = RequestProgress { stalled: Some(stalled), succeeded };
+                let store = StoreReach::Proved;
+                world.report(server, HealthReport { store, requests, ..HealthReport::default() });
+            }
+            world.placement.fail_over(world.now);
+        }
+        assert_eq!(world.counts(), [0, 4]);
+        assert_eq!(world.placement.roster.is_well(ServerId(0), world.now), first_stall == deletion);
+    }
+}
