@@ -17,7 +17,8 @@ the real owner's.
 
 ## The fix
 
-A planned move waits until an attach that rests only on a record has been tried against the bucket.
+A planned move waits until an attach that rests only on a record has been tried against the bucket, or
+until [a read of the head](a-move-back-passed-an-unknown-owner.md) shows no later owner.
 
 ## The test
 
@@ -27,9 +28,3 @@ A planned move waits until an attach that rests only on a record has been tried 
 
 If the server of such an attach is out of touch, an unforced migration is `unavailable` until the
 failover.
-
-## What remains
-
-A move that an earlier leader began can still be taken back from a target that hangs, once every server
-on record has registered. By the code, that can pass an owner which joined after the records were copied
-in the middle of that move, and which has yet to register.

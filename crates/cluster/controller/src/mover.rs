@@ -13,7 +13,7 @@ use futures::future::join_all;
 use tidewell_protocol::control::{Obstacle, WARM_LIMIT};
 use tidewell_protocol::http::{Migrate, Route, TenantState};
 use tidewell_types::{
-    Error, ErrorCode, Incarnation, Revocation, RevocationId, ServerId, TenantName,
+    Error, ErrorCode, Generation, Incarnation, Revocation, RevocationId, ServerId, TenantName,
 };
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -41,6 +41,7 @@ impl Lifecycle {
         let mut preparation = self.ledger.without_waiting(|it| it.begin_preparation(name))?;
         loop {
             preparation.flushed = self.prepare_move(name, request).await?;
+            preparation.stored = self.stored_generation(name, request).await?;
             let deadline = *deadline.get_or_insert(Instant::now() + self.timing.operation);
             let moved = self.ledger.with(|placement| {
                 placement.check_incarnation(name, meant)?;
@@ -107,6 +108,27 @@ impl Lifecycle {
         Ok(Some(Owner { server, generation: route.generation }))
     }
 
+    /// Has the target read the tenant's head, if the move would replace an attach that rests only on
+    /// a record. If the read fails, the move waits for that attach.
+    async fn stored_generation(
+        &self,
+        name: &TenantName,
+        &Migrate { server: target, force }: &Migrate,
+    ) -> Result<Option<Generation>, Error> {
+        let reader = self.ledger.without_waiting(|placement| {
+            placement.tenant(name).filter(|it| {
+                !force && it.is_between_owners() && it.is_unconfirmed() && it.server() != target
+            })?;
+            placement.roster().run(target)
+        })?;
+        let Some(reader) = reader else { return Ok(None) };
+        let read = timeout(self.timing.patience(), self.servers.inspect(&reader, name, Vec::new()));
+        Ok(match read.await {
+            Ok(Ok(Ok(Some(head)))) => Some(head.receipt.generation),
+            _ => None,
+        })
+    }
+
     /// Fails unless the target can write to the store. An owner that is being removed hands over
     /// without a commit, and could then take no append for as long as the target cannot attach.
     async fn try_store(&self, target: &Run, route: &Route) -> Result<(), Error> {
@@ -171,6 +193,7 @@ impl Lifecycle {
         let to = Migrate { server: *to, force: false };
         let mut preparation = self.ledger.without_waiting(|it| it.begin_preparation(tenant))?;
         preparation.flushed = self.prepare_move(tenant, &to).await?;
+        preparation.stored = self.stored_generation(tenant, &to).await?;
         let made = self.ledger.with(move |placement| {
             let now = Instant::now();
             let is_prepared = placement.admit_move(tenant, &to, &preparation, now)?;

@@ -19,6 +19,8 @@ use crate::tenant::{Event, Owner, Tenant, TenantState};
 pub(crate) struct Preparation {
     /// The attachment that has confirmed a hand-over since the preparation began.
     pub(crate) flushed: Option<Owner>,
+    /// The generation of the tenant's head, if that has been read since the preparation began.
+    pub(crate) stored: Option<Generation>,
     number: u64,
     rivals: Arc<Rivals>,
 }
@@ -52,7 +54,12 @@ impl Placement {
     pub(crate) fn begin_preparation(&mut self, name: &TenantName) -> Preparation {
         self.preparations.retain(|_, alive| Arc::strong_count(alive) > 1);
         let rivals = self.preparations.entry(name.clone()).or_default().clone();
-        Preparation { flushed: None, number: rivals.begun.fetch_add(1, Relaxed), rivals }
+        Preparation {
+            flushed: None,
+            stored: None,
+            number: rivals.begun.fetch_add(1, Relaxed),
+            rivals,
+        }
     }
 
     /// Whether the move may be made now. If not, the present owner has yet to hand over, and it is
@@ -67,13 +74,11 @@ impl Placement {
         let tenant = self.movable(name)?;
         let owner @ Owner { server, .. } = tenant.newest();
         // An attachment that has not opened has acknowledged nothing that it has not saved. But an old
-        // record may hide an owner elsewhere, until its attach has been tried against the bucket.
-        let was_tried = tenant.obstacle().is_some() || tenant.refused_by().is_some();
-        // A move that an earlier leader began may be taken back, once no known server claims the tenant.
-        let is_taken_back = tenant.former_servers().any(|it| it == to.server)
-            && self.roster.runs().iter().all(|it| self.roster.session(it.server).is_some());
-        let has_no_owner =
-            tenant.is_between_owners() && (was_tried || is_taken_back || !tenant.is_unconfirmed());
+        // record may hide an owner elsewhere, until the bucket shows that the attach is the newest.
+        let is_newest = !tenant.is_unconfirmed()
+            || tenant.is_unattachable()
+            || preparation.stored.is_some_and(|stored| stored < owner.generation);
+        let has_no_owner = tenant.is_between_owners() && is_newest;
         let is_safe = server == to.server || has_no_owner || preparation.flushed == Some(owner);
         if is_safe {
             return Ok(true);

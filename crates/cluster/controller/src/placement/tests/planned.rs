@@ -124,3 +124,27 @@ fn an_attach_that_rests_on_an_old_record_is_not_moved_past_the_real_owner() {
     let to = Migrate { server: ServerId(2), force: false };
     assert_eq!(world.placement.admit_move(&a(), &to, &preparation, world.now), Ok(false));
 }
+
+#[test]
+fn a_move_on_record_is_taken_back_only_if_the_bucket_shows_no_later_owner() {
+    for has_moved_on in [true, false] {
+        let mut world = World::with_a(2);
+        world.migrate(1);
+        let backup = world.records();
+        world.converge(&a());
+        if has_moved_on {
+            world.register(2, 100).unwrap();
+            world.migrate(2);
+            world.converge(&a());
+        }
+        world.restore(backup);
+        world.reconnect(0);
+        world.register(1, 7).unwrap();
+        let mut preparation = world.placement.begin_preparation(&a());
+        let to = Migrate { server: ServerId(0), force: false };
+        assert_eq!(world.placement.admit_move(&a(), &to, &preparation, world.now), Ok(false));
+        preparation.stored = world.model.head(&a()).map(|it| it.receipt.generation);
+        let admitted = world.placement.admit_move(&a(), &to, &preparation, world.now);
+        assert_eq!(admitted, Ok(!has_moved_on));
+    }
+}
