@@ -165,8 +165,11 @@ impl Placement {
         outcome: &Outcome,
         now: Instant,
     ) {
-        if let Outcome::Blocked(Obstacle::NoRoom { why }) = outcome {
-            if self.is_taking_back(name, call.run.server, now) {
+        if let Outcome::Blocked(Obstacle::NoRoom { why, is_stopping }) = outcome {
+            // A stopping server has not read the head, and the next generation could pass a hidden owner.
+            let may_hide_owner =
+                *is_stopping && self.tenant(name).is_some_and(Tenant::is_unconfirmed);
+            if may_hide_owner || self.is_taking_back(name, call.run.server, now) {
                 return self.apply(name, Event::Failed(Error::unavailable(why)), now);
             }
             self.note_lack_of_room(name, call.run.server, now);

@@ -404,7 +404,7 @@ impl Tenant {
 /// The error that a user is given for an obstacle.
 pub(crate) fn obstacle_error(obstacle: &Obstacle) -> Error {
     match obstacle {
-        Obstacle::NoRoom { why } | Obstacle::Format { why } => Error::unavailable(why),
+        Obstacle::NoRoom { why, .. } | Obstacle::Format { why } => Error::unavailable(why),
         Obstacle::Corrupt { why, .. } => Error::corrupt(why),
     }
 }

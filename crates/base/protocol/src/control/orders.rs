@@ -341,10 +341,13 @@ pub enum Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Obstacle {
-    /// This server has no memory left for the tenant's index.
+    /// This server has no memory left for the tenant's index, or takes no tenants any more.
     NoRoom {
         /// Explains that to an operator.
         why: String,
+        /// Whether the server is stopping, so that this says nothing of the tenant or of the next run.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_stopping: bool,
     },
     /// The index has a later format than this server reads, or has yet to be upgraded.
     Format {

@@ -51,7 +51,9 @@ impl Placement {
     }
 
     /// Gives the tenants that a new run of a server has to take back a head start, if there are any.
+    /// The last run's refusals no longer count, since it may only have been stopping.
     pub(super) fn note_start(&mut self, server: ServerId, now: Instant) {
+        self.room.refusals.retain(|&(_, refuser), _| refuser != server);
         if self.owned_by(server).any(|(name, _)| self.tenants[name].refused_by().is_none()) {
             self.room.restarts.insert(server, now);
         }

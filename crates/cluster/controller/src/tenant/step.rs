@@ -317,7 +317,7 @@ impl Tenant {
         match &mut self.state {
             Unknown { obstacle } => *obstacle = found,
             Attaching(takeover) => {
-                if matches!(found, Some(Obstacle::NoRoom { .. })) {
+                if matches!(found, Some(Obstacle::NoRoom { is_stopping: false, .. })) {
                     takeover.refused_by = Some(self.server);
                 }
                 takeover.obstacle = found;

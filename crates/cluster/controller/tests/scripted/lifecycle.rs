@@ -51,7 +51,7 @@ async fn a_tenant_whose_attach_finds_no_room_goes_to_another_server() {
     let [mut full, _other] = rig.add_servers().await;
     full.script(&[ATTACH_PATH]);
     let created = rig.start("PUT", TENANT, json!({}));
-    let no_room = Obstacle::NoRoom { why: "it is full".into() };
+    let no_room = Obstacle::NoRoom { why: "it is full".into(), is_stopping: false };
     full.expect(ATTACH_PATH, Some(1)).await.answer(Outcome::Blocked(no_room));
     assert_eq!(created.await.unwrap().body["server"], 1);
 }

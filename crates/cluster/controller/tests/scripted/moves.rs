@@ -102,7 +102,9 @@ async fn a_move_is_finished_after_a_restart_and_can_leave_a_frozen_target() {
 
 #[tokio::test]
 async fn a_move_is_called_off_if_the_owner_cannot_flush_or_the_target_would_refuse_the_attach() {
-    let no_room = |warm: Request| warm.answer(Obstacle::NoRoom { why: "it is full".into() });
+    let no_room = |warm: Request| {
+        warm.answer(Obstacle::NoRoom { why: "it is full".into(), is_stopping: false })
+    };
     type Fault = fn(Request);
     let faults: [(usize, &str, Fault); 3] = [
         (0, HAND_OVER_PATH, |flush| flush.refuse("the store is down")),

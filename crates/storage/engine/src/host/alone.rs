@@ -89,7 +89,7 @@ impl AttachFailure {
     fn of(outcome: Outcome) -> AttachFailure {
         AttachFailure::Failed(match outcome {
             Outcome::Superseded { stored } => return AttachFailure::Superseded(stored),
-            Outcome::Blocked(Obstacle::NoRoom { why } | Obstacle::Format { why }) => {
+            Outcome::Blocked(Obstacle::NoRoom { why, .. } | Obstacle::Format { why }) => {
                 Error::unavailable(why)
             }
             Outcome::Blocked(Obstacle::Corrupt { why, .. }) => Error::corrupt(why),

@@ -122,7 +122,9 @@ impl Host {
     /// A server that is stopping opens no attachment, so the leader must look for another.
     pub(super) fn obstacle_to_newcomers(&self) -> Option<Obstacle> {
         let why = || "the server is stopping".into();
-        self.is_shutting_down.load(SeqCst).then(|| Obstacle::NoRoom { why: why() })
+        self.is_shutting_down
+            .load(SeqCst)
+            .then(|| Obstacle::NoRoom { why: why(), is_stopping: true })
     }
 
     pub(super) async fn load(
@@ -155,7 +157,10 @@ impl Host {
                 tracing::warn!(tenant = %name, %error, "could not attach");
                 self.context.metrics.refused_attaches.inc();
                 self.setbacks.lock().insert(name.clone(), Setback::NoRoom);
-                Outcome::Blocked(Obstacle::NoRoom { why: error.refusal().message })
+                Outcome::Blocked(Obstacle::NoRoom {
+                    why: error.refusal().message,
+                    is_stopping: false,
+                })
             }
             AttachError::Corrupt(error) => {
                 tracing::error!(tenant = %name, %error, "could not attach");

@@ -38,7 +38,7 @@ impl Host {
         }
         let note = |layers| self.note_warmed(&tenant, layers);
         let no_room = heat::warm(&self.context, &tenant, incarnation, limit, note).await?;
-        Ok(no_room.map(|it| Obstacle::NoRoom { why: it.to_string() }))
+        Ok(no_room.map(|it| Obstacle::NoRoom { why: it.to_string(), is_stopping: false }))
     }
 
     fn note_warmed(self: &Arc<Self>, tenant: &TenantName, layers: Vec<Arc<Layer>>) {

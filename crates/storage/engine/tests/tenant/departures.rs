@@ -398,7 +398,10 @@ fn a_server_that_is_stopping_keeps_no_tenant_that_it_will_not_open() {
             server.list("b", Some(2));
             assert_eq!(refusal(attached.may_answer(Instant::now())), ErrorCode::Moved);
             let outcome = server.attach("b", 3, Purpose::Serve).await;
-            assert!(matches!(outcome, Outcome::Blocked(Obstacle::NoRoom { .. })), "{outcome:?}");
+            assert!(
+                matches!(outcome, Outcome::Blocked(Obstacle::NoRoom { is_stopping: true, .. })),
+                "{outcome:?}"
+            );
             assert!(server.host.warm(name("b"), incarnation, WAIT).await.unwrap().is_some());
             link.release();
         };

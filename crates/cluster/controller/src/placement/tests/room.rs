@@ -7,7 +7,7 @@ use super::*;
 impl World {
     /// Has the next call refused for want of room, and tells which server got it.
     fn refuse(&mut self, name: &TenantName) -> u32 {
-        let no_room = Obstacle::NoRoom { why: "it is full".into() };
+        let no_room = Obstacle::NoRoom { why: "it is full".into(), is_stopping: false };
         let call = self.answer(name, Some(Outcome::Blocked(no_room)));
         assert!(matches!(call.action, Action::Attach { .. }));
         self.placement.note_lack_of_room(name, call.run.server, self.now);
@@ -195,4 +195,16 @@ fn tenants_leave_a_server_one_by_one_while_indexes_fill_it_unless_they_are_pinne
         let mut world = World::with_tenants(&[tenants, 0], pinned);
         assert_eq!(world.moves_while_holding(&mut Balancer::default(), Some("0-0")), []);
     }
+}
+
+#[test]
+fn a_refusal_by_a_server_that_was_stopping_ends_with_its_run() {
+    let (mut world, [own, refused]) = (World::new(1), ["own", "refused"].map(name));
+    world.create(&own, None);
+    world.attach(&own);
+    world.create_and_lose(&refused);
+    let stopping = Obstacle::NoRoom { why: "it is stopping".into(), is_stopping: true };
+    world.answer(&refused, Some(Outcome::Blocked(stopping)));
+    assert_eq!(world.given(7), [own, refused.clone()]);
+    assert!(world.placement.may_have_room(&refused, ServerId(0)));
 }
