@@ -31,6 +31,7 @@ and a *kept page* is a cached one.
 - [Entries carry exact times](exact-times.md)
 - [Branches and restores copy nothing](branches.md)
 - [Backup and restore](backup-and-restore.md), and [how those tools are fenced](fencing-the-tools.md)
+- [Where a restored cluster's names begin](where-a-restored-cluster-begins.md)
 - [Upgrading a bucket to numbered indexes](upgrade.md)
 - [The object store verifies every upload](upload-checksums.md)
 - [Refusals, permissions and credentials](deploying.md)
@@ -95,6 +96,7 @@ and a *kept page* is a cached one.
 - [Every role is told its cluster's id](cluster-id.md)
 - [Failover, leaders and old records](failover.md), and [failing over early](early-failover.md)
 - [A client's report fails no server over](clients-reports.md)
+- [A verdict ends when its evidence does](verdicts-end-with-their-evidence.md)
 - [Where the time of a takeover goes](takeover-timeline.md)
 - [A new owner prefetches](warm-takeover.md), and [why standbys were added after all](standbys.md)
 - [There is one leader, and one owner who answers](one-leader.md)
@@ -111,6 +113,7 @@ and a *kept page* is a cached one.
 - [Dropped ranges and changed pages](drops-and-changed-pages.md)
 - [Writers take turns](sqlite-group-commit.md), and
   [read only durable commits](sqlite-reads-only-durable-commits.md)
+- [SQLite confirms only durable commits](sqlite-confirms-only-durable-commits.md)
 - [Several SQLite libraries in one process](sqlite-several-libraries.md)
 - [Prefetching](sqlite-prefetch.md)
 - [Exclusive mode is switched off](sqlite-exclusive-mode.md), by [one hook](sqlite-statement-hook.md)

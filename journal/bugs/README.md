@@ -59,7 +59,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Old records gave a confirmed route to a deleted incarnation](confirmed-route-to-a-deleted-incarnation.md)
 - [A creation landed after its name had been denied](creation-landed-after-its-name-was-denied.md)
 - [A creation that the records had forgotten landed after a lookup had denied its name](forgotten-creation-landed-after-a-lookup.md)
-- [A drain was answered from records that nobody had checked](drain-answered-from-unchecked-records.md) (partly open)
+- [A drain was answered from records that nobody had checked](drain-answered-from-unchecked-records.md) (since fixed)
 - [A move whose target failed got a final conflict](move-blamed-another-request.md)
 - [Tenants were moved to a server that refused the controller](move-into-a-server-that-refused.md)
 - [A detach that had to be repeated was never sent](repeated-detach-never-sent.md)
@@ -77,9 +77,9 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A server stayed well although its address for clients led to another](an-address-for-clients-led-to-another-server.md)
 - [A slash at the end of a server's URL made it useless](a-slash-made-a-server-useless.md)
 - [A server with a wrong address kept a frozen one from being failed over](a-wrong-address-blocked-a-failover.md)
-- [A busy server is failed over when the store throttles all servers alike](a-throttled-server-is-failed-over.md)
+- [A busy server is failed over when the store throttles all servers alike](a-throttled-server-is-failed-over.md) (partly open)
 - [Servers with wrong addresses did not count as in sight, and frozen ones kept their tenants](misaddressed-servers-were-no-witnesses.md)
-- [A server whose path to the store carried only small messages stayed well](a-narrow-path-to-the-store-passed-its-trial.md) (partly open)
+- [A server whose path to the store carried only small messages stayed well](a-narrow-path-to-the-store-passed-its-trial.md)
 - [A sound server on a busy link was failed over](a-busy-link-failed-its-trial.md)
 - [A nearly full bucket stopped all failovers](a-full-bucket-failed-every-trial.md)
 - [A store that limits the writes to a key kept every server `storeless`](trials-shared-one-key.md)
@@ -146,7 +146,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 
 - [A server with the wrong bucket was admitted](wrong-bucket-admitted.md)
 - [A replica passes for the bucket](a-replica-passes-for-the-bucket.md)
-- [A sound server was failed over while it waited for its challenge](a-challenged-server-was-failed-over.md) (given up)
+- [A sound server was failed over while it waited for its challenge](a-challenged-server-was-failed-over.md) (in code that has since been replaced)
 - [Two clusters on one prefix adopted each other's tenants](two-clusters-on-one-prefix.md)
 - [An index that had been rolled back was adopted](rolled-back-index-adopted.md)
 - [A deletion that had waited removed layers that a restore had put back](a-queued-deletion-removed-restored-layers.md)
@@ -178,7 +178,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A tombstone that a restore had put back was believed if the records agreed](old-tombstone-denied-a-living-tenant.md)
 - [A tenant was created over the layers of one whose index was lost](created-over-a-lost-index.md)
 - [A tenant whose index and records were lost was said not to exist](lost-index-denied-its-tenant.md)
-- [Four small bugs around restores: a refused creation, a name that comes back late, a slow acceptance and an earlier label](four-small-ones-around-restores.md) (open)
+- [Four small bugs around restores: a refused creation, a name that comes back late, a slow acceptance and an earlier label](four-small-ones-around-restores.md) (in code that has since been replaced)
 - [A later format was called corrupt](later-format-called-corrupt.md)
 - [A new cause of throttling broke earlier clients](a-new-cause-broke-earlier-clients.md)
 
@@ -214,7 +214,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Strangers stopped the controller by asking for its OpenAPI document](strangers-starved-the-controller.md)
 - [The connections of dead machines kept their places](dead-peers-kept-their-places.md)
 - [One tenant's held append got other tenants' appends and watches refused](held-appends-shut-out-other-tenants.md)
-- [Frames that trickled kept the budget for ever](trickled-frames-kept-the-budget.md)
+- [Frames that trickled kept the budget for ever](trickled-frames-kept-the-budget.md) (partly given up)
 - [Idle connections and tiny held appends kept whole buffers](connections-kept-their-buffers.md)
 - [Strangers at the HTTP port got a healthy server failed over](strangers-caused-a-failover.md)
 - [A JSON body of tiny entries took seven times its size](tiny-json-entries-passed-the-budget.md)
@@ -225,7 +225,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A dozen tokens could fill a port](a-dozen-tokens-filled-a-port.md)
 - [Busy HTTP connections took the controller and a small server past their memory](busy-http-connections-passed-the-budget.md)
 - [The bounds on what clients can keep added up to more than the budget](client-bounds-added-up-to-more-than-the-budget.md)
-- [A flood of strangers filled the kernel's queue, and kept a new connection of the controller out](a-flood-filled-the-accept-queue.md)
+- [A flood of strangers filled the kernel's queue, and kept a new connection of the controller out](a-flood-filled-the-accept-queue.md) (partly given up)
 - [One tenant's unfinished appends kept out every other's large frames](one-unfinished-append-kept-out-large-ones.md)
 - [Large appends had no order, so one could be refused for ever](large-appends-had-no-order.md)
 - [Slow senders kept another tenant's large append waiting for hours](slow-senders-kept-a-large-append-waiting.md) (partly given up)
@@ -265,7 +265,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A failover to a nearly full server held every append there](a-failover-held-every-append.md)
 - [A restarted server took in the tenants that were waiting for room, and held every append](a-restart-took-in-waiting-tenants.md) (partly open)
 - [Tenants that waited for room on a restarted server ignored an empty one](waiting-tenants-ignored-an-empty-server.md)
-- [After a failover had been undone, a nearly full server outgrew a server as large](appends-stopped-too-late-after-a-failover.md) (partly open)
+- [After a failover had been undone, a nearly full server outgrew a server as large](appends-stopped-too-late-after-a-failover.md)
 - No bug: a full server does take all of its tenants back after a restart, also with a real controller (`promises/room.rs`).
 - [A tenant that fitted on no server could not be deleted](a-tenant-without-room-could-not-be-deleted.md)
 - [A list of layers, a sweep and tiny files each took memory for every layer](work-on-many-layers-passed-the-budget.md)
@@ -284,7 +284,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [While the disk refused writes, every crowd downloaded its layer again](full-disk-repeated-downloads.md)
 - [A stampede on a part of a layer was not merged](partial-stampede-was-not-merged.md)
 - [A tenant that left during a flush or a compaction left files behind](files-left-after-a-detach.md)
-- [A disk that hung made its durable pages unreadable, and nobody noticed](hung-disk-stopped-reads.md)
+- [A disk that hung made its durable pages unreadable, and nobody noticed](hung-disk-stopped-reads.md) (partly given up)
 - [Read threads slept in the kernel while the disk hung](read-threads-slept-in-the-kernel.md)
 - [A compaction waited for a disk that hung, which stopped its tenant's log](compaction-waited-for-a-hung-disk.md)
 - [A disk that finished no writes stopped reads that needed only the bucket](hung-disk-stopped-downloads.md)
@@ -293,7 +293,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A server did not start on a disk that was full or read-only](no-start-on-a-bad-disk.md)
 - [A server that had started without its disk never used it](a-mended-disk-stayed-unused.md)
 - [The cache went on beneath a disk that had been unmounted](cache-went-beneath-an-unmounted-disk.md)
-- [A disk that was unmounted and mounted again held twice its budget](a-remounted-disk-held-twice-its-budget.md) (partly open)
+- [A disk that was unmounted and mounted again held twice its budget](a-remounted-disk-held-twice-its-budget.md)
 - [A spare file outlasted an unmount of its disk](a-spare-outlasted-an-unmount.md)
 - No bug in the server: the local files that were dropped for bad checksums while devices hung had been garbled by the store's faults, on their way from the store. A download is written to the disk as it came, and each
   block is checked when it is read. With one seed and 16 hangs, the servers dropped 9 files when 0.2% of the store's replies were garbled, and none when none was. Runs with no fault of a disk had dropped some too. By reading, an
@@ -302,10 +302,10 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A read-only disk lost the use of one good file for each write](read-only-disk-lost-its-files.md)
 - [A deleted tenant's files stayed on the disk](deleted-tenants-files-stayed.md)
 - [Old records left a deleted tenant's layers in the bucket](old-records-forgot-a-purge.md)
-- [A forced deletion ignored a deleted tenant that a restore had brought back](force-ignored-a-restored-tenant.md) (open)
+- [A forced deletion ignored a deleted tenant that a restore had brought back](force-ignored-a-restored-tenant.md) (since fixed)
 - [A log that hung stopped a server's heartbeats](a-hung-log-stopped-heartbeats.md)
 - [Cuts that were begun again and again kept a disk busy](repeated-cuts-kept-the-disk-busy.md)
-- [A chain that grew long during a burst of reads was never cut](a-burst-left-chains-uncut.md)
+- [A chain that grew long during a burst of reads was never cut](a-burst-left-chains-uncut.md) (partly open)
 - [A cut raced the copy of a memtable's directory](a-cut-raced-the-directorys-copy.md)
 - [The chains of very hot pages went uncut, and their readers passed the memory budget](hot-pages-went-uncut.md)
 - A drain took 31 s while a detach waited for a hung disk's unlinks. The server already answers before them, and now no eviction waits for a disk that has stalled
@@ -343,10 +343,10 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A backup waited for a dead server at each of its tenants](a-backup-waited-for-a-dead-server-at-each-tenant.md)
 - [A backup was adopted without its manifest](a-backup-was-adopted-without-its-manifest.md)
 - [A bad entry blocked the Python writer for good](a-bad-entry-blocked-the-python-writer.md)
-- [A branch at the end of the log is refused as below the horizon](a-branch-at-the-end-is-below-the-horizon.md)
+- [A branch at the end of the log was refused as below the horizon](a-branch-at-the-end-is-below-the-horizon.md)
 - [A branch behind a migration lacked acknowledged commits](a-branch-behind-a-migration-lacks-commits.md)
-- [A branch from before the first commit could not be written](sqlite-branch-before-the-first-commit.md)
-- [A branch that is only read never frees dropped pages](an-unwritten-branch-keeps-dropped-pages.md)
+- [A branch from before the first commit could not be written](sqlite-branch-before-the-first-commit.md) (partly open)
+- [A branch that is only read never frees dropped pages](an-unwritten-branch-keeps-dropped-pages.md) (partly open)
 - [A branch was refused for good, and was made later](a-refused-branch-was-made-later.md)
 - [A cancelled query left an attached tenant on its old snapshot](sqlite-cancelled-query-kept-a-snapshot.md)
 - [A certificate that nobody trusted replaced a good one](a-renewal-lacked-its-intermediate.md)
@@ -357,22 +357,22 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A cluster that was repaired from its backup could not be moved](a-repaired-cluster-could-not-be-moved.md)
 - [A commit was listed with a later append's time](a-commit-had-a-later-appends-time.md)
 - [A committed table stayed "no such table"](sqlite-failed-prepare-kept-a-snapshot.md)
-- [A connection showed a wrong schema version after an outage](sqlite-showed-a-shifted-schema-version.md)
+- [A connection showed a wrong schema version after an outage](sqlite-showed-a-shifted-schema-version.md) (partly open)
 - [A controller without records said that no tenant could be undeleted](a-controller-without-records-denied-deleted-tenants.md)
 - [A converted tenant hid the loss of its indexes](a-converted-tenant-hid-its-lost-indexes.md)
 - [A creation behind a deletion was a conflict](a-creation-behind-a-deletion-conflicted.md)
 - [A creation that timed out landed after a denial](a-creation-lands-after-a-denial.md)
 - [A cursor that was closed early kept a tenant's old snapshot](sqlite-closed-cursor-kept-a-snapshot.md)
-- [A cut between two entries is listed as a commit](a-cut-is-listed-as-a-commit.md)
+- [A cut between two entries is listed as a commit](a-cut-is-listed-as-a-commit.md) (open)
 - [A damaged record in etcd stopped every controller, or made a sound tenant corrupt](a-damaged-record-stopped-every-controller.md)
-- [A deleted tenant that is restored from a backup can refuse its own token](a-restored-tenant-refuses-its-own-token.md)
+- [A deleted tenant that is restored from a backup can refuse its own token](a-restored-tenant-refuses-its-own-token.md) (partly open)
 - [A deletion or restore behind a migration lost appends](a-deletion-behind-a-migration-loses-appends.md)
 - [A deletion skipped the time to resend](a-deletion-skips-the-time-to-resend.md)
 - [A deletion was made, and its refusal advised deleting the next tenant](a-deletion-was-made-and-refused.md)
 - [A disk that was swapped out and back held twice its budget](a-swapped-disk-held-twice-its-budget.md)
 - [A failover carried a deletion past its flush](a-failover-carries-a-deletion-past-its-flush.md)
 - [A fast clock locked the next tenant of a name out](a-fast-clock-locked-the-next-tenant-out.md)
-- [A fatal error is not logged as JSON](a-fatal-error-is-not-json.md)
+- [A fatal error was not logged as JSON](a-fatal-error-is-not-json.md)
 - [A forced deletion destroyed an earlier tenant of the name](a-forced-deletion-destroyed-an-earlier-tenant.md)
 - [A forced deletion kept or gave up the wrong states](force-keeps-the-wrong-states.md)
 - [A forced purge of an incarnation destroyed another tenant](a-forced-purge-hit-another-incarnation.md)
@@ -391,10 +391,10 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md)
 - [A leader with a wrong clock denied an undelete](a-wrong-clock-denied-an-undelete.md)
 - [A leader without records called off a move that was under way](lost-records-call-off-a-move-under-way.md)
-- [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md)
+- [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md) (partly open)
 - [A list of changed pages held every table at once](a-list-of-changed-pages-held-every-table.md)
 - [A list of threads skipped a test's own](a-list-of-threads-skipped-a-tests-own.md)
-- [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md)
+- [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md) (open)
 - [A long lease prolonged an outage of etcd](a-long-lease-prolonged-an-etcd-outage.md)
 - [A merge that had stopped early was committed](a-merge-that-stopped-early-was-committed.md)
 - [A merge took a tenant to 22 times its limit](cuts-multiplied-a-limited-tenant.md)
@@ -413,10 +413,10 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A purged tenant's token reached the next tenant of its name](a-token-reached-the-next-tenant.md)
 - [A query failed because the controller was down](sqlite-query-needed-the-controller.md)
 - [A random test expected every drop to succeed](a-random-test-expected-every-drop-to-succeed.md)
-- [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md)
+- [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md) (partly open)
 - [A redirected change conflicted with itself](a-redirected-change-conflicted-with-itself.md)
 - [A refusal for a garbled `Host` or `Authorization` was believed](a-garbled-host-or-token-was-believed.md)
-- [A refused drop kept the time of its first attempt](a-refused-drop-kept-its-first-time.md)
+- [A refused drop kept the time of its first attempt](a-refused-drop-kept-its-first-time.md) (partly open)
 - [A relative token file was lost after chdir](sqlite-lost-its-token-file-after-chdir.md)
 - [A repaired cluster without name keys could not be moved](a-cluster-without-name-keys-could-not-be-moved.md)
 - [A repeated purge destroyed an earlier tenant of the name](a-repeated-purge-destroyed-an-earlier-tenant.md)
@@ -437,7 +437,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A server of another cluster answered for a tenant](another-cluster-answered-for-a-tenant.md)
 - [A server or a leader whose certificate has expired is not replaced](an-expired-certificate-goes-unnoticed.md)
 - [A server that had been suspended answered beside its successor](a-sleeping-server-answered.md)
-- [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md)
+- [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md) (open)
 - [A slow disk under etcd left no leader](a-slow-etcd-disk-left-no-leader.md)
 - [A slow leader missed a receipt](a-slow-leader-missed-a-receipt.md)
 - [A slow store prevented moves and deletions](a-slow-store-prevents-moves-and-deletions.md)
@@ -448,13 +448,13 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A stop gave up on a flush that was progressing](a-stop-gives-up-on-a-slow-link.md)
 - [A stopping server acknowledged appends and dropped them](a-stopping-server-acknowledges-appends.md)
 - [A sweep succeeded although it could delete nothing](a-sweep-succeeded-without-deleting.md)
-- [A tenant that has moved takes new appends beyond its limit](a-moved-tenant-is-not-full-at-its-limit.md)
+- [A tenant that has moved takes new appends beyond its limit](a-moved-tenant-is-not-full-at-its-limit.md) (open)
 - [A time without a zone was silently taken for UTC](time-without-a-zone-was-utc.md)
 - [A token from before an upgrade reached the next tenant](a-token-from-before-an-upgrade-reached-the-next-tenant.md)
 - [A transaction that began with idle DDL was busy despite its busy_timeout](sqlite-idle-ddl-defeated-the-busy-timeout.md)
-- [A transaction that changed nothing got an I/O error, and not "busy"](sqlite-idle-commit-gave-an-io-error.md)
+- [A transaction that changed nothing got an I/O error, and not "busy"](sqlite-idle-commit-gave-an-io-error.md) (partly open)
 - [A writer that died while it waited for the rate held the log](a-dead-writer-held-the-log.md)
-- [A wrong clock gives a token to the wrong tenant of a name](a-wrong-clock-misplaces-a-token.md)
+- [A wrong clock gave a token to the wrong tenant of a name](a-wrong-clock-misplaces-a-token.md)
 - [Abandoned parts outlasted an outage or a move](abandoned-parts-outlasted-a-fault.md)
 - [Adoptions misjudged four more kinds of bucket](adoptions-misjudged-mixed-buckets.md)
 - [After a busy write, a query waited for another writer's PUT](sqlite-query-waited-for-a-writers-put.md)
@@ -475,7 +475,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [An append that was refused as `overloaded` was applied](an-overloaded-append-was-applied.md)
 - [An appended public key was silently skipped](an-appended-key-was-skipped.md)
 - [An earlier version's interrupted adoption could not be repeated](an-earlier-versions-adoption-could-not-be-repeated.md)
-- [An empty name confirmed commits to no tenant](sqlite-empty-name-had-no-tenant.md)
+- [An empty name confirmed commits to no tenant](sqlite-empty-name-had-no-tenant.md) (partly open)
 - [An entry in parts escaped the bound on tiny layers](parts-escaped-the-bound-on-layers.md)
 - [An entry in parts ignored the rate limit](parts-ignored-the-rate-limit.md)
 - [An entry in parts was dated before it had arrived](an-entry-in-parts-was-dated-too-early.md)
@@ -492,7 +492,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Commits of no change race on a full tenant](sqlite-idle-commits-race-on-a-full-tenant.md)
 - [Cuts passed the limit after a restart](cuts-passed-the-limit-after-a-restart.md)
 - [Deleting the leader's key made two leaders](deleting-the-leaders-key-made-two-leaders.md)
-- [Dropped pages stay in the bucket after the horizon has passed the drop](dropped-space-outlasts-the-horizon.md)
+- [Dropped pages stay in the bucket after the horizon has passed the drop](dropped-space-outlasts-the-horizon.md) (open)
 - [Exclusive mode kept an attached tenant's old snapshot](sqlite-exclusive-mode-amid-a-transaction.md)
 - [Expired tokens kept their caller's share of memory](expired-tokens-kept-their-share.md)
 - [Force let a purged tenant be undeleted](force-revived-a-purged-tenant.md)
@@ -510,7 +510,6 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [One tenant spent another's share on a shared connection](a-shared-connection-spent-anothers-share.md)
 - [PRAGMA temp_store_directory refused every directory](sqlite-refused-every-temporary-directory.md)
 - [Presented tokens took a server past its memory](presented-tokens-passed-the-memory-budget.md)
-- [Purged pages stay in a branch's layers and in MinIO's unfinished uploads](purged-pages-stay-in-two-places.md)
 - [Purged pages stayed on the target of a move that was called off](purged-pages-stayed-on-a-moves-target.md)
 - [Readers shut out a writer that had shown a token to read first](readers-shut-out-a-writer-that-read-first.md)
 - [Refused writers that had gone stopped other tenants' drops](refused-parts-stopped-other-drops.md)
@@ -518,7 +517,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Repeating a creation needed the store](a-repeated-creation-needed-the-store.md)
 - [Replacing a deleted label set a restored cluster back](replacing-a-label-set-a-restored-cluster-back.md)
 - [Restored records took tenants from their living owners](old-records-take-a-tenant-from-its-owner.md)
-- [Rotten bytes under their old checksum stay `unavailable`](rot-under-an-old-checksum-stays-unavailable.md)
+- [Rotten bytes under their old checksum stay `unavailable`](rot-under-an-old-checksum-stays-unavailable.md) (open)
 - [SQLite refused an insert as a duplicate of a row that was then lost](sqlite-duplicate-of-a-lost-row.md)
 - [SQLite's shared cache showed a tenant's present as its past](sqlite-shared-cache-mixed-past-and-present.md)
 - [Saved usage fell at an undelete](saved-usage-fell-at-an-undelete.md)
@@ -531,8 +530,8 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [The backup of a branch overwrote its parent's copy](a-branch-overwrote-its-parents-backup.md)
 - [The controller ignored the cluster that a deletion named](the-controller-ignored-the-named-cluster.md)
 - [The extension logged through a SQLite that had been unloaded](sqlite-logged-through-an-unloaded-library.md)
-- [The extension overwrites an authorizer's context](sqlite-overwrites-an-authorizers-context.md)
-- [The first version purged a converted tenant](the-first-version-purged-a-converted-tenant.md)
+- [The extension overwrites an authorizer's context](sqlite-overwrites-an-authorizers-context.md) (partly open)
+- [The first version purged a converted tenant](the-first-version-purged-a-converted-tenant.md) (partly open)
 - [The library showed a replica the WAL that a replaced owner took](the-library-showed-a-replaced-owners-wal.md)
 - [The list of branches omitted those of a silent server](the-list-of-branches-omitted-a-silent-server.md)
 - [The lists omitted a tenant that was being restored](the-lists-omitted-a-tenant-under-restore.md)
@@ -548,7 +547,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Unfinished entries filled the bucket past both limits](abandoned-parts-filled-the-bucket.md)
 - [Usage that could not be saved prevented a removal](unsaved-usage-prevents-a-removal.md)
 - [Valid tokens left no room for a list of changed pages](tokens-left-no-room-for-a-list.md)
-- [Waiting for the rate used up a part's deadline](the-rate-used-up-a-parts-deadline.md)
+- [Waiting for the rate used up a part's deadline](the-rate-used-up-a-parts-deadline.md) (partly open)
 - [With APSW, an attached tenant kept an old header](sqlite-old-header-without-a-profile-hook.md)
 - [With URIs off, ATTACH wrote to a local file in place of the tenant](sqlite-attached-a-local-file.md)
 - [With URIs off, a relative path in a tenant's name led to a local file](sqlite-relative-path-opened-a-local-file.md)
@@ -565,6 +564,88 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [`tenant create` made a tenant, and denied it](a-creation-was-made-and-denied.md)
 - [`tidewell append` denied an entry that a deletion had saved](append-denied-an-entry-that-a-deletion-had-saved.md)
 - [`up --store` took a running cluster's id](up-took-a-running-clusters-id.md)
+- [A backlog on a slow link was never saved](a-backlog-on-a-slow-link-was-never-saved.md)
+- [A backup on a slow link gave up at every run](a-slow-backup-never-ended.md)
+- [A backup on a slow uplink never ends](a-backup-on-a-slow-uplink-never-ends.md) (open)
+- [A backup that cannot pin is outrun by compaction](a-backup-that-cannot-pin-is-outrun.md) (open)
+- [A change of limits forgave a rate's debt](a-change-of-limits-forgave-the-debt.md) (partly open)
+- [A damaged attach index passed for a rollback](a-damaged-attach-index-passed-for-a-rollback.md)
+- [A deletion denied a tenant that a late creation had just made](a-deletion-denied-a-new-tenant.md)
+- [A failed file system could not be repaired under its server](a-failed-disk-could-not-be-unmounted.md)
+- [A failed sweep delayed the next expiry](a-failed-sweep-delayed-the-next-expiry.md)
+- [A full tenant refused a drop, because a later entry had joined it](a-drop-was-refused-with-a-later-entry.md)
+- [A leader that could not do its job kept its office](a-useless-leader-kept-its-office.md)
+- [A leader that kept lagging never failed a frozen server over](a-lagging-leader-failed-nobody-over.md)
+- [A link that was slow for all servers had the busy one failed over](a-slow-link-for-all-failed-the-busy-server.md)
+- [A lock's waiter did not hear of a move](a-locks-waiter-outlasted-a-move.md)
+- [A lost answer to the last part of an entry was not settled](a-lost-answer-to-the-last-part.md)
+- [A mended server stayed `clientless`, so a later crash was not failed over](a-mended-server-stayed-clientless.md)
+- [A migration whose sender had given up undid a later one](an-abandoned-migration-undid-a-later-one.md)
+- [A move back to a former owner passed an owner that the records did not know](a-move-back-passed-an-unknown-owner.md)
+- [A move that a new leader had called off still fenced the owner](a-forgotten-move-fenced-the-owner.md)
+- [A new disk with larger sectors was never read](a-disk-with-larger-sectors-was-never-read.md)
+- [A newline in a pod's token file hung a server's start](a-newline-in-a-token-file-hung-the-start.md)
+- [A purged tenant's token reached another cluster's tenant](a-token-reached-another-clusters-tenant.md)
+- [A read at a parent's position stopped the client's use of the branch](a-parents-position-stopped-its-branch.md)
+- [A reader waited for the PUT of a NORMAL commit](sqlite-reader-waited-for-a-normal-commit.md)
+- [A refused `acquire` took the lock later, and kept it](a-refused-acquire-kept-the-lock.md)
+- [A refused forced restore ended the repair by the lost index](a-refused-forced-restore-ended-the-repair.md) (partly open)
+- [A requested compaction ignored a shortened retention](compact-ignored-a-shortened-retention.md)
+- [A scrub called collected layers lost](a-scrub-called-collected-layers-lost.md)
+- [A scrub missed a lost name key](a-scrub-missed-a-lost-name-key.md)
+- [A second brief stall kept a sound server out for five minutes](a-second-stall-kept-a-server-out.md)
+- [A server that keeps nothing was chosen as a standby](a-standby-kept-nothing.md)
+- [A server that started on a hung disk kept its directory after it stopped](a-start-on-a-hung-disk-kept-the-lock.md)
+- [A server that started on a hung disk looked sound](a-start-on-a-hung-disk-showed-no-stall.md)
+- [A server that was stopping took tenants, and never opened them](a-stopping-server-took-tenants.md)
+- [A server whose indexes filled its memory held appends until an operator acted](full-indexes-moved-no-tenant.md)
+- [A server with a slow clock kept expired keys](a-slow-clock-kept-expired-keys.md)
+- [A server's removal during an outage stopped its tenants' appends](a-removal-in-an-outage-stopped-appends.md)
+- [A slow disk has reads and appends refused](a-slow-disk-has-requests-refused.md) (open)
+- [A smaller successor refused acknowledged log](a-smaller-successor-refused-acknowledged-log.md) (partly open)
+- [A stall that all servers shared hid a server's own, and prolonged its verdict](a-shared-stall-hid-a-servers-own.md)
+- [A standby passed its share of the link](a-standby-passed-its-share-of-the-link.md)
+- [A stopping server's refusal outlasted its restart](a-stopping-servers-refusal-outlasted-it.md)
+- [A tenant stopped if its move lost the last controller](a-move-without-its-leader-stopped-the-tenant.md) (partly open)
+- [A tenant with a busy writer could never be moved](a-busy-writer-could-never-be-moved.md)
+- [After a failover, the flush of an acknowledged append was a `conflict`](a-resent-mark-was-a-conflict.md)
+- [After a move, a full tenant's WAL could not be withdrawn](withdraw-failed-after-a-move.md)
+- [After an adoption, a lost tenant's token reached the next tenant](a-lost-tenants-token-reached-the-next.md)
+- [All versions called themselves 0.1.0](all-versions-had-one-number.md)
+- [An `append` that returned `full` had not kept its entry](a-refused-append-was-not-kept.md)
+- [An earlier version's backup replaced the live label](an-earlier-versions-backup-replaced-the-label.md)
+- [An earlier version's leader took stalled deletions for writes](an-earlier-leader-took-deletions-for-writes.md)
+- [An entry in parts stayed with a frozen server](a-part-stayed-with-a-frozen-server.md)
+- [An entry that fitted was refused as full](an-entry-that-fitted-was-refused-as-full.md)
+- [An erased cache left a standby cold](an-erased-cache-left-a-standby-cold.md)
+- [An expired token hid a failover](an-expired-token-hid-a-failover.md)
+- [An odd key in the reply to a deletion ended the server](an-odd-key-ended-the-server.md)
+- [An undo set a tenant's settings back](an-undo-set-the-settings-back.md)
+- [An upload that the store cut off got a sound server failed over](a-cut-off-upload-failed-a-sound-server.md)
+- [Another cluster's controller made a writer discard its WAL](another-clusters-controller-stopped-a-writer.md)
+- [Attaches that waited for the store filled a server's HTTP port](waiting-attaches-filled-the-http-port.md)
+- [Cached reads stay down once the controllers and the store were away together](cached-reads-stay-down-after-two-outages.md) (open)
+- [Cuts kept a small server behind after a burst of log](cuts-kept-a-small-server-behind.md)
+- [Hanging deletions and failing downloads caused no failover](hanging-deletions-caused-no-failover.md)
+- [MinIO kept the unfinished uploads of a purged tenant](minio-kept-a-purged-tenants-parts.md)
+- [Old records let a planned move skip the owner's flush](old-records-let-a-move-skip-its-flush.md)
+- [One session's bad token shut the other sessions out](one-sessions-token-shut-others-out.md)
+- [Purged pages stay in a branch's layers](purged-pages-stay-in-a-branch.md) (open)
+- [Restored records brought old drains back, and lost ones ended drains](old-records-changed-the-drains.md)
+- [SQLite gave an I/O error for a commit that had not happened](sqlite-gave-io-errors-for-busy-and-full.md) (partly open)
+- [Small commits on a slow link are not saved](small-commits-on-a-slow-link-are-not-saved.md) (open)
+- [The Python client broke four rules of the protocol](python-broke-four-rules.md)
+- [The Python client returned another caller's page](python-returned-another-callers-page.md)
+- [The Python client's creation undid a later deletion](pythons-creation-undid-a-deletion.md)
+- [The drain of a dead server never ended](the-drain-of-a-dead-server-never-ended.md)
+- [The first of two writers that shared a flush got `conflict`](a-shared-flush-was-a-conflict.md)
+- [The removal of lost servers never ended if a deletion waited on each](removal-of-lost-servers-never-ended.md)
+- [The upgrade believed another cluster's records](the-upgrade-believed-another-clusters-records.md) (partly open)
+- [The upgrade missed a rollback that only a server knew of](the-upgrade-missed-a-rollback-in-a-servers-note.md)
+- [Two commands believed a garbled download](two-commands-believed-a-garbled-download.md)
+- [Usage omitted deletions](usage-omitted-deletions.md) (partly open)
+- [`init` as root locked the controller out](init-as-root-locked-the-controller-out.md)
+- [`trouble` was silent while an outage held a flush up](trouble-was-silent-in-an-outage.md)
 
 ## Wrong bytes or lost data
 
