@@ -175,3 +175,24 @@ against `4f4b4526`. No verdict's rule has changed, and all four held.
 | `log_budget_shut_out.py` | As strict in its verdict, but it no longer fills the limit on undurable WAL, because a server of 500 MB writes such appends straight to the store. It also held with 8,000 MB, where 328 MB were undurable. |
 | `deleted_tenant_stays…` | Stricter, since the layer must first be seen in the bucket. That part does not run today: the server refuses to start and names the missing permission, which both versions accept. |
 | `--second-purge-ms=1000` in the SQLite tests' rig | Stricter. It came with a new demand that no layer be left at the end of the lineage test, which is the only one there that purges. Purged parents are now also swept every second while their branches are read. |
+
+## The tests that the bug fixes changed
+
+A model that had written none of these changes read the edits to existing tests from `e71f5286` to
+`7efb093f`, and the last four rows' edits from `152a20a0` to `e71f5286`. It ran no planted bug.
+
+| Test | Verdict |
+|---|---|
+| The store's `a_write_is_stalled_until…` | **It had been deleted** with its file. It is back, in `stall_watch.rs`. |
+| The planted `expire-by-one-clock` and `trust-own-appends` | **They no longer applied.** They now plant the same lines again. |
+| [SQLite's tests of early commits](sqlite-confirms-only-durable-commits.md#the-tests-that-changed), and both banks | Stricter, since no confirmed commit may be lost. Those in `garbled.rs` and `tokens.rs` no longer resend a confirmed commit, as there is none to resend. |
+| The controller's tests of rests after a stall | As strict about the new rule. `a_store_that_fails_one_tenants_requests…` succeeds the test of a stall that follows its tenant, and lets no server be blamed. |
+| The simulation's operator and recovery | Stricter. Neither fills a server to help the cluster recover. |
+| The settings after a restore, in the simulation and `bucket_watch.py`, and the test of wrong clocks | As strict. They demand exact values under new rules. |
+| The writer's resends, and the cache's `an_attempt_that_hangs…` | As strict. The same log must arrive, and later writes must not wait. |
+| Python's `an_entry_that_is_refused_as_full…` | It now drops the entry after `unavailable` and then `full`. That rests on a new rule of the server, which has its own test and which earlier servers lack. |
+| `an_earlier_versions_backup…`, once an expected failure | **Narrower.** It passes only once an upgraded server has started, as its name says. |
+| `wire.py`, `directed_load.py` | As strict. A buffer for each call replaces a shared one and its lock. |
+| The planted `admit-any-bucket`, `trust-own-appends` and `saved-creation` | The first two plant the same bugs. The third also plants a way past the check of versions, which it had skipped before too. |
+| The simulation's acceptance of `Unsaved` | Stricter. A failed last flush used to count as success, and now fails a run whose changes are all planned. |
+| `bad_disk.rs`, once an expected failure | **Another demand.** Uncounted files must go before the disk is used again, which guards its budget. Nothing demands that `disk_bytes` counts them until then. |

@@ -218,4 +218,30 @@ mod tests {
             assert_eq!(watch.take_report().stalled.unwrap().is_unexplained, is_unexplained);
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_is_stalled_until_one_like_it_succeeds_or_the_store_itself_refuses_its_trial() {
+        let (watch, tenant) = (StallWatch::default(), "shop".parse().unwrap());
+        let chore = Request::chore(Operation::Put, Some(&tenant), "key", Tries::ForEver);
+        let write = |lane, bytes| watch.begin(Request { lane, bytes, ..chore }).unwrap();
+        let is_stalled = || watch.take_report().stalled.is_some();
+        let layer = write(Lane::Upload, 2 << 20);
+        let stall = async || {
+            layer.note_attempt(Instant::now(), Some(&Failure::TimedOut));
+            watch.note_failed_trial(layer.class, Instant::now(), &Failure::TimedOut);
+            assert!(!is_stalled());
+            sleep(STALL_TIME).await;
+            assert!(is_stalled());
+        };
+        stall().await;
+        write(Lane::Upload, 1 << 20).note_attempt(Instant::now(), None);
+        assert!(is_stalled());
+        write(Lane::Index, 2 << 20).note_attempt(Instant::now(), None);
+        assert!(!is_stalled());
+
+        stall().await;
+        let throttled = Failure::Unsettled("SlowDown (503)".into());
+        watch.note_failed_trial(layer.class, Instant::now(), &throttled);
+        assert!(!is_stalled());
+    }
 }
