@@ -23,6 +23,7 @@ import sys
 import threading
 import time
 import urllib.parse
+import weakref
 from collections import namedtuple
 from collections.abc import Callable
 
@@ -48,7 +49,8 @@ CLUSTER = 0x0A
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 SILENCE_SECONDS = WAIT_MS / 1000 + 10
-LOOKUP_SECONDS = 2  # How long a silent controller keeps a known route from being tried again.
+HTTP_SECONDS = 30
+LOOKUP_SECONDS = 2  # How long a silent controller at first keeps a known route from being tried again.
 SLOWEST_BYTES_PER_SECOND = 32_000  # Rule 8.
 SEND_BYTES = 64 << 10  # The timeout is for a whole `sendall`, so a frame is sent in pieces.
 CODES = {
@@ -138,12 +140,17 @@ def _marks(body):
     return Marks(generation, Mark(*marks[:2]), Mark(*marks[2:]), horizon)
 
 
+def _own_lock(shared: "Tenant | Writer") -> contextlib.AbstractContextManager:
+    """A forked process cannot use its parent's lock, which another thread may have held."""
+    return shared._locks.setdefault(os.getpid(), threading.RLock())
+
+
 def _in_turn(method: Callable) -> Callable:
-    """Lets one thread at a time use a tenant and its writers."""
+    """Lets one thread at a time use a tenant's connection, or a writer."""
 
     @functools.wraps(method)
     def locked(self: "Tenant | Writer", *arguments: object, **options: object) -> object:
-        with getattr(self, "tenant", self)._own_lock():
+        with _own_lock(self):
             return method(self, *arguments, **options)
 
     return locked
@@ -166,6 +173,8 @@ class Tenant:
         self.unanswered_bytes = 0  # The size of the last request, if it timed out.
         self.answered_in = 0  # The highest generation in which a server has answered.
         self._locks = {}  # By process.
+        self._lookup_seconds = LOOKUP_SECONDS  # The limit of the call whose turn it is.
+        self._last_lookup_seconds = 0  # How long the last answered lookup took.
         self._connected_in = None  # The process that has opened the socket.
         if create:
             self._create()
@@ -249,10 +258,6 @@ class Tenant:
             self.socket.close()
             self.socket = None
 
-    def _own_lock(self) -> contextlib.AbstractContextManager:
-        """A forked process cannot use its parent's lock, which another thread may have held."""
-        return self._locks.setdefault(os.getpid(), threading.RLock())
-
     def _generation(self) -> int:
         """Rule 1."""
         return max(self.answered_in, self.route["generation"])
@@ -290,7 +295,7 @@ class Tenant:
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.needs_tls or self.route["url"].startswith("https://"):
             stream = self.tls.wrap_socket(stream, server_hostname=host.strip("[]"))
-        self.socket, self.stream = stream, stream.makefile("rb")
+        self.socket, self.stream = stream, stream.makefile("rb", buffering=0)
         self._connected_in = os.getpid()
         self.socket.sendall(GREETING)
         if self._receive(len(GREETING)) != GREETING:
@@ -324,13 +329,23 @@ class Tenant:
             raise
 
     def _receive(self, count):
-        data = self.stream.read(count)
-        if len(data) < count:
-            raise ConnectionError("the server closed the connection")
-        return data
+        """A buffered reader would have a lock, which a forked process could find held for ever."""
+        data = bytearray()
+        while len(data) < count:
+            piece = self.stream.read(min(count - len(data), SEND_BYTES))
+            if not piece:
+                raise ConnectionError("the server closed the connection")
+            data += piece
+        return bytes(data)
 
     def _look_up(self):
-        route = self._http("GET", f"{self.url}/route")
+        began = time.monotonic()
+        try:
+            route = self._http("GET", f"{self.url}/route")
+        except socket.timeout:
+            self._lookup_seconds *= 2  # The controller may only be slow.
+            raise
+        self._last_lookup_seconds = time.monotonic() - began
         cluster = self.route and self.route.get("cluster")
         if cluster and route.get("cluster", cluster) != cluster:  # Rule 3.
             raise Refused("no_such_tenant", "the controller is now another cluster's")
@@ -351,7 +366,9 @@ class Tenant:
         headers = {"Host": host, **request_headers(method, target)}
         if self.token:
             headers["Authorization"] = f"Bearer {self.token}"
-        timeout = LOOKUP_SECONDS if self.route and path.endswith("/route") else 30
+        timeout = HTTP_SECONDS
+        if self.route and path.endswith("/route"):
+            timeout = min(timeout, self._lookup_seconds)
         if scheme == "https":
             connection = http.client.HTTPSConnection(host, timeout=timeout, context=self.tls)
         elif self.needs_tls:
@@ -378,26 +395,31 @@ class Tenant:
             raise Refused(body["code"], body["message"])
         return body
 
-    @_in_turn
     def retry(self, attempt):
-        """Rule 7. If the controller is down too, the route that we have is tried again."""
+        """Rule 7. If the controller is down too, the route that we have is tried again.
+
+        Other threads have their turns between two attempts, since this call may be waiting for theirs.
+        """
         deadline = time.monotonic() + self.patience
-        steps = [attempt]
+        steps, lookup_seconds = [attempt], max(LOOKUP_SECONDS, 2 * self._last_lookup_seconds)
         while True:
-            for step in steps:
-                try:
-                    result = step()
-                    if step is attempt:
-                        return result
-                except (OSError, http.client.HTTPException, Refused) as error:
-                    final = isinstance(error, Refused) and error.code in FINAL
-                    if final or (step is attempt and time.monotonic() > deadline):
-                        self.close()
-                        raise
-            self.close()
-            if self.authorities:
-                with contextlib.suppress(OSError):
-                    self.tls = ssl.create_default_context(cafile=self.authorities)
+            with _own_lock(self):
+                self._lookup_seconds = lookup_seconds
+                for step in steps:
+                    try:
+                        result = step()
+                        if step is attempt:
+                            return result
+                    except (OSError, http.client.HTTPException, Refused) as error:
+                        final = isinstance(error, Refused) and error.code in FINAL
+                        if final or (step is attempt and time.monotonic() > deadline):
+                            self.close()
+                            raise
+                lookup_seconds = self._lookup_seconds
+                self.close()
+                if self.authorities:
+                    with contextlib.suppress(OSError):
+                        self.tls = ssl.create_default_context(cafile=self.authorities)
             time.sleep(random.uniform(0.02, 0.1))
             steps = [self._look_up, attempt] if self.route else [attempt]
 
@@ -409,8 +431,16 @@ class Writer:
         self.tenant = tenant
         self.unsaved = []  # Rule 4: each entry above `durable`, and the mark at its end.
         self.durable = self.sent = tenant.retry(self._inherit)
-        self.in_doubt = None  # The changes of the last append, if it raised and may have been applied.
+        self._pending = None  # The changes of the last append, until its fate is known.
+        self._author = None  # The thread that made the last append.
+        self._unreported = weakref.WeakKeyDictionary()  # By thread: its changes in doubt, and their LSN.
+        self._locks = {}  # By process.
         self._is_unanswered = False  # Whether a copy of the last append may still be on its way.
+
+    @property
+    def in_doubt(self) -> "tuple[bytes, ...] | None":
+        """The changes of an append that raised and may have been applied. This thread's come first."""
+        return self._unreported.get(threading.current_thread(), (self._pending,))[0]
 
     @_in_turn
     def append(self, *changes, unix_ms=None):
@@ -420,16 +450,29 @@ class Writer:
 
         If this raises and leaves `in_doubt` set, those changes may have been applied, and the next
         call sends them again first. If that is an append of the same changes, it is taken for a repeat.
+        If threads share the writer, the repeat must come from the thread whose append raised.
         """
-        if changes != self.in_doubt:
+        thread = threading.current_thread()
+        is_settled = self._pending is None or self._author is not thread
+        if is_settled and thread in self._unreported and changes == self.in_doubt:
+            return self._unreported.pop(thread)[1]  # Another thread's call has sent it.
+        if changes != self._pending:
             self._settle()
-        may_have_arrived = changes == self.in_doubt
+        lsn = self._append(changes, unix_ms)
+        for told in self._author, thread:
+            self._unreported.pop(told, None)
+        return lsn
+
+    def _append(self, changes: "tuple[bytes, ...]", unix_ms: "int | None" = None) -> int:
+        may_have_arrived = changes == self._pending
         if not may_have_arrived:
             last = self._last()
             entry = _entry(last.lsn + 1, changes, unix_ms)
             mark = Mark(last.lsn + 1, xxh3_64(entry, last.digest))
-            self.in_doubt, self._is_unanswered = changes, False
+            self._author = threading.current_thread()
+            self._pending, self._is_unanswered = changes, False
             self.unsaved += [(mark, entry)]
+            self._unreported[self._author] = changes, mark.lsn
 
         def attempt():
             nonlocal may_have_arrived
@@ -450,7 +493,7 @@ class Writer:
                 raise
 
         self.tenant.retry(attempt)
-        lsn, self.in_doubt = self._last().lsn, None
+        lsn, self._pending = self._last().lsn, None
         return lsn
 
     @_in_turn
@@ -466,11 +509,13 @@ class Writer:
         self.tenant.retry(attempt)
 
     def _settle(self):
-        if self.in_doubt is not None:
-            self.append(*self.in_doubt)
+        if self._pending is not None:
+            self._append(self._pending)
+        self._unreported.pop(threading.current_thread(), None)
 
     def _drop(self):
-        self.unsaved, self.in_doubt = self.unsaved[:-1], None  # Ctrl-C must not part these.
+        self._unreported.pop(self._author, None)
+        self.unsaved, self._pending = self.unsaved[:-1], None  # Ctrl-C must not part these.
 
     def _last(self):
         return self.unsaved[-1][0] if self.unsaved else self.durable

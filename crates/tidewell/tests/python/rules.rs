@@ -87,3 +87,55 @@ assert writer.append(add(0, 0, 1)) == 1
 "#;
     assert_passes(script).await;
 }
+
+#[tokio::test]
+async fn a_repeat_is_applied_once_although_another_thread_has_settled_it() {
+    let script = r#"
+writer.tenant.fault = KeyboardInterrupt()
+raises(KeyboardInterrupt, writer.append, add(0, 0, 1))
+other = threading.Thread(target=writer.append, args=[add(1, 0, 1)])
+other.start(), other.join()
+in_doubt = writer.in_doubt
+assert writer.append(add(0, 0, 1)) == 1
+assert in_doubt == (add(0, 0, 1),) and writer.in_doubt is None
+assert writer.append(add(0, 0, 1)) == 3 and reader.read(3, 0)[0][0] == 2
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn a_thread_that_awaits_a_position_blocks_neither_a_forked_process_nor_its_writer() {
+    let script = r#"
+import signal
+shop, pages, is_waiting = writer.tenant, [], threading.Event()
+shop._receive = lambda count: is_waiting.set() or Tenant._receive(shop, count)
+waiter = threading.Thread(target=lambda: pages.extend(shop.read(1, 0)), daemon=True)
+waiter.start(), is_waiting.wait()
+reader.marks()
+__import__("warnings").simplefilter("ignore", DeprecationWarning)  # For a fork beside a thread.
+if not os.fork():
+    signal.alarm(30)
+    os._exit(shop.marks().ingested.lsn)
+assert os.wait()[1] == 0, "the child hung"
+writer.append(add(0, 0, 7))
+waiter.join()
+assert pages[0][0] == 7
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn a_slow_controller_is_heard_in_the_end() {
+    let script = r#"
+class Slow(http.client.HTTPConnection):
+    def getresponse(self):
+        if self.timeout < 10:
+            raise socket.timeout()
+        return super().getresponse()
+
+http.client.HTTPConnection = Slow
+reader.patience = 30
+assert reader.read(writer.append(add(0, 0, 7)), 0)[0][0] == 7  # Rule 2 needs a lookup.
+"#;
+    assert_passes(script).await;
+}
