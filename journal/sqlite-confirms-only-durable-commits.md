@@ -29,7 +29,8 @@ A `read` token misses no commit. [A reader waits for no PUT](bugs/sqlite-reader-
 that is lowered after a failover cannot refuse a confirmed commit.
 
 Readers still honour the stamp of an early commit, since earlier versions write it during a rolling upgrade. Such a
-writer keeps its faults until it is upgraded.
+writer keeps its faults until it is upgraded, but a commit of no change
+[still displaces what it lost](bugs/an-earlier-extensions-commit-undid-a-delete.md).
 
 ## The cost
 

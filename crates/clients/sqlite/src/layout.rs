@@ -8,7 +8,8 @@
 
 use std::ops::Range;
 
-use tidewell_types::{Change, Cursor, Lsn, PAGE_BYTES, Page, PageNo};
+use tidewell_types::{Change, Cursor, Generation, Lsn, PAGE_BYTES, Page, PageNo, TenantName};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub const STAMP_PAGE: PageNo = PageNo(0);
 pub const HEADER_PAGE: PageNo = PageNo(1);
@@ -88,23 +89,29 @@ pub struct Stamp {
     pub pen: u64,
     pub lsn: Lsn,
     /// No commit above this position, up to `lsn`, is confirmed before it is durable.
-    /// It is 0 unless an earlier version wrote the entry, as one may during a rolling upgrade.
     pub confirmed_early: Lsn,
+    /// The [`attachment_id`] under which the entry was made. Earlier versions leave this field as it was.
+    pub attachment: u64,
+}
+
+/// Identifies one generation of a tenant. The name counts, since a branch inherits its parent's stamp.
+pub fn attachment_id(tenant: &TenantName, generation: Generation) -> u64 {
+    xxh3_64(format!("{tenant} {}", generation.0).as_bytes())
 }
 
 impl Stamp {
     /// The third field is a distance, so that 0 means the cautious case.
     pub fn encode(self) -> Vec<u8> {
-        let fields = [self.pen, self.lsn.0, self.lsn.0 - self.confirmed_early.0];
+        let fields = [self.pen, self.lsn.0, self.lsn.0 - self.confirmed_early.0, self.attachment];
         [STAMP_MAGIC, fields.map(u64::to_le_bytes).as_flattened()].concat()
     }
 
     pub fn decode(page: &[u8]) -> Option<Stamp> {
         let mut fields = Cursor::new(page.strip_prefix(STAMP_MAGIC)?);
         let mut field = || fields.u64().ok();
-        let (pen, lsn, distance) = (field()?, field()?, field()?);
+        let (pen, lsn, distance, attachment) = (field()?, field()?, field()?, field()?);
         let confirmed_early = Lsn(lsn.checked_sub(distance).unwrap_or(lsn));
-        Some(Stamp { pen, lsn: Lsn(lsn), confirmed_early })
+        Some(Stamp { pen, lsn: Lsn(lsn), confirmed_early, attachment })
     }
 }
 
@@ -114,7 +121,7 @@ mod tests {
 
     #[test]
     fn a_stored_stamp_with_the_time_of_a_lock_hides_no_commit() {
-        let stamp = Stamp { pen: 7, lsn: Lsn(301), confirmed_early: Lsn(100) };
+        let stamp = Stamp { pen: 7, lsn: Lsn(301), confirmed_early: Lsn(100), attachment: 0 };
         let mut page = stamp.encode();
         assert_eq!(Stamp::decode(&page), Some(stamp));
         for locked_at_unix_ms in [0, 1_800_000_000_000_u64] {

@@ -77,6 +77,19 @@ async fn a_writer_that_has_slept_through_a_crash_undoes_no_later_commit() {
 }
 
 #[tokio::test]
+async fn a_commit_of_no_change_displaces_what_an_earlier_version_could_resend() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok("CREATE TABLE t(x);").await;
+    rig.restart(SERVER).await;
+    // Such a resend would continue the log at 100. One entry is enough for each owner.
+    for _ in 0..2 {
+        shell.ok("BEGIN IMMEDIATE; DELETE FROM t WHERE x = 1; COMMIT;").await;
+        assert_eq!(rig.tenant("shop").marks().await.unwrap().durable.lsn, Lsn(200));
+    }
+}
+
+#[tokio::test]
 async fn a_commit_that_changed_nothing_and_was_overtaken_is_busy() {
     assert_overtaken_idle_commit_is_busy("IMMEDIATE").await;
 }

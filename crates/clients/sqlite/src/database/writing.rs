@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Database, durable};
 use crate::draft::Draft;
 use crate::failure::Failure;
-use crate::layout::HEADER_PAGE;
+use crate::layout::{HEADER_PAGE, attachment_id};
 use crate::pen::{Fate, Pen, random};
 
 /// A writer waits in the queue until one other has held the lock for this long. It is then busy, and
@@ -131,7 +131,16 @@ impl Database {
     /// Ends a write transaction that changed no byte. On a newer snapshot it might have changed
     /// some, so it too fails if it was overtaken.
     pub async fn commit_nothing(&mut self) -> Result<(), Failure> {
-        self.renew_lock().await?;
+        let marks = self.renew_lock().await?;
+        let present = attachment_id(self.link.tenant.name(), marks.generation);
+        if self.tip_stamp(marks).await.is_none_or(|stamp| stamp.attachment != present) {
+            // An earlier version may have confirmed a commit that an earlier owner then lost. Its resend
+            // would undo this transaction, so an entry takes its place. A full tenant accepts none.
+            match self.append(Draft::default()).await {
+                Err(Failure::Cluster(error)) if error.code == ErrorCode::Full => {}
+                outcome => return outcome,
+            }
+        }
         self.lock.release().await;
         Ok(())
     }
