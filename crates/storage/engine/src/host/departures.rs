@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewell_index::Edit;
 use tidewell_protocol::control::{HAND_OVER_PAUSE, ORDER_LIMIT, Outcome};
-use tidewell_types::{Error, Generation, TenantName};
+use tidewell_types::{Error, Generation, Lsn, TenantName};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -182,7 +182,8 @@ impl Host {
         // Uploads share the link, so none may end until nearly all of the log has been sent.
         let sending =
             Duration::from_secs(self.context.undurable.bytes() / SLOWEST_BYTES_PER_SECOND);
-        let flushed = while_progressing(flushes, ORDER_LIMIT + sending, deadline).await;
+        let stored = || Vec::from_iter(slots.iter().filter_map(|it| it.tenant()).map(stored_log));
+        let flushed = while_progressing(flushes, stored, ORDER_LIMIT + sending, deadline).await;
         // Reads have gone on while the tenants waited for each other.
         let mut saves = Vec::new();
         for (slot, is_flushed) in slots.iter().zip(flushed.iter().map(Option::is_some)) {
@@ -192,7 +193,7 @@ impl Host {
                 tenant.save_last_usage(SHUTDOWN_LIMIT).await
             });
         }
-        let counted = while_progressing(saves, ORDER_LIMIT, deadline).await;
+        let counted = while_progressing(saves, stored, ORDER_LIMIT, deadline).await;
         let mut unsaved = 0;
         for (slot, _) in slots.iter().zip(&counted).filter(|(_, proof)| proof.is_none()) {
             // A tenant may have moved away meanwhile, with all of its log.
@@ -208,10 +209,18 @@ impl Host {
     }
 }
 
-/// The results of those `jobs` that succeed by the `deadline`, and before none has ended for
-/// `patience`.
-async fn while_progressing<T>(
+/// The durable position, and how many further flushes have been uploaded.
+fn stored_log(tenant: &Tenant) -> (Lsn, usize) {
+    let uploaded =
+        tenant.0.writer.log.lock().ready.values().filter(|it| it.pinned.is_none()).count();
+    (tenant.progress().durable.lsn, uploaded)
+}
+
+/// The results of those `jobs` that succeed by the `deadline`. It gives up earlier after a period of
+/// `patience` in which no job has ended and `progress` has not changed.
+async fn while_progressing<T, P: PartialEq>(
     jobs: Vec<impl Future<Output = Result<T, Error>>>,
+    progress: impl Fn() -> P,
     patience: Duration,
     deadline: Instant,
 ) -> Vec<Option<T>> {
@@ -221,10 +230,14 @@ async fn while_progressing<T>(
         running.push(async move { (at, job.await.ok()) });
     }
     let limit = || deadline.min(Instant::now() + patience);
-    while let Ok(Some((at, result))) = timeout_at(limit(), running.next()).await {
-        results[at] = result;
+    loop {
+        let before = progress();
+        match timeout_at(limit(), running.next()).await {
+            Ok(Some((at, result))) => results[at] = result,
+            Err(_) if Instant::now() < deadline && progress() != before => {}
+            _ => return results,
+        }
     }
-    results
 }
 
 async fn tenant_of(slot: &Slot) -> Result<&Tenant, Error> {

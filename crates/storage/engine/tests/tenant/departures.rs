@@ -258,6 +258,28 @@ fn usage_that_cannot_be_saved_holds_up_neither_a_removal_nor_the_writers() {
 }
 
 #[test]
+fn a_shutdown_goes_on_while_a_slow_store_confirms_commits() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut owner = Checked::create(&server, "a").await;
+        let first = server.bucket.hold_replies(Logged::is_index_put);
+        owner.fill(0..4).await;
+        assert!(owner.tenant.flush(None, SECOND).await.is_err());
+        owner.fill(0..4).await;
+        let confirm = async {
+            sleep(7 * SECOND).await;
+            let second = server.bucket.hold(Logged::is_index_put);
+            first.release();
+            sleep(7 * SECOND).await;
+            let progress = owner.tenant.progress();
+            assert_ne!(progress.durable, progress.ingested);
+            second.release();
+        };
+        assert_eq!(tokio::join!(server.host.shut_down(), confirm).0, 0);
+    });
+}
+
+#[test]
 fn a_shutdown_gives_much_log_the_time_that_a_slow_link_needs() {
     simulate(async {
         let server = Server::new(Setup::manual().with(|it| it.max_undurable_bytes = 1 << 30));
