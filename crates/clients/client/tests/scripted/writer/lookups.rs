@@ -52,3 +52,20 @@ async fn another_cluster_is_believed_only_once_it_has_most_of_the_controllers_ur
     });
     assert_eq!(tenant.route().await.unwrap_err().code, ErrorCode::NoSuchTenant);
 }
+
+/// An open bug: see `journal/bugs/another-clusters-controller-stopped-a-writer.md`.
+#[tokio::test]
+#[should_panic(expected = "NoSuchTenant")]
+async fn another_cluster_at_the_only_url_does_not_end_a_tenant() {
+    let scene = Scene::new().await;
+    let [ours, theirs] = ["1", "2"].map(|digit| Some(digit.repeat(32).parse().unwrap()));
+    scene.controller.set(Route { cluster: ours, ..route("t", &scene.server.address, 1) });
+    let client = Client::new(&scene.controller.url, ClientOptions::default()).unwrap();
+    let tenant = client.with_deadline(PATIENCE).tenant(&name("t"));
+    assert_eq!(tenant.route().await.ok().map(|route| route.cluster), Some(ours));
+    scene.controller.directory.send_modify(|directory| {
+        directory.cluster = theirs;
+        directory.routes.clear();
+    });
+    assert_eq!(tenant.route().await.unwrap_err().code, ErrorCode::Unavailable);
+}

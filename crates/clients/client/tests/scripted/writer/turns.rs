@@ -75,3 +75,18 @@ async fn a_resend_keeps_the_ends_of_the_last_32_appends_and_takes_one_round_trip
         scene.server.next_work(restarted).await.appends(lsn - 1, lsn);
     }
 }
+
+/// An open bug: see `journal/bugs/a-shared-flush-was-a-conflict.md`.
+#[tokio::test]
+#[should_panic(expected = "Conflict")]
+async fn a_continued_log_counts_although_the_new_owner_has_forgotten_its_mark() {
+    let mut scene = Scene::new().await;
+    let writer = open(&mut scene).await;
+    let longer = marks(2, mark(40), mark(40));
+    ingest(&writer, &mut scene.server, 1).await.tell(longer);
+    let script = async {
+        scene.server.next_work(longer).await.flushes(1).conflict(longer);
+        std::future::pending().await
+    };
+    tokio::select! { it = soon(writer.wait_durable(Lsn(1))) => it, it = script => it }.unwrap();
+}
