@@ -196,3 +196,12 @@ A model that had written none of these changes read the edits to existing tests 
 | The planted `admit-any-bucket`, `trust-own-appends` and `saved-creation` | The first two plant the same bugs. The third also plants a way past the check of versions, which it had skipped before too. |
 | The simulation's acceptance of `Unsaved` | Stricter. A failed last flush used to count as success, and now fails a run whose changes are all planned. |
 | `bad_disk.rs`, once an expected failure | **Another demand.** Uncounted files must go before the disk is used again, which guards its budget. Nothing demands that `disk_bytes` counts them until then. |
+
+Two new tests may fail by chance, and neither is repaired yet.
+
+- `a_forced_restore_whose_layers_are_removed_while_it_runs…` failed in 1 of 54 runs, under load. It got
+  "the change may have been made" in place of `corrupt`. So the client had repeated a request whose
+  outcome was in doubt, and the index had changed meanwhile, probably through the restore's own attach.
+  Why the first attempt ended in doubt is not known.
+- `a_server_that_can_upload_only_a_little_more…` keeps the limit of 15 s that it had as an expected
+  failure, where its neighbours have 120 s. It passed its three runs.
