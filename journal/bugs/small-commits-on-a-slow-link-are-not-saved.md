@@ -7,7 +7,7 @@ An independent test of the fixes to backups and the store's client, by a model.
 ## How it shows
 
 This bug is open. 80 tenants flush 800 KB each over a link of 2 MB/s, which could carry it all in 32 s.
-After 130 s they are not all durable. The same bytes get through as 40 flushes of 1.6 MB.
+After 137 s only 3 were durable. The same bytes get through as 40 flushes of 1.6 MB.
 
 ## The cause
 

@@ -163,7 +163,8 @@ async fn replace_lost_label(store: &Store, url: &str) -> Result<bool, LabelError
     succession.finish(None).await.map(|_| true)
 }
 
-/// Every name, and whether it has an index. A name whose root is lost shows by its other keys or floors.
+/// Every name, and whether it has an index, which may be a former cluster's. A name whose root is lost
+/// shows by its other keys or floors.
 async fn list_all_names(
     store: &Store,
     floors: &BTreeMap<TenantName, Vec<Vec<u64>>>,
@@ -253,6 +254,7 @@ async fn root_to_follow(
         return Ok(Continue((indexes.unused(), false)));
     }
     let head = match indexes.read_head(None).await?.map(|head| head.root) {
+        None if Box::pin(is_unused(indexes)).await? => return Ok(Break(Outcome::UpToDate)),
         None => return Ok(Break(Outcome::Damaged(ALL_INDEXES_MISSING))),
         Some(Err(_)) => return Ok(Break(Outcome::UpToDate)),
         Some(Ok(head)) => head,
@@ -267,6 +269,11 @@ async fn root_to_follow(
         None => {}
     }
     Ok(Break(Outcome::UpToDate))
+}
+
+/// Whether a name without a head has lost nothing, as when all its keys are a former cluster's.
+async fn is_unused(indexes: Indexes<'_>) -> Result<bool, ReadError> {
+    Ok(!was_converted(indexes).await? && indexes.examine(&[]).await?.corruption.is_none())
 }
 
 /// What shows how far a name had got. Each marker and object was written after a root that explains it.

@@ -114,3 +114,19 @@ async fn a_later_backup_of_the_former_cluster_brings_no_tenant_into_a_restored_o
         assert_eq!(attach_above_the_floor(&site.live, url).await.durable(), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_reports_a_former_clusters_name_only_if_the_restored_one_has_lost_it() {
+    let (site, later) = restored_before_the_tenant().await;
+    let upgrade = async || {
+        tidewell_index::upgrade(&site.live.store(), LIVE, None, |_, _| {}).await.unwrap().report
+    };
+    later.copy_over(&site.live);
+    assert_eq!(upgrade().await, Default::default());
+    assert!(site.live.object(&keys::name(&tenant())).is_none());
+
+    attach_above_the_floor(&site.live, LIVE).await;
+    lose_all(&site.live, &keys::indexes_of(&tenant()));
+    later.copy_over(&site.live);
+    assert!(upgrade().await.damaged.contains_key(&tenant()));
+}
