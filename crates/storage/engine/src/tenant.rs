@@ -586,11 +586,12 @@ impl Tenant {
         self.0.spawn(|attachment| compact::compact_thoroughly(attachment, tip)).await
     }
 
-    /// Removes from the store what crashes and old generations have left of it.
+    /// Removes from the store what crashes and old generations have left of it, and writes its name
+    /// key again if that is lost.
     pub async fn sweep(&self) -> Result<Swept, Error> {
         // The upload of a refused append would otherwise be kept for a copy, for up to hours.
         self.0.writer.log.lock().written_through.take_if(|pending| pending.is_idle());
-        self.0.spawn(|attachment| async move { sweep::sweep(&attachment).await }).await
+        self.0.spawn(sweep::sweep_and_repair).await
     }
 
     /// Stores which of its pages are hot, for the next owner.

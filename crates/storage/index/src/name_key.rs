@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use tidewell_store::{
-    Condition, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request, Store, Tries,
+    Condition, Failure, Found, MOST_INDEX_BYTES, Operation, Payload, ReadError, Request, Store,
+    Tries,
 };
 use tidewell_types::{Malformed, TenantName};
 
@@ -98,19 +99,33 @@ impl Indexes<'_> {
 
     /// Writes the name key unless there is one, however long that takes.
     pub(crate) async fn create_name_key(self) {
-        self.put_name_key(PLAIN, Condition::Absent).await;
+        _ = self.put_name_key(PLAIN, Condition::Absent, Tries::ForEver).await;
     }
 
     /// Records that the name has an index. Nothing else in the bucket shows the loss of all the
     /// indexes of a tenant whose layers are inline. It must not replace a frozen root.
     pub(crate) async fn mark_name_as_indexed(self) {
-        self.put_name_key(INDEXED, Condition::None).await;
+        _ = self.put_name_key(INDEXED, Condition::None, Tries::ForEver).await;
     }
 
-    async fn put_name_key(self, kind: u8, condition: Condition) {
+    /// Writes the lost key of a name that has an index. It replaces no key that has been put back.
+    pub(crate) async fn replace_lost_name_key(self) -> Result<(), Failure> {
+        match self.put_name_key(INDEXED, Condition::Absent, self.tries).await {
+            Err(Failure::ConditionFailed) => Ok(()),
+            written => written,
+        }
+    }
+
+    async fn put_name_key(
+        self,
+        kind: u8,
+        condition: Condition,
+        tries: Tries,
+    ) -> Result<(), Failure> {
         let key = keys::name(self.tenant);
         let payload = Payload::from(seal(begin(NAME_KEY_VERSION, kind)).0);
         let put = || self.store.bucket().put(&key, payload.clone(), condition.clone());
-        _ = self.store.send(self.request(Operation::Put, &key, payload.bytes()), put).await;
+        let request = Request { tries, ..self.request(Operation::Put, &key, payload.bytes()) };
+        self.store.send(request, put).await.map(drop)
     }
 }

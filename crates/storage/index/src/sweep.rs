@@ -163,6 +163,21 @@ impl Sweeper {
         }
     }
 
+    /// Writes the name's key again if the bucket has lost it.
+    ///
+    /// Only an operator may ask for this. A backup that is being copied back has no name keys either,
+    /// and an adoption takes one for a sign that the manifest is out of date.
+    pub async fn repair_name_key(&self) -> Result<(), SweepError> {
+        let key = match self.indexes().require_name_key().await {
+            Err(ReadError::Missing { key }) => key,
+            found => return Ok(found?),
+        };
+        self.check_owner().await?;
+        let failed =
+            |why| ReadError::unavailable(&key, format!("it is lost, and writing it failed: {why}"));
+        Ok(self.indexes().replace_lost_name_key().await.map_err(failed)?)
+    }
+
     /// Whether the last sweep has found borrowers that the next commit will drop (rule B5).
     pub fn has_borrowers_to_drop(&self) -> bool {
         !self.ledger.returned().is_empty()

@@ -67,6 +67,14 @@ pub async fn sweep_once_through(attachment: &Attachment, hurry: &Notify) {
     }
 }
 
+/// An operator's sweep, which also repairs a lost name key. Each part is done even if the other fails.
+pub async fn sweep_and_repair(attachment: Arc<Attachment>) -> Result<Swept, Error> {
+    let repair = Box::pin(attachment.writer.sweeper.repair_name_key());
+    let (swept, repaired) = tokio::join!(biased; sweep(&attachment), repair);
+    let repaired = repaired.map_err(|error| explain(&attachment, error));
+    swept.and_then(|swept| repaired.map(|()| swept))
+}
+
 /// Fails if it leaves garbage that is due.
 pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
     let swept = sweep_what_can_go(attachment).await?;
@@ -85,11 +93,15 @@ async fn sweep_what_can_go(attachment: &Attachment) -> Result<Swept, Error> {
     if attachment.writer.sweeper.has_borrowers_to_drop() {
         Box::pin(attachment.commit(Edit::default())).await?;
     }
-    swept.map_err(|error| match error {
+    swept.map_err(|error| explain(attachment, error))
+}
+
+fn explain(attachment: &Attachment, error: SweepError) -> Error {
+    match error {
         SweepError::Fenced { stored } => attachment.fenced(stored),
         SweepError::Unavailable(_) => Error::unavailable(error),
         SweepError::Corrupt(_) => Error::corrupt(error),
-    })
+    }
 }
 
 fn has_borrowers(attachment: &Attachment) -> bool {

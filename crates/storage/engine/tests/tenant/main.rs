@@ -30,6 +30,7 @@ mod limits;
 mod long_jobs;
 mod memory;
 mod model;
+mod name_key;
 mod orders;
 mod overload;
 mod packed;
