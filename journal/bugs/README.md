@@ -622,7 +622,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [An odd key in the reply to a deletion ended the server](an-odd-key-ended-the-server.md)
 - [An undo set a tenant's settings back](an-undo-set-the-settings-back.md)
 - [An upload that the store cut off got a sound server failed over](a-cut-off-upload-failed-a-sound-server.md)
-- [Another cluster's controller made a writer discard its WAL](another-clusters-controller-stopped-a-writer.md)
+- [Another cluster's controller made a writer discard its WAL](another-clusters-controller-stopped-a-writer.md) (partly open)
 - [Attaches that waited for the store filled a server's HTTP port](waiting-attaches-filled-the-http-port.md)
 - [Cached reads stay down once the controllers and the store were away together](cached-reads-stay-down-after-two-outages.md) (open)
 - [Cuts kept a small server behind after a burst of log](cuts-kept-a-small-server-behind.md)
@@ -638,7 +638,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [The Python client returned another caller's page](python-returned-another-callers-page.md)
 - [The Python client's creation undid a later deletion](pythons-creation-undid-a-deletion.md)
 - [The drain of a dead server never ended](the-drain-of-a-dead-server-never-ended.md)
-- [The first of two writers that shared a flush got `conflict`](a-shared-flush-was-a-conflict.md)
+- [The first of two writers that shared a flush got `conflict`](a-shared-flush-was-a-conflict.md) (partly open)
 - [The removal of lost servers never ended if a deletion waited on each](removal-of-lost-servers-never-ended.md)
 - [The upgrade believed another cluster's records](the-upgrade-believed-another-clusters-records.md) (partly open)
 - [The upgrade missed a rollback that only a server knew of](the-upgrade-missed-a-rollback-in-a-servers-note.md)
@@ -646,6 +646,15 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Usage omitted deletions](usage-omitted-deletions.md) (partly open)
 - [`init` as root locked the controller out](init-as-root-locked-the-controller-out.md)
 - [`trouble` was silent while an outage held a flush up](trouble-was-silent-in-an-outage.md)
+- [A Python reader shut out its writer](a-python-reader-shut-out-its-writer.md)
+- [A lost name key could not be repaired](a-lost-name-key-could-not-be-repaired.md)
+- [A running program does not find a replaced cluster while half of its URLs are down](a-replaced-cluster-is-not-found.md) (open)
+- [A stop gave up while WAL was being saved](a-stop-gave-up-while-wal-was-being-saved.md)
+- [An earlier extension's resent commit undid a later `DELETE`](an-earlier-extensions-commit-undid-a-delete.md) (partly open)
+- [The Python client applied a thread's repeat twice](python-applied-a-threads-repeat-twice.md)
+- [The Python client hung after a fork](python-hung-after-a-fork.md)
+- [The Python client never heard a slow controller](python-never-heard-a-slow-controller.md)
+- [The upgrade reported a former cluster's name as lost](the-upgrade-reported-a-former-clusters-name.md)
 
 ## Wrong bytes or lost data
 
