@@ -1,13 +1,15 @@
-# A branch at the end of the log was refused as below the horizon
+# A branch at the end of the log is refused as below the horizon
+
+This is partly open.
 
 ## Who found it
 
 An independent test of [the tickets](../tickets.md), by a model.
 
-## How it showed
+## How it shows
 
-A branch named no position, and the parent's writer kept raising its horizon to the log's end. The
-branch got a final `below_horizon`.
+A branch names no position, and the parent's writer keeps raising its horizon to the log's end. The
+branch gets a final `below_horizon`. Nothing is lost, and a new request can succeed.
 
 ## The cause
 
@@ -16,15 +18,10 @@ A redirect that carries `parent_lsn` made that window longer.
 
 ## The fix
 
-If the horizon passes the point during the flush, the redirect or the job, the leader chooses it
-again, until the deadline of the request. Each new job needs the present ticket, as a repeated
-request would.
+If the horizon passes the point during the redirect, the leader chooses it again. The older window,
+from that choice to the loan, remains. It needs the leader to repeat a refused job, which was not tried.
 
 ## The test
 
-`a_branch_at_the_end_is_made_although_the_horizon_rises_during_its_redirect` and
-`so_it_is_if_the_horizon_rises_before_the_parent_lends` (`promises`).
-
-## What it cost
-
-A writer whose horizon wins every time makes the request end as `unavailable`.
+`a_branch_at_the_end_is_made_although_the_horizon_rises_during_its_redirect` (`promises`) covers the
+redirect, and `branch_at_the_end_is_below_the_horizon.py` among the known issues shows the rest.

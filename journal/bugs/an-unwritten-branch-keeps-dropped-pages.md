@@ -1,6 +1,6 @@
 # A branch that is only read never frees dropped pages
 
-This is partly open.
+This bug is open.
 
 ## Who found it
 
@@ -13,19 +13,13 @@ stored nothing, and the branch still 24.7 MB.
 
 ## The cause
 
-`plan_for_horizon` allowed a branch no job that writes until it had log of its own.
+`plan_for_horizon` allows a branch no job that writes until it has log of its own.
 
-## The fix
+## What a fix needs
 
-Such a branch now folds expired drops of over a quarter of its data. Smaller ones stay until it is
-written or `tenant compact` is run. Folding those would make an idle branch copy every layer that
-its inherited deltas touch, to free a few pages.
+No fix has been tried. Folding expired drops would free them, but would make an idle branch copy
+every layer that its inherited deltas touch, even for a small drop.
 
 ## The test
 
-`an_unwritten_branch_frees_a_large_drop_and_copies_nothing_for_a_small_one` (`tidewell-engine`,
-`tenant`). `a_small_drop_is_freed_in_an_unwritten_branch` is expected to fail.
-
-## What it cost
-
-The branch copies the pages that remain, and no longer shares them with its parent.
+`testing/known-issues/space/unwritten_branch_never_frees_dropped_pages.py` is expected to fail.

@@ -40,7 +40,7 @@ impl Lifecycle {
         if located != point && source.as_ref().is_err_and(|it| it.code == ErrorCode::BelowHorizon) {
             source = self.locate(parent, meant, point, deadline).await;
         }
-        let mut source = match source {
+        let source = match source {
             Ok(source) => source,
             Err(why) if why.code.is_retryable() => return Err(why),
             // An earlier try may have made the branch before the parent changed.
@@ -54,23 +54,14 @@ impl Lifecycle {
                 };
             }
         };
-        loop {
-            let BranchSource { incarnation, lsn, .. } = source;
-            let mismatch = |state: &TenantState| {
-                let is_meant = [point, Point::Lsn(lsn)]
-                    .into_iter()
-                    .any(|it| is_branch(state, parent, Some(incarnation), it));
-                (!is_meant).then(|| format!("and is not a branch of {parent} at {lsn}"))
-            };
-            let request = Request::Branch(source);
-            match self.ensure_exists(name, request, *server, named, deadline, mismatch).await {
-                // The horizon passed the point before the loan. The end of the log is never below it.
-                Err(why) if why.code == ErrorCode::BelowHorizon && point == Point::Newest => {
-                    source = self.locate(parent, Some(incarnation), point, deadline).await?;
-                }
-                outcome => return outcome,
-            }
-        }
+        let BranchSource { incarnation, lsn, .. } = source;
+        let mismatch = |state: &TenantState| {
+            let is_meant = [point, Point::Lsn(lsn)]
+                .into_iter()
+                .any(|it| is_branch(state, parent, Some(incarnation), it));
+            (!is_meant).then(|| format!("and is not a branch of {parent} at {lsn}"))
+        };
+        self.ensure_exists(name, Request::Branch(source), *server, named, deadline, mismatch).await
     }
 
     /// Has a tenant's owner find the position that `point` means, and make it durable.
@@ -87,13 +78,7 @@ impl Lifecycle {
             let lsn = self.servers.ask_owner(&route, LOCATE_PATH, &order).await?;
             Ok(BranchSource { tenant, incarnation, lsn })
         };
-        loop {
-            match self.ask_until_settled(name, incarnation, deadline, &ask).await {
-                // The horizon has passed what was the end of the log when its flush began.
-                Err(why) if why.code == ErrorCode::BelowHorizon && point == Point::Newest => {}
-                answer => return answer,
-            }
-        }
+        self.ask_until_settled(name, incarnation, deadline, ask).await
     }
 
     /// Gets a loan for each attachment that the job of a branch orders, until that job has ended.

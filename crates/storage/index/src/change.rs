@@ -271,7 +271,7 @@ impl Attached {
     /// Whether `source` is to follow a tombstone of its name, whose ancestry shows that it was not written here.
     async fn is_another_clusters(&self, source: &Header) -> bool {
         let (own, writer) = (self.header(), source.receipt());
-        if own.state != IndexState::Tombstone || own.identity() != source.identity() {
+        if own.state != IndexState::Tombstone || own.tenant() != source.tenant() {
             return false;
         }
         let walk = || self.indexes().ancestry_back_to(own, writer.attach_number);

@@ -39,7 +39,7 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 use self::beside::Beside;
 use self::job::FirstTurn;
 pub use self::plan::{Demand, TopSizes};
-use self::plan::{Plan, plan_around, plan_thorough, plan_unwritten_branch};
+use self::plan::{Plan, plan_around, plan_thorough};
 use self::requester::Requester;
 use crate::gc::retention::expire_now;
 use crate::state::attachment::Attachment;
@@ -113,17 +113,14 @@ fn next_plan(attachment: &Attachment) -> Option<Plan> {
 
 fn plan_for_horizon(attachment: &Attachment, view: &View, horizon: Lsn) -> Option<Plan> {
     let (strata, layer_bytes) = (view.compactable(), attachment.layer_bytes());
-    if view.index.is_unwritten_branch() {
-        let is_sound = attachment.damage.to_avoid().is_none();
-        return plan_unwritten_branch(strata, horizon)
-            .filter(|plan| is_sound || matches!(plan, Plan::Collect(_)));
-    }
     let demand = attachment.demand();
     match attachment.damage.to_avoid() {
         Some((damaged, _)) => plan_around(strata, horizon, layer_bytes, demand, damaged),
         None => plan::plan(strata, horizon, layer_bytes, demand),
     }
     .or_else(|| uncut::plan(attachment, view))
+    // A branch copies nothing until it has log of its own. What it inherits never holds its log back.
+    .filter(|plan| matches!(plan, Plan::Collect(_)) || !view.index.is_unwritten_branch())
 }
 
 async fn compact_once(attachment: &Attachment) -> Result<(), Error> {

@@ -144,17 +144,6 @@ pub fn plan<'a>(
         .or_else(|| merge_small(strata, horizon, layer_bytes, LONG_HISTORY))
 }
 
-/// The next job of a branch that has no log of its own. It copies nothing, except to free expired drops
-/// of a quarter of its data or more. What it inherits never holds its log back.
-pub fn plan_unwritten_branch<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
-    let frees_much = |fold: &Plan| {
-        let pages = fold.inputs().map(Stratum::dropped_pages).fold(0, u64::saturating_add);
-        pages.saturating_mul(PAGE_BYTES as u64) > fold.input_bytes() / 4
-    };
-    collect(strata.clone(), horizon)
-        .or_else(|| Interval::expired(strata, horizon).image().filter(frees_much))
-}
-
 /// The sizes of a tenant's newest images, and of the deltas above them that one job could cover.
 #[derive(Clone, Copy, Debug)]
 pub struct TopSizes {

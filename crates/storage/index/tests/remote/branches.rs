@@ -540,3 +540,21 @@ async fn another_clusters_tenant_of_the_same_name_takes_no_older_tokens() {
     let restored = change(&bucket, "t", restore).await;
     assert!(restored.committer.index().header().succession.tokens_from_unix_ms > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_imported_tenants_tokens_do_not_reach_an_earlier_tenant_of_its_generation() {
+    let (bucket, elsewhere) = (TestBucket::new(1), TestBucket::new(2));
+    let first_of = async |from: &Arc<TestBucket>| {
+        let index = Owner::attach(from.store(), 1).await.committer.index().clone();
+        TenantChange::Restore { store: from.store(), index, grace: None }
+    };
+    let (own, imported) = (first_of(&bucket).await, first_of(&elsewhere).await);
+    let mut tokens_from = Vec::new();
+    for next in [TenantChange::Create(TenantSettings::default()), imported, own] {
+        sleep(PAST_THE_DELAY).await;
+        change(&bucket, "t", DELETE).await;
+        let owner = change(&bucket, "t", next).await;
+        tokens_from.push(owner.committer.index().header().succession.tokens_from_unix_ms);
+    }
+    assert!(tokens_from[2] > tokens_from[1], "{tokens_from:?}");
+}

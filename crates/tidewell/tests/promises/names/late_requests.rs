@@ -2,7 +2,7 @@
 
 use reqwest::redirect::Policy;
 use serde_json::{Value, json};
-use tidewell_emulator::{Faults, Hold, Method};
+use tidewell_emulator::Faults;
 use tidewell_local::Node;
 use tidewell_protocol::http::{Duty, Point};
 use tidewell_types::{ErrorCode, Lsn, ServerId};
@@ -116,25 +116,5 @@ async fn a_branch_at_the_end_is_made_although_the_horizon_rises_during_its_redir
     parent.tenant.raise_horizon(end).await.unwrap();
     let answer = post(redirect.headers()["location"].to_str().unwrap()).await.unwrap();
     let state: Value = answer.json().await.unwrap();
-    assert_eq!(state["source"]["lsn"], end.0, "{state}");
-}
-
-#[tokio::test]
-async fn so_it_is_if_the_horizon_rises_before_the_parent_lends() {
-    let rig = Rig::start(1).await;
-    let mut parent = rig.create("parent", 0).await;
-    parent.save(3).await;
-    let store = rig.store();
-    let hold = store.hold(Hold::before(Method::Put, "index/shop/")).await.unwrap();
-    let curl = reqwest::Client::builder().no_proxy().build().unwrap();
-    let branch = curl.post(rig.cluster.url() + "/v1/tenants/shop/branch");
-    let (answer, end) = tokio::join!(branch.json(&json!({"parent": "parent"})).send(), async {
-        store.wait_until_held(hold, 1).await.unwrap();
-        let end = parent.save(3).await.lsn;
-        parent.tenant.raise_horizon(end).await.unwrap();
-        store.release(hold).await.unwrap();
-        end
-    });
-    let state: Value = answer.unwrap().json().await.unwrap();
     assert_eq!(state["source"]["lsn"], end.0, "{state}");
 }
