@@ -19,7 +19,9 @@ A redirect that carries `parent_lsn` made that window longer.
 ## The fix
 
 If the horizon passes the point during the redirect, the leader chooses it again. The older window,
-from that choice to the loan, remains. It needs the leader to repeat a refused job, which was not tried.
+from that choice to the loan, remains. A fix that repeated the refused job (`0d4179c7`) was undone.
+In an independent test, by a model, it lost the race for 40 s beside a parent that kept no history, and
+one request left over 100 indexes. The owner should choose the point when it makes the loan.
 
 ## The test
 

@@ -27,3 +27,8 @@ again first, and so also locks a new disk after such a failure.
 Each read of such a disk opens its file, and an unmount that meets a read must be repeated. A second
 server can take the directory while it is unlocked, and the first then serves without writing to it. A
 server that tries no change does not notice the failure.
+
+## What a second test found
+
+An independent test of this fix, by a model, failed only the write of a layer's data. That error bypasses
+`Locker::change`, so the lock stays open. `failed_write_keeps_the_disk_busy.py` is expected to fail.

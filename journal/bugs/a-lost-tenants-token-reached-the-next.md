@@ -27,3 +27,6 @@ the adoption.
 
 If two adoptions follow each other within 17 minutes, `first` is ahead of the clock. Until the clock
 reaches it, a new tenant takes only tokens from after its creation.
+
+A tenant that is restored into such a name from a later backup needs new tokens too. An independent
+test, by a model, showed both, and its scripts are among the known issues.
