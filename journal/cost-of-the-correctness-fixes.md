@@ -61,3 +61,21 @@ The restarts ran once more on each version, in turns. Every run met its bounds, 
 | `hot-restart`: served after, s | 1.29 | 1.28 |
 | `restart`: served after, s | 1.70 | 2.38 |
 | `thrash`: p99 of the wide tenants, ms | Not rerun | 63 |
+
+## With the fixes of recovery
+
+`scripts/workloads peak failover` ran three times on each version, in turns and on fresh seeds. No read
+failed. The fixes of `8d9fa878` include all the earlier ones.
+
+| | `152a20a0` | `8d9fa878` |
+|---|---|---|
+| Withheld, s | 18, 2, 3 | 5, 6, 14 |
+| `peak`: p99, ms | 287, 0.70, 0.94 | 1.3, 1.5, 9.8 |
+| `peak`: memory, MB of 8,000 | 7,833, 7,807, 7,798 | 7,797, 7,801, 7,812 |
+| `failover`: p99 of migrating tenants, ms | 0.82, 1.0, 0.75 | **168, 211, 209** |
+| `failover`: their slowest read, ms | 17, 27, 16 | 443, 393, 433 |
+| `failover`: served after the death, s | 2.5, 2.8, 3.0 | 2.7, 2.5, 3.0 |
+| Processor time of both, with the load's, s | 2,958, 2,756, 2,748 | 2,808, 2,800, 2,847 |
+
+Migrations now delay reads, and miss that workload's bound. It was not traced to one fix. The p99 of
+`peak` follows the withheld time on both versions, so these runs cannot show a cost there or rule one out.

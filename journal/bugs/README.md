@@ -343,10 +343,10 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A backup waited for a dead server at each of its tenants](a-backup-waited-for-a-dead-server-at-each-tenant.md)
 - [A backup was adopted without its manifest](a-backup-was-adopted-without-its-manifest.md)
 - [A bad entry blocked the Python writer for good](a-bad-entry-blocked-the-python-writer.md)
-- [A branch at the end of the log was refused as below the horizon](a-branch-at-the-end-is-below-the-horizon.md)
+- [A branch at the end of the log was refused as below the horizon](a-branch-at-the-end-is-below-the-horizon.md) (partly open)
 - [A branch behind a migration lacked acknowledged commits](a-branch-behind-a-migration-lacks-commits.md)
 - [A branch from before the first commit could not be written](sqlite-branch-before-the-first-commit.md) (partly open)
-- [A branch that is only read never frees dropped pages](an-unwritten-branch-keeps-dropped-pages.md) (partly open)
+- [A branch that is only read never frees dropped pages](an-unwritten-branch-keeps-dropped-pages.md) (open)
 - [A branch was refused for good, and was made later](a-refused-branch-was-made-later.md)
 - [A cancelled query left an attached tenant on its old snapshot](sqlite-cancelled-query-kept-a-snapshot.md)
 - [A certificate that nobody trusted replaced a good one](a-renewal-lacked-its-intermediate.md)

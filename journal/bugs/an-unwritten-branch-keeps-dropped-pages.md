@@ -23,3 +23,9 @@ every layer that its inherited deltas touch, even for a small drop.
 ## The test
 
 `testing/known-issues/space/unwritten_branch_never_frees_dropped_pages.py` is expected to fail.
+
+## A fix that was undone
+
+`cf39d0de` rewrote a branch whose expired drops were a quarter of its data, but compared whole pages
+with compressed bytes. In an independent test, by a model, a drop of 5% made four branches each copy
+their whole parent.
