@@ -17,7 +17,7 @@ stored nothing, and the branch still 24.7 MB.
 
 ## What a fix needs
 
-No fix has been tried. Folding expired drops would free them, but would make an idle branch copy
+Folding expired drops would free them, but would make an idle branch copy
 every layer that its inherited deltas touch, even for a small drop.
 
 ## The test
