@@ -45,11 +45,13 @@ pub fn is_urgent(attachment: &Attachment) -> bool {
 
 /// Whether reads through the tenant's deltas have cost more than the images that would end them. Such
 /// reads take the cores and the disk that the job needs, so the longer it waits, the slower it gets.
+/// A tenant that gets no such job, as an unwritten branch or one with damage, is never late.
 pub fn is_late_for_readers(attachment: &Attachment) -> bool {
     let view = attachment.reader.view.load();
     let of_readers = || Demand { wants_images: false, ..attachment.demand() };
     view.deltas_above_image >= COSTLY_DEPTH
         && of_readers().payoff(view.compactable()).is_some_and(|payoff| payoff > 1.0)
+        && super::next_plan(attachment).is_some()
 }
 
 /// The depth that back-pressure goes by. While compaction is paused there is none. The inline run

@@ -89,6 +89,10 @@ impl Host {
         for Tenant(attachment) in self.tenants() {
             let Holding { fixed_bytes, freed_bytes, cost_bytes } = holding_of(&attachment);
             all_fixed_bytes += fixed_bytes;
+            // It would not make them, so they would be late for ever.
+            if attachment.reader.view.load().index.is_unwritten_branch() {
+                continue;
+            }
             all_freed_bytes += freed_bytes;
             if !attachment.wants_images.load(Relaxed) {
                 staying_bytes += freed_bytes;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tidewell_engine::Tenant;
+use tidewell_index::{AttachOptions, TenantChange, attach};
 use tidewell_types::{
-    Entry, Error, ErrorCode, Generation, Lsn, Mark, PAGE_BYTES, PageNo, TenantSettings,
+    Entry, Error, ErrorCode, Generation, Lsn, Mark, PAGE_BYTES, PageNo, TenantName, TenantSettings,
 };
 
 use crate::model::{Changes, Model, delta, image};
@@ -63,6 +64,19 @@ impl Checked {
         model.rewind(found.durable.lsn);
         let random = self.random.clone().fork();
         Checked { tenant, model, random, marks: self.marks[..=kept].to_vec() }
+    }
+
+    /// A branch at the tip, for reading.
+    pub async fn branch(&self, server: &Server, name: &str) -> Checked {
+        self.flush().await;
+        let (name, lsn): (TenantName, _) = (name.parse().unwrap(), self.tip());
+        let options = AttachOptions::default();
+        let attached = attach(&server.store, &name, Generation(1), options).await.unwrap();
+        let loan = self.tenant.lend(name.clone(), Generation(1)).await.unwrap();
+        let parent = self.tenant.namespace().tenant.clone();
+        attached.change(TenantChange::Branch { parent, loan, lsn }, None).await.unwrap();
+        let tenant = server.host.attach_alone(name, Generation(2), None).await.unwrap();
+        Checked { tenant, ..self.reader() }
     }
 
     /// A second handle, for reading what has been written so far.

@@ -109,6 +109,49 @@ fn compaction_is_late_once_reads_through_the_deltas_have_cost_more_than_images()
     });
 }
 
+/// Whether compaction is late while a branch with 24 deltas is read, and a small tenant has a job.
+async fn is_late_beside_an_unwritten_branch(server: Server, has_large_deltas: bool) -> bool {
+    let elsewhere = server.neighbour();
+    let mut parent = imaged(&elsewhere, "parent").await;
+    for _ in 0..24 {
+        match has_large_deltas {
+            true => pile_up(&mut parent, 1, PAGES).await,
+            false => patch_every_page(&mut parent).await,
+        }
+    }
+    server.host.fit_process(0, 0);
+    server.host.pause_compaction(false);
+    let branch = parent.branch(&server, "branch").await;
+    match has_large_deltas {
+        true => branch.try_check(PageNo(0), branch.tip()).await.unwrap(),
+        false => branch.check_at(branch.tip()).await,
+    }
+    let mut small = imaged(&server, "small").await;
+    patch_every_page(&mut small).await;
+    let job = server.bucket.hold(is_layer_write);
+    let ((), is_late) = tokio::join!(small.compact(), async {
+        job.caught(1).await;
+        sleep(3 * SECOND).await;
+        let is_late = server.cache.is_compaction_late();
+        drop(job);
+        is_late
+    });
+    is_late
+}
+
+#[test]
+fn reads_of_a_branch_that_gets_no_images_do_not_make_compaction_late() {
+    let setup = Setup::manual().without_cache().without_inline_layers();
+    assert!(!simulate(async {
+        is_late_beside_an_unwritten_branch(Server::new(setup), false).await
+    }));
+}
+
+#[test]
+fn nor_does_the_disk_that_such_a_branch_needs() {
+    assert!(!simulate(async { is_late_beside_an_unwritten_branch(cramped(), true).await }));
+}
+
 /// How many cuts read files when a page reaches 112 records, of which `last_records` are in the memtable
 /// and the others in a dozen deltas or more, without tails.
 async fn cold_cuts(is_late: bool, last_records: usize) -> u64 {
