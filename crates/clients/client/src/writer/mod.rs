@@ -48,7 +48,9 @@ use state::{Role, WriterState};
 /// and goes on trying. So repeat the wait, and not an append that was taken. To give that log up, drop
 /// the writer.
 ///
-/// Dropping it stops the resending, so whatever is not durable by then may be lost.
+/// Dropping it stops the resending, so whatever is not durable by then may be lost. An append that was
+/// already sent may also still arrive, and then counts as another writer's; [`LogWriter::withdraw`]
+/// tells whether one can.
 ///
 /// ```no_run
 /// use tidewell_client::WriterOptions;

@@ -45,7 +45,8 @@ impl LargeEntry {
 
 impl LogWriter {
     /// Appends one entry of up to 32 GiB, which becomes readable and durable at once, as this returns.
-    /// Earlier log is saved first, and other appends of this writer wait meanwhile.
+    /// Earlier log is saved first, and other appends of this writer wait meanwhile. If this call fails or
+    /// is dropped, they take nothing and are `invalid`, so that they cannot overtake the entry.
     ///
     /// `changes` must give the entry's changes in ascending order of pages, and the same ones each time.
     /// It is called again if the server has lost the parts, as in a crash or a move.
@@ -66,7 +67,7 @@ impl LogWriter {
         D: AsRef<[u8]>,
         Changes: IntoIterator<Item = Result<(PageNo, Change<D>), Error>>,
     {
-        let _alone = self.state.hold_appends()?;
+        let alone = self.state.hold_appends()?;
         self.flush().await?;
         let previous = self.state.start_of_parts(entry.lsn)?;
         let was_settled = self.state.is_settled();
@@ -107,6 +108,7 @@ impl LogWriter {
             let marks = if is_saved { marks } else { self.tenant.save(parts.end).await? };
             self.state.expect_parts(parts.end);
             self.state.observe(marks)?;
+            alone.release();
             return Ok(Position { lsn: entry.lsn, generation: marks.generation });
         }
         Err(Error::unavailable(format!("the parts of entry {} were lost each time", entry.lsn)))

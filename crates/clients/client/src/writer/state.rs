@@ -56,8 +56,7 @@ pub(super) struct WriterState {
     guarded: Mutex<Guarded>,
     capacity_bytes: usize,
     share: Share,
-    /// Whether an entry is being sent in parts, which no other may pass.
-    are_appends_held: AtomicBool,
+    holds: Mutex<Holds>,
     /// Whether the last entries were taken although there was no room.
     is_overdrawn: AtomicBool,
     /// Locked from before marks are observed until they are reported, to keep reports in order.
@@ -110,13 +109,34 @@ impl Drop for AppendInFlight<'_> {
     }
 }
 
+/// The calls that send an entry in parts, which no other entry may pass.
+#[derive(Clone, Copy, Default)]
+struct Holds {
+    is_held: bool,
+    ended: u64,
+    has_last_failed: bool,
+}
+
 /// See [`WriterState::hold_appends`].
-pub(super) struct HeldAppends<'a>(&'a WriterState);
+pub(super) struct HeldAppends<'a> {
+    state: &'a WriterState,
+    has_succeeded: bool,
+}
+
+impl HeldAppends<'_> {
+    /// Lets the waiting appends follow. If this is only dropped, they fail.
+    pub fn release(mut self) {
+        self.has_succeeded = true;
+    }
+}
 
 impl Drop for HeldAppends<'_> {
     fn drop(&mut self) {
-        self.0.are_appends_held.store(false, SeqCst);
-        self.0.progressed.notify_waiters();
+        let mut holds = self.state.holds.lock();
+        *holds =
+            Holds { is_held: false, ended: holds.ended + 1, has_last_failed: !self.has_succeeded };
+        drop(holds);
+        self.state.progressed.notify_waiters();
     }
 }
 
@@ -133,7 +153,7 @@ impl WriterState {
             }),
             capacity_bytes: options.capacity_bytes.max(1),
             share: Share::of(options.budget.unwrap_or_else(|| LogBudget::new(usize::MAX))),
-            are_appends_held: AtomicBool::new(false),
+            holds: Mutex::default(),
             is_overdrawn: AtomicBool::new(false),
             on_progress: Mutex::new(options.on_progress),
             progressed: Notify::new(),
@@ -180,15 +200,30 @@ impl WriterState {
 
     /// Takes the entries if there is room, and says whether there was.
     pub fn try_push(&self, entries: &[impl LogEntry]) -> Result<bool, Error> {
-        self.take(entries, false)
+        let ended_holds = self.holds.lock().ended;
+        self.take(entries, ended_holds, false)
     }
 
     /// Also takes them without room if it `may_overdraw`, but never twice in a row.
-    fn take(&self, entries: &[impl LogEntry], may_overdraw: bool) -> Result<bool, Error> {
+    /// The user's call began after `ended_holds`, and must not pass an entry that has failed since.
+    fn take(
+        &self,
+        entries: &[impl LogEntry],
+        ended_holds: u64,
+        may_overdraw: bool,
+    ) -> Result<bool, Error> {
         self.change(|buffer| {
+            let holds = *self.holds.lock();
+            if holds.is_held {
+                return Ok(false);
+            }
+            if holds.has_last_failed && holds.ended > ended_holds {
+                return Err(Error::invalid(
+                    "this append is not taken, because the entry in parts before it has failed",
+                ));
+            }
             let has_room = buffer.held_bytes() < self.capacity_bytes && self.share.has_room();
-            let may_take = (has_room || may_overdraw && !self.is_overdrawn.load(SeqCst))
-                && !self.are_appends_held.load(SeqCst);
+            let may_take = has_room || may_overdraw && !self.is_overdrawn.load(SeqCst);
             if may_take {
                 buffer.push(entries)?;
                 self.is_overdrawn.store(!has_room, SeqCst);
@@ -200,9 +235,14 @@ impl WriterState {
     /// The error for entries whose wait for room has been ended by the `refusal` of earlier log. After
     /// such a refusal the user repeats only the wait, so the entries must be taken with it. `invalid`
     /// would say that they are at fault themselves.
-    fn end_push(&self, entries: &[impl LogEntry], refusal: Error) -> Result<(), Error> {
+    fn end_push(
+        &self,
+        entries: &[impl LogEntry],
+        ended_holds: u64,
+        refusal: Error,
+    ) -> Result<(), Error> {
         let is_invalid = refusal.code == ErrorCode::Invalid;
-        match self.take(entries, !is_invalid)? {
+        match self.take(entries, ended_holds, !is_invalid)? {
             true if is_invalid => Ok(()),
             true => Err(refusal),
             false => Err(Error::overloaded(format!(
@@ -213,15 +253,15 @@ impl WriterState {
     }
 
     pub async fn push(&self, entries: &[impl LogEntry]) -> Result<(), Error> {
-        let mut refusals = None;
+        let (mut refusals, ended_holds) = (None, self.holds.lock().ended);
         loop {
             let (own, shared) = (self.progressed.notified(), self.share.room().notified());
-            if self.try_push(entries)? {
+            if self.take(entries, ended_holds, false)? {
                 return Ok(());
             }
             let waiting = self.go_on_waiting(&self.guarded.lock(), &mut refusals);
             if let Err(refusal) = waiting {
-                return self.end_push(entries, refusal);
+                return self.end_push(entries, ended_holds, refusal);
             }
             tokio::select! { biased; () = own => {} () = shared => {} }
         }
@@ -229,8 +269,8 @@ impl WriterState {
 
     /// Makes appends wait until the result is dropped.
     pub fn hold_appends(&self) -> Result<HeldAppends<'_>, Error> {
-        match self.are_appends_held.swap(true, SeqCst) {
-            false => Ok(HeldAppends(self)),
+        match std::mem::replace(&mut self.holds.lock().is_held, true) {
+            false => Ok(HeldAppends { state: self, has_succeeded: false }),
             true => Err(Error::invalid("this writer is sending another entry in parts")),
         }
     }
@@ -328,7 +368,7 @@ impl WriterState {
     /// See [`LogWriter::withdraw`](super::LogWriter::withdraw).
     pub fn withdraw(&self) -> bool {
         let guarded = self.guarded.lock();
-        let is_certain = guarded.is_settled() && !self.are_appends_held.load(SeqCst);
+        let is_certain = guarded.is_settled() && !self.holds.lock().is_held;
         if is_certain {
             self.fail_under(guarded, Error::invalid("the writer has withdrawn its log"));
         }

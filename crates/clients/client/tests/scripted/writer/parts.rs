@@ -82,3 +82,21 @@ async fn a_refusal_is_not_final_if_an_earlier_copy_of_the_last_part_went_unanswe
         assert_eq!(tokio::join!(soon(append), script).0.unwrap_err().code, code);
     }
 }
+
+#[tokio::test]
+async fn an_append_that_waits_behind_an_entry_in_parts_does_not_overtake_it_when_it_fails() {
+    let mut scene = Scene::new().await;
+    let (writer, later) = (open(&mut scene).await, entry(2));
+    let large = || writer.append_in_parts(LargeEntry::new(Lsn(1)), || images(1));
+    let refuse = async { scene.server.next().await.refuse(Error::unauthorized("expired")) };
+    let (first, second, ()) = tokio::join!(biased; soon(large()), writer.append(&later), refuse);
+    assert_eq!(first.unwrap_err().code, ErrorCode::Unauthorized);
+    assert_eq!(second.unwrap_err().code, ErrorCode::Invalid);
+
+    let accept = async {
+        let part = scene.server.next().await;
+        part.tell(marks_after(&part, 1));
+    };
+    let (first, second, ()) = tokio::join!(biased; soon(large()), writer.append(&later), accept);
+    assert_eq!((first.unwrap().lsn, second), (Lsn(1), Ok(())));
+}
