@@ -340,15 +340,15 @@ class Tenant:
 
     def _look_up(self):
         began = time.monotonic()
+        cluster = self.route and self.route.get("cluster")  # Rule 3.
         try:
-            route = self._http("GET", f"{self.url}/route")
+            route = self._http("GET", f"{self.url}/route" + (f"?cluster={cluster}" if cluster else ""))
         except socket.timeout:
             self._lookup_seconds *= 2  # The controller may only be slow.
             raise
         self._last_lookup_seconds = time.monotonic() - began
-        cluster = self.route and self.route.get("cluster")
-        if cluster and route.get("cluster", cluster) != cluster:  # Rule 3.
-            raise Refused("no_such_tenant", "the controller is now another cluster's")
+        if cluster and route.get("cluster", cluster) != cluster:
+            raise Refused("unavailable", "the controller is now another cluster's")
         ours = self.route["incarnation"] if self.route else 0
         if route["incarnation"] != ours:  # Rule 3.
             if route.get("unconfirmed") or route["incarnation"] < ours:

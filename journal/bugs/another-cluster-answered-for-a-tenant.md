@@ -18,7 +18,8 @@ query of each HTTP request, as do the controller's redirects and its own calls t
 of another cluster refuses, and the client looks the route up again.
 
 The controller's address can be taken over in the same way. So a handle stays with the cluster in
-which it was opened, and gets `no_such_tenant` from another's controller.
+which it was opened, and [is `unavailable`](another-clusters-controller-stopped-a-writer.md) under
+another's controller.
 
 ## The test
 

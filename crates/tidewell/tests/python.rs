@@ -221,6 +221,21 @@ writer = Writer(Faulty(sys.argv[1], "shop"))
 }
 
 #[tokio::test]
+async fn another_clusters_controller_cannot_end_its_tenant() {
+    let script = r#"
+reader.route["cluster"] = "1" * 32
+for url in (reader.url, reader.url + "-that-it-lacks"):
+    reader.url = url
+    try:
+        reader._look_up()
+        sys.exit("it took another cluster's route")
+    except Refused as refusal:
+        assert refusal.code == "unavailable", refusal
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn a_read_that_follows_an_interrupted_one_gets_its_own_page() {
     let script = r#"
 writer.append(*(patch(page, 0, bytes([page])) for page in (1, 2, 3)))

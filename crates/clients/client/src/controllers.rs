@@ -2,7 +2,8 @@
 //!
 //! One of several URLs may have passed to another cluster, which would deny all of this one's tenants.
 //! So calls name the cluster of the first route, until most of the URLs have said that they lead
-//! elsewhere. The cluster has then been replaced, as by a restore.
+//! elsewhere. The cluster has then been replaced, as by a restore. For a client without handles, one
+//! such URL is enough if all the others fail. A handle never leaves its cluster; see `tenant`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,7 +29,12 @@ pub(crate) struct Controllers {
     pub peers: Peers,
     http: Http,
     home: Arc<Mutex<Option<HomeCluster>>>,
+    handles: Arc<CountedHandle>,
 }
+
+/// Each handle that has reached a tenant holds a clone. A client and its sessions share the first.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct CountedHandle(Arc<()>);
 
 /// The cluster that a client and its sessions belong to.
 #[derive(Debug)]
@@ -36,36 +42,59 @@ struct HomeCluster {
     id: ClusterId,
     /// The URLs that have led to another cluster since this one last answered.
     foreign_urls: BTreeSet<String>,
+    /// Those, and the URLs that have been unavailable since then.
+    failed_urls: BTreeSet<String>,
 }
 
 impl Controllers {
     pub fn new(peers: Peers, http: Http) -> Self {
-        Controllers { name: peers.to_string(), peers, http, home: Arc::default() }
+        Controllers {
+            name: peers.to_string(),
+            peers,
+            http,
+            home: Arc::default(),
+            handles: Arc::default(),
+        }
     }
 
     /// The same controllers, asked with other tokens.
     pub fn session(&self, http: Http) -> Self {
-        Controllers { home: self.home.clone(), ..Controllers::new(self.peers.clone(), http) }
+        Controllers {
+            home: self.home.clone(),
+            handles: self.handles.clone(),
+            ..Controllers::new(self.peers.clone(), http)
+        }
     }
 
     /// Stays with the cluster that has given a route. A lone URL is believed in any case.
     pub fn stay_with(&self, id: ClusterId) {
         if self.peers.urls().len() > 1 {
-            self.home.lock().get_or_insert(HomeCluster { id, foreign_urls: BTreeSet::new() });
+            let (foreign_urls, failed_urls) = Default::default();
+            self.home.lock().get_or_insert(HomeCluster { id, foreign_urls, failed_urls });
         }
+    }
+
+    /// Counts a handle until the result is dropped.
+    pub fn count_handle(&self) -> CountedHandle {
+        CountedHandle::clone(&self.handles)
     }
 
     /// Notes whether the `refusal` from `controller`, if any, was another cluster's.
     fn note_cluster_at(&self, controller: &str, refusal: Option<&Error>) {
         self.home.lock().take_if(|home| {
             match refusal {
-                None => home.foreign_urls.clear(),
-                Some(refusal) if *refusal == ClusterQuery::refusal(home.id) => {
-                    home.foreign_urls.insert(controller.to_owned());
+                None => (home.foreign_urls, home.failed_urls) = Default::default(),
+                Some(refusal) if refusal.code == ErrorCode::Unavailable => {
+                    home.failed_urls.insert(controller.to_owned());
+                    if *refusal == ClusterQuery::refusal(home.id) {
+                        home.foreign_urls.insert(controller.to_owned());
+                    }
                 }
                 Some(_) => {}
             }
-            2 * home.foreign_urls.len() > self.peers.urls().len()
+            let (urls, foreign) = (self.peers.urls().len(), home.foreign_urls.len());
+            let has_handles = Arc::strong_count(&self.handles.0) > 1;
+            2 * foreign > urls || foreign > 0 && home.failed_urls.len() == urls && !has_handles
         });
     }
 

@@ -22,7 +22,7 @@ use reqwest::Method;
 use tidewell_auth::{Credentials, Token};
 use tidewell_protocol::http::{Located, Route, RouteAnswer, RoutesQuery};
 use tidewell_protocol::peers::Peers;
-use tidewell_types::{Error, ErrorCode, Generation, TenantName};
+use tidewell_types::{ClusterId, Error, ErrorCode, Generation, TenantName};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -185,12 +185,11 @@ impl Router {
         sleep(backoff.long_pause(vain_watches.fetch_add(1, Relaxed)) / controllers).await;
     }
 
-    /// Waits for a lookup that starts after this call, and returns the owner if the tenant exists.
-    pub async fn look_up(self: &Arc<Self>, tenant: &Arc<Whereabouts>) -> Result<Arc<Owner>, Error> {
+    /// Waits for a lookup that starts after this call. It fails only if the request does.
+    pub async fn look_up(self: &Arc<Self>, tenant: &Arc<Whereabouts>) -> Result<(), Error> {
         let mut outcome = self.enqueue(tenant);
         let outcome = outcome.wait_for(Option::is_some).await.ok().and_then(|done| done.clone());
-        outcome.unwrap_or_else(|| Err(Error::unavailable("a lookup ended with its runtime")))?;
-        Ok(tenant.lookup_outcome()?.0)
+        outcome.unwrap_or_else(|| Err(Error::unavailable("a lookup ended with its runtime")))
     }
 
     /// Looks one tenant up without waiting for a round. It fails only if the request does.
@@ -199,6 +198,18 @@ impl Router {
         let is_known = tenant.owner().is_some() || self.can_recall(&tenant.name);
         let _permit = if is_known { checks } else { searches }.acquire().await;
         self.ask_about(tenant, None).await
+    }
+
+    /// Succeeds only if the controller of that very `cluster` says that the name has no tenant.
+    pub async fn confirm_denial(&self, name: &TenantName, cluster: ClusterId) -> Result<(), Error> {
+        let _permit = self.shared.searches.acquire().await;
+        let call = Call::new(Method::POST, format!("/v1/routes?cluster={cluster}"))
+            .with_body(&[name])
+            .looking_up_with(self.http.credentials.token(Some(name)));
+        match self.controllers.ask_within::<Vec<Located>>(&call, LOOKUP_TIMEOUT).await?[..] {
+            [] => Ok(()),
+            _ => Err(Error::unavailable(format!("the controllers disagree whether {name} exists"))),
+        }
     }
 
     async fn ask_about(

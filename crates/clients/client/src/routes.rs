@@ -191,10 +191,15 @@ impl Whereabouts {
         Generation(self.generation.load(SeqCst))
     }
 
-    /// Notes a generation that a server has answered in, and returns [`Whereabouts::generation`].
-    pub fn see(&self, generation: Generation) -> Generation {
+    /// Notes a generation that `owner` has answered in, and returns [`Whereabouts::generation`].
+    pub fn see(&self, owner: &Owner, generation: Generation) -> Generation {
         if generation > self.proved_generation() {
-            self.generation.fetch_max(generation.0, SeqCst);
+            let cluster = self.cluster.lock();
+            // A late answer from a former cluster says nothing of this one's generations.
+            if owner.route.cluster.is_none() || owner.route.cluster == *cluster {
+                self.generation.fetch_max(generation.0, SeqCst);
+            }
+            drop(cluster);
             self.announce_move();
         }
         self.generation()

@@ -9,6 +9,9 @@
 //! The route may also lead to a replaced owner, so a refusal that rests on the server's own log is
 //! final only once the controller has confirmed that route. A server's `no_such_tenant` is never final,
 //! since the request may have been garbled: a tenant is gone only once the controller says so.
+//!
+//! That must be the controller of the handle's own cluster. While another cluster has its address, the
+//! handle is `unavailable`, since nothing shows whether its own will return.
 
 use std::cmp::Ordering;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -18,10 +21,12 @@ use std::time::Duration;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
 use tidewell_types::{ClusterId, Error, ErrorCode, Generation, Incarnation, TenantName};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::connection::{Connection, ConnectionError, ReadOptions, transfer_time};
+use crate::controllers::CountedHandle;
 use crate::fair_queue::Origin;
 use crate::http::Call;
 use crate::options::ClientOptions;
@@ -75,6 +80,8 @@ impl Context {
 /// `no_such_tenant` even after the name has been used again. Its first call asks the controller
 /// which tenant that is, unless the call is a read at a position that names a generation. If none
 /// answers, any call but a read goes by the client's cached route. While idle it costs no wake-ups.
+///
+/// It also stays with that tenant's cluster, and is `unavailable` while another has taken its place.
 #[derive(Clone, Debug)]
 pub struct Tenant {
     pub(crate) context: Context,
@@ -87,7 +94,9 @@ pub struct Tenant {
 struct Binding {
     incarnation: OnceLock<Incarnation>,
     /// Every cluster counts incarnations for itself.
-    cluster: OnceLock<ClusterId>,
+    cluster: OnceLock<(ClusterId, CountedHandle)>,
+    /// Set once that cluster has said that the name has no tenant.
+    denial: OnceCell<()>,
     /// Whether the controller has confirmed that incarnation since the handle was made.
     is_confirmed: AtomicBool,
 }
@@ -215,12 +224,20 @@ impl Tenant {
     /// Also says whether the controller has confirmed that owner.
     async fn ask_for_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
         self.context.router.look_up(&self.whereabouts).await?;
-        self.answered_owner()
+        self.answered_owner().await
     }
 
     /// The same, by the lookup that has just been answered.
-    pub(crate) fn answered_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
-        let (owner, is_confirmed) = self.whereabouts.lookup_outcome()?;
+    pub(crate) async fn answered_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
+        let outcome = self.whereabouts.lookup_outcome();
+        // A route names its cluster, but a denial does not.
+        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::NoSuchTenant)
+            && let Some((cluster, _)) = self.binding.cluster.get()
+        {
+            let confirm = || self.context.router.confirm_denial(self.name(), *cluster);
+            Box::pin(self.binding.denial.get_or_try_init(confirm)).await?;
+        }
+        let (owner, is_confirmed) = outcome?;
         // An unconfirmed route may be to a tenant that was deleted long ago.
         if is_confirmed {
             self.bind(&owner)?;
@@ -232,16 +249,18 @@ impl Tenant {
     fn bind(&self, owner: &Owner) -> Result<(), Error> {
         self.binding.incarnation.get_or_init(|| owner.route.incarnation);
         if let Some(cluster) = owner.route.cluster {
-            self.binding.cluster.get_or_init(|| cluster);
+            self.binding
+                .cluster
+                .get_or_init(|| (cluster, self.context.router.controllers.count_handle()));
         }
         self.check(owner)
     }
 
     fn check(&self, owner: &Owner) -> Result<(), Error> {
-        if let Some((&bound, found)) = self.binding.cluster.get().zip(owner.route.cluster)
+        if let Some((&(bound, _), found)) = self.binding.cluster.get().zip(owner.route.cluster)
             && bound != found
         {
-            return Err(Error::no_such_tenant(format!(
+            return Err(Error::unavailable(format!(
                 "{} was opened in the cluster {bound}, and the controller is now that of {found}",
                 self.name()
             )));
@@ -276,7 +295,7 @@ impl Tenant {
 
     /// Accepts an answer that `owner` gave in `generation`, unless a higher one has been seen.
     pub(crate) fn accept(&self, owner: &Owner, generation: Generation) -> Result<(), Error> {
-        let highest = self.whereabouts.see(generation);
+        let highest = self.whereabouts.see(owner, generation);
         if generation < highest {
             return Err(Error::moved(format!(
                 "server {} answered for {} in generation {generation}, but {highest} has begun",

@@ -160,7 +160,8 @@ async fn a_handle_stays_with_its_cluster_when_another_takes_the_controllers_addr
 
     ours.cluster.shut_down().await;
     behind.send_replace(other.cluster.url_of(Node::Controller));
-    assert_eq!(refusal(shop.state().await), ErrorCode::NoSuchTenant);
-    assert_eq!(refusal(shop.read_page(theirs.lsn, PageNo(0)).await), ErrorCode::NoSuchTenant);
+    let shop = shop.with_deadline(REBUILD / 2);
+    assert_eq!(refusal(shop.state().await), ErrorCode::Unavailable);
+    assert_eq!(refusal(shop.read_page(theirs.lsn, PageNo(0)).await), ErrorCode::Unavailable);
     assert_eq!(client.tenant(&name).state().await.unwrap().durable_lsn, theirs.lsn);
 }
