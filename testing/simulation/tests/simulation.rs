@@ -10,9 +10,12 @@ fn simulate(arguments: &str) -> String {
     said
 }
 
+/// Only two or three seeds of 160 reach the rarest of these, and a change of the code changes which
+/// do. So more seeds run for as long as one is missing, and each of them must pass too.
 #[test]
 fn the_promises_hold_under_faults_and_the_cluster_recovers() {
-    let counts = simulate("seeds 0..160");
+    let mut counts = simulate("seeds 0..160");
+    let mut further = (160..800).step_by(40);
     for rare in [
         "a failover",
         "an index that had gone back was refused",
@@ -55,7 +58,12 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "an unconfirmed route named a replaced owner",
         "a route was confirmed after a deletion had been dropped",
     ] {
-        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+        while !counts.contains(rare) {
+            let Some(first) = further.next() else {
+                panic!("no seed reached this: {rare}\n{counts}")
+            };
+            counts += &simulate(&format!("seeds {first}..{}", first + 40));
+        }
     }
 }
 
