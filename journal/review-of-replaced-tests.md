@@ -205,3 +205,31 @@ Two new tests may fail by chance, and neither is repaired yet.
   Why the first attempt ended in doubt is not known.
 - `a_server_that_can_upload_only_a_little_more…` keeps the limit of 15 s that it had as an expected
   failure, where its neighbours have 120 s. It passed its three runs.
+
+## The excuses in the checks
+
+Several checks gained an excuse after a failure. A model that had written none of them read each
+against [the guarantees](../docs/guarantees.md). It ran no planted bug, and took no excuse out.
+
+| Excuse | Verdict |
+|---|---|
+| A read may be refused if a fault hindered its server for over half of its wait. | Never promised. An outage may delay or refuse a read. |
+| A server's descriptors are taken only after `ready`. | Never promised. Nothing says that a process starts without descriptors, and every later exit still fails. |
+| Superseded indexes get more time after a move, and newer ones are not awaited. | Never promised. Rule 9 forbids deleting them sooner. |
+| A clock's offset counts for 2 s after its end. | Never promised. The clock is still wrong then, which is assumption C. |
+| A branch may be refused a drained server. | Not among the guarantees. But the judge believes the message, and does not check that the server was drained. |
+| `scrub` need not see a lost head. | Never promised, by assumption A. |
+| The simulation waits for late writes before it audits the bucket. | Never promised. The simulated store fixes that time, and the sweeps keep their limit. |
+| It makes listings atomic once a monotonic clock has stood still. | Never promised, by assumption G. |
+| It excuses stale routes and answers from then on. | Assumption G covers the suspended server only. **The excuse is wider:** it covers all servers for the rest of the run. |
+| SQLite's lineage test accepts "has probably been made". | Never promised, by assumption F. The comparison still demands the restore. |
+| The independent check allows 30 s without a read, and 90 s for unnamed uploads. | The guarantees bound neither time. The first limit can miss a shut-out, and the second can fail a sound run. |
+
+The simulation's first test demands that its 160 seeds reach 40 rare cases. Only two seeds began an
+entry in parts again, and three set every clock back, so about one change of the code in six could be
+expected to miss one. Drawing those cases more often would have changed what every seed does. The test
+now runs further seeds, up to 800, for as long as a case is missing.
+
+`testing/ported/commits_lists_a_millisecond_twice.py` replaces a script that did not follow the
+redirect of a creation. It has the same trigger and verdict, shows the bug at `152a20a0`, and holds at
+`8d370087`.
