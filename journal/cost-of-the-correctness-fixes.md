@@ -77,5 +77,6 @@ failed. The fixes of `8d9fa878` include all the earlier ones.
 | `failover`: served after the death, s | 2.5, 2.8, 3.0 | 2.7, 2.5, 3.0 |
 | Processor time of both, with the load's, s | 2,958, 2,756, 2,748 | 2,808, 2,800, 2,847 |
 
-Migrations now delay reads, and miss that workload's bound. It was not traced to one fix. The p99 of
+Migrations now delay reads, and miss that workload's bound. Those reads
+[wait for appends that the move holds](bugs/a-move-delays-reads-of-the-newest-wal.md). The p99 of
 `peak` follows the withheld time on both versions, so these runs cannot show a cost there or rule one out.
