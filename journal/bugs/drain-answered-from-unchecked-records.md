@@ -11,8 +11,8 @@ The drain counted the tenants on record. The server had not yet told the new lea
 
 ## The fix
 
-A server that is in touch is drained only once it has registered with this leader. One that is out of touch is not
-waited for, as before.
+A server that is in touch is drained only once it has registered with this leader. One that is out of touch was still
+not waited for.
 
 ## The test
 
@@ -27,10 +27,10 @@ counts as silent.
 
 An independent review read the fix, and ran the original case again together with the later changes. It found no gap.
 
-## What remains
+## A second case, which was fixed later
 
 A server that is only cut off passes for a dead one. The 30-minute history check met that once: the records had been set back, the server could not reach the leader, and its drain was answered just before it registered with two tenants.
 The leader then began to move them, and a route still named that server 6 s later. No answer of a read was wrong and no durable log was lost, but to stop the server then would have cost a failover.
 
-This is open, and no fix was tried. The leader could wait until every tenant's owner is confirmed, but then one damaged index or dead owner would hold up the removal of a dead server.
-`a_server_that_is_cut_off_is_not_called_drained…` is expected to fail.
+A server that is out of touch now counts as drained only once the leader knows every tenant's owner.
+The test is `a_server_that_is_cut_off_is_not_called_drained_from_old_records`.

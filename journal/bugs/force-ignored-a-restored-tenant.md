@@ -15,7 +15,10 @@ Once a leader had written a tombstone for a name, it refused every further delet
 [deleted a tenant that an operator was bringing back](a-late-forced-deletion-deleted-a-restored-tenant.md). The leader is not told of a restore, so it cannot end a ticket at one.
 A ticket that expires only shortens the time in which that can happen. This bug loses nothing, so the fix was undone.
 
-## What remains
+## The fix
 
-The bug is open. The way round is to restart the leader, and to delete again.
-`force_deletes_a_tenant_that_a_restore_has_brought_back…` in `controller/src/placement/tests/deletion.rs` shows it, and is expected to fail.
+The leader now checks each deletion against a read of the name's head. The request names the version or the corrupt index that it is meant for, so a delayed one is refused.
+
+## The test
+
+`force_deletes_a_tenant_that_has_come_back_in_the_term_of_its_deletion`.

@@ -1,8 +1,12 @@
 # Four small bugs around restores
 
-An independent tester of the operator's tools found these. All four are open. None loses data or gives a wrong page, and each has a way round, which has been
-tried on real processes and is in [the procedure](../../docs/operating/failures.md#when-the-bucket-has-lost-objects). No fix has been tried: each would change a rule that protects data.
-Their tests are in `placement::tests` (`controller`), and are expected to fail.
+An independent tester of the operator's tools found these. None lost data or gave a wrong page, and later changes have ended all four.
+The sections below describe each as it stood when it was found, with the commands and tests of that time. These tests cover them now, in the same order:
+
+- `a_creation_that_was_refused_as_corrupt_is_dropped`
+- `a_tenant_whose_keys_are_put_back_is_found_by_the_leader_that_has_denied_it`
+- `a_forced_restore_succeeds_although_its_attach_takes_longer_than_a_request_may`
+- `a_backup_that_is_copied_over_the_bucket_leaves_its_label`
 
 ## A refused creation stays in force
 
