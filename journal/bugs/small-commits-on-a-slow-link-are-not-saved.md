@@ -16,9 +16,11 @@ A commit of under 1 MiB is one PUT of an index with an inline layer. `Indexes::c
 
 ## What is left to try
 
-No fix has been tried, for lack of time. The likely one sends the index through `Store::upload`. The
-creation must then still settle whether the index is stored when two of its attempts overlap.
+One attempt sent the index through `Store::upload`, and let a failed condition of either attempt end the
+call, as `Store::put_if` does. The Rust test below and all the other tests of `tidewell-index` then passed.
+It changes every commit, and was left out because it was neither simulated, timed nor run on a slow link.
 
 ## The test
 
-`small_commits_on_a_slow_link_are_not_saved.py`, which is expected to fail.
+`small_commits_on_a_slow_link_are_not_saved.py` and `a_commit_that_misses_its_deadline`, which are
+expected to fail.

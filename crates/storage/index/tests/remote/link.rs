@@ -281,3 +281,23 @@ async fn assert_requests_per_turn(bucket: &TestBucket, most: usize) {
         sent += in_one_turn;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the first attempt was given up")]
+async fn a_commit_that_misses_its_deadline_goes_on_beside_its_retries() {
+    let bucket = TestBucket::new(1);
+    let mut owner = create(&bucket.store(), 0).await;
+    let is_first = AtomicBool::new(true);
+    let slow = bucket.hold(move |it| it.is_write() && is_first.swap(false, Relaxed));
+    let link = async {
+        sleep(AT_ONCE).await;
+        let _retries = bucket.hold(|it| it.is_write());
+        sleep(Duration::from_secs(30)).await;
+        drop(slow);
+        sleep(AT_ONCE).await;
+    };
+    tokio::select! {
+        () = link => panic!("the first attempt was given up"),
+        committed = owner.commit(Edit::default()) => drop(committed.unwrap()),
+    }
+}
