@@ -80,3 +80,20 @@ failed. The fixes of `8d9fa878` include all the earlier ones.
 Migrations now delay reads, and miss that workload's bound. Those reads
 [wait for appends that the move holds](bugs/a-move-delays-reads-of-the-newest-wal.md). The p99 of
 `peak` follows the withheld time on both versions, so these runs cannot show a cost there or rule one out.
+
+### The restarts again
+
+These ran in turns on fresh seeds, beside other work that kept the load average between 4 and 19.
+No read failed, and every run of `hot-restart` kept to its memory. Bold figures miss their bounds.
+
+| | `152a20a0` | `8d370087` |
+|---|---|---|
+| `stampede`: served after, s | 0.37, 0.38, 0.35 | 0.35, 0.53, 0.36 |
+| `stampede`: p99 of the others, ms | **2.7,** 1.7, 1.4 | **2.3,** 0.67, 1.1 |
+| `restart`: served after, s | 2.95, 2.62, 2.71 | 1.99, 2.69, 2.27 |
+| `restart`: p99 afterwards, ms | 0.90, 1.6, 0.96 | 1.4, **2.5,** 1.8 |
+| `hot-restart`: served after, s | 1.39 | 1.37, 1.38, 1.48 |
+| `hot-restart`: p99 afterwards, ms | 0.22 | 1.2, 1.4, 0.48 |
+| `thrash`: p99 of the wide tenants, ms | 63 | 63 |
+
+The p99 after a restart was worse in every pair. That has not been traced.

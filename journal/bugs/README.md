@@ -634,6 +634,15 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Restored records brought old drains back, and lost ones ended drains](old-records-changed-the-drains.md)
 - [SQLite gave an I/O error for a commit that had not happened](sqlite-gave-io-errors-for-busy-and-full.md) (partly open)
 - [Small commits on a slow link are not saved](small-commits-on-a-slow-link-are-not-saved.md) (open)
+- [A confirmed route names a former owner](a-confirmed-route-names-a-former-owner.md)
+- [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md)
+- [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md)
+- [Each attempt at a pin made another pin](a-repeated-pin-made-another.md)
+- [A token opens an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md)
+- [An append overtook an entry in parts that had failed](an-append-overtook-a-failed-entry-in-parts.md)
+- [An unwritten branch kept the whole server's compaction late](an-unwritten-branch-kept-compaction-late.md)
+- [A forced deletion is slow if many indexes are damaged](force-reads-every-damaged-index.md)
+- [The lists failed while a controller of an earlier version led](lists-failed-under-an-earlier-leader.md)
 - [The Python client broke four rules of the protocol](python-broke-four-rules.md)
 - [The Python client returned another caller's page](python-returned-another-callers-page.md)
 - [The Python client's creation undid a later deletion](pythons-creation-undid-a-deletion.md)
