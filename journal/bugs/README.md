@@ -622,7 +622,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [An odd key in the reply to a deletion ended the server](an-odd-key-ended-the-server.md)
 - [An undo set a tenant's settings back](an-undo-set-the-settings-back.md)
 - [An upload that the store cut off got a sound server failed over](a-cut-off-upload-failed-a-sound-server.md)
-- [Another cluster's controller made a writer discard its WAL](another-clusters-controller-stopped-a-writer.md) (partly open)
+- [Another cluster's controller made a writer discard its WAL](another-clusters-controller-stopped-a-writer.md)
 - [Attaches that waited for the store filled a server's HTTP port](waiting-attaches-filled-the-http-port.md)
 - [Cached reads stay down once the controllers and the store were away together](cached-reads-stay-down-after-two-outages.md) (open)
 - [Cuts kept a small server behind after a burst of log](cuts-kept-a-small-server-behind.md)
@@ -634,15 +634,15 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Restored records brought old drains back, and lost ones ended drains](old-records-changed-the-drains.md)
 - [SQLite gave an I/O error for a commit that had not happened](sqlite-gave-io-errors-for-busy-and-full.md) (partly open)
 - [Small commits on a slow link are not saved](small-commits-on-a-slow-link-are-not-saved.md) (open)
-- [A confirmed route names a former owner](a-confirmed-route-names-a-former-owner.md)
-- [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md)
-- [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md)
-- [Each attempt at a pin made another pin](a-repeated-pin-made-another.md)
-- [A token opens an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md)
+- [A confirmed route names a former owner](a-confirmed-route-names-a-former-owner.md) (open)
+- [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md) (open)
+- [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md) (open)
+- [Each attempt at a pin made another pin](a-repeated-pin-made-another.md) (open)
+- [A token opens an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md) (open)
 - [An append overtook an entry in parts that had failed](an-append-overtook-a-failed-entry-in-parts.md)
 - [An unwritten branch kept the whole server's compaction late](an-unwritten-branch-kept-compaction-late.md)
-- [A forced deletion is slow if many indexes are damaged](force-reads-every-damaged-index.md)
-- [The lists failed while a controller of an earlier version led](lists-failed-under-an-earlier-leader.md)
+- [A forced deletion is slow if many indexes are damaged](force-reads-every-damaged-index.md) (open)
+- [The lists failed while a controller of an earlier version led](lists-failed-under-an-earlier-leader.md) (open)
 - [The Python client broke four rules of the protocol](python-broke-four-rules.md)
 - [The Python client returned another caller's page](python-returned-another-callers-page.md)
 - [The Python client's creation undid a later deletion](pythons-creation-undid-a-deletion.md)
@@ -657,7 +657,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [`trouble` was silent while an outage held a flush up](trouble-was-silent-in-an-outage.md)
 - [A Python reader shut out its writer](a-python-reader-shut-out-its-writer.md)
 - [A lost name key could not be repaired](a-lost-name-key-could-not-be-repaired.md)
-- [A running program does not find a replaced cluster while half of its URLs are down](a-replaced-cluster-is-not-found.md) (open)
+- [A running program does not find a replaced cluster while half of its URLs are down](a-replaced-cluster-is-not-found.md)
 - [A stop gave up while WAL was being saved](a-stop-gave-up-while-wal-was-being-saved.md)
 - [An earlier extension's resent commit undid a later `DELETE`](an-earlier-extensions-commit-undid-a-delete.md) (partly open)
 - [The Python client applied a thread's repeat twice](python-applied-a-threads-repeat-twice.md)
