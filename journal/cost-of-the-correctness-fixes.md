@@ -97,3 +97,19 @@ No read failed, and every run of `hot-restart` kept to its memory. Bold figures 
 | `thrash`: p99 of the wide tenants, ms | 63 | 63 |
 
 The p99 after a restart was worse in every pair. That has not been traced.
+
+## With all the fixes
+
+`scripts/workloads peak` ran three times on each version, in turns and on fresh seeds.
+
+| | `152a20a0` | `aa80bdd5` |
+|---|---|---|
+| Withheld, s | 31, 70, 18 | 64, 72, 129 |
+| Failed reads | 0, 0, 0 | 0, 0, **1,121,403** |
+| p99, ms | 26, 23, 2.5 | 7.9, 11, failed |
+| Memory, MB of 8,000 | 7,850, 7,829, 7,804 | 7,825, 7,823, 7,861 |
+| Processor time, with the load's, s | 1,913, 1,771, 1,791 | 1,769, 1,790, 1,809 |
+
+In its third run the new code fell behind, and still failed reads after the peak. The host withheld
+most in that run, and `152a20a0` has also failed when the host withheld more still. But the two have not been
+compared under the same shortage, so the fixes may have made the server less tolerant of one.
