@@ -32,7 +32,8 @@ impl Up {
             children.push(line.rsplit(' ').next().unwrap().parse().unwrap());
         }
         let url = next_line(&mut lines(process.stdout.take()), "ready ").await;
-        assert!(url.starts_with("http://127.0.0.1:"));
+        let scheme = if more.contains("--secure") { "https" } else { "http" };
+        assert!(url.starts_with(&format!("{scheme}://127.0.0.1:")));
         Up { process, log, children, shell: Shell::at(&url), url }
     }
 

@@ -1,11 +1,14 @@
 //! The directories that earlier versions wrote, in `testing/fixtures`, are upgraded and read back whole.
 
+mod numbered;
+
 use std::collections::BTreeMap;
 use std::fs;
+use std::iter::once;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::PathBuf;
 
-use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::digest::{Context, SHA256};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
 use serde::Deserialize;
@@ -39,6 +42,19 @@ struct Expected {
     /// The requests that put the controllers' records into an etcd.
     #[serde(default)]
     etcd: Vec<Value>,
+    /// The public key of `tokens`.
+    #[serde(default)]
+    token_key: String,
+    #[serde(default)]
+    tokens: Vec<IssuedToken>,
+}
+
+#[derive(Deserialize)]
+struct IssuedToken {
+    tenant: TenantName,
+    token: String,
+    /// Whether it reads the tenant that has that name now.
+    reads: bool,
 }
 
 /// What the earlier version answered for one tenant. `testing/fixtures/README.md` has the fields.
@@ -53,6 +69,8 @@ struct Answers {
     query: String,
     #[serde(default)]
     rows: BTreeMap<u64, String>,
+    /// Further pages, which are checked at one position only.
+    filled: Option<Box<Answers>>,
 }
 
 impl Fixture {
@@ -109,15 +127,16 @@ impl Fixture {
         let client =
             Client::new(&up.url, ClientOptions::default()).unwrap().with_deadline(FOR_EVER);
         for (name, answers) in &self.expected.live {
-            for (&lsn, expected) in &answers.sha256 {
-                let read = client.tenant(name).read(Lsn(lsn), &answers.pages).await.unwrap();
-                let bytes: Vec<u8> =
-                    read.pages.iter().flat_map(|page| page.bytes.to_vec()).collect();
-                assert_eq!(
-                    BASE64_STANDARD.encode(digest(&SHA256, &bytes)),
-                    *expected,
-                    "{name} at {lsn}"
-                );
+            for Answers { pages, sha256, .. } in once(answers).chain(answers.filled.as_deref()) {
+                for (&lsn, expected) in sha256 {
+                    let mut contents = Context::new(&SHA256);
+                    for pages in pages.chunks(32) {
+                        let read = client.tenant(name).read(Lsn(lsn), pages).await.unwrap();
+                        read.pages.iter().for_each(|page| contents.update(&page.bytes));
+                    }
+                    let found = BASE64_STANDARD.encode(contents.finish());
+                    assert_eq!(found, *expected, "{name} at {lsn}");
+                }
             }
             for (second, &lsn) in &answers.lsn_at {
                 assert_eq!(
@@ -272,85 +291,6 @@ async fn up_refuses_a_store_that_has_vanished_and_upgrades_an_old_one_that_is_pu
     fs::rename(fixture.data().join("store"), dir.join("store")).unwrap();
     let up = Up::start(&Shell::default(), &dir, "--servers 1", &[]).await;
     fixture.assert_same_answers(&up).await;
-}
-
-/// Only the records know that a server was drained.
-async fn assert_records_were_read(up: &Up) {
-    assert_eq!(up.shell.json("node list").await[2]["duty"], "draining");
-}
-
-#[tokio::test]
-async fn a_directory_with_numbered_indexes_opens_with_its_branches_and_kept_states() {
-    let mut fixture = Fixture::unpack("numbered-indexes").await;
-    let up = Up::start(&Shell::default(), &fixture.data(), "--servers 3", &[]).await;
-    assert_records_were_read(&up).await;
-    fixture.assert_same_answers(&up).await;
-    for name in fixture.expected.live.keys().filter(|name| name.as_str() != "sqlite") {
-        up.shell.text(&format!("append {name} --page 99 --patch later")).await;
-        up.shell.text(&format!("tenant compact {name}")).await;
-        up.shell.text(&format!("tenant sweep {name}")).await;
-    }
-    let write = "INSERT INTO stock VALUES ('coffee', 1); PRAGMA integrity_check;";
-    assert_eq!(sqlite(&up, "", write).await, "ok");
-    up.shell.text("tenant undelete deleted").await;
-    up.shell.text("tenant restore restored --undo").await;
-    fixture.expected.live.append(&mut fixture.expected.kept);
-
-    up.stop().await;
-    for part in ["controller", "server-0", "server-1", "server-2"] {
-        fs::remove_dir_all(fixture.data().join(part)).unwrap();
-    }
-    let up = Up::start(&Shell::default(), &fixture.data(), "--servers 3", &[]).await;
-    fixture.assert_same_history(&up).await;
-    up.stop().await;
-    let (_store, shell) = fixture.start_store().await;
-    shell.text(&format!("scrub --deep {STORE}")).await;
-}
-
-#[tokio::test]
-async fn records_without_checksums_are_read_from_etcd() {
-    let fixture = Fixture::unpack("numbered-indexes").await;
-    let etcd = Etcd::launch(fixture.scratch.path(), 1).await.unwrap();
-    for put in &fixture.expected.etcd {
-        let answer = http().post(etcd.urls() + "/v3/kv/put").json(put).send().await.unwrap();
-        assert_eq!(answer.status(), 200);
-    }
-    let flags = format!("--servers 3 --etcd {}", etcd.urls());
-    let up = Up::start(&Shell::default(), &fixture.data(), &flags, &[]).await;
-    assert_records_were_read(&up).await;
-    fixture.assert_same_answers(&up).await;
-}
-
-#[tokio::test]
-async fn an_earlier_versions_backup_is_restored_from_and_brought_up_to_date() {
-    let fixture = Fixture::unpack("numbered-indexes").await;
-    let (_vault, vault) = fixture.start_emulator("vault", "vault").await;
-    vault.text("scrub --deep --store s3://vault").await;
-    let renamed = vault.0.iter().map(|(name, it)| (format!("TIDEWELL_BACKUP_{name}"), it.clone()));
-    let mut shell = Shell(renamed.collect());
-    let up = Up::start(&shell, &fixture.data(), "--servers 3", &[]).await;
-    for name in fixture.expected.live.keys() {
-        up.shell.text(&format!("tenant restore {name} --from s3://vault")).await;
-    }
-    fixture.assert_same_history(&up).await;
-    up.stop().await;
-
-    let (_store, live) = fixture.start_store().await;
-    shell.0.extend(live.0);
-    let id = fs::read_to_string(fixture.data().join("cluster-id")).unwrap();
-    shell.text(&format!("endpoint reset {STORE} --cluster-id {}", id.trim())).await;
-    shell.text(&format!("backup {STORE} --to s3://vault")).await;
-    vault.text("scrub --deep --store s3://vault").await;
-}
-
-#[tokio::test]
-async fn an_earlier_versions_backup_is_adopted() {
-    let fixture = Fixture::unpack("numbered-indexes").await;
-    let (_store, shell) = fixture.start_emulator("vault", "vault").await;
-    let id = shell.text("init --adopt --store s3://vault").await;
-    let flags = format!("--servers 2 --store s3://vault --cluster-id {}", id.trim());
-    let up = Up::start(&shell, &fixture.scratch.path().join("new"), &flags, &[]).await;
-    fixture.assert_same_history(&up).await;
 }
 
 #[tokio::test]
