@@ -116,3 +116,28 @@ pub(super) fn generate<'a>(
     };
     entries.map(entry).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::pinned::{digest, plans};
+
+    /// Covers two first images of every third tenant, and all of its later entries, as they are sent.
+    #[test]
+    fn a_seed_gives_the_same_records_as_ever() {
+        let digests = plans().map(|plan| {
+            let (mut digest, mut encoded) = (digest(), Vec::new());
+            for (tenant, each) in plan.tenants.iter().enumerate().step_by(3) {
+                let first = u64::from(each.log.pages()).saturating_sub(2);
+                let entries = first..plan.entries_due(tenant, plan.end_s());
+                for entry in generate(&each.log, entries, &mut Vec::new()) {
+                    encoded.clear();
+                    entry.encode(&mut encoded).unwrap();
+                    digest.update(&encoded);
+                }
+            }
+            digest.finalize()
+        });
+        assert_eq!(digests, [9733474866781300090, 5700672819015541110, 9035488854668102747]);
+    }
+}

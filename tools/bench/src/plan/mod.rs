@@ -6,6 +6,8 @@
 pub mod arrivals;
 mod deck;
 mod log;
+#[cfg(test)]
+pub(crate) mod pinned;
 mod random;
 mod rows;
 mod schedule;
