@@ -149,7 +149,7 @@ pub fn run(args: Args) -> Result<()> {
     save(args.html.as_deref(), &results.html)?;
     // A closed output must not turn a failed workload into a success.
     let printed = output::write(results.table.as_bytes());
-    ensure!(results.report.passed(), "the workload failed: {}", results.report.failures.join(", "));
+    ensure!(results.report.passed(), "the workload failed");
     printed
 }
 

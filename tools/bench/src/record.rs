@@ -11,7 +11,12 @@ use tidewell_types::Lsn;
 /// Seconds on the machine's monotonic clock, which the store's process shares.
 #[inline]
 pub fn now() -> f64 {
-    let time = clock_gettime(ClockId::Monotonic);
+    clock_s(ClockId::Monotonic)
+}
+
+#[inline]
+pub fn clock_s(clock: ClockId) -> f64 {
+    let time = clock_gettime(clock);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
@@ -160,7 +165,7 @@ pub struct Receipts {
     pub durable: Rises,
 }
 
-/// Running totals at one moment, over all servers and all their restarts.
+/// Running totals of the store.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Totals {
     pub store_gets: u64,
@@ -173,12 +178,31 @@ pub struct Totals {
     pub store_bytes: u64,
     /// How many objects those bytes are in.
     pub store_objects: u64,
-    /// Requests to the device that holds the servers' files.
-    pub disk_reads: u64,
+}
+
+/// Running totals that the kernel keeps, over all servers and all their restarts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MachineTotals {
+    /// Of the device that holds the servers' files.
+    pub device: DeviceCounters,
     pub disk_read_bytes: u64,
     pub disk_write_bytes: u64,
     pub cpu_s: f64,
     pub controller_cpu_s: f64,
+    pub tool_cpu_s: f64,
+    pub store_cpu_s: f64,
+    /// How long the run's cores have waited for the host of a virtual machine.
+    pub withheld_s: f64,
+}
+
+/// The requests that a block device has completed, and the sums of their times.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DeviceCounters {
+    pub reads: u64,
+    pub read_ms: u64,
+    pub writes: u64,
+    pub write_ms: u64,
+    pub discards: u64,
 }
 
 /// A histogram of a server's, or the sum of several.
@@ -252,6 +276,11 @@ pub struct Sample {
     /// When it was due, from the start of the first phase.
     pub at_s: f64,
     pub totals: Totals,
+    pub machine: MachineTotals,
+    /// The seconds that each pool of the servers' threads has used since the sample before.
+    pub pool_cpu_s: BTreeMap<String, f64>,
+    /// The most that a writer of the tool has overslept since the sample before.
+    pub log_late_us: u64,
     /// Of the server that has the most.
     pub disk_bytes: u64,
     /// Of the server that has the most.

@@ -31,6 +31,8 @@ fn the_smoke_workload_passes() {
         "rss_peak_mb",
         "disk_peak_mb",
         "cpu_cores",
+        "tool_cores",
+        "store_cores",
         "store_gets",
         "remote_frac",
         "store_objects",
@@ -41,6 +43,9 @@ fn the_smoke_workload_passes() {
     ] {
         assert!(finished.figure(&format!("run.{measured}")) > 0.0, "{measured}");
     }
+    let keys = finished.report.as_object().unwrap().keys();
+    let pools = keys.filter(|key| key.starts_with("run.pool.")).map(|key| finished.figure(key));
+    assert!(pools.sum::<f64>() > finished.figure("run.cpu_cores") / 2.0);
     assert!(fs::read_to_string(bench.path("page.html")).unwrap().contains(">lose_disk</text>"));
     for kept in ["seconds.csv", "server-1.log", "server-1.metrics"] {
         assert!(bench.path("kept").join(kept).exists(), "{kept}");

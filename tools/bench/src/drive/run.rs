@@ -23,12 +23,14 @@ pub struct Run {
     pub(super) known: Vec<Known>,
     /// When the first phase starts, by the clock of [`now`].
     pub(super) origin: OnceLock<f64>,
+    /// The most that a writer has overslept since the last sample.
+    pub(super) log_late_us: Highest,
 }
 
 impl Run {
     pub fn new(plan: Plan, progress: Progress) -> Run {
         let known = plan.tenants.iter().map(|_| Known::default()).collect();
-        Run { plan, progress, known, origin: OnceLock::new() }
+        Run { plan, progress, known, origin: OnceLock::new(), log_late_us: Highest::default() }
     }
 
     pub fn receipts(&self) -> Vec<Receipts> {
@@ -104,6 +106,11 @@ pub(super) struct Highest(AtomicU64);
 impl Highest {
     pub fn get(&self) -> u64 {
         self.0.load(SeqCst)
+    }
+
+    /// Also starts again from 0.
+    pub fn take(&self) -> u64 {
+        self.0.swap(0, SeqCst)
     }
 
     pub fn raise(&self, to: u64) {

@@ -11,6 +11,7 @@ use tidewell_types::{Change, Entry, Error, Lsn, PageNo};
 
 use super::run::Run;
 use crate::plan::{Kind, Log};
+use crate::record::micros;
 
 /// The most log that is generated at a time, and how much of it is sent without further delay.
 const SLICE_BYTES: u64 = 128 << 10;
@@ -74,8 +75,12 @@ impl Writer {
         while self.handed < last {
             let next = log.end_of(self.handed + 1);
             let slice_is_full = plan.due_s(tenant, Lsn(next.0 + SLICE_BYTES));
-            run.sleep_until(slice_is_full.min(plan.due_s(tenant, next) + delay_s)).await;
-            let due = plan.entries_due(tenant, run.elapsed_s());
+            // A writer that the server has held back is not late by the tool's fault.
+            let wake_s = slice_is_full.min(plan.due_s(tenant, next) + delay_s).max(run.elapsed_s());
+            run.sleep_until(wake_s).await;
+            let woken_s = run.elapsed_s();
+            run.log_late_us.raise(micros(woken_s - wake_s).into());
+            let due = plan.entries_due(tenant, woken_s);
             self.hand_over(due.clamp(self.handed + 1, last)).await?;
         }
         self.client.wait_ingested(log.end_of(last)).await.map(drop)

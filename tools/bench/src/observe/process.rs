@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use super::files::Footprint;
+use super::threads::seconds_of;
 
 /// Running totals of one process.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,7 +24,7 @@ impl Usage {
         let ticks: u64 = times.flat_map(str::parse::<u64>).sum();
         let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
         Some(Usage {
-            cpu_s: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+            cpu_s: seconds_of(ticks),
             read_bytes: field(&io, "read_bytes:").unwrap_or(0),
             write_bytes: field(&io, "write_bytes:").unwrap_or(0),
         })

@@ -1,6 +1,7 @@
 //! The report itself: figures by key, and which of them fail.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::ops::Range;
 
 use serde_json::{Map, Value};
@@ -65,7 +66,7 @@ impl Report {
     pub(crate) fn set_under(
         &mut self,
         prefix: &str,
-        figures: impl IntoIterator<Item = (&'static str, f64)>,
+        figures: impl IntoIterator<Item = (impl Display, f64)>,
     ) {
         figures.into_iter().for_each(|(key, value)| self.set(format!("{prefix}{key}"), value));
     }
@@ -82,6 +83,10 @@ impl Report {
         let least = workload.min.iter().map(|(key, &min)| (&**key, min..=f64::INFINITY));
         for (key, allowed) in gates.into_iter().chain(most).chain(least) {
             let met = self.figures.get(key).is_some_and(|value| allowed.contains(value));
+            // Too few calm seconds prove nothing.
+            let scope = key.strip_suffix("calm_p99_ms");
+            let is_enough = |scope| self.figures.get(&format!("{scope}calm_enough")) == Some(&1.0);
+            let met = met && scope.is_none_or(is_enough);
             if !met && !self.failures.iter().any(|failed| failed == key) {
                 self.failures.push(key.into());
             }

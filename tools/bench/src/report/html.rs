@@ -24,12 +24,16 @@ pub fn render(plan: &Plan, series: &Series, table: &str) -> String {
     let groups: Vec<_> = groups.iter().map(String::as_str).collect();
     let waits = ["p50_ms", "p99_ms", "p999_ms", "max_ms", "gen_lag_p99_ms"];
     let backlog = ["backlog_jobs", "backlog_depth_mean", "backlog_depth_max"];
-    let charts: [(_, _, &[&str]); 13] = [
+    let cores = ["cpu_cores", "tool_cores", "store_cores", "withheld_cores"];
+    let pools = Vec::from_iter(series.keys().filter(|key| key.starts_with("pool.")));
+    let charts: [(_, _, &[&str]); 16] = [
         ("Wait of a read, ms", Axis::logarithmic as fn(&[f64]) -> Axis, &waits),
         ("Wait by group, ms", Axis::logarithmic, &groups),
         ("Reads a second", Axis::linear, &["reads_ok", "answers", "reads_failed", "retries"]),
         ("Log and store, MB/s", Axis::linear, &["ingest_mb", "store_put_mb", "store_get_mb"]),
         ("Disk, MB/s", Axis::linear, &["disk_read_mb", "disk_write_mb"]),
+        ("Disk, requests a second", Axis::linear, &["disk_reads", "disk_writes", "disk_discards"]),
+        ("Disk, mean latency, ms", Axis::logarithmic, &["disk_read_ms", "disk_write_ms"]),
         ("Held by servers, MB", Axis::linear, &["mem_peak_mb", "disk_peak_mb", "undurable_mb"]),
         ("Held by the store, MB", Axis::linear, &["store_mb"]),
         ("Objects in the store", Axis::linear, &["store_objects"]),
@@ -37,7 +41,8 @@ pub fn render(plan: &Plan, series: &Series, table: &str) -> String {
         ("Records a read", Axis::linear, &["read_records_mean", "read_records_p99"]),
         ("Backlog of compaction", Axis::linear, &backlog),
         ("Deltas above images, MB", Axis::linear, &["backlog_mb"]),
-        ("Cores in use", Axis::linear, &["cpu_cores"]),
+        ("Cores in use", Axis::linear, &cores),
+        ("Cores of the servers' pools", Axis::linear, &pools),
     ];
     let charts = charts.map(|(title, axis, keys)| chart(plan, series, title, axis, keys)).concat();
     let table = table.replace('&', "&amp;").replace('<', "&lt;");

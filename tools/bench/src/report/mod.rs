@@ -1,6 +1,8 @@
 //! Turns the record of a run into its figures, and those into text, JSON and a page.
 
+mod calm;
 mod figures;
+mod headline;
 pub(crate) mod html;
 mod ingest;
 mod outages;

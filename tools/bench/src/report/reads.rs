@@ -11,6 +11,8 @@ use crate::workload::MB;
 
 /// The fewest reads that a tenant needs to count in `worst_tenant_p99_ms`.
 const READS_OF_A_BUSY_TENANT: usize = 500;
+/// The tool was late in a second if it sent over 1% of the queries later than this.
+const LATE_MS: f64 = 1.0;
 const NEVER: u32 = u32::MAX;
 
 /// Waits in microseconds.
@@ -18,6 +20,10 @@ const NEVER: u32 = u32::MAX;
 pub struct Waits(Vec<u32>);
 
 impl Waits {
+    pub fn extend(&mut self, more: Waits) {
+        self.0.extend(more.0);
+    }
+
     /// The least wait that this many in a thousand do not exceed.
     pub fn ms(&mut self, per_mille: usize) -> f64 {
         let Some(rank) = (self.0.len() * per_mille).div_ceil(1000).checked_sub(1) else {
@@ -135,10 +141,12 @@ pub fn figures(
     let Range { start, end } = scope.time;
     let mut tally = Tally::default();
     let mut seconds = vec![Waits::default(); (end - start) as usize + 1];
+    let mut lateness = seconds.clone();
     let mut tenants = vec![Waits::default(); plan.tenants.len()];
     for (query, reads) in queries(sheets, &scope.time, scope.group) {
         let waits = tally.add(plan, query, reads);
         seconds[(query.at_s - start) as usize].0.extend(waits);
+        lateness[(query.at_s - start) as usize].0.push(query.late_us);
         tenants[query.tenant as usize].0.extend(waits);
     }
     tenants.retain(|waits| waits.0.len() >= READS_OF_A_BUSY_TENANT);
@@ -167,6 +175,8 @@ pub fn figures(
     ];
     if scope.group.is_none() {
         figures.push(("gen_lag_p99_ms", tally.late.ms(990)));
+        let p99s = lateness.iter_mut().map(|second| second.ms(990));
+        figures.push(("gen_late_s", p99s.filter(|&p99| p99 > LATE_MS).count() as f64));
         figures.push(("read_requests", tally.requests as f64));
         figures.push(("answer_mb", tally.answer_bytes as f64 / MB));
     }

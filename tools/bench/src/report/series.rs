@@ -53,25 +53,32 @@ impl Series {
             let reads = reads.into_iter().chain(outages.figures(plan, &time, None));
             let ends = samples.get(index - 1..=index);
             let used = ends.into_iter().flat_map(|ends| resources::figures(&ends[0], &ends[1..]));
-            let used = used.map(|(key, value)| match key {
-                "store_mb" | "store_objects" | "store_usd_month" => (key, value),
-                "disk_peak_mb" | "mem_peak_mb" | "rss_peak_mb" | "cpu_cores" => (key, value),
-                _ if key.starts_with("read_") || key.starts_with("backlog_") => (key, value),
-                _ => (key, value / seconds),
+            let used = used.map(|(key, value)| match adds_up(&key) {
+                true => (key, value / seconds),
+                false => (key, value),
             });
             let groups = plan.workload.groups.iter().enumerate().map(|(index, group)| {
                 let p99 = Tally::of(plan, sheets, &time, Some(index)).waits.ms(990);
                 (format!("group.{}.p99_ms", group.name), p99)
             });
-            let fixed = reads.chain(used).map(|(key, value)| (key.to_owned(), value));
-            fixed.chain(groups).collect::<Vec<_>>()
+            let reads = reads.map(|(key, value)| (key.to_owned(), value));
+            reads.chain(used).chain(groups).collect::<Vec<_>>()
         };
         let rows: Vec<_> = (1..undurable.len()).into_par_iter().map(row).collect();
         let mut series = Series::default();
-        for (key, value) in rows.into_iter().flatten() {
-            series.columns.entry(key).or_default().push(value.min(INFINITY));
+        // A pool has no figure for a second in which it had no thread.
+        let count = rows.len();
+        for (index, row) in rows.into_iter().enumerate() {
+            for (key, value) in row {
+                let column = series.columns.entry(key).or_insert_with(|| vec![0.0; count]);
+                column[index] = value.min(INFINITY);
+            }
         }
         series
+    }
+
+    pub(super) fn keys(&self) -> impl Iterator<Item = &str> {
+        self.columns.keys().map(String::as_str)
     }
 
     pub(super) fn column(&self, key: &str) -> &[f64] {
@@ -87,4 +94,11 @@ impl Series {
         }));
         lines.join("\n") + "\n"
     }
+}
+
+/// Whether a figure of resources is a count or a size that grows with the length of its time.
+fn adds_up(key: &str) -> bool {
+    let ends = ["gets", "puts", "lists", "deletes", "reads", "writes", "discards"];
+    let sizes = ["get_mb", "put_mb", "read_mb", "write_mb"];
+    ends.into_iter().chain(sizes).any(|end| key.ends_with(end))
 }

@@ -6,7 +6,7 @@ use super::figures::{Report, Scope};
 use super::ingest::Ingest;
 use super::outages::Outages;
 use super::series::Series;
-use super::{reads, resources, throughput};
+use super::{calm, reads, resources, throughput};
 use crate::plan::Plan;
 use crate::record::{Receipts, Sample, Sheet};
 use crate::workload::Action;
@@ -36,6 +36,10 @@ pub fn summarise(plan: &Plan, phases: &Phases, report: &mut Report) -> Series {
         let mut figures = reads::figures(plan, sheets, probes, &scope);
         figures.extend(outages.figures(plan, &scope.time, scope.group));
         figures.extend(ingest.figures(&scope, &undurable));
+        if !samples.is_empty() {
+            figures.extend(calm::figures(plan, sheets, samples, &scope));
+        }
+        let mut figures = Vec::from_iter(figures.into_iter().map(|(key, it)| (key.into(), it)));
         if let (None, Some(first)) =
             (scope.group, samples.iter().find(|sample| sample.at_s >= scope.time.start))
         {

@@ -1,6 +1,7 @@
 //! The report as text for a person.
 
 use super::figures::{INFINITY, Report, Scope};
+use super::headline;
 use crate::plan::Plan;
 
 const READ_COLUMNS: [&str; 10] = [
@@ -29,16 +30,20 @@ const BACKLOG_COLUMNS: [&str; 4] =
     ["backlog_jobs", "backlog_depth_mean", "backlog_depth_max", "backlog_mb"];
 const WIRE_COLUMNS: [&str; 2] = ["read_requests", "answer_mb"];
 const OUTAGE_COLUMNS: [&str; 2] = ["unanswered_max_s", "unanswered_tenants"];
-const MACHINE_COLUMNS: [&str; 8] = [
-    "cpu_cores",
-    "mem_peak_mb",
-    "rss_peak_mb",
-    "disk_peak_mb",
+const CALM_COLUMNS: [&str; 3] = ["calm_p99_ms", "calm_frac", "calm_enough"];
+const MACHINE_COLUMNS: [&str; 5] =
+    ["cpu_cores", "withheld_cores", "mem_peak_mb", "rss_peak_mb", "disk_peak_mb"];
+const DISK_COLUMNS: [&str; 7] = [
     "disk_reads",
+    "disk_read_ms",
     "disk_read_mb",
+    "disk_writes",
+    "disk_write_ms",
     "disk_write_mb",
-    "gen_lag_p99_ms",
+    "disk_discards",
 ];
+const TOOL_COLUMNS: [&str; 5] =
+    ["tool_cores", "store_cores", "gen_lag_p99_ms", "gen_late_s", "gen_log_lag_max_ms"];
 const STORE_COLUMNS: [&str; 7] = [
     "store_gets",
     "store_puts",
@@ -61,12 +66,15 @@ pub fn render(plan: &Plan, report: &Report) -> String {
     let mut tables = Vec::new();
     for columns in [
         &READ_COLUMNS[..],
+        &CALM_COLUMNS,
         &WIRE_COLUMNS,
         &OUTAGE_COLUMNS,
         &EFFORT_COLUMNS,
         &LOG_COLUMNS,
         &BACKLOG_COLUMNS,
         &MACHINE_COLUMNS,
+        &DISK_COLUMNS,
+        &TOOL_COLUMNS,
         &STORE_COLUMNS,
     ] {
         let mut columns = columns.to_vec();
@@ -95,12 +103,7 @@ pub fn render(plan: &Plan, report: &Report) -> String {
     let thresholds: Vec<_> = thresholds.collect();
     tables.extend((!thresholds.is_empty()).then(|| align(&thresholds)));
 
-    let scale = figure("run.scale").filter(|&scale| scale != 1.0);
-    let scale = scale.map_or(String::new(), |scale| format!(" at {scale} times its rates"));
-    tables.push(match report.passed() {
-        true => format!("The workload passed{scale}.\n"),
-        false => format!("The workload FAILED{scale}: {}.\n", report.failures.join(", ")),
-    });
+    tables.push(headline::render(plan, report));
     tables.join("\n")
 }
 

@@ -152,8 +152,8 @@ fn totals_and_the_bill_count_only_their_own_phase() {
     let mut phases = quiet();
     for (sample, second) in phases.samples.iter_mut().zip(0..) {
         let (store_gets, store_puts) = (7 + 1000 * second, 100 * second.max(2));
-        let cpu_s = 3.0 * sample.at_s;
-        sample.totals = Totals { store_gets, store_puts, cpu_s, ..Totals::default() };
+        sample.machine.cpu_s = 3.0 * sample.at_s;
+        sample.totals = Totals { store_gets, store_puts, ..Totals::default() };
         sample.memory_bytes = (9 - second) * 1_000_000;
     }
     expect(
@@ -189,4 +189,75 @@ fn an_answer_counts_towards_the_throughput_of_the_phase_in_which_it_arrived() {
             ("run.overload_factor", 4.0),
         ],
     );
+}
+
+/// The host withholds 0.19, 0.2, 3 and 1 cores in the four seconds, whose reads take 1 to 4 ms.
+fn disturbed() -> Phases {
+    let mut phases = quiet();
+    for (sample, withheld_s) in phases.samples.iter_mut().zip([7.0, 7.19, 7.39, 10.39, 11.39]) {
+        sample.machine.withheld_s = withheld_s;
+    }
+    for ms in 1..=4 {
+        add(&mut phases.sheets[0], f64::from(ms) - 0.5, 0, &[(Outcome::Answered, ms)]);
+    }
+    phases
+}
+
+#[test]
+fn calm_seconds_have_figures_of_their_own_and_change_no_others() {
+    expect(
+        &disturbed(),
+        &[
+            ("run.p99_ms", 4.0),
+            ("run.calm_p99_ms", 1.0),
+            ("run.calm_frac", 0.25),
+            ("run.calm_enough", 0.0),
+            ("phase.p.group.a.calm_p99_ms", 1.0),
+            ("phase.p.group.b.calm_p99_ms", 0.0),
+            ("phase.p.calm_enough", 1.0),
+            ("phase.q.calm_frac", 0.0),
+            ("phase.q.withheld_cores", 2.0),
+        ],
+    );
+}
+
+#[test]
+fn too_few_calm_seconds_give_no_verdict() {
+    let (mut plan, mut report) = (plan(), Report::default());
+    for key in ["run.calm_p99_ms", "phase.p.calm_p99_ms", "run.p99_ms", "phase.p.p99_ms"] {
+        plan.workload.max.insert(key.into(), 1.5);
+    }
+    summarise(&plan, &disturbed(), &mut report);
+    report.judge(&plan.workload, false);
+    report.failures.retain(|key| key.ends_with("p99_ms"));
+    report.failures.sort();
+    assert_eq!(report.failures, ["phase.p.p99_ms", "run.calm_p99_ms", "run.p99_ms"]);
+    assert!(headline::render(&plan, &report).contains("1 met, 0 missed, 1 undecided"));
+}
+
+#[test]
+fn pools_the_disk_and_the_tools_lateness_are_given_for_each_second() {
+    let mut phases = disturbed();
+    phases.sheets[0].queries[2].late_us = 1001;
+    for (sample, second) in phases.samples.iter_mut().zip(0u64..) {
+        (sample.machine.device.reads, sample.machine.device.read_ms) = (10 * second, second.pow(2));
+        sample.pool_cpu_s.extend((second != 2).then(|| ("reader".into(), 2.0)));
+    }
+    let mut report = Report::default();
+    let series = summarise(&plan(), &phases, &mut report);
+    assert_eq!(series.column("pool.reader.cores"), [2.0, 0.0, 2.0, 2.0]);
+    assert_eq!(series.column("disk_read_ms"), [0.1, 0.3, 0.5, 0.7]);
+    expect(&phases, &[("run.pool.reader.cores", 1.5), ("phase.p.gen_late_s", 0.0)]);
+    assert!(headline::render(&plan(), &report).contains("THE TOOL WAS LATE in 1 s"));
+}
+
+#[test]
+fn the_closing_lines_stay_short_whatever_has_failed() {
+    let (mut phases, mut report) = (disturbed(), Report::default());
+    phases.samples[1].pool_cpu_s.extend((0..50).map(|pool| (format!("{pool:015}"), 99.0)));
+    summarise(&plan(), &phases, &mut report);
+    report.figures.values_mut().for_each(|value| *value += 123_456_789.0);
+    report.failures = Vec::from_iter((0..50).map(|key| format!("{key:0100}")));
+    let lines = headline::render(&plan(), &report);
+    assert!(lines.len() < 1500 && lines.contains("and 45 more"), "{lines}");
 }
