@@ -4,7 +4,9 @@ use std::path::Path;
 
 use tidewell_emulator::Control;
 use tidewell_protocol::wire::{Operation, Pages, Request, Response};
-use tidewell_types::{ErrorCode, Lsn};
+use tidewell_types::{
+    Change, ErrorCode, Lsn, PAGE_BYTES, PackedPageWriter, Record, pack, packed_page_bytes,
+};
 
 use crate::harness::{Bench, Finished};
 use crate::proxy::{Message, interpose};
@@ -61,6 +63,69 @@ fn one_flipped_byte_is_caught() {
     });
     assert_eq!(finished.failures(), ["run.wrong"]);
     assert_eq!(finished.figure("phase.p.group.a.wrong"), 1.0);
+}
+
+/// Where in an answer a byte is wrong.
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    PlainPage,
+    Base,
+    Record,
+}
+
+/// The slot of a packed page. Its base lacks the page's last 100 bytes, and a record supplies them.
+fn packed_slot(page: &[u8], wrong: Option<Part>) -> Vec<u8> {
+    let (offset, mut base, mut patch) = (PAGE_BYTES - 100, Vec::new(), Vec::new());
+    Change::Image { data: [&page[..offset], &[0; 100]].concat() }.encode(&mut base);
+    Change::Patch { offset: offset as u16, data: &page[offset..] }.encode(&mut patch);
+    base[4000] ^= u8::from(wrong == Some(Part::Base));
+    patch[50] ^= u8::from(wrong == Some(Part::Record));
+    let (mut packed_base, mut buffer) = (Vec::new(), [0; PAGE_BYTES]);
+    pack(&base, &mut packed_base);
+    let mut writer = PackedPageWriter::new(&mut buffer);
+    writer.push(Record::PackedBase(&packed_base)).unwrap();
+    writer.push(Record::Plain(&patch)).unwrap();
+    writer.finish();
+    [&[Pages::PACKED], &buffer[..packed_page_bytes(&buffer)]].concat()
+}
+
+/// The proxy gives every answer the form that has this `part`, so the server's choice does not matter.
+fn one_wrong_byte_is_caught(content: &str, part: Part) {
+    let mut bench = Bench::new(&workload(60_000, &format!("content = '{content}'")));
+    bench.command.args((part == Part::PlainPage).then_some("--plain-pages"));
+    let mut answers = 0;
+    interpose(&mut bench, move |message| {
+        let Message::Response(Response::Pages(pages)) = message else { return };
+        let [(page, _)] = &Vec::from_iter(pages.iter())[..] else { return };
+        answers += 1;
+        let mut slot = [&[0], &page[..]].concat();
+        match part {
+            Part::PlainPage => slot[1] ^= u8::from(answers == 20),
+            _ => slot = packed_slot(page, Some(part).filter(|_| answers == 20)),
+        }
+        *pages = Pages::new(pages.generation, slot.into()).unwrap();
+    });
+    let finished = bench.run();
+    assert_eq!(finished.failures(), ["run.wrong"], "{content}");
+    assert_eq!(finished.figure("run.wrong"), 1.0, "{content}");
+}
+
+#[test]
+fn one_wrong_byte_in_a_packed_base_is_caught() {
+    one_wrong_byte_is_caught("noise", Part::Base);
+    one_wrong_byte_is_caught("rows", Part::Base);
+}
+
+#[test]
+fn one_wrong_byte_in_a_record_above_the_base_is_caught() {
+    one_wrong_byte_is_caught("noise", Part::Record);
+    one_wrong_byte_is_caught("rows", Part::Record);
+}
+
+#[test]
+fn one_wrong_byte_in_a_plain_page_is_caught() {
+    one_wrong_byte_is_caught("noise", Part::PlainPage);
+    one_wrong_byte_is_caught("rows", Part::PlainPage);
 }
 
 #[test]

@@ -46,7 +46,7 @@ pub fn interpose(bench: &mut Bench, tamper: impl FnMut(Message) + Send + 'static
             relay(&tool, &server, move |frame, out| {
                 let mut request = Request::decode(frame).unwrap();
                 on_request.lock().unwrap()(Message::Request(&mut request));
-                request.encode(frame.id, out);
+                request.encode_with(frame.id, frame.accepts_packed_pages(), out);
             });
             relay(&server, &tool, move |frame, out| {
                 let mut response = Response::decode(frame).unwrap();
