@@ -1,11 +1,13 @@
 //! The building blocks with which a server manages its own memory. Nothing here does any I/O.
 //!
 //! Memtables and the cache draw fixed-size chunks from one [`ChunkPool`], so that memory moves
-//! between them without fragmentation. A [`Meter`] counts the bytes that some kind of work holds.
+//! between them without fragmentation. An [`Arena`] cuts chunks into buffers of any size.
+//! A [`Meter`] counts the bytes that some kind of work holds.
 //! A [`Pool`] shares a budget fairly, and the [`MemoryAccount`] keeps the whole process within its budget.
 //! A [`SuspendDetector`] tells when the machine itself has stood still.
 
 mod account;
+mod arena;
 mod chunk_pool;
 mod core_yield;
 mod cpu_prefetch;
@@ -16,6 +18,7 @@ pub mod sync;
 mod token_bucket;
 
 pub use account::{Expected, MemoryAccount, PROCESS_MEMORY};
+pub use arena::{Arena, Buffer};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool};
 pub use core_yield::{set_background_behind, yield_core, yield_core_unless_behind};
 pub use cpu_prefetch::{PrefetchBatch, prefetch_for_writing, prefetch_memory, prefetch_memory_at};
