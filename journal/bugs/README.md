@@ -363,7 +363,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A creation behind a deletion was a conflict](a-creation-behind-a-deletion-conflicted.md)
 - [A creation that timed out landed after a denial](a-creation-lands-after-a-denial.md)
 - [A cursor that was closed early kept a tenant's old snapshot](sqlite-closed-cursor-kept-a-snapshot.md)
-- [A cut between two entries is listed as a commit](a-cut-is-listed-as-a-commit.md) (open)
+- [A cut between two entries is listed as a commit](a-cut-is-listed-as-a-commit.md)
 - [A damaged record in etcd stopped every controller, or made a sound tenant corrupt](a-damaged-record-stopped-every-controller.md)
 - [A deleted tenant that is restored from a backup can refuse its own token](a-restored-tenant-refuses-its-own-token.md) (partly open)
 - [A deletion or restore behind a migration lost appends](a-deletion-behind-a-migration-loses-appends.md)
@@ -416,7 +416,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md) (partly open)
 - [A redirected change conflicted with itself](a-redirected-change-conflicted-with-itself.md)
 - [A refusal for a garbled `Host` or `Authorization` was believed](a-garbled-host-or-token-was-believed.md)
-- [A refused drop kept the time of its first attempt](a-refused-drop-kept-its-first-time.md) (partly open)
+- [A refused drop kept the time of its first attempt](a-refused-drop-kept-its-first-time.md)
 - [A relative token file was lost after chdir](sqlite-lost-its-token-file-after-chdir.md)
 - [A repaired cluster without name keys could not be moved](a-cluster-without-name-keys-could-not-be-moved.md)
 - [A repeated purge destroyed an earlier tenant of the name](a-repeated-purge-destroyed-an-earlier-tenant.md)

@@ -1,7 +1,5 @@
 # A cut between two entries is listed as a commit
 
-This is still open.
-
 ## Who found it
 
 The check of branches, by a model.
@@ -27,8 +25,19 @@ time list if their later entries share a millisecond, and need different answers
 either store every entry's position, or read the whole stratum during the cut and record its last
 entry in the index. Both change a format, and neither was built.
 
+## The fix
+
+The index records where its history was cut, and `commits` marks those positions as branch points. The
+record outlasts merges, which keep the shortened run, and passes to further branches. A cut that met an
+entry is marked too, since nothing tells the two apart. A cut at the end of the log is not.
+
 ## The test
 
-`a_cut_between_two_entries_is_not_listed_as_a_commit` (`promises`) is expected to fail.
+`a_cut_between_two_entries_is_not_listed_as_a_writers_commit` (`promises`).
 `a_cut_at_an_entry_is_listed_although_the_next_entry_had_the_same_time` fails under the attempt
 above.
+
+## What it cost
+
+A few bytes of the index for each cut above the horizon, of which it keeps the last 256. Cuts that
+earlier versions made have no record.

@@ -20,7 +20,7 @@ If the writer has dated none of the entries, the commit gives their stratum the 
 that began it. A stratum's range of times overrules its layer. This is the same for a drop, a very
 large append, an append during a move, and the last part of an entry.
 
-**It remains open for an append that has both dated and undated entries.** A range cannot correct
+**An append that has both dated and undated entries is `invalid`.** A range cannot correct
 only some of them. Writing the layer again for each repeat would never finish for a writer whose
 wait is shorter than the upload. The time list would have to mark undated entries, which is a new
 layer format, and was not tried.
@@ -28,8 +28,9 @@ layer format, and was not tried.
 ## The test
 
 `undated_entries_are_dated_by_the_request_that_is_accepted` (`tidewell-engine`, `tenant`).
-`undated_entries_beside_dated_ones…` is expected to fail.
+`an_append_of_dated_and_undated_entries_is_invalid` tests the refusal, and
+`dated_and_undated_entries_never_share_an_append` the client library.
 
 ## What it cost
 
-Nothing.
+A writer that dates only some of its entries needs another append at each change between the two kinds.

@@ -176,6 +176,9 @@ impl Attached {
     ) -> Result<(Header, LayerMap), ChangeError> {
         header.marks = vec![self.fresh_mark(lsn)];
         header.timeline.cut_at(lsn);
+        if lsn < source.durable().lsn {
+            header.timeline.add_branch_point(lsn);
+        }
         let namespace: &Arc<_> = &header.namespace;
         let next_name = || ObjectName {
             namespace: namespace.clone(),

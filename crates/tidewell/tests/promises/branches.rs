@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tidewell_check::Author;
-use tidewell_client::WriterOptions;
+use tidewell_client::{Tenant, WriterOptions};
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::http::{Point, TenantState};
+use tidewell_protocol::http::{CommitInfo, Point, TenantState};
 use tidewell_types::{Change, DatedEntry, Entry, ErrorCode, Lsn, PageNo, ServerId, TenantName};
 
 use crate::rig::{A_MOMENT, Rig, Subject, delete_indexes_soon, durable, eventually, refusal};
@@ -242,7 +242,8 @@ async fn the_time_of_a_listed_commit_leads_a_branch_and_a_restore_to_that_commit
     let child = branch(&rig, &shop, "child", at, 0).await;
     let restored = rig.client.restore_tenant_to(shop.tenant.name(), at).await.unwrap();
     for subject in [child, forked(&rig, &shop, &restored)] {
-        assert_eq!(subject.tenant.commits(None, 10).await.unwrap(), commits[1..]);
+        let kept = [CommitInfo { branch_point: true, ..commits[1] }, commits[2]];
+        assert_eq!(subject.tenant.commits(None, 10).await.unwrap(), kept);
         assert_eq!(subject.tenant.lsn_at_ms(commits[0].unix_ms).await.unwrap().lsn, ends[1]);
         subject.assert_exact().await;
     }
@@ -265,28 +266,59 @@ async fn the_logical_size_of_a_branch_leaves_out_the_pages_above_its_cut() {
     assert_eq!(logical_bytes().await, Some(8192));
 }
 
-/// The commits of a branch at `lsn`, if the parent's entries at 20 and 30 have the same time.
-async fn commits_of_branch_at(lsn: u64) -> Vec<u64> {
-    let rig = Rig::start(1).await;
-    let shop = rig.create("shop", 0).await;
-    let entries = [(10, 1000), (20, 2000), (30, 2000)].map(|(lsn, unix_ms)| {
+/// A tenant whose entries at 20 and 30 have the same time, and so share one run of its time list.
+async fn with_three_entries(rig: &Rig) -> Tenant {
+    let shop = rig.create("shop", 0).await.tenant;
+    append_dated(&shop, &[(10, 1000), (20, 2000), (30, 2000)]).await;
+    shop
+}
+
+async fn append_dated(tenant: &Tenant, entries: &[(u64, u64)]) {
+    let entries = Vec::from_iter(entries.iter().map(|&(lsn, unix_ms)| {
         let changes = vec![(PageNo(0), Change::<Vec<u8>>::Add { offset: 0, value: 1 })];
         DatedEntry { entry: Entry { lsn: Lsn(lsn), changes }, unix_ms: Some(unix_ms) }
-    });
-    let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
+    }));
+    let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
     writer.append_all(&entries).await.unwrap();
     writer.flush().await.unwrap();
-    let child = branch(&rig, &shop, "child", Point::Lsn(Lsn(lsn)), 0).await;
-    child.tenant.commits(None, 10).await.unwrap().iter().map(|it| it.lsn.0).collect()
+}
+
+async fn branch_at(rig: &Rig, parent: &Tenant, lsn: u64) -> Tenant {
+    let name = format!("at{lsn}").parse().unwrap();
+    rig.client.branch_tenant(parent.name(), &name, Point::Lsn(Lsn(lsn)), None).await.unwrap();
+    rig.client.tenant(&name)
+}
+
+/// The listed positions, with a star after each branch point.
+async fn commits_of(tenant: &Tenant) -> String {
+    let commits = tenant.commits(None, 10).await.unwrap().into_iter();
+    let show = |it: CommitInfo| format!("{}{}", it.lsn.0, if it.branch_point { "*" } else { "" });
+    Vec::from_iter(commits.map(show)).join(" ")
 }
 
 #[tokio::test]
 async fn a_cut_at_an_entry_is_listed_although_the_next_entry_had_the_same_time() {
-    assert_eq!(commits_of_branch_at(20).await, [20, 10]);
+    let rig = Rig::start(1).await;
+    let shop = with_three_entries(&rig).await;
+    assert_eq!(commits_of(&branch_at(&rig, &shop, 20).await).await, "20* 10");
+    assert_eq!(commits_of(&branch_at(&rig, &shop, 30).await).await, "30 10");
 }
 
 #[tokio::test]
-#[should_panic(expected = "nobody wrote that entry")]
-async fn a_cut_between_two_entries_is_not_listed_as_a_commit() {
-    assert_eq!(commits_of_branch_at(15).await, [10], "nobody wrote that entry");
+async fn a_cut_between_two_entries_is_not_listed_as_a_writers_commit() {
+    let rig = Rig::start(1).await;
+    let child = branch_at(&rig, &with_three_entries(&rig).await, 15).await;
+    assert_eq!(commits_of(&child).await, "15* 10", "nobody wrote that entry");
+    append_dated(&child, &[(40, 3000), (50, 4000)]).await;
+    child.compact().await.unwrap();
+    let grandchild = branch_at(&rig, &child, 45).await;
+    assert_eq!(commits_of(&grandchild).await, "45* 40 15* 10");
+
+    let restore = async |lsn| {
+        rig.client.restore_tenant_to(child.name(), Point::Lsn(Lsn(lsn))).await.unwrap();
+        rig.new_client().tenant(child.name())
+    };
+    assert_eq!(commits_of(&restore(35).await).await, "35* 15* 10");
+    append_dated(&restore(12).await, &[(15, 5000)]).await;
+    assert_eq!(commits_of(&rig.new_client().tenant(child.name())).await, "15 12* 10");
 }

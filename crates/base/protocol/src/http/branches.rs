@@ -97,4 +97,8 @@ pub struct CommitInfo {
     pub lsn: Lsn,
     /// Its time, in milliseconds since 1970.
     pub unix_ms: u64,
+    /// A branch or a restore has cut the log here. Unless the cut met an entry, no writer made this
+    /// one: it is empty, and has the time of the entry that followed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub branch_point: bool,
 }

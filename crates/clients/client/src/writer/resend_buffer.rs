@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidewell_protocol::wire::{MAX_APPEND_BYTES, Marks, Operation};
-use tidewell_types::{Error, Generation, LogEntry, Lsn, Mark};
+use tidewell_types::{Cursor, EntryHeader, Error, Generation, LogEntry, Lsn, Mark};
 
 use crate::pool::SHORT_APPEND_BYTES;
 use crate::read::Position;
@@ -188,7 +188,9 @@ impl ResendBuffer {
                 self.open.shrink_to(APPEND_BYTES);
             })?;
             let is_drop = entry.has_only_drops();
-            let is_apart = self.open.len() - last_cut > APPEND_BYTES || has_only_drops && !is_drop;
+            let is_apart = self.open.len() - last_cut > APPEND_BYTES
+                || has_only_drops && !is_drop
+                || is_dated(&self.open[last_cut..]) != is_dated(&self.open[start..]);
             if is_apart && start > last_cut {
                 cuts.push((last_cut..start, end, has_only_drops));
                 last_cut = start;
@@ -256,9 +258,11 @@ impl ResendBuffer {
         let remembered = self.acknowledged.get(next_acknowledged.max(first_remembered)).copied();
         let last = retried.into_iter().chain(remembered).min();
         let is_of_drops = self.segments.get(sent)?.has_only_drops;
+        let dating = self.segments.range(sent..).find_map(|segment| is_dated(&segment.entries));
         let is_due = move |segment: &&Segment| {
             last.is_none_or(|end| segment.end.lsn <= end)
                 && (segment.has_only_drops || !is_of_drops)
+                && is_dated(&segment.entries).is_none_or(|it| Some(it) == dating)
         };
         let unsent = self.segments.range(sent..).take_while(is_due).map(|segment| &segment.entries);
         let first = unsent.clone().next()?;
@@ -465,6 +469,11 @@ pub(super) fn second_writer(mark: Mark) -> Error {
         "the server's log reaches {mark}, which this writer did not write: \
          the tenant has a second writer"
     ))
+}
+
+/// Whether the first of `entries` has a time. A server refuses an append in which only some have one.
+fn is_dated(entries: &[u8]) -> Option<bool> {
+    EntryHeader::decode(&mut Cursor::new(entries)).ok().map(|header| header.unix_ms.is_some())
 }
 
 /// Appends the entry's encoding to `out`, and returns the mark that it leads to from `previous`.

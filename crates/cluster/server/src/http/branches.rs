@@ -71,6 +71,13 @@ pub async fn commits(asked: Asked, uri: Uri) -> Answer<Vec<CommitInfo>> {
     if limit > MOST_COMMITS {
         return Err(Error::invalid(format!("the limit is at most {MOST_COMMITS}")).into());
     }
-    let runs = asked.find().await?.commits(before, limit).await?;
-    Ok(Json(runs.iter().map(|run| CommitInfo { lsn: run.end, unix_ms: run.unix_ms }).collect()))
+    let tenant = asked.find().await?;
+    let runs = tenant.commits(before, limit).await?.into_iter();
+    let index = tenant.index();
+    let commits = runs.map(|run| CommitInfo {
+        lsn: run.end,
+        unix_ms: run.unix_ms,
+        branch_point: index.is_branch_point(run.end),
+    });
+    Ok(Json(commits.collect()))
 }

@@ -60,7 +60,7 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
     let mut start_counter = || PageCounter::for_log(entries.len(), context.config.seed);
     if entries.len() < MOST_BATCH_BYTES {
         let (mut batch, start) = (ParsedBatch::for_log(entries.len()), scanner.bookmark());
-        let times = scan_batch(&mut scanner, |it| {
+        let times = scan_batch(&mut scanner, true, |it| {
             check(it).map(|()| batch.push(it.page, it.lsn, it.record, redo.is_base(it.record)))
         })?;
         time_bytes = times.memtable_bytes();
@@ -85,7 +85,9 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
     while scanner.bytes_left() > 0 {
         yield_now().await;
         let (start, bytes_before) = (scanner.bookmark(), scanner.bytes_left());
-        let times = scan_batch(&mut scanner, |it| check(it).map(|()| counter.add(it.page)))?;
+        let times = scan_batch(&mut scanner, batches.is_empty(), |it| {
+            check(it).map(|()| counter.add(it.page))
+        })?;
         time_bytes += times.memtable_bytes();
         batches.push((start, bytes_before - scanner.bytes_left()));
     }
@@ -104,17 +106,29 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
     })
 }
 
-/// Shows `visit` the records of the next batch, and returns their times.
+/// Shows `visit` the records of the next batch, and returns their times. Unless the batch
+/// `is_first`, its entries must be dated like the one that the scanner has read last.
 fn scan_batch<'a>(
     scanner: &mut LogScanner<'a>,
+    is_first: bool,
     mut visit: impl FnMut(LogRecord<'a>) -> Result<(), Error>,
 ) -> Result<WriterTimes, Error> {
     let (bytes_before, mut records) = (scanner.bytes_left(), 0);
     let mut times = WriterTimes::default();
+    let mut was_dated = (!is_first).then(|| scanner.unix_ms().is_some());
     while records < BATCH_RECORDS
         && bytes_before - scanner.bytes_left() < BATCH_BYTES
         && let Some(record) = scanner.try_next()?
     {
+        // A repeated append can take over its first attempt's layer, whose times can then be
+        // corrected only all together.
+        let is_dated = scanner.unix_ms().is_some();
+        if was_dated.replace(is_dated) == Some(!is_dated) {
+            let lsn = record.lsn;
+            let why =
+                format!("an append must date all its entries or none; begin another at {lsn}");
+            return Err(Error::invalid(why));
+        }
         visit(record)?;
         times.note(record.lsn, scanner.unix_ms());
         records += 1;
@@ -155,7 +169,8 @@ fn parse_batch(
         batch.push(page, lsn, record, redo.is_base(record));
         Ok(())
     };
-    let times = scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
+    let times =
+        scan_batch(&mut scanner, true, push).expect("the first pass has read the same bytes");
     (batch, times)
 }
 

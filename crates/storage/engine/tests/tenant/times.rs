@@ -42,6 +42,15 @@ impl Dated {
 
     /// Appends one small entry for each time, and adds so many images to the last.
     async fn append(&mut self, server: &Server, times: &[Option<u64>], images: u64) {
+        // Dated and undated entries cannot share an append.
+        let mut appends = times.chunk_by(|one, next| one.is_some() == next.is_some()).peekable();
+        while let Some(times) = appends.next() {
+            self.append_once(server, times, if appends.peek().is_none() { images } else { 0 })
+                .await;
+        }
+    }
+
+    async fn append_once(&mut self, server: &Server, times: &[Option<u64>], images: u64) {
         let previous = self.checked.end();
         let random = &mut self.checked.random;
         let mut lsn = previous.lsn;

@@ -128,4 +128,9 @@ impl Index {
     pub fn has_old_stamps(&self) -> bool {
         self.header().timeline.has_old_stamps()
     }
+
+    /// Whether a branch or a restore has cut this history at `lsn`, which then may be no entry's position.
+    pub fn is_branch_point(&self, lsn: Lsn) -> bool {
+        self.header().timeline.is_branch_point(lsn)
+    }
 }

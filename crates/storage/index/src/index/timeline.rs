@@ -40,6 +40,9 @@ pub(crate) struct Timeline {
     early_times: Vec<TimeRun>,
     /// Whether `early_times` are such stamps, which date only some commits, and no single entries.
     has_old_stamps: bool,
+    /// Where branches and restores have cut the log, in rising order. A time list that is cut ends
+    /// at that position as if an entry were there. The newest [`MOST_STAMPS`] are kept.
+    branch_points: Vec<Lsn>,
 }
 
 impl Timeline {
@@ -120,6 +123,18 @@ impl Timeline {
             self.has_old_stamps = false;
         }
         self.early_times.retain(|run| run.end >= horizon);
+        self.branch_points.retain(|&lsn| lsn >= horizon);
+    }
+
+    pub(crate) fn is_branch_point(&self, lsn: Lsn) -> bool {
+        self.branch_points.binary_search(&lsn).is_ok()
+    }
+
+    /// Notes that the log has been cut at `lsn`, below its end.
+    pub(crate) fn add_branch_point(&mut self, lsn: Lsn) {
+        self.branch_points.retain(|&earlier| earlier < lsn);
+        self.branch_points.push(lsn);
+        self.branch_points.drain(..self.branch_points.len().saturating_sub(MOST_STAMPS));
     }
 
     /// Forgets all that lies above `lsn`. Whatever held of a later position by some time holds of `lsn`.
@@ -177,8 +192,12 @@ impl Timeline {
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         put_varint(out, self.measured_ms);
         put_rows(out, self.stamps.iter().map(|it| [it.lsn.0, it.seconds, it.measured_ms]));
-        out.push(self.has_old_stamps.into());
+        let has_branch_points = !self.branch_points.is_empty();
+        out.push(u8::from(self.has_old_stamps) | u8::from(has_branch_points) << 1);
         put_rows(out, self.early_times.iter().map(|run| [run.end.0, run.unix_ms]));
+        if has_branch_points {
+            put_rows(out, self.branch_points.iter().map(|lsn| [lsn.0]));
+        }
     }
 
     pub(crate) fn decode(fields: &mut Cursor<'_>) -> Result<Timeline, Malformed> {
@@ -188,13 +207,14 @@ impl Timeline {
             lsn: Lsn(lsn),
             measured_ms,
         })?;
-        let has_old_stamps = match fields.u8()? {
-            0 => false,
-            1 => true,
+        let (has_old_stamps, has_branch_points) = match fields.u8()? {
+            flags @ 0..4 => (flags & 1 != 0, flags & 2 != 0),
             _ => return Err(Malformed("its early times are of no known kind")),
         };
         let early_times = rows(fields, |[end, unix_ms]| TimeRun { end: Lsn(end), unix_ms })?;
-        Ok(Timeline { measured_ms, stamps, early_times, has_old_stamps })
+        let branch_points =
+            if has_branch_points { rows(fields, |[lsn]| Lsn(lsn))? } else { Vec::new() };
+        Ok(Timeline { measured_ms, stamps, early_times, has_old_stamps, branch_points })
     }
 }
 

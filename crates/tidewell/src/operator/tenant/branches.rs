@@ -88,7 +88,8 @@ pub async fn commits(client: &Client, args: CommitsArgs, format: Format) -> Resu
     let commits = client.tenant(&args.tenant).commits(args.before, args.limit).await?;
     let rows = commits.iter().map(|commit| {
         let time = UNIX_EPOCH + Duration::from_millis(commit.unix_ms);
-        [commit.lsn.to_string(), humantime::format_rfc3339_millis(time).to_string()]
+        let note = if commit.branch_point { " (branch point)" } else { "" };
+        [commit.lsn.to_string(), format!("{}{note}", humantime::format_rfc3339_millis(time))]
     });
     format.print(&commits, table(["POSITION", "TIME"], rows))
 }

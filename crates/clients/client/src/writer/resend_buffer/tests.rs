@@ -1,5 +1,5 @@
 use proptest::prelude::*;
-use tidewell_types::{Change, Digest, Entry, ErrorCode, PAGE_BYTES, PageNo, scan_log};
+use tidewell_types::{Change, DatedEntry, Digest, Entry, ErrorCode, PAGE_BYTES, PageNo, scan_log};
 
 use super::*;
 
@@ -51,6 +51,24 @@ fn appends_are_filled_to_their_size_and_a_larger_entry_goes_alone() {
         ends.push(end.lsn.0);
     }
     assert_eq!(ends, [2, 3, 4, 5]);
+}
+
+#[test]
+fn dated_and_undated_entries_never_share_an_append() {
+    let mut buffer = empty();
+    let of = |(lsn, unix_ms)| DatedEntry { entry: entry(lsn, 0), unix_ms };
+    buffer.push(&[(1, None), (2, None), (3, Some(7))].map(of)).unwrap();
+    buffer.push(&[(4, Some(8))].map(of)).unwrap();
+    buffer.push(&[entry(5, 0)]).unwrap();
+    for generation in [1, 2] {
+        buffer.observe(marks(generation, Mark::default(), Mark::default())).unwrap();
+        let mut ends = Vec::new();
+        while let Some((_, end, _)) = next(&mut buffer) {
+            buffer.observe(marks(generation, end, Mark::default())).unwrap();
+            ends.push(end.lsn.0);
+        }
+        assert_eq!(ends, [2, 4, 5]);
+    }
 }
 
 #[test]

@@ -9,18 +9,16 @@ use super::drop_of;
 use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{SECOND, Server, Setup, simulate};
 
-/// Sends entries from position 100 on twice, of which those that are `dated` have a time in the future.
-async fn repeat(dated: &[bool], is_part: bool) {
+/// Sends `count` entries from position 100 on twice.
+async fn repeat(count: u64, is_part: bool) {
     let server = Server::new(Setup::manual());
     let mut checked = Checked::create(&server, "a").await;
     checked.fill(0..4).await;
     checked.flush().await;
     sleep(SECOND).await;
     let (tenant, previous, mut encoded) = (&checked.tenant, checked.end(), Vec::new());
-    for (lsn, is_dated) in (100..).zip(dated) {
-        let entry = Entry { lsn: Lsn(lsn), changes: vec![drop_of(1, 2)] };
-        let unix_ms = is_dated.then(|| server.store.unix_ms() + 3_600_000);
-        LogEntry::encode(&DatedEntry { entry, unix_ms }, &mut encoded).unwrap();
+    for lsn in 100..100 + count {
+        Entry { lsn: Lsn(lsn), changes: vec![drop_of(1, 2)] }.encode(&mut encoded).unwrap();
     }
     let part = Part { number: 0, after: previous.digest, is_last: true };
     let send = async |wait| match is_part {
@@ -37,20 +35,33 @@ async fn repeat(dated: &[bool], is_part: bool) {
     send(WAIT).await.unwrap();
     let found = tenant.lsn_at(between_ms).await.unwrap().lsn;
     assert_eq!(found, previous.lsn, "it has the time of the refused request");
-    let undated = dated.iter().filter(|&&is_dated| !is_dated).count() as u64;
-    assert_eq!(tenant.lsn_at(server.store.unix_ms()).await.unwrap().lsn, Lsn(99 + undated));
+    assert_eq!(tenant.lsn_at(server.store.unix_ms()).await.unwrap().lsn, Lsn(99 + count));
 }
 
 #[test]
 fn undated_entries_are_dated_by_the_request_that_is_accepted() {
-    simulate(repeat(&[false], false));
-    simulate(repeat(&[false; 3], false));
-    simulate(repeat(&[false], true));
+    simulate(repeat(1, false));
+    simulate(repeat(3, false));
+    simulate(repeat(1, true));
 }
 
-/// Still open: such an append's times are in a layer that has been uploaded already.
 #[test]
-#[should_panic(expected = "it has the time of the refused request")]
-fn undated_entries_beside_dated_ones_are_dated_by_the_request_that_is_accepted() {
-    simulate(repeat(&[false, true], false));
+fn an_append_of_dated_and_undated_entries_is_invalid() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let checked = Checked::create(&server, "a").await;
+        // In the last two, the entries that differ lie in the first and in a later batch.
+        for (count, odd_one, is_dated) in
+            [(2, 1, true), (2, 2, true), (20_000, 2, false), (20_000, 20_000, true)]
+        {
+            let mut encoded = Vec::new();
+            for lsn in 1..=count {
+                let entry = Entry { lsn: Lsn(lsn), changes: vec![drop_of(1, 2)] };
+                let unix_ms = ((lsn == odd_one) == is_dated).then_some(1000);
+                LogEntry::encode(&DatedEntry { entry, unix_ms }, &mut encoded).unwrap();
+            }
+            let append = checked.tenant.append(Lsn(0), None, &encoded, Duration::ZERO).await;
+            assert_eq!(refusal(append), ErrorCode::Invalid);
+        }
+    });
 }
