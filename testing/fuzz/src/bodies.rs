@@ -32,7 +32,8 @@ pub const LOG: &str = r#"{"prev_lsn":0,"prev_digest":"0000000000000000","entries
     "offset":8184,"value":1},{"page":0,"kind":"shift","offset":0,"data":"aGk="}]}]}"#;
 pub const REGISTER: &str = r#"{"cluster":"00000000000000000000000000000007","store":"s3://b",
     "server":1,"boot":7,"attempt":1,"address":"a:1","url":"http://a:2","receipts":[],
-    "holding":[{"tenant":"t","incarnation":1,"generation":2}]}"#;
+    "holding":[{"tenant":"t","incarnation":1,"generation":2,
+    "token_rule":{"id":"00000000000000cc","from_unix_ms":0}}]}"#;
 macro_rules! status {
     () => {
         r#"{"attached_tenants":1,"undurable_bytes":1,"log_memory_bytes":1,
@@ -56,14 +57,14 @@ pub const HEARTBEAT: &str = concat!(
 const OUTCOME: &str = r#"{"committed":{"receipt":{"generation":1,"attach_number":1,"number":2,
     "nonce":"00000000000000000000000000000009"},"incarnation":1,"version":1,"is_released":false,
     "durable_lsn":5,"retired":[{"index":1,"incarnation":1,"expires_unix_ms":9}],
-    "has_borrowers":false}}"#;
+    "has_borrowers":false,"token_rule":{"id":"00000000000000cc","from_unix_ms":0}}}"#;
 const REVOCATIONS: &str = r#"{"cluster":"00000000000000000000000000000007",
     "known":["00000000000000000000000000000001"],
     "new":[{"id":"00000000000000000000000000000002","names":{"t":3}}]}"#;
 const STATE: &str = r#"{"code":"conflict","retryable":false,"message":"no","tenant":"t","server":0,
     "incarnation":1,"generation":1,"ingested_lsn":2,"digest":"00000000000000aa","durable_lsn":1,
     "durable_digest":"00000000000000bb","horizon_lsn":0,"undurable_bytes":1,"layers":1,
-    "layer_bytes":1,"settings":{},"version":1}"#;
+    "layer_bytes":1,"settings":{},"version":1,"tenant_id":"00000000000000cc"}"#;
 
 /// A name, its parser, and an example.
 type Kind = (&'static str, fn(&[u8]) -> bool, &'static str);

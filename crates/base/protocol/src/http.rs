@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
     Change, ClusterId, DatedEntry, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn,
-    PageNo, ServerId, TenantName, TenantSettings, ThrottleCause,
+    PageNo, ServerId, TenantId, TenantName, TenantSettings, ThrottleCause,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -69,6 +69,8 @@ pub struct TargetQuery {
 pub struct TenantState {
     /// Its name.
     pub tenant: TenantName,
+    /// Its id, for the token's claim of the same name.
+    pub tenant_id: TenantId,
     /// Its owner.
     pub server: ServerId,
     /// Which tenant of that name.

@@ -57,20 +57,12 @@ number! {
     ServerId(u32)
 }
 
-macro_rules! random_id {
-    ($(#[$doc:meta])* $name:ident, $what:literal) => {
-        $(#[$doc])*
-        ///
-        /// It is random. As text it is 32 hexadecimal digits.
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize, ToSchema)]
-        #[serde(into = "String", try_from = "String")]
-        #[schema(value_type = String, pattern = "^[0-9a-f]{32}$")]
-        pub struct $name(pub u128);
-
+/// Gives an id its text, which has a fixed number of digits.
+macro_rules! hexadecimal {
+    ($name:ident($inner:ty), $digits:literal, $what:literal) => {
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(f, "{:032x}", self.0)
+                write!(f, "{:01$x}", self.0, $digits)
             }
         }
 
@@ -78,9 +70,11 @@ macro_rules! random_id {
             type Err = Error;
 
             fn from_str(text: &str) -> Result<Self, Error> {
-                match u128::from_str_radix(text, 16) {
-                    Ok(id) if text.len() == 32 && !text.starts_with('+') => Ok(Self(id)),
-                    _ => Err(Error::invalid(concat!($what, " is 32 hexadecimal digits"))),
+                match <$inner>::from_str_radix(text, 16) {
+                    Ok(id) if text.len() == $digits && !text.starts_with('+') => Ok(Self(id)),
+                    _ => {
+                        Err(Error::invalid(concat!($what, " is ", $digits, " hexadecimal digits")))
+                    }
                 }
             }
         }
@@ -101,6 +95,21 @@ macro_rules! random_id {
     };
 }
 
+macro_rules! random_id {
+    ($(#[$doc:meta])* $name:ident, $what:literal) => {
+        $(#[$doc])*
+        ///
+        /// It is random. As text it is 32 hexadecimal digits.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize, ToSchema)]
+        #[serde(into = "String", try_from = "String")]
+        #[schema(value_type = String, pattern = "^[0-9a-f]{32}$")]
+        pub struct $name(pub u128);
+
+        hexadecimal!($name(u128), 32, $what);
+    };
+}
+
 random_id! {
     /// Identifies a cluster. `tidewell init` makes it and writes it to the bucket's label.
     ClusterId, "a cluster id"
@@ -112,6 +121,32 @@ random_id! {
 random_id! {
     /// Identifies a [`Revocation`](crate::Revocation), in the records and in the bucket.
     RevocationId, "a revocation's id"
+}
+
+/// Tells a tenant from all others that have its name, at any time and in any cluster. Restores,
+/// undeletes and adoptions keep it.
+///
+/// It is random. As text it is 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(into = "String", try_from = "String")]
+#[schema(value_type = String, pattern = "^[0-9a-f]{16}$")]
+pub struct TenantId(pub u64);
+
+hexadecimal!(TenantId(u64), 16, "a tenant's id");
+
+impl From<Nonce> for TenantId {
+    fn from(nonce: Nonce) -> TenantId {
+        TenantId(nonce.0 as u64)
+    }
+}
+
+/// Which of the tokens for a name are for its present tenant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRule {
+    /// A token that names an id must name this one.
+    pub id: TenantId,
+    /// A token without an id must have been issued at this Unix millisecond or later.
+    pub from_unix_ms: u64,
 }
 
 /// A running hash of a log, which tells apart two histories that reach the same position.
@@ -130,36 +165,7 @@ impl Digest {
     }
 }
 
-impl fmt::Display for Digest {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
-    }
-}
-
-impl FromStr for Digest {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self, Error> {
-        match u64::from_str_radix(text, 16) {
-            Ok(digest) if text.len() == 16 => Ok(Digest(digest)),
-            _ => Err(Error::invalid("a digest is 16 hexadecimal digits")),
-        }
-    }
-}
-
-impl From<Digest> for String {
-    fn from(digest: Digest) -> String {
-        digest.to_string()
-    }
-}
-
-impl TryFrom<String> for Digest {
-    type Error = Error;
-
-    fn try_from(text: String) -> Result<Self, Error> {
-        text.parse()
-    }
-}
+hexadecimal!(Digest(u64), 16, "a digest");
 
 /// Names one history: a position and the digest of the log up to it. The default is the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

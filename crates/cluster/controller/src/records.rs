@@ -10,6 +10,7 @@ use tidewell_protocol::control::RetiredIndex;
 use tidewell_protocol::http::{Duty, ServerProfile};
 use tidewell_types::{
     ClusterId, Generation, Incarnation, Receipt, Revocation, RevocationId, ServerId, TenantName,
+    TokenRule,
 };
 
 /// Some records, or all of them.
@@ -42,6 +43,9 @@ pub struct TenantRecord {
     pub cluster: Option<ClusterId>,
     /// Whether the name had a tenant.
     pub life: Life,
+    /// Which tokens are for that tenant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_rule: Option<TokenRule>,
     /// The server that is to own the tenant, or that last did.
     pub server: ServerId,
     /// The highest generation handed out.

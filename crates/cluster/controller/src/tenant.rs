@@ -24,7 +24,7 @@ mod receipts;
 mod step;
 
 use tidewell_protocol::control::{Change, Head, Obstacle, RetiredIndex};
-use tidewell_types::{ClusterId, Error, Generation, Incarnation, Receipt, ServerId};
+use tidewell_types::{ClusterId, Error, Generation, Incarnation, Receipt, ServerId, TokenRule};
 use tokio::time::Instant;
 
 pub(crate) use self::calls::{Action, Call};
@@ -37,6 +37,8 @@ use crate::records::{Life, TenantRecord};
 #[derive(Clone, Debug)]
 pub(crate) struct Tenant {
     state: TenantState,
+    /// It comes with each incarnation that the leader learns of, but a record may lack it.
+    pub(crate) token_rule: Option<TokenRule>,
     /// The server that is to own the tenant, or that last did.
     server: ServerId,
     /// The highest generation handed out.
@@ -176,6 +178,7 @@ impl Tenant {
         };
         Tenant {
             state,
+            token_rule: record.token_rule,
             server: record.server,
             generation: record.generation,
             ended: None,
@@ -200,6 +203,7 @@ impl Tenant {
         TenantRecord {
             cluster: Some(cluster),
             life,
+            token_rule: self.incarnation().and(self.token_rule),
             server: self.server,
             generation: self.generation,
             pin: self.pin,

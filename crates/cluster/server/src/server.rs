@@ -188,5 +188,5 @@ impl Server {
 /// Fails if a token that was `issued` then is for an earlier tenant of the name.
 #[inline]
 pub fn open_to(tenant: Tenant, name: &TenantName, issued: IssueTime) -> Result<Tenant, Error> {
-    issued.check(name, tenant.tokens_from_unix_ms()).map(|()| tenant)
+    issued.check(name, tenant.token_rule().from_unix_ms).map(|()| tenant)
 }

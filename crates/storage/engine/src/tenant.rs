@@ -12,6 +12,7 @@ use tidewell_index::{Edit, Index, Swept};
 use tidewell_layer::{Layer, Namespace, Stratum};
 use tidewell_types::{
     Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
+    TokenRule,
 };
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
@@ -113,9 +114,9 @@ impl Tenant {
         self.0.incarnation
     }
 
-    /// Tokens that were issued before this Unix millisecond are for earlier tenants of its name.
-    pub fn tokens_from_unix_ms(&self) -> u64 {
-        self.0.tokens_from_unix_ms
+    /// Its id, and which tokens are for it.
+    pub fn token_rule(&self) -> TokenRule {
+        self.0.token_rule
     }
 
     /// Whether its serving lease lets it answer a request now. `arrived` must be no earlier than

@@ -228,12 +228,7 @@ impl Attached {
             TenantChange::Undelete(number) => self.undeleted(number, budget).await?,
             TenantChange::Restore { store, index, grace } => {
                 self.reserve_instead(budget, index.memory_bytes())?;
-                let mut source = index.header().clone();
-                if self.is_another_clusters(&source).await {
-                    // Generations tell tenants apart only within one cluster.
-                    source.succession.origin = Some(self.header().generation);
-                }
-                let header = self.restored(&source, grace)?;
+                let header = self.restored(index.header(), grace)?;
                 let map = self.copy_layers(&store, &index, &header, &mut names_used).await?;
                 (header, map)
             }
@@ -266,18 +261,6 @@ impl Attached {
             false => (index, version),
         };
         Ok(Committer::new(self.store, index, version, names_used, self.memory))
-    }
-
-    /// Whether `source` is to follow a tombstone of its name, whose ancestry shows that it was not written here.
-    async fn is_another_clusters(&self, source: &Header) -> bool {
-        let (own, writer) = (self.header(), source.receipt());
-        if own.state != IndexState::Tombstone || own.tenant() != source.tenant() {
-            return false;
-        }
-        let walk = || self.indexes().ancestry_back_to(own, writer.attach_number);
-        let ancestry = self.store.retry_forever(walk).await;
-        ancestry.first().is_some_and(|it| it.attach_number <= writer.attach_number)
-            && ancestry.iter().all(|it| it.nonce != writer.nonce)
     }
 
     pub(crate) fn reserve_instead(

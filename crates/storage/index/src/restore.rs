@@ -120,8 +120,6 @@ impl Attached {
         self.retire_in(&mut next, RetiredFor::Restore, grace)?;
         if self.header().state != IndexState::Live {
             next.namespace = self.new_namespace();
-            let (name, created) = source.identity();
-            next.succession.origin = (name == next.tenant()).then_some(created);
             next.usage = Default::default();
         }
         next.marks = vec![self.fresh_mark(source.durable().lsn)];

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
     ClusterId, Generation, Incarnation, Receipt, RequestClass, RequestProgress, ServerId,
-    TenantName,
+    TenantName, TokenRule,
 };
 
 use super::Attach;
@@ -96,6 +96,8 @@ pub struct Held {
     pub tenant: TenantName,
     /// Which tenant of that name.
     pub incarnation: Incarnation,
+    /// Which tokens are for it.
+    pub token_rule: TokenRule,
     /// The attachment's generation.
     pub generation: Generation,
 }

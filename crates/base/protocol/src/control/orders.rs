@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
-    ErrorCode, Generation, Incarnation, Lsn, Receipt, TenantName, TenantSettings,
+    ErrorCode, Generation, Incarnation, Lsn, Receipt, TenantName, TenantSettings, TokenRule,
 };
 
 use super::Session;
@@ -373,6 +373,8 @@ pub struct Head {
     /// The live tenant, or else the last one that the name is known to have had, or else 0.
     #[serde(default)]
     pub last_incarnation: Incarnation,
+    /// Which tokens are for the live tenant.
+    pub token_rule: TokenRule,
     /// The name's version (rule 16).
     pub version: u64,
     /// Whether it has the flag `released` (S7).

@@ -25,6 +25,7 @@ fn refusal(error: Error) -> Response {
 
 fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
     Json(TenantState {
+        tenant_id: Default::default(),
         tenant: name("t"),
         server: ServerId(0),
         incarnation: Incarnation(1),

@@ -58,7 +58,8 @@ impl Placement {
         let mut held = HashMap::new();
         for it in &run.holding {
             let owner = Owner { server, generation: it.generation };
-            self.apply(&it.tenant, Event::Held { owner, incarnation: it.incarnation }, now);
+            let (incarnation, token_rule) = (it.incarnation, it.token_rule);
+            self.apply(&it.tenant, Event::Held { owner, incarnation, token_rule }, now);
             held.insert(&it.tenant, owner);
         }
         let owned = self.owned_by(server).map(|(name, _)| name);

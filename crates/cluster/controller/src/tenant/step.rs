@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use tidewell_protocol::control::{Change, Head, Obstacle, Outcome};
-use tidewell_types::{Error, Generation, Incarnation, Receipt, ServerId, TenantName};
+use tidewell_types::{Error, Generation, Incarnation, Receipt, ServerId, TenantName, TokenRule};
 use tokio::time::Instant;
 
 use super::TenantState::{
@@ -40,7 +40,7 @@ pub(crate) enum Event<'a> {
     /// This attachment has made its last flush for a job, and has ended.
     Stopped(Owner),
     /// A server that registers says that it has this attachment.
-    Held { owner: Owner, incarnation: Incarnation },
+    Held { owner: Owner, incarnation: Incarnation, token_rule: TokenRule },
     /// A server has checked this attachment (S2).
     Checked(Owner),
     /// A server no longer has this attachment.
@@ -93,7 +93,9 @@ impl Tenant {
             }
             Event::FlushWaived => self.note_unflushed_end(),
             Event::Stopped(owner) => self.stopped(owner, context),
-            Event::Held { owner, incarnation } => self.held(owner, incarnation, context),
+            Event::Held { owner, incarnation, token_rule } => {
+                self.held(owner, incarnation, token_rule, context)
+            }
             Event::Checked(owner) => {
                 if let Unchecked { incarnation } = self.state
                     && owner == self.newest()
@@ -278,13 +280,20 @@ impl Tenant {
     ///
     /// A generation on record may never have reached the bucket, and a leader with older records
     /// may since have given it to another server or tenant. The server's has opened, so it counts.
-    fn held(&mut self, owner: Owner, incarnation: Incarnation, context: &Context<'_>) {
+    fn held(
+        &mut self,
+        owner: Owner,
+        incarnation: Incarnation,
+        token_rule: TokenRule,
+        context: &Context<'_>,
+    ) {
         let is_hearsay = self.is_unconfirmed() || matches!(self.state, Unknown { .. });
         if owner.generation > self.generation || owner.generation == self.generation && is_hearsay {
             self.forget_state(interrupted(context.name));
             self.former.retain(|&(former, _)| former != owner.server);
             self.server = owner.server;
             self.generation = owner.generation;
+            self.token_rule = Some(token_rule);
             self.state = Unchecked { incarnation };
         } else if self.placed_on() != Some(owner.server) {
             self.add_former(owner);
@@ -383,6 +392,7 @@ impl Tenant {
                 }
                 self.forget_state(interrupted(context.name));
                 self.generation = self.generation.max(head.receipt.generation);
+                self.token_rule = Some(head.token_rule);
                 if head.is_released && head.incarnation.is_none() {
                     // Nothing shows that this tombstone has been purged (B6).
                     let retired = head.retired.clone();
@@ -471,6 +481,7 @@ impl Tenant {
             takeover.goal = head.incarnation.map_or(Goal::Settle, serve);
         }
         let has_ended = takeover.has_ended;
+        self.token_rule = Some(head.token_rule);
         self.state = Fencing { takeover, head: Box::new(head.clone()), since: context.now };
         if has_ended {
             self.attach_again(self.server, false, context);
@@ -533,6 +544,7 @@ impl Tenant {
             self.receipts.untested.retain(|it| it.generation > self.generation);
         }
         self.receipts.add(after.receipt);
+        self.token_rule = Some(after.token_rule);
         self.finish_job(Ok(retirement));
         if let Some(incarnation) = after.incarnation {
             self.state = Serving { incarnation };

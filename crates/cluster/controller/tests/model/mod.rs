@@ -211,6 +211,7 @@ impl Model {
         own.map(|((_, name), it)| Held {
             tenant: name.clone(),
             incarnation: it.head.incarnation.expect("only a live tenant is given a lease"),
+            token_rule: it.head.token_rule,
             generation: it.head.receipt.generation,
         })
         .collect()
@@ -238,5 +239,6 @@ fn unused() -> Head {
         retired: Vec::new(),
         has_borrowers: false,
         last_incarnation: Incarnation(0),
+        token_rule: Default::default(),
     }
 }

@@ -9,7 +9,8 @@ use super::server::Server;
 
 /// Says that it holds incarnation 23 of `a`, in generation 30.
 async fn claim(rig: &Rig, server: &Server) {
-    let holding = json!([{"tenant": "a", "incarnation": 23, "generation": 30}]);
+    let rule = tidewell_types::TokenRule::default();
+    let holding = json!([{"tenant": "a", "incarnation": 23, "generation": 30, "token_rule": rule}]);
     assert_eq!(rig.register_holding(server, 1, holding).await.unwrap().status, 200);
 }
 

@@ -28,6 +28,7 @@ impl Host {
                 Some(tenant) => holding.push(Held {
                     tenant: slot.name.clone(),
                     incarnation: tenant.incarnation(),
+                    token_rule: tenant.token_rule(),
                     generation: slot.generation,
                 }),
                 None => self.end(&slot),

@@ -19,6 +19,7 @@ pub(super) fn head_of(header: &Header) -> Head {
         receipt: header.receipt(),
         incarnation: is_live.then_some(header.incarnation),
         last_incarnation: header.incarnation,
+        token_rule: header.token_rule(),
         version: header.version,
         is_released: header.is_released,
         durable_lsn: if is_live { header.durable().lsn } else { Default::default() },

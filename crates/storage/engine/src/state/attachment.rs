@@ -14,7 +14,7 @@ use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
 use tidewell_resources::{Charge, prefetch_for_writing, prefetch_memory};
 use tidewell_store::RequestCount;
-use tidewell_types::{Error, Generation, Incarnation, Lsn, UsageCounts};
+use tidewell_types::{Error, Generation, Incarnation, Lsn, TokenRule, UsageCounts};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -39,7 +39,7 @@ pub struct Attachment {
     pub context: Arc<Context>,
     pub namespace: Arc<Namespace>,
     pub incarnation: Incarnation,
-    pub tokens_from_unix_ms: u64,
+    pub token_rule: TokenRule,
     pub generation: Generation,
     pub reader: Reader,
     pub writer: Writer,
@@ -111,7 +111,7 @@ impl Attachment {
             imaged_at: Mutex::new(Instant::now()),
             namespace: index.namespace().clone(),
             incarnation: index.incarnation(),
-            tokens_from_unix_ms: index.header().succession.tokens_from_unix_ms,
+            token_rule: index.header().token_rule(),
             generation: index.generation(),
             read_rate: RateLimiter::default(),
             log_rate: RateLimiter::default(),
@@ -143,7 +143,7 @@ impl Attachment {
         prefetch_for_writing(Arc::as_ptr(self).addr() - align_of::<Self>());
         prefetch_memory(&self.context);
         prefetch_memory(&self.incarnation);
-        prefetch_memory(&self.tokens_from_unix_ms);
+        prefetch_memory(&self.token_rule);
         prefetch_memory(&self.generation);
         prefetch_memory(&self.cancel_flag);
         prefetch_memory(&self.writer.lease);

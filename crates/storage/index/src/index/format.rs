@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewell_layer::Stratum;
 use tidewell_types::{
     Cursor, Digest, Generation, Incarnation, IndexState, Lsn, Malformed, Mark, Nonce, Retention,
-    TenantLimits, TenantSettings, UsageCounts, put_varint,
+    TenantId, TenantLimits, TenantSettings, UsageCounts, put_varint,
 };
 
 use super::fields::{
@@ -36,7 +36,9 @@ const IS_RESTORED: u64 = 8;
 const HAS_USAGE: u64 = 16;
 const HAS_LIMITS: u64 = 32;
 const HAS_SUCCESSION: u64 = 64;
+/// Only an index without an id has this.
 const HAS_ORIGIN: u64 = 128;
+const HAS_ID: u64 = 256;
 
 /// A state or a reason is stored as its position in one of these lists.
 const STATES: [IndexState; 5] = [
@@ -136,7 +138,7 @@ pub(crate) fn decode_chunk(body: &[u8]) -> Result<(Vec<Stratum>, u32), Malformed
 }
 
 fn put_header(out: &mut Vec<u8>, header: &Header) {
-    let Succession { tokens_from_unix_ms, deleted_unix_ms, origin } = header.succession;
+    let Succession { id, tokens_from_unix_ms, deleted_unix_ms } = header.succession;
     let has_succession = (tokens_from_unix_ms, deleted_unix_ms) != (0, 0);
     let flags = [
         (IS_RELEASED, header.is_released),
@@ -146,7 +148,7 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
         (HAS_USAGE, header.usage != UsageCounts::default()),
         (HAS_LIMITS, !header.settings.limits.is_unlimited()),
         (HAS_SUCCESSION, has_succession),
-        (HAS_ORIGIN, origin.is_some()),
+        (HAS_ID, true),
     ];
     put_varint(out, flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag)).sum());
     put_varint(out, header.number);
@@ -188,14 +190,12 @@ fn put_header(out: &mut Vec<u8>, header: &Header) {
     if has_succession {
         put_numbers(out, [tokens_from_unix_ms, deleted_unix_ms]);
     }
-    if let Some(origin) = origin {
-        put_varint(out, origin.0);
-    }
+    out.extend_from_slice(&id.0.to_le_bytes());
 }
 
 fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
     let flags = fields.varint()?;
-    if flags >= 2 * HAS_ORIGIN {
+    if flags >= 2 * HAS_ID {
         return Err(Malformed::LATER_FORMAT);
     }
     let number = fields.varint()?;
@@ -247,9 +247,11 @@ fn header(fields: &mut Cursor<'_>) -> Result<Header, Malformed> {
         header.succession.tokens_from_unix_ms = fields.varint()?;
         header.succession.deleted_unix_ms = fields.varint()?;
     }
-    if flags & HAS_ORIGIN != 0 {
-        header.succession.origin = Some(Generation(fields.varint()?));
-    }
+    let origin = (flags & HAS_ORIGIN != 0).then(|| fields.varint().map(Generation)).transpose()?;
+    header.succession.id = match flags & HAS_ID {
+        0 => header.derived_id(origin.unwrap_or(header.namespace.created)),
+        _ => TenantId(fields.u64()?),
+    };
     Ok(header)
 }
 

@@ -61,7 +61,7 @@ pub struct Header {
     /// Under a limit on stored bytes: an append that begins within this much log of the durable
     /// position may have been acknowledged, so the next owner must take it.
     pub promised_log_bytes: u64,
-    /// Which tokens are for this tenant.
+    /// The tenant's id, and which tokens are for it.
     pub succession: Succession,
     /// Earlier indexes whose objects are kept, oldest first.
     pub retired: Vec<Retired>,

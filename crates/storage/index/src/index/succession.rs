@@ -1,18 +1,21 @@
-//! Dates the passing of a name from one tenant to the next, so that servers can tell their tokens apart.
+//! Tells the tenants of a name apart, so that a token reaches only its own.
+//!
+//! A tenant's id goes wherever its index goes. The two times serve only tokens that name no id.
 
-use tidewell_types::{Generation, IndexState, TenantName};
+use tidewell_types::{Generation, IndexState, TenantId, TokenRule};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::header::Header;
 
-/// Both times are 0 in a name that has had only one tenant and no deletion.
+/// Which tenant a name has. Both times are 0 if it has had only one tenant and no deletion.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Succession {
+    /// The tenant's id. A tombstone keeps the last tenant's, or has 0.
+    pub id: TenantId,
     /// Tokens that were issued before this are for earlier tenants. A tombstone keeps the last tenant's.
     pub tokens_from_unix_ms: u64,
     /// When the last tenant was deleted, or 0 while the name has a tenant.
     pub deleted_unix_ms: u64,
-    /// The generation that created the last tenant, if a restore has since given it another namespace.
-    pub origin: Option<Generation>,
 }
 
 impl Succession {
@@ -24,25 +27,28 @@ impl Succession {
         if are_known && error(leader_ms) + 1 < error(server_ms) { leader_ms } else { server_ms }
     }
 
-    /// What follows `previous` if a change at `now_ms` leaves `state`, with the tenant of `source`.
+    /// What follows the attach index `previous` if a change at `now_ms` leaves `state`, with the
+    /// tenant of `source`. A live tenant stays the same tenant, whatever is restored into it.
     pub(crate) fn after(
         previous: &Header,
         state: IndexState,
         source: &Header,
         now_ms: u64,
     ) -> Succession {
-        let Succession { tokens_from_unix_ms, deleted_unix_ms, .. } = previous.succession;
-        let is_same_tenant =
-            source.state != IndexState::Tombstone && source.identity() == previous.identity();
-        let origin = source.succession.origin.filter(|_| source.tenant() == previous.tenant());
+        let is_restored =
+            source.state != IndexState::Tombstone && source.tenant() == previous.tenant();
         match (previous.state, state) {
             (IndexState::Tombstone, IndexState::Tombstone) => previous.succession,
             (_, IndexState::Tombstone) => {
                 Succession { deleted_unix_ms: now_ms, ..previous.succession }
             }
             (IndexState::Live, _) => previous.succession,
-            _ if is_same_tenant => Succession { tokens_from_unix_ms, deleted_unix_ms: 0, origin },
+            _ if is_restored && previous.has_tenant_of(source) => {
+                Succession { deleted_unix_ms: 0, ..previous.succession }
+            }
             _ => {
+                let id = if is_restored { source.succession.id } else { previous.nonce().into() };
+                let deleted_unix_ms = previous.succession.deleted_unix_ms;
                 // A damaged index may have lost both times.
                 let known = previous.succession_with(source).tokens_from_unix_ms;
                 // An earlier version's tombstone, or an adoption's, does not say when its tenant went.
@@ -52,28 +58,44 @@ impl Succession {
                     if had_tenant && deleted_unix_ms == 0 { now_ms } else { deleted_unix_ms };
                 // A clock that was ahead at the deletion must not lock the new tenant's users out.
                 let tokens_from_unix_ms = known.max(deleted_unix_ms).min(now_ms);
-                Succession { tokens_from_unix_ms, deleted_unix_ms: 0, origin }
+                Succession { id, tokens_from_unix_ms, deleted_unix_ms: 0 }
             }
         }
     }
 }
 
 impl Header {
-    /// What tells its tenant from all others, even after a restore into another namespace.
-    pub(crate) fn identity(&self) -> (&TenantName, Generation) {
-        (self.tenant(), self.succession.origin.unwrap_or(self.namespace.created))
+    /// Which tokens are for its tenant.
+    pub fn token_rule(&self) -> TokenRule {
+        TokenRule { id: self.succession.id, from_unix_ms: self.succession.tokens_from_unix_ms }
     }
 
-    /// The later of each of its times and `other`'s, if that is an index of the same name.
+    /// The id of a tenant whose index was stored without one, and that was first created in `origin`.
+    ///
+    /// A generation tells tenants apart only within one cluster, so the oldest listed attachment adds
+    /// the randomness. All indexes of a name's first 32 attachments agree on it, in backups too.
+    pub(super) fn derived_id(&self, origin: Generation) -> TenantId {
+        let oldest = self.ancestry.first().copied().unwrap_or_default();
+        TenantId(xxh3_64_with_seed(&oldest.nonce.0.to_le_bytes(), origin.0))
+    }
+
+    /// Whether `earlier` describes the same tenant. Two [derived](Header::derived_id) ids of one
+    /// tenant can differ, so an ancestor in the same namespace counts too.
+    fn has_tenant_of(&self, earlier: &Header) -> bool {
+        self.succession.id == earlier.succession.id
+            || self.namespace == earlier.namespace && self.ancestry.contains(&earlier.attachment())
+    }
+
+    /// The id of `other` and the later of each of their times, if that is an index of the same name.
     pub(super) fn succession_with(&self, other: &Header) -> Succession {
         let (own, theirs) = (self.succession, other.succession);
         if self.tenant() != other.tenant() {
             return own;
         }
         Succession {
+            id: theirs.id,
             tokens_from_unix_ms: own.tokens_from_unix_ms.max(theirs.tokens_from_unix_ms),
             deleted_unix_ms: own.deleted_unix_ms.max(theirs.deleted_unix_ms),
-            origin: theirs.origin,
         }
     }
 }
@@ -84,6 +106,7 @@ mod tests {
 
     use tidewell_layer::Namespace;
     use tidewell_types::IndexState::{Damaged, Live, Tombstone};
+    use tidewell_types::Nonce;
 
     use super::*;
 
@@ -97,6 +120,7 @@ mod tests {
     }
 
     fn created(previous: &Header, now_ms: u64) -> Header {
+        let previous = &previous.attached(Generation(now_ms), Nonce(now_ms.into()));
         let namespace =
             Arc::new(Namespace { tenant: previous.tenant().clone(), created: Generation(now_ms) });
         Header { namespace, ..changed(previous, Live, &unused(), now_ms) }
@@ -127,6 +151,40 @@ mod tests {
         assert_eq!(tokens_from(&unused().with_tenant_of(&second)), 20);
         let branch = Header::unused("branch".parse().unwrap());
         assert_eq!(tokens_from(&changed(&branch, Live, &second, 50)), 0);
+    }
+
+    #[test]
+    fn only_a_creation_or_a_branch_makes_a_new_id() {
+        let id = |header: &Header| header.succession.id;
+        let first = created(&unused(), 10);
+        let second = created(&deleted(&first, 20), 30);
+        assert_ne!(id(&first), id(&second));
+        let lost = Header { state: Damaged, ..unused() };
+        for vacant in [unused(), deleted(&first, 20), deleted(&second, 40), lost] {
+            assert_eq!(id(&changed(&vacant, Live, &first, 50)), id(&first));
+        }
+        assert_eq!(id(&changed(&second, Live, &first, 50)), id(&second));
+        assert_eq!(id(&unused().with_tenant_of(&second)), id(&second));
+        let branch = Header::unused("branch".parse().unwrap()).attached(Generation(1), Nonce(7));
+        assert_eq!(id(&changed(&branch, Live, &second, 50)), TenantId(7));
+    }
+
+    #[test]
+    fn a_derived_id_differs_between_clusters_and_between_the_tenants_of_a_name() {
+        let (here, there) = (created(&unused(), 10), created(&unused(), 11));
+        let id = here.derived_id(Generation(1));
+        assert_eq!(here.attached(Generation(12), Nonce(12)).derived_id(Generation(1)), id);
+        assert_ne!(there.derived_id(Generation(1)), id);
+        assert_ne!(here.derived_id(Generation(2)), id);
+    }
+
+    #[test]
+    fn an_ancestor_with_another_derived_id_is_still_the_same_tenant() {
+        let mut kept = created(&unused(), 10);
+        let tombstone = deleted(&kept.attached(Generation(11), Nonce(11)), 20);
+        kept.succession.id = TenantId(99);
+        let undeleted = changed(&tombstone, Live, &kept, 30);
+        assert_eq!(undeleted.token_rule(), tombstone.token_rule());
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Reads the roots and tombstones of versions 1 and 2, which `docs/formats.md` describes.
 
-use tidewell_types::{Cursor, Generation, Incarnation, IndexState, Lsn, Malformed};
+use tidewell_types::{Cursor, Generation, Incarnation, IndexState, Lsn, Malformed, Nonce};
 
 use crate::index::fields::{Envelope, list, namespace, object_name, step, tenant, unseal};
 use crate::index::{
@@ -45,7 +45,7 @@ fn live_root(
     let namespace = namespace(fields)?;
     let generation = Generation(fields.varint()?);
     let sequence = fields.varint()?;
-    let _nonce = fields.u128()?;
+    let nonce = Nonce(fields.u128()?);
     let mut header = Header {
         state: IndexState::Live,
         namespace: namespace.clone(),
@@ -56,6 +56,7 @@ fn live_root(
         marks: marks(fields)?,
         ..Header::unused(namespace.tenant.clone())
     };
+    header.succession.id = nonce.into();
     let mut stamps = stamps(fields)?;
     let chunks = list(fields, usize::MAX, |fields| {
         let name = object_name(fields, &namespace)?;

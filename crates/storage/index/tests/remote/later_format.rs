@@ -16,10 +16,11 @@ async fn assert_only_unchecked(bucket: &std::sync::Arc<TestBucket>) {
 
 #[tokio::test(start_paused = true)]
 async fn an_index_with_a_later_version_flag_or_state_is_neither_damage_nor_replaced_by_force() {
-    for byte in [4, 6, 8] {
+    // The version, the second byte of the flags, and the state.
+    for byte in [4, 7, 9] {
         let bucket = TestBucket::new(1);
         let Owner { store, committer } = Owner::attach(bucket.store(), 1).await;
-        alter_head(&bucket, |root| root[byte] = if byte == 6 { 128 } else { 64 });
+        alter_head(&bucket, |root| root[byte] = 64);
         let keys = bucket.keys();
         let forced = force(&store, 1000 * bucket.seconds(), &[]).await;
         assert!(matches!(forced, Err(AttachError::Corrupt(later)) if !later.is_damage()));

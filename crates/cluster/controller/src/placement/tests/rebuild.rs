@@ -14,7 +14,12 @@ impl World {
     /// Registers a server's present run, which says that it holds `a`.
     fn claim(&mut self, server: u32, incarnation: u64, generation: u64) {
         let incarnation = Incarnation(incarnation);
-        let holding = vec![Held { tenant: a(), incarnation, generation: Generation(generation) }];
+        let holding = vec![Held {
+            tenant: a(),
+            incarnation,
+            token_rule: Default::default(),
+            generation: Generation(generation),
+        }];
         let run = Register { holding, ..self.registration(server, self.boots[&server]) };
         self.admit(&run).unwrap();
     }

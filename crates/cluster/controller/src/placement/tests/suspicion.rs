@@ -152,7 +152,11 @@ fn an_owner_that_old_records_did_not_know_is_not_renewed_under_anothers_revocati
     assert!(it.relies_on_any());
     let (tenant, World { placement, now, .. }) = (name("0-0"), &mut it.world);
     let owner = crate::tenant::Owner { server: ServerId(1), generation: Generation(1) };
-    placement.apply(&tenant, Event::Held { owner, incarnation: Incarnation(1) }, *now);
+    placement.apply(
+        &tenant,
+        Event::Held { owner, incarnation: Incarnation(1), token_rule: Default::default() },
+        *now,
+    );
     placement.apply(&tenant, Event::Checked(owner), *now);
     assert_eq!(placement.tenants[&tenant].lease_holder(), Some(owner));
     assert!(!it.relies_on_any());

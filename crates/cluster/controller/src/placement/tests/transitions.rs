@@ -64,7 +64,11 @@ fn every_state_meets_every_disturbance() {
                 Event::Ended { owner, had_opened: false },
                 Event::Moved { to: ServerId(1), is_planned: false },
                 Event::Checked(owner),
-                Event::Held { owner: later, incarnation: Incarnation(9) },
+                Event::Held {
+                    owner: later,
+                    incarnation: Incarnation(9),
+                    token_rule: Default::default(),
+                },
             ];
             if let Some(event) = events.into_iter().nth(column) {
                 world.placement.apply(&a(), event, world.now);
