@@ -34,8 +34,8 @@ These are medians of five runs, on an attached tenant of 100,000 rows and a busy
 Earlier pages gave up on the authorizer because it "is the program's own". Most programs set none, and one that
 sets its own later simply replaces ours. The obstacle is one that was set earlier, since SQLite has no call that
 returns it. `ffi/authorizer.rs` finds it without knowing a connection's layout. It copies the connection's
-allocation, sets a probe, and reads in the copy what the probe has replaced. It writes only through
-`sqlite3_set_authorizer`.
+allocation, sets a probe, and reads in the copy what the probe has replaced. From then on it writes those two
+words itself, which unlike `sqlite3_set_authorizer` expires no statement.
 
 The authorizer is set on the connection that loads the extension, on each new one, and at each `ATTACH` of a
 tenant. For the pragma, it sets the mode itself, resets the tenants, and turns the program's statement into a query
@@ -73,12 +73,23 @@ SQLite calls the authorizer for each table and column of a statement that it pre
 tenants. It returns after two comparisons, which was not timed. Setting an authorizer expires a connection's
 statements, so the probe [runs only once](bugs/sqlite-attach-expired-statements.md) for each library.
 
+## A program's own authorizer
+
+A program that set or cleared the authorizer had only the statement hook, with its gaps.
+
+| Option | Verdict |
+|---|---|
+| Refuse to lock an attached tenant under a foreign authorizer | It would stop every such program, although hardly any asks for exclusive mode. |
+| **Put ours back at each lock and each statement's end, and call the program's first** | Chosen. The file of a tenant keeps the program's authorizer, and gives it back as it closes. |
+
+We had thought that calling the program's authorizer from ours would gain nothing, since the program can replace ours
+at any time. But to find ours missing is itself the news: only then can a pragma have gone unseen. The tenants are then
+reset, and refuse a lock at which they cannot be. That replaced the deferred reset, the check of a kept snapshot, the
+fallback to `sqlite3_trace_v2`, and the search of each statement's text.
+
 ## What remains
 
-A program that sets or clears the authorizer has only the statement hook, with its gaps. So the hook stays.
-`a_program_with_its_own_authorizer_keeps_no_snapshot` is expected to fail. Calling the program's authorizer from
-ours would not close the gap, since the program can replace ours at any time, and nothing tells the extension.
-
-No other fix is possible from within a VFS. In that test, SQLite calls neither the tenant's file nor a hook of the
-extension between the pragma and the stale row: `sqlite3PagerSharedLock` does nothing for a pager that has kept its
-lock. Only the lack of a cache would force a call, and the table above says why that is not enough.
+A program can replace the authorizer, remove the hook and prepare the pragma, all while a tenant is locked. SQLite then
+calls neither the tenant's file nor a hook of the extension before the stale row: `sqlite3PagerSharedLock` does nothing
+for a pager that has kept its lock. Only the lack of a cache would force a call, and the first table says why that is
+not enough. This is assumption D of the guarantees.

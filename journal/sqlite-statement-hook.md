@@ -41,4 +41,5 @@ schema is being read.
 | SQLite lacks `sqlite3_profile`. | It cannot be set. |
 | The pragma is left unfinished, or [is never run](bugs/sqlite-abandoned-pragma-keeps-a-snapshot.md). | A pragma takes effect as it is prepared. |
 
-[An authorizer](sqlite-authorizer.md) now covers these. The hook stays for programs that have their own.
+[An authorizer](sqlite-authorizer.md) now covers these. The hook stays for programs that replace it within
+a transaction, and no longer searches the text of statements.

@@ -30,9 +30,15 @@ SQLite shows an authorizer only a literal name, and calls no method of the VFS f
 leads to no tenant. So the authorizer refuses the first table or view in a database that has the extension's VFS and
 is no tenant. The test is `a_computed_name_that_leads_to_no_tenant_is_not_attached`.
 
+## Beside a main tenant
+
+`ATTACH ''` then inherits the VFS, as in every `VACUUM`, and SQLite keeps neither the name nor the parameters of a
+temporary database. So the two cannot be told apart, and the extension refuses both once the connection has prepared
+an `ATTACH` with a computed name. It always does so if `sqlite3_deserialize` has replaced the tenant, whose file kept
+that record. To refuse every temporary database there would have broken the common `ATTACH ':memory:'`. The tests are
+`nor_is_such_a_name_attached_to_a_tenant` and `nor_to_a_database_that_has_replaced_a_tenant`.
+
 ## What remains
 
-That rule cannot hold if the main database is a tenant. `ATTACH ''` then inherits the VFS, as in every `VACUUM`, and
-SQLite keeps neither the name nor the parameters of a temporary database. So the two cannot be told apart. The same
-goes for a main database of the `memdb` VFS, which may have replaced a tenant. A program with its own authorizer has
-no check at all. `nor_is_such_a_name_attached_to_a_tenant` is expected to fail.
+A program that has replaced the authorizer has no check, until it attaches a real tenant to a plain database. SQLite
+calls no code of the extension for that `ATTACH`, nor for a commit that fits its cache. So nothing can refuse them.

@@ -34,14 +34,17 @@ statement again, and loads the schema under a lock of its own, which ends the sh
 lock comes and the shift stays, so no old schema can pass the check. The test is
 `so_it_does_within_a_transaction_that_began_with_a_query`.
 
-## What remains
+## The end of the shift
 
-The pragma is still too high where the schemas cannot be reset: under `writable_schema=ON`, under an authorizer that
-forbids that pragma, or if another database of the connection has begun the transaction, or another statement is
-running. `so_it_does_while_the_schema_is_writable` is expected to fail. Two ways round were rejected by reading
-SQLite's source:
+The pragma stayed too high wherever the schemas could not be reset, as under `writable_schema=ON`, or in a transaction
+that another database had begun. So the shift is gone. A connection whose history is in doubt now resets the schemas at
+any lock, and refuses the lock if it cannot.
 
-| Way | Why not |
-|---|---|
-| Reset the schemas under any statement, and end the shift at once | Within a virtual table's constructor SQLite defers the reset. A schema that was given up would then pass the check, and a `DELETE` could erase another table. |
-| Answer the pragma in the VFS | SQLite names the column after the value, and does not ask for a statement that is already prepared. |
+A reset under any statement had been rejected, because SQLite defers it within a virtual table's constructor. But
+`SQLITE_DBSTATUS_SCHEMA_USED` is 0 exactly if the reset has happened. SQLite then notices by itself, from the schema's
+generation, that the statement must be prepared again. So the extension no longer reads a statement's text for this.
+
+The tests are `so_it_does_while_the_schema_is_writable` and
+`a_transaction_in_which_sqlite_cannot_forget_the_schema_fails_and_its_retry_does_not`. Such a transaction used to
+succeed. And if both histories have the same cookie, a statement that names a new table fails once with "no such
+table", because SQLite compares only the cookies after a failed prepare.

@@ -24,7 +24,7 @@ use crate::database::{Database, Intent};
 use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::index_prefetch::IndexPrefetch;
-use crate::layout::{WAL_FLAGS, is_in_wal_mode, shift_schema_cookie};
+use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 use crate::process::Process;
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
@@ -82,8 +82,6 @@ pub struct Connection {
     read_bytes: usize,
     index_prefetch: IndexPrefetch,
     is_doomed: bool,
-    /// The file was empty under the present lock, so SQLite has made up the header that it holds.
-    has_own_header: bool,
     stage: Stage,
     /// The open write transaction has made an entry, which proves that its snapshot was the newest.
     has_entry: bool,
@@ -107,7 +105,6 @@ impl Connection {
             read_bytes: 0,
             index_prefetch: IndexPrefetch::default(),
             is_doomed: false,
-            has_own_header: false,
             stage: Stage::Open,
             has_entry: false,
             overwrites_file: false,
@@ -133,8 +130,6 @@ impl Connection {
             self.database.snapshot.pipeline.clear();
             self.index_prefetch.end_transaction();
             self.database.is_cache_stale |= mem::take(&mut self.is_doomed);
-            self.database.is_cache_stale |=
-                mem::take(&mut self.has_own_header) && self.database.cookie_shift != 0;
         }
         self.lock = self.lock.min(to);
     }
@@ -145,15 +140,9 @@ impl Connection {
         Ok(self.database.snapshot.lsn())
     }
 
-    /// Fails if there is a later commit than the snapshot's.
-    pub fn check_snapshot_is_newest(&mut self) -> Result<(), Failure> {
-        let is_newest = self.runtime.block_on(self.database.is_newest())?;
-        if is_newest { Ok(()) } else { Err(Failure::KeptSnapshot) }
-    }
-
-    /// To be called as a shared lock is granted.
-    pub fn drop_cache_of_sqlite(&mut self) {
-        self.database.is_cache_stale = true;
+    /// Whether SQLite may hold the schema of another history.
+    pub fn is_schema_in_doubt(&mut self) -> &mut bool {
+        &mut self.database.is_schema_in_doubt
     }
 
     pub fn is_exact(&self) -> bool {
@@ -166,26 +155,7 @@ impl Connection {
 
     pub fn file_bytes(&mut self) -> Result<u64, Failure> {
         self.check()?;
-        let bytes = self.fetch(|this| {
-            this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot))
-        })?;
-        self.has_own_header |= bytes == 0 && self.lock > Lock::None;
-        Ok(bytes)
-    }
-
-    /// How far the schema cookie that SQLite holds is above the stored one.
-    fn cookie_shift(&self) -> u32 {
-        if self.has_own_header { 0 } else { self.database.cookie_shift }
-    }
-
-    pub fn shifts_cookie(&self) -> bool {
-        self.database.cookie_shift != 0
-    }
-
-    /// To be called as a shared lock is granted, if SQLite holds no schema.
-    pub fn end_cookie_shift(&mut self) {
-        self.database.cookie_shift = 0;
-        self.drop_cache_of_sqlite();
+        self.fetch(|this| this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot)))
     }
 
     /// Fills `buffer` as far as the file goes, and returns how far that is.
@@ -210,7 +180,6 @@ impl Connection {
         let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
         })?;
-        shift_schema_cookie(&mut buffer[..length], offset, self.cookie_shift());
         if offset > VERSION_OFFSET && length > 0 {
             let number = offset / buffer.len() as u64 + 1;
             let snapshot = &mut self.database.snapshot;
@@ -226,9 +195,6 @@ impl Connection {
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
         let mut data = Cow::from(data);
-        if offset == 0 && self.cookie_shift() != 0 {
-            shift_schema_cookie(data.to_mut(), offset, self.cookie_shift().wrapping_neg());
-        }
         // A restore or a pragma may ask for WAL mode. SQLite must then read the header again.
         if offset == 0 && is_in_wal_mode(&data) {
             data.to_mut()[WAL_FLAGS].fill(1);

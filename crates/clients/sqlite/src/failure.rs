@@ -11,10 +11,15 @@ pub enum Failure {
     #[error("another connection has written since this transaction began")]
     Overtaken,
     #[error(
-        "under locking_mode=EXCLUSIVE, SQLite kept a snapshot that is no longer the newest; \
-         the mode is now NORMAL, so run the statement again"
+        "this database may be in exclusive mode, in which SQLite would keep an old snapshot; \
+         run PRAGMA locking_mode=NORMAL, and then PRAGMA main.locking_mode=EXCLUSIVE"
     )]
-    KeptSnapshot,
+    MayBeExclusive,
+    #[error(
+        "the database's history could not be confirmed, so SQLite must read its schema again; \
+         query it while no other statement or transaction is open, or open it again"
+    )]
+    SchemaInDoubt,
     #[error("a transaction may change at most {0} pages")]
     TooLarge(usize),
     #[error("a large transaction needs a temporary file in TMPDIR: {1}")]

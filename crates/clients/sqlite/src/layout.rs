@@ -66,17 +66,6 @@ pub fn is_in_wal_mode(header: &[u8]) -> bool {
     header.starts_with(SQLITE_MAGIC) && header.get(WAL_FLAGS).is_some_and(|it| it.contains(&2))
 }
 
-/// Where the header has the number that SQLite raises with each change of the schema.
-const SCHEMA_COOKIE_OFFSET: u64 = 40;
-
-/// Adds `shift` to the schema cookie, if it is among these bytes from `offset` in the file.
-pub fn shift_schema_cookie(bytes: &mut [u8], offset: u64, shift: u32) {
-    let Some(at) = SCHEMA_COOKIE_OFFSET.checked_sub(offset) else { return };
-    if let Some(cookie) = bytes.get_mut(at as usize..).and_then(|it| it.first_chunk_mut()) {
-        *cookie = u32::from_be_bytes(*cookie).wrapping_add(shift).to_be_bytes();
-    }
-}
-
 /// Leaves out what every commit rewrites: the change counter, its copy, and SQLite's version.
 pub fn is_same_but_for_counters(one: &Page, other: &Page) -> bool {
     [0..24, 28..92, 100..PAGE_BYTES].into_iter().all(|part| one[part.clone()] == other[part])

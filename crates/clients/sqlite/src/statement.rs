@@ -11,29 +11,6 @@ pub fn may_only_read(mut sql: &[u8]) -> bool {
     next_is(&["create", "drop"]) && (0..3).any(|_| next_is(&["if"]))
 }
 
-/// Whether this can be a `PRAGMA locking_mode`. A wrong "yes" only costs time.
-pub fn mentions_locking_mode(sql: &[u8]) -> bool {
-    const NAME: &[u8] = b"locking_mode";
-    sql.windows(NAME.len()).any(|it| it.eq_ignore_ascii_case(NAME))
-}
-
-/// Whether this is a `BEGIN` or a `PRAGMA schema_version`. Neither uses a schema, or checks its cookie.
-pub fn may_precede_schema_check(mut sql: &[u8]) -> bool {
-    let mut word = take_word(&mut sql);
-    if !word.eq_ignore_ascii_case(b"pragma") {
-        return word.eq_ignore_ascii_case(b"begin");
-    }
-    // Without an argument, a pragma's last word is its name.
-    loop {
-        match (take_word(&mut sql), sql) {
-            ([], []) => return word.eq_ignore_ascii_case(b"schema_version"),
-            ([], [b'.' | b'"' | b'\'' | b'`' | b'[' | b']' | b';', rest @ ..]) => sql = rest,
-            ([], _) => return false,
-            (next, _) => word = next,
-        }
-    }
-}
-
 /// Skips spaces and comments. The word is empty if anything else comes first.
 fn take_word<'a>(sql: &mut &'a [u8]) -> &'a [u8] {
     loop {
@@ -54,20 +31,6 @@ fn take_word<'a>(sql: &mut &'a [u8]) -> &'a [u8] {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_pragma_for_the_schema_version_is_known_in_any_spelling() {
-        for name in
-            ["schema_version -- a", "main.schema_version /* b */;", "[a b].'schema_version'"]
-        {
-            assert!(may_precede_schema_check(format!("PRAGMA {name}").as_bytes()), "{name}");
-        }
-        for name in
-            ["table_info(schema_version)", "table_info=schema_version", "schema_version.optimize"]
-        {
-            assert!(!may_precede_schema_check(format!("PRAGMA {name}").as_bytes()), "{name}");
-        }
-    }
 
     #[test]
     fn only_a_conditional_change_of_the_schema_may_only_read() {

@@ -333,11 +333,36 @@ async fn so_it_does_within_a_transaction_that_began_with_a_query() {
         .await;
 }
 
-/// An open bug: see `journal/bugs/sqlite-showed-a-shifted-schema-version.md`.
 #[tokio::test]
-#[should_panic(expected = "a shifted version")]
 async fn so_it_does_while_the_schema_is_writable() {
-    assert_survivors_read_the_stored_schema_version(&["PRAGMA writable_schema=ON;"]).await;
+    let writable = "PRAGMA writable_schema=ON;";
+    let uses_it = format!("{writable} {ROWS} DELETE FROM sqlite_schema WHERE 0;");
+    assert_survivors_read_the_stored_schema_version(&[writable, &uses_it]).await;
+}
+
+#[tokio::test]
+async fn a_transaction_in_which_sqlite_cannot_forget_the_schema_fails_and_its_retry_does_not() {
+    let (rig, mut author) = start().await;
+    let earlier = rig.head_key("shop").await;
+    author.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
+    let (mut writer, mut joiner) = (rig.attach_to_file("shop").await, rig.open("shop").await);
+    writer.ok("CREATE TABLE log(x); SELECT * FROM notes;").await;
+    joiner.ok(".open :memory:\nATTACH 'file:shop?vfs=tidewell' AS shop;").await;
+    joiner.ok("CREATE TABLE one AS SELECT 1; SELECT * FROM notes;").await;
+    roll_back(&rig, earlier).await;
+    let create = "CREATE TABLE payments AS SELECT 500 AS x; PRAGMA schema_version;";
+    let stored = rig.open("shop").await.ok(create).await;
+
+    let transaction = "BEGIN; INSERT INTO log VALUES (1); PRAGMA shop.schema_version;";
+    writer.fails(transaction, "disk I/O error").await;
+    let why = writer.ok("PRAGMA shop.tidewell_error;").await;
+    assert!(why.contains("could not be confirmed"), "{why}");
+    assert_eq!(writer.ok(transaction).await, stored);
+    writer.fails("DELETE FROM notes;", "no such table").await;
+    joiner.fails("SELECT * FROM one, notes;", "no such table").await;
+    author.ok("VACUUM;").await;
+    assert_eq!(author.ok("SELECT * FROM payments;").await, "500");
+    author.checked_contents().await;
 }
 
 #[tokio::test]

@@ -194,6 +194,7 @@ async fn a_vacuum_that_restores_a_trace_hook_keeps_no_snapshot() {
 }
 
 /// Returns the version that a connection reads after `statements`, once another has set it to 2.
+/// If the statements fail, it returns the reason.
 async fn version_without_profile_hooks(setup: &str, statements: &str) -> String {
     let (rig, _) = start().await;
     let program = format!(
@@ -201,7 +202,11 @@ async fn version_without_profile_hooks(setup: &str, statements: &str) -> String 
 db = connect("main.db")
 db.executescript("CREATE TABLE notes(x); {ATTACH}")
 {setup}
-db.executescript("{statements}")
+try:
+    db.executescript("{statements}")
+except sqlite3.OperationalError:
+    print(*db.execute("PRAGMA shop.tidewell_error").fetchone())
+    sys.exit()
 connect("file:shop?vfs=tidewell").execute("PRAGMA user_version=2")
 print(*db.execute("PRAGMA shop.user_version").fetchone())
 "#
@@ -212,15 +217,17 @@ print(*db.execute("PRAGMA shop.user_version").fetchone())
 #[tokio::test]
 async fn a_sqlite_without_profile_hooks_shows_no_old_header() {
     let statements = format!("VACUUM; {EXCLUSIVE} SELECT * FROM notes;");
-    for setup in ["", OWN_AUTHORIZER] {
-        assert_eq!(version_without_profile_hooks(setup, &statements).await, "2");
-    }
+    assert_eq!(version_without_profile_hooks("", &statements).await, "2");
+    let refusal = version_without_profile_hooks(OWN_AUTHORIZER, &statements).await;
+    assert!(refusal.contains("may be in exclusive mode"), "{refusal}");
 }
 
 #[tokio::test]
 async fn a_sqlite_without_profile_hooks_keeps_no_snapshot_of_a_transaction() {
     let statements = format!("BEGIN; {BALANCE} {EXCLUSIVE} COMMIT;");
-    assert_eq!(version_without_profile_hooks("", &statements).await, "2", "an old snapshot");
+    for setup in ["", OWN_AUTHORIZER] {
+        assert_eq!(version_without_profile_hooks(setup, &statements).await, "2", "an old snapshot");
+    }
 }
 
 #[tokio::test]
@@ -248,10 +255,55 @@ print(*db.execute(BALANCE).fetchone())
     assert_eq!(run_python(PROGRAM).await, "None");
 }
 
-/// An open bug: see `journal/sqlite-authorizer.md`.
 #[tokio::test]
-#[should_panic(expected = "an old snapshot")]
 async fn a_program_with_its_own_authorizer_keeps_no_snapshot() {
     let request = format!("{OWN_AUTHORIZER}\nunfinished = db.execute(EXCLUSIVE)");
     assert_closed_cursor_keeps_no_snapshot(&request).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_if_it_has_taken_the_hook_away_too() {
+    const PROGRAM: &str = r#"
+for balance, authorizer in enumerate([lambda *_: sqlite3.SQLITE_OK, None], 1):
+    db = connect(":memory:")
+    db.execute(ATTACH)
+    db.set_authorizer(authorizer)
+    db.executescript(f"BEGIN; {BALANCE}")
+    db.set_trace_callback(len)
+    db.execute(EXCLUSIVE).fetchall()
+    db.execute("COMMIT")
+    other.execute(f"UPDATE account SET balance = {balance}")
+    print(*db.execute(BALANCE).fetchone())
+"#;
+    assert_eq!(run_python(PROGRAM).await, "1\n2", "an old snapshot");
+}
+
+#[tokio::test]
+async fn a_tenant_whose_mode_was_set_unseen_refuses_a_lock_that_sqlite_could_keep() {
+    let (rig, mut other) = start().await;
+    let mut shell = rig.attach_to_file("shop").await;
+    shell.ok(&format!("VACUUM;\n{NO_AUTHORIZER}\n.trace off\n{EXCLUSIVE}")).await;
+    for _ in 0..2 {
+        shell.fails("SELECT * FROM shop.jobs;", "disk I/O error").await;
+    }
+    let why = shell.ok("PRAGMA shop.tidewell_error;").await;
+    assert!(why.contains("exclusive mode"), "{why}");
+    shell.ok("PRAGMA locking_mode=NORMAL; PRAGMA main.locking_mode=EXCLUSIVE;").await;
+    assert_sees_new_commits(&mut shell, &mut other).await;
+}
+
+#[tokio::test]
+async fn a_programs_own_authorizer_outlasts_the_tenants_that_were_attached() {
+    const PROGRAM: &str = r#"
+db = connect(":memory:")
+db.executescript("CREATE TABLE t AS SELECT 1 AS a, 2 AS b; ATTACH 'file:rates?vfs=tidewell' AS rates")
+for hidden in "ab":
+    db.set_authorizer(lambda _action, _table, column, *_: sqlite3.SQLITE_IGNORE * (column == hidden))
+    for number, sql in enumerate([ATTACH, BALANCE, "DETACH shop"]):
+        db.executescript(sql)
+        print(*db.execute(f"SELECT a, b -- {number}\nFROM t").fetchone(), end=", ")
+db.execute("DETACH rates")
+print(*db.execute("SELECT a, b FROM t").fetchone())
+"#;
+    assert_eq!(run_python(PROGRAM).await, "None 2, ".repeat(3) + &"1 None, ".repeat(3) + "1 None");
 }

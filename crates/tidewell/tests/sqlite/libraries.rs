@@ -69,7 +69,9 @@ async fn a_sqlite_without_tracing_commits_and_takes_no_lock_that_it_would_keep()
 db = connect("main.db")
 db.executescript("""
     ATTACH 'file:shop?vfs=tidewell' AS shop; CREATE TABLE shop.t AS SELECT 7;
-    VACUUM; PRAGMA locking_mode=EXCLUSIVE""")
+    VACUUM""")
+db.set_authorizer(None)
+db.executescript("PRAGMA locking_mode=EXCLUSIVE")
 try:
     db.execute("SELECT * FROM t")
 except sqlite3.OperationalError as error:

@@ -83,13 +83,32 @@ async fn a_computed_name_that_leads_to_no_tenant_is_not_attached() {
     shell.run(commit).await.expect_err("a commit went to no tenant");
 }
 
-/// An open bug: see `journal/bugs/sqlite-empty-name-had-no-tenant.md`.
 #[tokio::test]
-#[should_panic(expected = "no tenant")]
 async fn nor_is_such_a_name_attached_to_a_tenant() {
     let rig = Rig::for_sqlite(1).await;
-    let commit = "ATTACH 'file:' || '?vfs=tidewell' AS shop; CREATE TABLE shop.t(x);";
-    rig.open("rates").await.run(commit).await.expect_err("a commit went to no tenant");
+    let mut shell = rig.open("rates").await;
+    shell.ok(".log stdout\nATTACH 'file:' || '?vfs=tidewell' AS shop;").await;
+    for commit in ["CREATE TABLE shop.t(x);", "PRAGMA shop.user_version=1;"] {
+        shell.fails(commit, "needs a tenant's name").await;
+    }
+    shell.ok("ATTACH 'file:' || 'inn?vfs=tidewell' AS inn; CREATE TABLE inn.t(x);").await;
+    shell.ok("ATTACH 'file::memory:?vfs=unix' AS scratch; CREATE TABLE scratch.t(x);").await;
+    shell.ok("CREATE TABLE t(x); CREATE TABLE temp.u(x); PRAGMA temp.cache_size; VACUUM;").await;
+}
+
+#[tokio::test]
+async fn nor_to_a_database_that_has_replaced_a_tenant() {
+    const PROGRAM: &str = r#"
+db = connect("file:shop?vfs=tidewell")
+db.execute("CREATE TABLE t(x)")
+db.deserialize(db.serialize())
+db.execute("ATTACH ? AS a", ["file:?vfs=tidewell"])
+try:
+    db.execute("CREATE TABLE a.t(x)")
+except sqlite3.DatabaseError as error:
+    print(error)
+"#;
+    assert_eq!(python::run(&Rig::for_sqlite(1).await, PROGRAM).await, "not authorized");
 }
 
 #[tokio::test]
@@ -98,7 +117,7 @@ async fn a_temporary_database_that_only_inherits_the_vfs_takes_tables() {
 db = connect("file:shop?vfs=tidewell")
 db.executescript("ATTACH '' AS a; CREATE TABLE t(x); CREATE TABLE a.t(x)")
 db.deserialize(db.serialize())
-db.executescript("CREATE TABLE a.u(x); CREATE TABLE temp.u AS SELECT 7")
+db.executescript("CREATE TABLE temp.u AS SELECT 7; VACUUM")
 print(*db.execute("SELECT * FROM u").fetchone())
 "#;
     assert_eq!(python::run(&Rig::for_sqlite(1).await, PROGRAM).await, "7");

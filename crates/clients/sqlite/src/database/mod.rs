@@ -58,8 +58,8 @@ pub struct Database {
     /// can have the same version. So SQLite is shown a false one whenever its cache may be wrong.
     pub is_cache_stale: bool,
     /// SQLite trusts its parsed schema while the schema cookie stays the same, and two histories count
-    /// that up alike. So it is shown one that is higher by this, which is drawn anew for each history.
-    pub cookie_shift: u32,
+    /// that up alike. So it must forget its schema whenever the history is not known to continue.
+    pub is_schema_in_doubt: bool,
 }
 
 impl Database {
@@ -86,7 +86,7 @@ impl Database {
             refused_at: None,
             is_cache_stale: false,
             in_doubt: None,
-            cookie_shift: 0,
+            is_schema_in_doubt: false,
         })
     }
 
@@ -142,10 +142,7 @@ impl Database {
         let ((is_continued, witness), changed) =
             tokio::join!(biased; self.follow(generation, mark), self.snapshot.changed_pages(to));
         let has_changed = !is_continued || !self.is_unchanged_at(generation, mark);
-        if !is_continued {
-            // The two highest bits stay clear, so that `PRAGMA schema_version` stays positive.
-            self.cookie_shift = random()? as u32 >> 2;
-        }
+        self.is_schema_in_doubt |= !is_continued;
         if has_changed {
             // The list counts only if it describes the log that was found to continue the snapshot.
             let is_same_log = is_continued && self.link.tenant.generation() == generation;
@@ -172,12 +169,6 @@ impl Database {
             }
         }
         Ok(())
-    }
-
-    /// Whether the snapshot has every commit that a new one could have.
-    pub async fn is_newest(&self) -> Result<bool, Failure> {
-        let Marks { generation, ingested, .. } = self.link.tenant.marks().await?;
-        Ok(self.is_past || self.is_unchanged_at(generation, ingested))
     }
 
     fn note_saved_by_pen(&mut self) {

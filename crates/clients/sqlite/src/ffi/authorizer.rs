@@ -2,14 +2,15 @@
 //! attached tenants into exclusive mode, and an `ATTACH` of a name that leads to no tenant.
 //!
 //! Only a connection's authorizer sees them before they take effect. A connection has one authorizer,
-//! and a program's own may be what confines untrusted SQL. So ours only ever fills a vacant place.
+//! and a program's own may be what confines untrusted SQL. So ours fills a vacant place, or else
+//! calls the program's first and allows nothing that it forbids.
 //!
-//! No documented call tells whether the place is vacant, so this module reads two words of the opaque
-//! connection. It never writes them itself. `journal/sqlite-authorizer.md` weighs the alternatives.
+//! No documented call gives a connection's authorizer, so this module uses two words of the opaque
+//! connection. `journal/sqlite-authorizer.md` weighs the alternatives.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem;
-use std::ptr::{self, null_mut};
+use std::ptr::{self, fn_addr_eq, null_mut};
 use std::sync::OnceLock;
 
 use libsqlite3_sys::*;
@@ -18,7 +19,7 @@ use super::guard::shield;
 use super::library::{Library, PerLibrary, instance};
 use super::schema::{self, Schema};
 use super::unparsed_uri::NO_TENANT;
-use super::{host, locking_mode, pragma};
+use super::{file, host, locking_mode, pragma};
 use crate::address::leads_to_no_tenant;
 
 type Text = *const c_char;
@@ -27,6 +28,9 @@ type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Tex
 struct Routines {
     set: unsafe extern "C" fn(*mut sqlite3, Option<Authorizer>, *mut c_void) -> c_int,
     allocated_bytes: unsafe extern "C" fn(*mut c_void) -> sqlite3_uint64,
+    /// Our authorizer for a place that was vacant, and for one that was not.
+    alone: Authorizer,
+    chained: Authorizer,
     /// What [`find_places`] has found.
     places: OnceLock<Option<Places>>,
 }
@@ -46,28 +50,129 @@ static ROUTINES: PerLibrary<Routines> = PerLibrary::new();
 pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) {
     // SAFETY: that table has these fields.
     if let Some((set, allocated_bytes)) = unsafe { (*api).set_authorizer.zip((*api).msize) } {
-        ROUTINES.get_or_set(library, Routines { set, allocated_bytes, places: OnceLock::new() });
+        let (alone, chained) = (instance!(authorize, library), instance!(authorize_both, library));
+        let places = OnceLock::new();
+        ROUTINES.get_or_set(library, Routines { set, allocated_bytes, alone, chained, places });
     }
 }
 
-/// Gives the connection our authorizer, unless it has one.
+/// The two words of one connection, for the length of one call from SQLite. Unlike
+/// `sqlite3_set_authorizer`, writing them expires no statement.
+#[derive(Clone, Copy)]
+struct Place {
+    authorizer: *mut Option<Authorizer>,
+    context: *mut *mut c_void,
+}
+
+impl Place {
+    /// # Safety
+    ///
+    /// `handle` is null, or `library`'s connection that is calling.
+    unsafe fn of(library: Library, handle: *mut sqlite3) -> Option<(&'static Routines, Place)> {
+        let routines = ROUTINES.get(library).filter(|_| !handle.is_null())?;
+        // SAFETY: as above. All connections of a library have one layout.
+        unsafe {
+            let places = (*routines.places.get_or_init(|| find_places(library, routines, handle)))?;
+            let [authorizer, context] = places.map(|at| handle.cast::<*mut c_void>().add(at));
+            Some((routines, Place { authorizer: authorizer.cast(), context }))
+        }
+    }
+
+    unsafe fn get(self) -> (Option<Authorizer>, *mut c_void) {
+        // SAFETY: the connection is calling, so no other thread uses these words.
+        unsafe { (self.authorizer.read_volatile(), self.context.read_volatile()) }
+    }
+
+    unsafe fn set(self, authorizer: Authorizer, context: *mut c_void) {
+        // SAFETY: as for `get`.
+        unsafe {
+            self.authorizer.write_volatile(Some(authorizer));
+            self.context.write_volatile(context);
+        }
+    }
+
+    unsafe fn fill_if_vacant(self, routines: &Routines, handle: *mut sqlite3) {
+        // SAFETY: as for `get`.
+        unsafe {
+            // SQLite suspends an authorizer by clearing the first word alone, as when it resolves a view.
+            if let (None, context) = self.get()
+                && (context.is_null() || context == handle.cast())
+            {
+                self.set(routines.alone, handle.cast());
+            }
+        }
+    }
+}
+
+/// A program's own authorizer, while it is the context of ours.
+#[derive(Clone, Copy)]
+pub struct Chained {
+    handle: *mut sqlite3,
+    place: Place,
+    authorizer: Authorizer,
+    context: *mut c_void,
+}
+
+/// Gives the connection our authorizer, unless it has one. If it has attached tenants, that is left
+/// to [`restore`], which must learn that ours was missing.
 ///
 /// # Safety
 ///
 /// `handle` is null, or `library`'s connection that is calling.
 pub unsafe fn install(library: Library, handle: *mut sqlite3) {
-    let Some(routines) = ROUTINES.get(library).filter(|_| !handle.is_null()) else { return };
-    // SAFETY: as above. All connections of a library have one layout.
+    // SAFETY: as above.
     unsafe {
-        let Some(places) = routines.places.get_or_init(|| find_places(library, routines, handle))
-        else {
-            return;
-        };
-        let [authorizer, context] = places.map(|at| word(handle, at));
-        // SQLite suspends an authorizer by clearing the first word alone, as when it resolves a view.
-        if authorizer.is_null() && (context.is_null() || context == handle.cast()) {
-            (routines.set)(handle, Some(instance!(authorize, library)), handle.cast());
+        if let Some((routines, place)) = Place::of(library, handle)
+            && Schema::new(library, handle, null_mut())
+                .is_some_and(|it| it.tenants().all(|tenant| tenant.is_main()))
+        {
+            place.fill_if_vacant(routines, handle);
         }
+    }
+}
+
+/// Tells whether our authorizer is in force, and otherwise tries to put it back. A program's own
+/// then goes to `kept`, which must be given to [`release`] before the connection ends.
+///
+/// # Safety
+///
+/// `kept` is null, or was set by this function for this connection.
+pub unsafe fn restore(schema: &Schema, kept: &mut *mut Chained) -> bool {
+    let handle = schema.handle();
+    // SAFETY: a `Schema` is of the connection that is calling.
+    unsafe {
+        let Some((routines, place)) = Place::of(schema.library(), handle) else { return false };
+        match place.get() {
+            (Some(it), _) if fn_addr_eq(it, routines.alone) || fn_addr_eq(it, routines.chained) => {
+                return true;
+            }
+            (Some(authorizer), context) => {
+                release(*kept);
+                *kept = Box::into_raw(Box::new(Chained { handle, place, authorizer, context }));
+                place.set(routines.chained, kept.cast());
+            }
+            (None, _) => place.fill_if_vacant(routines, handle),
+        }
+        false
+    }
+}
+
+/// Gives a program's authorizer its place back, unless the program has set another since.
+///
+/// # Safety
+///
+/// `kept` is null or was set by [`restore`], and is not used again. Its connection is calling.
+pub unsafe fn release(kept: *mut Chained) {
+    // SAFETY: as above.
+    unsafe {
+        let Some(&Chained { place, authorizer, context, .. }) = kept.as_ref() else { return };
+        match place.get() {
+            // SQLite has suspended ours, and will call it with this context again.
+            (None, present) if present == kept.cast() => return,
+            (_, present) if present == kept.cast() => place.set(authorizer, context),
+            _ => {}
+        }
+        drop(Box::from_raw(kept));
     }
 }
 
@@ -108,6 +213,41 @@ unsafe fn find_places(
     }
 }
 
+/// # Safety
+///
+/// `text` is null, or a C string.
+unsafe fn is(text: Text, word: &[u8]) -> bool {
+    // SAFETY: it is not null.
+    !text.is_null() && unsafe { CStr::from_ptr(text) }.to_bytes().eq_ignore_ascii_case(word)
+}
+
+unsafe extern "C" fn authorize_both<const LIBRARY: usize>(
+    chained: *mut c_void,
+    action: c_int,
+    name: Text,
+    value: Text,
+    database: Text,
+    trigger: Text,
+) -> c_int {
+    // SAFETY: the context is what `restore` has set, and the rest are an authorizer's arguments.
+    unsafe {
+        let Chained { handle, authorizer, context, .. } = *chained.cast();
+        // A program that forbids this would have a tenant stay in exclusive mode.
+        let is_own_reset = action == SQLITE_PRAGMA
+            && schema::is_running_own_statement()
+            && is(name, b"locking_mode");
+        if is_own_reset {
+            return SQLITE_OK;
+        }
+        match authorizer(context, action, name, value, database, trigger) {
+            SQLITE_OK => {
+                authorize::<LIBRARY>(handle.cast(), action, name, value, database, trigger)
+            }
+            verdict => verdict,
+        }
+    }
+}
+
 unsafe extern "C" fn authorize<const LIBRARY: usize>(
     handle: *mut c_void,
     action: c_int,
@@ -120,15 +260,21 @@ unsafe extern "C" fn authorize<const LIBRARY: usize>(
     // SAFETY: `handle` is the connection that is calling, and each text is null or a C string. SQLite
     // authorizes a pragma just before `SQLITE_FCNTL_PRAGMA`, in the same state and with the same value.
     shield(SQLITE_DENY, || unsafe {
-        let is = |text: Text, word: &[u8]| {
-            !text.is_null() && CStr::from_ptr(text).to_bytes().eq_ignore_ascii_case(word)
-        };
         let connection = || Schema::new(library, handle.cast(), null_mut());
         let lacks_tenant = match action {
+            // An `ATTACH` shows only a literal name. Any other is caught as its database is first used.
+            SQLITE_ATTACH if name.is_null() => {
+                connection().iter().flat_map(Schema::tenants).take(1).for_each(|first| {
+                    file::note_computed_name(first.file());
+                });
+                false
+            }
             SQLITE_ATTACH => host::text(name).is_some_and(|it| leads_to_no_tenant(&it)),
-            // An `ATTACH` shows only a literal name. Any other is caught as the first table is made.
-            SQLITE_CREATE_TABLE | SQLITE_CREATE_VIEW | SQLITE_CREATE_VTABLE => {
-                connection().is_some_and(|it| it.has_asked_for_a_tenant_in_vain(database))
+            SQLITE_CREATE_TABLE | SQLITE_CREATE_VIEW | SQLITE_CREATE_VTABLE | SQLITE_PRAGMA => {
+                !database.is_null()
+                    && !schema::is_running_own_statement()
+                    && connection()
+                        .is_some_and(|it| it.may_have_asked_for_a_tenant_in_vain(database))
             }
             _ => false,
         };

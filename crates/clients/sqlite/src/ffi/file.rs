@@ -4,7 +4,7 @@
 //! buffers of the lengths that it states. Every `unsafe` here rests on that.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::ptr::null;
+use std::ptr::{null, null_mut};
 use std::slice;
 
 use libsqlite3_sys::*;
@@ -12,18 +12,17 @@ use tidewell_types::PAGE_BYTES;
 
 use super::guard::{Guarded, shield};
 use super::library::Library;
-use super::locking_mode::{self, LockingMode};
 use super::methods::{method_table, sync, zeroed};
 use super::pragma::Pragma;
 use super::schema::Schema;
-use super::{authorizer, host, pragma, schema_version, statement_hook, super_journal};
+use super::{authorizer, host, locking_mode, pragma, schema_reset, statement_hook, super_journal};
 use crate::connection::{Connection, Lock, Turn};
 use crate::database::Intent;
 use crate::failure::Failure;
 
 /// Our own operations for `xFileControl`. SQLite reserves the numbers below 100.
 const FCNTL_RESET_LOCKING_MODE: c_int = 0x7477_0001;
-const FCNTL_END_COOKIE_SHIFT: c_int = 0x7477_0002;
+const FCNTL_FORGET_SCHEMAS: c_int = 0x7477_0002;
 
 #[repr(C)]
 pub struct File {
@@ -32,12 +31,13 @@ pub struct File {
     guarded: Box<Guarded<Connection>>,
     /// Where SQLite keeps the connection that is using the file, once it has told us.
     handle: *const *mut sqlite3,
-    locking_mode: LockingMode,
+    /// The locking mode may have changed unseen, and has not been reset since.
+    may_be_exclusive: bool,
     is_locked: bool,
-    /// SQLite has shown, as it took the present lock, that it holds no schema of the tenant.
-    has_lost_schema: bool,
-    /// The last shared lock was refused with `SQLITE_SCHEMA`, so the next one must not be.
-    has_restarted_statement: bool,
+    /// The connection has prepared an `ATTACH` whose name is no literal. Only a main database's counts.
+    has_seen_computed_name: bool,
+    /// The program's own authorizer, if this file has put ours in its place, or else null.
+    chained: *mut authorizer::Chained,
 }
 
 static METHODS: sqlite3_io_methods = method_table!();
@@ -53,10 +53,10 @@ impl File {
             library,
             guarded: guarded.into(),
             handle: null(),
-            locking_mode: LockingMode::Unknown,
+            may_be_exclusive: true,
             is_locked: false,
-            has_lost_schema: false,
-            has_restarted_statement: false,
+            has_seen_computed_name: false,
+            chained: null_mut(),
         };
         // SAFETY: as above; SQLite aligns it to eight bytes.
         unsafe { at.cast::<File>().write(file) }
@@ -71,16 +71,7 @@ unsafe fn with(
 ) -> c_int {
     // SAFETY: see the top.
     shield(otherwise, || unsafe {
-        let has_kept_lock = match has_kept_lock_of_schema(file) {
-            Ok(has_kept_lock) => has_kept_lock,
-            Err(code) => return code,
-        };
-        let outcome = (*file.cast::<File>()).guarded.call(otherwise, |connection| {
-            if has_kept_lock {
-                connection.check_snapshot_is_newest()?;
-            }
-            call(connection)
-        });
+        let outcome = (*file.cast::<File>()).guarded.call(otherwise, call);
         // A connection recovers from a failure only when SQLite unlocks it.
         if outcome.is_err() {
             _ = keep_normal_mode(file);
@@ -89,68 +80,93 @@ unsafe fn with(
     })
 }
 
-/// Makes a reset of the mode that is due, and tells whether that has succeeded. SQLite may then
-/// have begun this statement under the lock with which it read the schema, and so on that snapshot.
-unsafe fn has_kept_lock_of_schema(file: *mut sqlite3_file) -> Result<bool, c_int> {
-    // SAFETY: see the top.
-    unsafe {
-        let is_due = || (*file.cast::<File>()).locking_mode == LockingMode::ResetDue;
-        if !is_due() {
-            return Ok(false);
-        }
-        keep_normal_mode(file).map(|()| !is_due())
-    }
-}
-
 /// Takes the database out of exclusive mode, if it may have got into it.
 unsafe fn keep_normal_mode(file: *mut sqlite3_file) -> Result<(), c_int> {
     // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
     unsafe {
-        if (*file.cast::<File>()).locking_mode != LockingMode::StaysNormal
-            && let Some(schema) = schema(file)
-        {
-            return schema.control_own_file(FCNTL_RESET_LOCKING_MODE);
+        // The main database declines every pragma that names none.
+        let is_exposed = |it: &Schema| (*file.cast::<File>()).may_be_exclusive || !it.is_main();
+        let Some(schema) = schema(file).filter(is_exposed) else { return Ok(()) };
+        restore_authorizer(&schema);
+        schema.control_own_file(FCNTL_RESET_LOCKING_MODE)
+    }
+}
+
+unsafe fn on_reset_of_mode(file: *mut sqlite3_file) -> Result<(), c_int> {
+    // SAFETY: see the top. The file is borrowed only after the statements of the reset.
+    unsafe {
+        let is_normal = schema(file).map_or(Ok(true), |it| locking_mode::reset(&it))?;
+        let own = &mut *file.cast::<File>();
+        if own.may_be_exclusive && !is_normal {
+            // SQLite could keep this lock, and answer from its snapshot without another call.
+            return own.guarded.call(SQLITE_IOERR_LOCK, |_| Err(Failure::MayBeExclusive));
         }
+        own.may_be_exclusive = false;
         Ok(())
     }
 }
 
-/// Makes sure that SQLite gives back the shared lock that it has just been granted.
-unsafe fn watch_lock(file: *mut sqlite3_file) {
-    // SAFETY: see the top. Nothing here has SQLite call the file.
-    let (schema, file) = unsafe { (schema(file), &mut *file.cast::<File>()) };
-    file.is_locked = true;
-    let is_exposed = |it: &Schema| file.locking_mode != LockingMode::StaysNormal && !it.is_main();
-    let Some(schema) = schema.filter(is_exposed) else { return };
-    let is_reset_due = file.locking_mode == LockingMode::ResetDue;
-    if is_reset_due {
-        // Without its cache, the next query has to call the file, which then resets the mode.
-        _ = file.guarded.call(SQLITE_IOERR_LOCK, |connection| {
-            connection.drop_cache_of_sqlite();
-            Ok(())
-        });
+/// Puts our authorizer back if the program has replaced it, since a pragma may then have gone unseen.
+/// Beside a main tenant it is not needed for that, until `sqlite3_deserialize` replaces the tenant.
+///
+/// # Safety
+///
+/// `tenant` is a tenant's, and no file of its connection is borrowed.
+pub unsafe fn restore_authorizer(tenant: &Schema) {
+    // SAFETY: as above.
+    unsafe {
+        if !tenant.is_main_a_tenant()
+            && !authorizer::restore(tenant, &mut (*tenant.file().cast::<File>()).chained)
+        {
+            tenant.tenants().for_each(|it| doubt_mode(it.file()));
+        }
     }
-    statement_hook::install(&schema, is_reset_due);
 }
 
-/// To be called as a shared lock is about to be granted. An error is the code with which to refuse it.
-unsafe fn try_to_end_cookie_shift(file: *mut sqlite3_file) -> Result<(), c_int> {
+/// # Safety
+///
+/// `file` is a tenant's that is open, and is not borrowed. So it is for the next three functions.
+pub unsafe fn doubt_mode(file: *mut sqlite3_file) {
+    // SAFETY: as above.
+    unsafe { (*file.cast::<File>()).may_be_exclusive = true };
+}
+
+pub unsafe fn note_computed_name(file: *mut sqlite3_file) {
+    // SAFETY: as above.
+    unsafe { (*file.cast::<File>()).has_seen_computed_name = true };
+}
+
+pub unsafe fn has_seen_computed_name(file: *mut sqlite3_file) -> bool {
+    // SAFETY: as above.
+    unsafe { (*file.cast::<File>()).has_seen_computed_name }
+}
+
+/// Does between statements what a lock would otherwise have to do, or be refused for.
+pub unsafe fn settle_doubts(file: *mut sqlite3_file) {
+    // SAFETY: as above.
+    unsafe {
+        if (*file.cast::<File>()).may_be_exclusive {
+            _ = keep_normal_mode(file);
+        }
+        forget_schema_in_doubt(file);
+    }
+}
+
+/// Tells whether SQLite now holds no schema that may belong to another history.
+unsafe fn forget_schema_in_doubt(file: *mut sqlite3_file) -> bool {
     // SAFETY: see the top. The file is not borrowed while SQLite calls it again.
     unsafe {
         let own = file.cast::<File>();
-        if (*own).guarded.call(SQLITE_IOERR_LOCK, |it| Ok(it.shifts_cookie())) != Ok(true) {
-            return Ok(());
+        if (*own).guarded.call(SQLITE_IOERR_LOCK, |it| Ok(*it.is_schema_in_doubt())) != Ok(true) {
+            return true;
         }
-        (*own).has_lost_schema = false;
-        let outcome = schema(file).map_or(Ok(()), |it| it.control_own_file(FCNTL_END_COOKIE_SHIFT));
-        (*own).has_restarted_statement = outcome.is_err();
-        if outcome.is_ok() && (*own).has_lost_schema {
-            _ = (*own).guarded.call(SQLITE_IOERR_LOCK, |connection| {
-                connection.end_cookie_shift();
-                Ok(())
-            });
-        }
-        outcome
+        let remains =
+            schema(file).is_some_and(|it| it.control_own_file(FCNTL_FORGET_SCHEMAS).is_err());
+        _ = (*own).guarded.call(SQLITE_IOERR_LOCK, |connection| {
+            *connection.is_schema_in_doubt() = remains;
+            Ok(())
+        });
+        !remains
     }
 }
 
@@ -221,7 +237,8 @@ unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     shield(SQLITE_IOERR_CLOSE, || unsafe {
         super_journal::withdraw(file);
         // A connection that is closing can run no statement.
-        (*file.cast::<File>()).locking_mode = LockingMode::StaysNormal;
+        (*file.cast::<File>()).handle = null();
+        authorizer::release((*file.cast::<File>()).chained);
         let code = with(file, SQLITE_IOERR_CLOSE, |connection| {
             connection.let_other_writers_pass();
             Ok(SQLITE_OK)
@@ -327,10 +344,11 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
             let_other_writers_pass(file);
         }
         if (code, level) == (SQLITE_OK, SQLITE_LOCK_SHARED) {
-            watch_lock(file);
-            if let Err(code) = try_to_end_cookie_shift(file) {
+            (*file.cast::<File>()).is_locked = true;
+            schema(file).filter(|it| !it.is_main()).inspect(statement_hook::install);
+            if !forget_schema_in_doubt(file) {
                 unlock(file, SQLITE_LOCK_NONE);
-                return code;
+                return with(file, SQLITE_IOERR_LOCK, |_| Err(Failure::SchemaInDoubt));
             }
         }
         code
@@ -340,13 +358,8 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the top.
     unsafe {
-        let own = &mut *file.cast::<File>();
-        // In exclusive mode SQLite would not unlock.
-        if own.locking_mode == LockingMode::ResetDue {
-            own.locking_mode = LockingMode::Unknown;
-        }
         if level == SQLITE_LOCK_NONE {
-            own.is_locked = false;
+            (*file.cast::<File>()).is_locked = false;
         }
         with(file, SQLITE_IOERR_UNLOCK, |connection| {
             connection.unlock(lock_of(level));
@@ -387,27 +400,11 @@ unsafe extern "C" fn file_control(
                 }
                 SQLITE_OK
             }
-            FCNTL_RESET_LOCKING_MODE => match schema(file).map(|it| locking_mode::reset(&it)) {
-                Some(Ok(mode)) => {
-                    (*file.cast::<File>()).locking_mode = mode;
-                    SQLITE_OK
-                }
-                Some(Err(code)) => code,
-                None => SQLITE_OK,
+            FCNTL_RESET_LOCKING_MODE => on_reset_of_mode(file).err().unwrap_or(SQLITE_OK),
+            FCNTL_FORGET_SCHEMAS => match schema(file).as_ref().map(schema_reset::forget_schemas) {
+                Some(false) => SQLITE_ERROR,
+                _ => SQLITE_OK,
             },
-            FCNTL_END_COOKIE_SHIFT => {
-                let Some(schema) = schema(file) else { return SQLITE_OK };
-                let own = file.cast::<File>();
-                if schema_version::is_schema_being_loaded(&schema) {
-                    (*own).has_lost_schema = true;
-                } else {
-                    schema_version::forget_schemas_if_unused(&schema);
-                }
-                let must_restart = !(*own).has_lost_schema
-                    && !(*own).has_restarted_statement
-                    && schema_version::forget_schemas_at_first_statement(&schema);
-                if must_restart { SQLITE_SCHEMA } else { SQLITE_OK }
-            }
             _ => SQLITE_NOTFOUND,
         }
     })
@@ -478,10 +475,8 @@ unsafe fn on_pragma(
         let Some(schema) = schema(file) else { return SQLITE_NOTFOUND };
         let name = host::text(*name).unwrap_or_default();
         let pragma = pragma::read(&schema, &name, host::text(*value).as_deref());
-        match pragma {
-            Ok(Pragma::Declined) => pragma::turn_into_query(*value),
-            Ok(Pragma::ResetSchemas) => (*file.cast::<File>()).has_lost_schema = true,
-            _ => {}
+        if let Ok(Pragma::Declined) = pragma {
+            pragma::turn_into_query(*value);
         }
         pragma.and_then(|pragma| pragma.answer(&mut (*file.cast::<File>()).guarded))
     };

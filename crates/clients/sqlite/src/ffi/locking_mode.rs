@@ -9,51 +9,28 @@
 //! |---|---|
 //! | before the `ATTACH` | does not inherit the mode: [`end_exclusive_default`] |
 //! | later | is left out as the pragma is prepared: [`make_files_exclusive`] |
-//! | later, in a program with its own authorizer | is reset as the pragma ends, by `statement_hook` |
+//! | after the program has replaced our authorizer | is reset at the next lock or end of a statement: [`reset`] |
 //!
-//! A program can remove that hook, so a tenant also grants no lock until [`reset`] has succeeded.
+//! Those two moments also put our authorizer back. A tenant whose mode may be exclusive grants no lock.
 
 use std::ffi::c_int;
 
-use libsqlite3_sys::SQLITE_IOERR_LOCK;
-
-use super::host;
+use super::file;
 use super::schema::Schema;
 
-const NO_HOOK: &str = "tidewell: a SQLite without tracing cannot read a tenant's schema in \
-    exclusive mode; run PRAGMA locking_mode=NORMAL, and then PRAGMA main.locking_mode=EXCLUSIVE";
-
-/// What a file knows about its locking mode.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum LockingMode {
-    /// The mode may change without the file being told.
-    Unknown,
-    /// The mode may be exclusive, and SQLite was reading a schema, when it cannot be changed.
-    ResetDue,
-    /// The mode is normal. This is the main database, which declines every pragma that names none.
-    /// An attached tenant cannot rely on that, since `sqlite3_deserialize` can replace the main one.
-    StaysNormal,
-}
-
-/// Sets the mode to normal if it may be exclusive. This runs statements, so nothing of the file may
-/// be borrowed. They fail if the program cancels its own statement, or if an authorizer forbids them.
-pub fn reset(schema: &Schema) -> Result<LockingMode, c_int> {
+/// Sets the mode to normal if it may be exclusive. Returns false if that has to wait, because SQLite
+/// is reading a schema. This runs statements, so nothing of the file may be borrowed. They fail if the
+/// program cancels its own statement.
+pub fn reset(schema: &Schema) -> Result<bool, c_int> {
     // Whatever changes a tenant's mode unseen also sets the connection's default.
     match schema.is_exclusive_by_default() {
-        Ok(true) if schema.is_reading_a_schema()? => {
-            // SQLite may keep this lock, and only the statement hook would release it.
-            if !schema.can_set_a_hook() {
-                host::log(schema.library(), SQLITE_IOERR_LOCK, NO_HOOK);
-                return Err(SQLITE_IOERR_LOCK);
-            }
-            return Ok(LockingMode::ResetDue);
-        }
-        Ok(true) => schema.set_normal_mode()?,
-        Ok(false) => {}
-        Err(_) if schema.is_main_a_tenant() => return Ok(LockingMode::Unknown),
-        Err(code) => return Err(code),
+        Ok(true) if schema.is_reading_a_schema()? => Ok(false),
+        Ok(true) => schema.set_normal_mode().map(|()| true),
+        Ok(false) => Ok(true),
+        // A main tenant declines the pragma, and the program's authorizer may forbid the question.
+        Err(_) if schema.is_main_a_tenant() => Ok(true),
+        Err(code) => Err(code),
     }
-    Ok(if schema.is_main() { LockingMode::StaysNormal } else { LockingMode::Unknown })
 }
 
 /// For a tenant that is being attached, and is about to get the connection's default mode. This makes
@@ -82,8 +59,9 @@ pub fn make_files_exclusive(connection: &Schema) -> bool {
     }
     // These take effect as they are prepared, even if a progress handler then cancels them.
     _ = connection.run("PRAGMA locking_mode=exclusive");
-    for tenant in connection.tenants() {
-        _ = tenant.set_normal_mode();
+    for tenant in connection.tenants().filter(|tenant| tenant.set_normal_mode().is_err()) {
+        // SAFETY: it is a tenant's, and SQLite is calling no file.
+        unsafe { file::doubt_mode(tenant.file()) };
     }
     true
 }

@@ -19,7 +19,7 @@ mod methods;
 mod pragma;
 mod process;
 mod schema;
-mod schema_version;
+mod schema_reset;
 mod statement_hook;
 mod super_journal;
 mod unparsed_uri;

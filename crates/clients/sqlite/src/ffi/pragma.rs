@@ -14,7 +14,6 @@ pub enum Pragma {
     Error,
     /// The setting is not allowed, and SQLite is to report the present one instead.
     Declined,
-    ResetSchemas,
     LeftToSqlite,
 }
 
@@ -31,7 +30,6 @@ pub fn read(schema: &Schema, name: &str, value: Option<&str>) -> Result<Pragma, 
         }
         ("tidewell_fetched", _) => Pragma::Fetched,
         ("tidewell_error", _) => Pragma::Error,
-        ("writable_schema", Some("reset")) => Pragma::ResetSchemas,
         ("journal_mode", None | Some("memory")) => Pragma::LeftToSqlite,
         // As for a database in memory, asking for another mode is harmless, and gives this one.
         // A pragma that names no database is shown only to the main one, and may have changed ours.
@@ -76,7 +74,7 @@ impl Pragma {
             Pragma::Error => {
                 Some(guarded.last_failure.as_ref().map_or("none".into(), ToString::to_string))
             }
-            Pragma::Declined | Pragma::ResetSchemas | Pragma::LeftToSqlite => None,
+            Pragma::Declined | Pragma::LeftToSqlite => None,
         })
     }
 }

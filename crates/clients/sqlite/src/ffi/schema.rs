@@ -4,7 +4,7 @@
 //! is assumed if the file is not in that list.
 
 use std::cell::Cell;
-use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::{io, iter};
 
@@ -19,7 +19,6 @@ use crate::statement::may_only_read;
 
 type Text = *const c_char;
 type Profiler = unsafe extern "C" fn(*mut c_void, Text, sqlite3_uint64);
-type Tracer = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
 
 struct Routines {
     get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
@@ -41,9 +40,8 @@ struct Routines {
     stmt_readonly: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     finalize: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
     db_readonly: unsafe extern "C" fn(*mut sqlite3, Text) -> c_int,
-    /// A SQLite that was built without tracing lacks this one and the next.
-    trace: Option<unsafe extern "C" fn(*mut sqlite3, c_uint, Option<Tracer>, *mut c_void) -> c_int>,
-    /// A SQLite that was built without its deprecated calls lacks this one.
+    db_status: unsafe extern "C" fn(*mut sqlite3, c_int, *mut c_int, *mut c_int, c_int) -> c_int,
+    /// A SQLite that was built without tracing, or without its deprecated calls, lacks this one.
     profile:
         Option<unsafe extern "C" fn(*mut sqlite3, Option<Profiler>, *mut c_void) -> *mut c_void>,
 }
@@ -78,7 +76,7 @@ pub unsafe fn remember(library: Library, api: *const sqlite3_api_routines) -> Op
             stmt_readonly: (*api).stmt_readonly?,
             finalize: (*api).finalize?,
             db_readonly: (*api).db_readonly?,
-            trace: (*api).trace_v2,
+            db_status: (*api).db_status?,
             profile: (*api).profile,
         }
     });
@@ -110,6 +108,10 @@ impl Schema {
         self.library
     }
 
+    pub fn handle(&self) -> *mut sqlite3 {
+        self.handle
+    }
+
     pub fn file(&self) -> *mut sqlite3_file {
         self.file
     }
@@ -133,23 +135,24 @@ impl Schema {
         })
     }
 
-    /// Has SQLite pass the connection to `call` after each statement, and tells whether it can.
-    pub fn set_profile_hook(&self, call: Profiler) -> bool {
-        let Some(profile) = self.routines.profile else { return false };
+    /// Has SQLite pass the connection to `call` after each statement, if it can.
+    pub fn set_profile_hook(&self, call: Profiler) {
+        let Some(profile) = self.routines.profile else { return };
         // SAFETY: see `new`.
         unsafe { profile(self.handle, Some(call), self.handle.cast()) };
-        true
     }
 
-    pub fn can_set_a_hook(&self) -> bool {
-        self.routines.profile.is_some() || self.routines.trace.is_some()
-    }
-
-    /// Has SQLite pass the connection to `call` after each statement, if it can.
-    pub fn set_trace_hook(&self, call: Tracer) {
-        let Some(trace) = self.routines.trace else { return };
+    /// Whether SQLite may hold a parsed schema of any of the connection's databases.
+    pub fn holds_a_schema(&self) -> bool {
+        let (which, mut bytes) = (SQLITE_DBSTATUS_SCHEMA_USED, 0);
         // SAFETY: see `new`.
-        unsafe { trace(self.handle, SQLITE_TRACE_PROFILE, Some(call), self.handle.cast()) };
+        let code = unsafe { (self.routines.db_status)(self.handle, which, &mut bytes, &mut 0, 0) };
+        code != SQLITE_OK || bytes != 0
+    }
+
+    /// Whether the transaction has written any of the connection's databases.
+    pub fn has_written(&self) -> bool {
+        self.names().any(|name| self.is_written(name))
     }
 
     pub fn is_between_transactions(&self) -> bool {
@@ -183,16 +186,23 @@ impl Schema {
     }
 
     /// Whether a statement is running, and `holds` for each. That gets its text, and whether it only reads.
-    pub fn every_running_statement(&self, holds: impl Fn(&[u8], bool) -> bool) -> bool {
-        let Routines { next_stmt, stmt_busy, stmt_readonly, sql, .. } = self.routines;
-        // SAFETY: see `new`. No statement is finalized while SQLite is calling the file.
+    fn every_running_statement(&self, holds: impl Fn(&[u8], bool) -> bool) -> bool {
+        let Routines { stmt_readonly, sql, .. } = self.routines;
+        let mut running = self.running_statements().peekable();
+        // SAFETY: see `new`. A statement's text is null or a C string.
         unsafe {
-            let after = |&last: &_| Some(next_stmt(self.handle, last)).filter(|it| !it.is_null());
-            let statements = iter::successors(after(&null_mut()), after);
-            let mut running = statements.filter(|&it| stmt_busy(it) != 0).peekable();
             let text = |text: Text| if text.is_null() { c"" } else { CStr::from_ptr(text) };
             running.peek().is_some()
                 && running.all(|it| holds(text(sql(it)).to_bytes(), stmt_readonly(it) != 0))
+        }
+    }
+
+    pub fn running_statements(&self) -> impl Iterator<Item = *mut sqlite3_stmt> {
+        let Routines { next_stmt, stmt_busy, .. } = self.routines;
+        // SAFETY: see `new`. No statement is finalized while SQLite is calling the file.
+        unsafe {
+            let after = |&last: &_| Some(next_stmt(self.handle, last)).filter(|it| !it.is_null());
+            iter::successors(after(&null_mut()), after).filter(|&it| stmt_busy(it) != 0)
         }
     }
 
@@ -266,17 +276,26 @@ impl Schema {
         self.pointer(c"main".as_ptr(), SQLITE_FCNTL_VFS_POINTER)
     }
 
-    /// Whether the database `name` is known to have asked for our VFS, and is no tenant. Beside a main
-    /// tenant it may merely have inherited the VFS, even if `sqlite3_deserialize` has replaced that.
-    pub fn has_asked_for_a_tenant_in_vain(&self, name: Text) -> bool {
-        // SAFETY: see `new`. A VFS is null or has a name.
-        let is = |vfs: *mut sqlite3_vfs, wanted: &CStr| unsafe {
-            vfs.as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == wanted)
-        };
-        is(self.pointer(name, SQLITE_FCNTL_VFS_POINTER), VFS_NAME)
-            && !self.is_tenant(name)
-            && !is(self.main_vfs(), VFS_NAME)
-            && !is(self.main_vfs(), c"memdb")
+    /// Whether the database `name` has our VFS but is no tenant, and is not known to have merely
+    /// inherited the VFS from the main database. SQLite keeps no trace of the name that was given.
+    pub fn may_have_asked_for_a_tenant_in_vain(&self, name: Text) -> bool {
+        // SAFETY: see `new`. A VFS is null or has a name, and so has a database.
+        unsafe {
+            let is_ours = |vfs: *mut sqlite3_vfs| {
+                vfs.as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.zName) == VFS_NAME)
+            };
+            if !is_ours(self.pointer(name, SQLITE_FCNTL_VFS_POINTER)) || self.is_tenant(name) {
+                return false;
+            }
+            let name = CStr::from_ptr(name).to_bytes();
+            let is_sqlites_own = name.eq_ignore_ascii_case(b"temp")
+                || name.starts_with(b"vacuum_") && self.running_statements().next().is_some();
+            let has_inherited = match self.is_main_a_tenant() {
+                true => !file::has_seen_computed_name(self.main_file()),
+                false => is_ours(self.main_vfs()),
+            };
+            !is_sqlites_own && !has_inherited
+        }
     }
 
     /// Whether the open transaction has a journal, as is assumed without a name.
