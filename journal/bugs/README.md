@@ -634,7 +634,8 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Restored records brought old drains back, and lost ones ended drains](old-records-changed-the-drains.md)
 - [SQLite gave an I/O error for a commit that had not happened](sqlite-gave-io-errors-for-busy-and-full.md) (partly open)
 - [Small commits on a slow link are not saved](small-commits-on-a-slow-link-are-not-saved.md) (open)
-- [A confirmed route names a former owner](a-confirmed-route-names-a-former-owner.md) (open)
+- [A confirmed route names a former owner](a-confirmed-route-names-a-former-owner.md)
+- [An unforced move dropped WAL that was sent early](an-unforced-move-dropped-early-wal.md)
 - [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md) (open)
 - [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md) (open)
 - [Each attempt at a pin made another pin](a-repeated-pin-made-another.md) (open)

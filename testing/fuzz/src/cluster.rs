@@ -96,6 +96,7 @@ impl Cluster {
                 cluster_id: id,
                 seed: 1,
                 clock: Arc::new(move || clock().as_millis() as u64),
+                machine_clocks: tidewell_resources::Clocks::NEVER_SUSPENDED,
             },
             never.clone(),
         );

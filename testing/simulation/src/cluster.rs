@@ -310,6 +310,7 @@ fn policy(cluster_id: ClusterId, plan: &Plan) -> Policy {
         store: plan.names_bucket().then(|| STORE.into()),
         seed: dice::number(..),
         clock: Arc::new(world::unix_ms),
+        machine_clocks: tidewell_resources::Clocks::NEVER_SUSPENDED,
     }
 }
 

@@ -477,8 +477,8 @@ pub struct RouteAnswer {
     /// The route.
     #[serde(flatten)]
     pub route: Route,
-    /// Set while the controller, which may have started on old records, cannot rule out a higher
-    /// generation. The route may be used, but vouches for no log that is not durable.
+    /// Set while the controller cannot rule out a higher generation, because it may have started on old
+    /// records or has lost touch with a move. The route may be used, but vouches for no log that is not durable.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unconfirmed: bool,
 }

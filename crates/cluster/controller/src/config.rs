@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidewell_auth::serving::AccessConfig;
 use tidewell_protocol::peers::Peers;
+use tidewell_resources::Clocks;
 use tidewell_types::ClusterId;
 
 /// The controller's settings.
@@ -62,6 +63,8 @@ pub struct Policy {
     pub seed: u64,
     /// Dates the grace periods of deleted tenants.
     pub clock: WallClock,
+    /// Show whether its machine has been suspended.
+    pub machine_clocks: Clocks,
 }
 
 /// How long the controller waits for things. Safety depends on none of them.

@@ -82,7 +82,8 @@ async fn survey(lifecycle: Shared, uri: Uri) -> Result<Json<Survey>, Refusal> {
 
 async fn portrait(lifecycle: Shared, Named(name): Named) -> Result<Json<Portrait>, Refusal> {
     let deadline = Instant::now() + PATIENCE;
-    let answer = lifecycle.wait_for_tenant(&name, deadline, |it| Ok(it.served_route(&name)));
+    let answer =
+        lifecycle.wait_for_tenant(&name, deadline, |it| Ok(it.served_route(&name, Instant::now())));
     let route = answer.await?.route;
     match timeout(PATIENCE, lifecycle.servers.portrait(&route)).await {
         Ok(Ok(portrait)) => Ok(Json(portrait)),

@@ -17,6 +17,7 @@ mod room;
 mod routes;
 mod saving;
 mod sessions;
+mod sightings;
 mod standby_table;
 mod standbys;
 mod survey;
@@ -41,6 +42,7 @@ pub(crate) use self::revocations::RELIANCE;
 use self::revocations::Revocations;
 use self::room::Room;
 use self::saving::Unsaved;
+use self::sightings::Sightings;
 use self::standby_table::Standbys;
 pub(crate) use self::tickets::Ticketed;
 use self::tickets::Tickets;
@@ -69,6 +71,7 @@ pub(crate) struct Placement {
     pub(crate) tickets: Tickets,
     /// Each [`Preparation`] holds a copy of its tenant's entry.
     preparations: HashMap<TenantName, Arc<hand_overs::Rivals>>,
+    sightings: Sightings,
 
     // These follow from `tenants`, and `apply` keeps them so.
     /// The tenants that each server is to own, with their weights.
@@ -103,6 +106,7 @@ impl Placement {
             tickets: Tickets::new(fastrand::Rng::with_seed(policy.seed).u64(..)),
             claims_end: now + policy.timing.silence,
             roster: Roster::new(saved.servers, policy.timing, now),
+            sightings: Sightings::new(policy.machine_clocks, now),
             policy,
             generation_floor: Generation(0),
             tenants: BTreeMap::new(),

@@ -12,6 +12,7 @@ use tidewell_auth::serving::{
 };
 use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
 use tidewell_protocol::serving::VERSION;
+use tidewell_resources::Clocks;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -72,7 +73,7 @@ pub async fn run(
             // Its certificates, if it has any, are not the cluster's.
             let etcd =
                 Etcd::new(&Network::default(), members, &config.etcd_prefix, config.lease_seconds);
-            Box::new(etcd.map_err(RunError::Http)?.with_clocks(tidewell_resources::Clocks::SYSTEM))
+            Box::new(etcd.map_err(RunError::Http)?.with_clocks(Clocks::SYSTEM))
         }
         (None, Some(dir)) => {
             let is_in_use = |why: &_| matches!(why, StorageError::InUse(_));
@@ -91,6 +92,7 @@ pub async fn run(
         cluster_id: config.cluster_id,
         seed: RandomState::new().hash_one(&url),
         clock: Arc::new(|| tidewell_auth::system_clock().as_millis() as u64),
+        machine_clocks: Clocks::SYSTEM,
     };
     let clients = Builder::new_multi_thread().thread_name("clients").enable_all().build();
     let clients = clients.map_err(RunError::Threads)?;

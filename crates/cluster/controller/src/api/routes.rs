@@ -34,7 +34,7 @@ pub(super) async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer
     let route = api.lifecycle.wait_for_tenant(&name, deadline, |placement| {
         placement.note_misses(&BTreeSet::new(), slice::from_ref(&name), Instant::now());
         placement.check_sound(&name)?;
-        Ok(placement.route(&name))
+        Ok(placement.route(&name, Instant::now()))
     });
     Ok(Json(route.await?))
 }
@@ -94,7 +94,7 @@ async fn confirm_vacant(
 
 fn locate(placement: &Placement, name: TenantName) -> Located {
     let corrupt = placement.check_sound(&name).err().map(|damage| damage.message);
-    match placement.route(&name) {
+    match placement.route(&name, Instant::now()) {
         Some(route) if corrupt.is_none() => Located::At(route),
         _ => Located::Undecided { undecided: name, corrupt },
     }

@@ -110,7 +110,7 @@ impl Placement {
         if !is_there && self.roster.is_too_stalled_to_take(target, now) {
             return Err(Error::unavailable(format!("the disk of server {target} has stalled")));
         }
-        let owner = self.served_route(name).map(|answer| answer.route);
+        let owner = self.served_route(name, now).map(|answer| answer.route);
         Ok(owner.filter(|it| !force && !is_there && self.roster.is_in_touch(it.server, now)))
     }
 

@@ -25,26 +25,30 @@ impl Placement {
     }
 
     /// The route to the tenant's owner, or to the server that is about to be that.
-    pub(crate) fn route(&self, name: &TenantName) -> Option<RouteAnswer> {
+    pub(crate) fn route(&self, name: &TenantName, now: Instant) -> Option<RouteAnswer> {
         let tenant = self.tenant(name)?;
-        self.route_to(name, tenant.serving_owner().unwrap_or(tenant.newest()))
+        self.route_to(name, tenant.serving_owner().unwrap_or(tenant.newest()), now)
     }
 
     /// The route, unless the tenant has no owner that answers.
-    pub(crate) fn served_route(&self, name: &TenantName) -> Option<RouteAnswer> {
-        self.route_to(name, self.tenant(name)?.serving_owner()?)
+    pub(crate) fn served_route(&self, name: &TenantName, now: Instant) -> Option<RouteAnswer> {
+        self.route_to(name, self.tenant(name)?.serving_owner()?, now)
     }
 
     /// The route, if this leader has checked the owner and is neither moving nor changing it.
     pub(crate) fn settled_route(&self, name: &TenantName) -> Option<Route> {
-        let is_settled = matches!(self.tenant(name)?.state(), TenantState::Serving { .. });
-        Some(self.route(name).filter(|_| is_settled)?.route)
+        let tenant = self.tenant(name)?;
+        let &TenantState::Serving { incarnation } = tenant.state() else { return None };
+        self.route_of(name, incarnation, tenant.newest())
     }
 
-    fn route_to(&self, name: &TenantName, owner: Owner) -> Option<RouteAnswer> {
+    fn route_to(&self, name: &TenantName, owner: Owner, now: Instant) -> Option<RouteAnswer> {
         let tenant = self.tenant(name)?;
         let route = self.route_of(name, tenant.incarnation()?, owner)?;
-        Some(RouteAnswer { route, unconfirmed: tenant.is_unconfirmed() })
+        let is_leaving =
+            tenant.predecessor() == Some(owner) || self.sightings.is_handing_over(name, owner);
+        let may_have_left = is_leaving && !self.sightings.is_recent(owner.server, now);
+        Some(RouteAnswer { route, unconfirmed: tenant.is_unconfirmed() || may_have_left })
     }
 
     pub(super) fn route_of(

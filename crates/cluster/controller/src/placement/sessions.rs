@@ -63,11 +63,7 @@ impl Placement {
             held.insert(&it.tenant, owner);
         }
         let owned = self.owned_by(server).map(|(name, _)| name);
-        let handing_over = self
-            .unfinished
-            .iter()
-            .filter(|&name| self.tenants[name].predecessor().is_some_and(|it| it.server == server));
-        let names: Vec<_> = owned.chain(handing_over).cloned().collect();
+        let names: Vec<_> = owned.chain(self.leaving(server)).cloned().collect();
         for name in &names {
             let tenant = &self.tenants[name];
             let (expected, loss) = match tenant.predecessor().filter(|it| it.server == server) {
@@ -83,6 +79,14 @@ impl Placement {
             let holder = self.tenants[name].lease_holder().filter(|it| it.server == server);
             self.leases.note_change(name, None, holder);
         }
+    }
+
+    /// The names that the server is handing over to a successor.
+    fn leaving(&self, server: ServerId) -> impl Iterator<Item = &TenantName> {
+        let is_leaving = move |name: &&TenantName| {
+            self.tenants[*name].predecessor().is_some_and(|it| it.server == server)
+        };
+        self.unfinished.iter().filter(is_leaving)
     }
 
     /// Says how many commits the receipt is ahead of the last one of its attachment.
@@ -150,6 +154,12 @@ impl Placement {
         for &(ref name, generation) in &heartbeat.checked {
             self.apply(name, Event::Checked(Owner { server, generation }), now);
         }
+        if self.sightings.note(heartbeat, now) {
+            // Requests may be waiting for these routes to be confirmed.
+            let listed = heartbeat.handing_over.iter().map(|(name, _)| name);
+            let leaving = Vec::from_iter(self.leaving(server).chain(listed).cloned());
+            self.unsaved.touched.extend(leaving);
+        }
         let standbys = heartbeat.health.as_ref().and_then(|it| it.loads.as_deref()).map(|loads| {
             self.reweigh(server, loads);
             self.choose_standbys(server, now);
@@ -159,6 +169,7 @@ impl Placement {
         let try_store = self.roster.wants_store_tried(now);
         HeartbeatReply::Renewed(Renewal {
             serial,
+            stamp: self.sightings.stamp(now),
             changes,
             called_off: self.called_off(server, &heartbeat.handing_over),
             try_store,

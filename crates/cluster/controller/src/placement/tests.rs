@@ -77,6 +77,7 @@ impl World {
             cluster_id: ClusterId(1),
             seed: 0,
             clock: Arc::new(move || clock.load(Relaxed)),
+            machine_clocks: tidewell_resources::Clocks::NEVER_SUSPENDED,
         };
         let mut world = World {
             placement: Placement::new(Records::default(), policy, now),
@@ -148,6 +149,7 @@ impl World {
             server: ServerId(server),
             session,
             serial,
+            stamp: None,
             checked: Vec::new(),
             ended: Vec::new(),
             handing_over: Vec::new(),
@@ -328,7 +330,7 @@ impl World {
     }
 
     fn is_confirmed(&self) -> bool {
-        self.placement.route(&a()).is_some_and(|answer| !answer.unconfirmed)
+        self.placement.route(&a(), self.now).is_some_and(|answer| !answer.unconfirmed)
     }
 }
 

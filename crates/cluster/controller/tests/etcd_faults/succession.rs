@@ -25,7 +25,14 @@ async fn a_leader_that_hears_no_server_leads_until_another_controller_reaches_on
         let url = format!("http://{}", listener.address());
         let port = Port { listener, url: url.clone(), clients: tokio::runtime::Handle::current() };
         let clock = Arc::new(|| 1_800_000_000_000);
-        let policy = Policy { timing: TIMELESS, store: None, cluster_id: CLUSTER, seed: 99, clock };
+        let policy = Policy {
+            timing: TIMELESS,
+            store: None,
+            cluster_id: CLUSTER,
+            seed: 99,
+            clock,
+            machine_clocks: tidewell_resources::Clocks::NEVER_SUSPENDED,
+        };
         let (network, keys, shutdown) = Default::default();
         tokio::spawn(serve(storage, network, keys, port, policy, shutdown));
         while rig.get("/v1/leader").await.location != Some(format!("{url}/v1/leader")) {

@@ -164,6 +164,7 @@ impl Rig {
                 cluster_id: CLUSTER,
                 seed: self.counter.fetch_add(1, SeqCst),
                 clock: Arc::new(|| 1_800_000_000_000),
+                machine_clocks: tidewell_resources::Clocks::NEVER_SUSPENDED,
             },
             shutdown.clone(),
         ));

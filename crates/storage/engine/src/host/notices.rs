@@ -5,21 +5,19 @@
 //! server without a leader lists anyway.
 //!
 //! A leader may still believe that the target has not opened, and replace it with no flush. So a
-//! target that opens on a notice writes appends through, until a leader calls that off.
+//! target that opens on a notice saves the WAL that it has taken early before it answers anything,
+//! and writes later appends through, until a leader calls that off.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use tidewell_index::write_revocation;
-use tidewell_protocol::control::Purpose;
-use tidewell_types::{Generation, Revocation};
+use tidewell_protocol::control::{NOTICE_DELAY, ORDER_LIMIT, Purpose};
+use tidewell_types::{Error, Generation, Revocation};
 use tokio::time::sleep;
 
 use super::Host;
 use super::slot::Slot;
-
-/// Longer than a lease, so a leader that is still heard by then has had time to open the target.
-const NOTICE_DELAY: Duration = Duration::from_secs(1);
+use crate::tenant::Tenant;
 
 impl Host {
     /// Gives notice that an attachment has ended after its hand-over, unless a leader is heard.
@@ -50,12 +48,22 @@ impl Host {
         let due = Vec::from_iter(due.cloned());
         drop(slots);
         for slot in due.iter().filter(|_| !self.is_shutting_down.load(SeqCst)) {
-            if self.write_appends_through(slot).is_some() {
+            if let Some(tenant) = self.write_appends_through(slot).and(slot.tenant()) {
                 tracing::info!(tenant = %slot.name, "finishing a move without the leader");
-                slot.lease.open_lapsed();
+                slot.lease.open_to_save();
+                drop(tenant.0.spawn(|_| save_early_wal(tenant.clone())));
             }
         }
     }
+}
+
+/// Lets requests in once all WAL is durable, however long an outage of the store delays that.
+async fn save_early_wal(tenant: Tenant) -> Result<(), Error> {
+    while tenant.flush(None, ORDER_LIMIT).await.is_err() {
+        tenant.0.check_live()?;
+    }
+    tenant.0.writer.lease.finish_saving();
+    Ok(())
 }
 
 impl Slot {

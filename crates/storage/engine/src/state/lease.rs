@@ -21,6 +21,7 @@ use tokio::time::Instant;
 const OPENED: u8 = 1;
 const CLOSED: u8 = 2;
 const LISTED: u8 = 4;
+const SAVING: u8 = 8;
 
 /// The end of the leases of all the attachments in the leader's list.
 // Every request reads it, so it must not share a cache line with anything that is written often.
@@ -102,7 +103,7 @@ impl Lease {
         })
     }
 
-    /// Whether a request that arrived at `time` passes (S1).
+    /// Whether the lease covers a request or a commit that arrived at `time` (S1).
     pub fn covers(&self, time: Instant) -> bool {
         // The shared end is loaded before the flags, and a renewal stores them in the other order.
         // So an attachment never sees the end of a renewal that has dropped it.
@@ -130,6 +131,7 @@ impl Lease {
 
     /// Notes that the leader lists the attachment, which opens it (S6).
     pub fn list(&self) {
+        self.flags.fetch_and(!SAVING, SeqCst);
         self.open_with(LISTED);
     }
 
@@ -148,9 +150,20 @@ impl Lease {
         self.open_with(0);
     }
 
-    /// Opens the attachment, and leaves it to earn a lease (S4).
-    pub fn open_lapsed(&self) {
-        self.open_with(0);
+    /// Opens the attachment, and leaves it to earn a lease (S4). It may then commit, but it answers
+    /// nothing before [`Lease::finish_saving`], or before the leader lists it.
+    pub fn open_to_save(&self) {
+        self.open_with(SAVING);
+    }
+
+    /// Whether requests wait for the WAL that the attachment took before it opened to be durable.
+    pub fn is_saving(&self) -> bool {
+        self.flags.load(SeqCst) & SAVING != 0
+    }
+
+    pub fn finish_saving(&self) {
+        self.flags.fetch_and(!SAVING, SeqCst);
+        self.changed.notify_waiters();
     }
 
     fn open_with(&self, more_flags: u8) {

@@ -42,9 +42,13 @@ impl NotRestarted {
 impl Attachment {
     /// Whether a request that arrived at `arrived` may be answered now (S1).
     pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {
+        Ok(self.has_lease(arrived)? && !self.writer.lease.is_saving())
+    }
+
+    fn has_lease(&self, time: Instant) -> Result<bool, Error> {
         self.check_live_for_read()?;
         let lease = &self.writer.lease;
-        match lease.covers(arrived) {
+        match lease.covers(time) {
             false if lease.is_closed() => Err(self.moved()),
             is_covered => Ok(is_covered),
         }
@@ -68,7 +72,8 @@ impl Attachment {
             if waited >= limit {
                 return Err(self.lacks_lease(has_opened));
             }
-            if has_opened {
+            // The flush for which requests wait earns its own lease.
+            if has_opened && !lease.is_saving() {
                 self.restart_lease_in_background();
             }
             let step = WAIT_STEP.min(limit - waited);
@@ -81,6 +86,7 @@ impl Attachment {
     fn lacks_lease(&self, has_opened: bool) -> Error {
         let name = &self.namespace.tenant;
         Error::unavailable(match has_opened {
+            true if self.writer.lease.is_saving() => format!("{name} is saving its resent WAL"),
             true => format!("neither the store nor the leader says that {name} is still here"),
             false => format!("{name} waits for its former owner's lease to run out"),
         })
@@ -103,7 +109,7 @@ impl Attachment {
     /// lease covers the time of this call. It fails only if the attachment has ended.
     pub async fn confirm_lease(&self) -> Result<(), Error> {
         let asked = Instant::now();
-        while !self.may_answer(asked)? {
+        while !self.has_lease(asked)? {
             let attempt = async {
                 self.writer.lease.opened().await;
                 self.try_to_cover(asked).await;

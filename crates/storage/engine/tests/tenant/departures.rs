@@ -377,6 +377,34 @@ fn a_move_that_loses_its_leader_after_the_attach_is_finished_by_the_two_servers(
 }
 
 #[test]
+fn a_target_that_opens_on_a_notice_answers_nothing_until_its_early_wal_is_durable() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let target = server.neighbour();
+        let mut owner = server.create_leased("a").await;
+        server.host.hand_over(&name("a"), FIRST, false).await.unwrap();
+        let successor = target.take_over("a", 2).await;
+        let former = std::mem::replace(&mut owner.tenant, successor);
+        owner.fill(0..4).await;
+        sleep(SECOND).await;
+        assert_eq!(refusal(ask(&former).await), ErrorCode::Moved);
+        sleep(2 * SECOND).await;
+
+        let link = target.bucket.hold(Logged::is_index_put);
+        target.host.extend_leases_from_store().await;
+        assert!(owner.tenant.has_opened());
+        for _ in 0..3 {
+            assert_eq!(refusal(ask(&owner.tenant).await), ErrorCode::Unavailable);
+            sleep(MINUTE).await;
+        }
+        link.release();
+        ask(&owner.tenant).await.unwrap();
+        assert_eq!(owner.tenant.progress().durable, owner.end());
+        owner.check_history().await;
+    });
+}
+
+#[test]
 fn the_attach_of_a_move_that_a_later_leader_has_called_off_fences_nobody() {
     simulate(async {
         let server = Server::new(Setup::manual());

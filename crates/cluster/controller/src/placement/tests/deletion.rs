@@ -185,7 +185,9 @@ fn a_change_with_an_unknown_outcome_is_neither_routed_nor_denied_until_an_attach
             world.register(0, 7).unwrap();
             assert_eq!(world.result(deletion), Some(Err(ErrorCode::Unavailable)));
         }
-        assert!(world.placement.route(&a()).is_none() && !world.placement.seems_vacant(&a()));
+        assert!(
+            world.placement.route(&a(), world.now).is_none() && !world.placement.seems_vacant(&a())
+        );
         assert!(!world.steps().contains(&"commit"), "nobody has asked again");
         assert_eq!(world.placement.seems_vacant(&a()), has_landed);
         assert_eq!(world.is_confirmed(), !has_landed);

@@ -124,7 +124,7 @@ impl World {
     }
 
     pub(super) fn owner(&self, tenant: &str) -> u32 {
-        self.placement.route(&name(tenant)).unwrap().route.server.0
+        self.placement.route(&name(tenant), self.now).unwrap().route.server.0
     }
 }
 

@@ -145,7 +145,7 @@ impl Scene {
 
     /// Judges what the leader has decided, and takes a backup.
     fn observe(&mut self) {
-        let World { placement, model, .. } = &mut self.world;
+        let World { placement, model, now, .. } = &mut self.world;
         let generation_on =
             |server| Some(model.attachments.get(&(server, a()))?.head.receipt.generation);
         self.may_answer.retain(|&(server, generation)| generation_on(server) == Some(generation));
@@ -159,7 +159,7 @@ impl Scene {
             model.renew(owner.server, &[(a(), Some(owner.generation))]);
             self.may_answer.insert((owner.server, owner.generation));
         }
-        if let Some(answer) = placement.route(&a()).filter(|it| !it.unconfirmed) {
+        if let Some(answer) = placement.route(&a(), *now).filter(|it| !it.unconfirmed) {
             assert_eq!(Some(answer.route.incarnation), model.incarnation(&a()));
         }
         self.may_die &= !is_serving;

@@ -113,7 +113,7 @@ fn an_owner_that_hands_over_is_renewed_and_routed_to_however_long_the_attach_tak
     world.placement.apply(&a(), Event::Failed(Error::unavailable("the store is down")), world.now);
     world.wait(HOUR);
     assert_eq!((world.revoke(&a()), world.lease()), (None, Some((0, 1))));
-    assert_eq!(world.placement.served_route(&a()).unwrap().route.server, ServerId(0));
+    assert_eq!(world.placement.served_route(&a(), world.now).unwrap().route.server, ServerId(0));
 
     world.obey(&a());
     assert_eq!((world.revoke(&a()), world.lease()), (None, Some((0, 1))));

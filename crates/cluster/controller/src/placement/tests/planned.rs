@@ -1,5 +1,7 @@
 //! No owner that may be alive is replaced without its last flush, except by force or by a failover.
 
+use tidewell_protocol::control::NOTICE_DELAY;
+
 use super::*;
 
 impl World {
@@ -147,4 +149,43 @@ fn a_move_on_record_is_taken_back_only_if_the_bucket_shows_no_later_owner() {
         let admitted = world.placement.admit_move(&a(), &to, &preparation, world.now);
         assert_eq!(admitted, Ok(!has_moved_on));
     }
+}
+
+#[test]
+fn the_route_to_an_owner_that_hands_over_is_confirmed_only_while_it_can_have_given_no_notice() {
+    let mut world = World::with_a(2);
+    let old = world.send(world.plain_heartbeat(0)).unwrap().stamp;
+    world.send(Heartbeat { stamp: Some(old), ..world.plain_heartbeat(0) });
+    world.migrate(1);
+    assert_eq!((world.lease(), world.is_confirmed()), (Some((0, 1)), true));
+    world.now += NOTICE_DELAY;
+    assert!(!world.is_confirmed());
+
+    let handing_over = vec![(a(), Generation(1))];
+    let delayed = Heartbeat { stamp: Some(old), handing_over, ..world.plain_heartbeat(0) };
+    let new = world.send(delayed.clone()).unwrap().stamp;
+    assert!(!world.is_confirmed(), "a heartbeat that was long on its way proves nothing");
+    world.placement.take_touched();
+    world.send(Heartbeat { stamp: Some(new), ..delayed });
+    assert!(world.is_confirmed() && world.placement.take_touched().contains(&a()));
+
+    world.converge(&a());
+    world.now += NOTICE_DELAY;
+    assert_eq!((world.lease(), world.is_confirmed()), (Some((1, 2)), true));
+}
+
+#[test]
+fn nor_is_it_confirmed_for_longer_by_a_leader_whose_records_lack_the_move() {
+    let mut world = World::with_a(2);
+    world.restore(world.records());
+    world.reconnect(0);
+    world.check(0);
+    assert!(world.is_confirmed() && world.calls_off());
+    world.now += NOTICE_DELAY;
+    assert!(!world.is_confirmed(), "the call-off may have been lost");
+
+    let stamp = world.send(world.plain_heartbeat(0)).map(|it| it.stamp);
+    world.send(Heartbeat { stamp, ..world.plain_heartbeat(0) });
+    world.now += NOTICE_DELAY;
+    assert!(world.is_confirmed(), "an owner that stays needs no heartbeats");
 }

@@ -106,7 +106,7 @@ fn a_tenant_stays_with_the_holder_of_its_highest_generation_whoever_speaks_first
         let mut world = World::new(2);
         world.restore(Records::default());
         claims.into_iter().for_each(|(server, generation)| world.claim(server, 1, generation));
-        let route = world.placement.served_route(&a()).unwrap().route;
+        let route = world.placement.served_route(&a(), world.now).unwrap().route;
         assert_eq!((route.server.0, route.generation.0), (1, 9));
         let call = world.next_call(&a()).unwrap();
         assert_eq!((call.action, call.run.server.0, call.generation.0), (Action::Detach, 0, 4));
@@ -234,7 +234,7 @@ fn a_holder_is_believed_about_which_tenant_has_the_generation_on_record() {
     (101..104).for_each(|boot| _ = world.register(0, boot).unwrap());
     world.restore(world.records());
     world.claim(0, 4, 4);
-    let route = world.placement.served_route(&a()).unwrap().route;
+    let route = world.placement.served_route(&a(), world.now).unwrap().route;
     assert_eq!((route.incarnation.0, route.generation.0), (4, 4));
 }
 

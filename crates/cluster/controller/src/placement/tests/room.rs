@@ -27,7 +27,7 @@ fn a_tenant_that_fits_nowhere_is_offered_to_each_server_and_later_again() {
     world.wait_until_refusals_are_forgotten();
     let call = world.attach(&shop);
     assert_eq!((call.run.server, call.generation), (ServerId(0), Generation(4)));
-    assert!(world.placement.served_route(&shop).is_some());
+    assert!(world.placement.served_route(&shop, world.now).is_some());
 }
 
 #[test]

@@ -99,7 +99,7 @@ fn a_server_of_another_cluster_or_bucket_is_refused() {
 fn a_lost_attachment_is_made_again_above_the_index_and_only_once() {
     let mut world = World::with_a(1);
     world.lose(0, &a());
-    assert!(world.placement.served_route(&a()).is_none());
+    assert!(world.placement.served_route(&a(), world.now).is_none());
     world.answer(&a(), Some(Outcome::Superseded { stored: Generation(40) }));
     assert_eq!(world.attach(&a()).generation, Generation(41));
     let ended = vec![Ended {
