@@ -69,8 +69,8 @@ pub struct TargetQuery {
 pub struct TenantState {
     /// Its name.
     pub tenant: TenantName,
-    /// Its id, for the token's claim of the same name.
-    pub tenant_id: TenantId,
+    /// Its id, for the token's claim of the same name. A server before 0.3.0 gives none.
+    pub tenant_id: Option<TenantId>,
     /// Its owner.
     pub server: ServerId,
     /// Which tenant of that name.

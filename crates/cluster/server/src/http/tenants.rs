@@ -103,7 +103,7 @@ impl Asked {
         let index = tenant.index();
         TenantState {
             tenant: self.name.clone(),
-            tenant_id: tenant.token_rule().id,
+            tenant_id: Some(tenant.token_rule().id),
             server: self.server.config.id,
             incarnation: tenant.incarnation(),
             version: index.version(),
