@@ -11,12 +11,12 @@ use std::ops::Deref;
 use std::ptr::with_exposed_provenance_mut;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::Shared;
 use super::size_class::{LINE_BYTES, SLACK_LIMIT_BYTES, SizeClass};
 use super::slabs::Slot;
 use crate::chunk_pool::{Chunk, SLAB_BYTES};
+use crate::cpu_prefetch::{PrefetchBatch, prefetch_for_writing};
 
 const CLASS_SHIFT: u32 = SLACK_LIMIT_BYTES.ilog2();
 const LOOSE: u64 = 1 << (CLASS_SHIFT + u8::BITS);
@@ -78,6 +78,10 @@ impl Buffer {
         let slack = slack.filter(|&slack| slack < SLACK_LIMIT_BYTES).expect("the class fits");
         let line = (address / LINE_BYTES) as u64;
         assert!(line.leading_zeros() >= LINE_SHIFT, "Linux gives out addresses of 48 bits");
+        // The memory is usually cold, and a copy alone would wait for fewer lines at a time.
+        (address..address + class.bytes() - slack)
+            .step_by(LINE_BYTES)
+            .for_each(prefetch_for_writing);
         // SAFETY: the bytes fit, as was just checked.
         unsafe { write(write(with_exposed_provenance_mut(address), &[head]), parts) };
         let bits = line << LINE_SHIFT | loose | u64::from(class.0) << CLASS_SHIFT | slack as u64;
@@ -98,6 +102,17 @@ impl Buffer {
             }
         }
         fits
+    }
+
+    /// Notes the memory that an append of `bytes` will touch, which is all of it if the buffer must move.
+    #[inline]
+    pub fn prefetch_append(&self, bytes: usize, batch: &mut PrefetchBatch) {
+        if bytes <= self.slack() {
+            batch.add_at(self.as_ptr_range().end.addr(), bytes);
+        } else {
+            batch.add(&**self);
+            self.header().into_iter().for_each(|header| batch.add(header));
+        }
     }
 
     /// How long the buffer can become without moving.
@@ -145,12 +160,11 @@ impl Drop for Buffer {
         let class = self.class();
         if let Some(header) = self.header() {
             let slot = Slot::new(self.start().addr(), header.key);
-            let is_draining = header.is_draining.load(Relaxed);
             // SAFETY: the header keeps the arena alive until the slot is back in its slab. Another
             // thread can put it there only once `cache` has made its last access, which is to unlock.
             // Before this thread does, it takes a reference of its own.
             let arena = unsafe { &*Arc::as_ptr(&header.arena) };
-            if let Err(slot) = arena.cache(class, slot, is_draining) {
+            if let Err(slot) = arena.cache(class, slot, &header.is_draining) {
                 Arc::clone(&header.arena).release(class, slot);
             }
         } else {

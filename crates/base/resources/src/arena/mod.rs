@@ -35,7 +35,7 @@ use crate::cpu_prefetch::prefetch_memory;
 /// More threads than this share caches.
 const CACHES: usize = 32;
 /// A cache keeps at most this many slots of a class.
-const MOST_CACHED_SLOTS: usize = 32;
+const MOST_CACHED_SLOTS: usize = 64;
 /// A class gets its first slab when it has this much on the heap. The heap's rounding then loses about
 /// as much as a half-empty slab would.
 const MOST_LOOSE_BYTES: usize = 4 * SLAB_BYTES;
@@ -61,12 +61,15 @@ struct Shared {
     classes: Box<[Class]>,
     caches: Box<[CachePadded<Cache>]>,
     is_closed: AtomicBool,
+    /// Whether caches may hold slots of draining slabs, which no pass could then empty.
+    has_strays: AtomicBool,
     totals: CachePadded<Totals>,
 }
 
 struct Class {
     slabs: CachePadded<Mutex<Slabs>>,
-    slab_count: AtomicUsize,
+    /// How many slots the slabs have.
+    slot_count: AtomicUsize,
     loose_bytes: AtomicUsize,
 }
 
@@ -92,7 +95,7 @@ impl Arena {
     pub fn new(chunks: ChunkPool) -> Arena {
         let class = |index| Class {
             slabs: Mutex::new(Slabs::new(SizeClass(index as u8))).into(),
-            slab_count: 0.into(),
+            slot_count: 0.into(),
             loose_bytes: 0.into(),
         };
         Arena(Arc::new(Owner(Arc::new(Shared {
@@ -100,6 +103,7 @@ impl Arena {
             classes: (0..SLAB_CLASSES).map(class).collect(),
             caches: (0..CACHES).map(|_| Default::default()).collect(),
             is_closed: false.into(),
+            has_strays: false.into(),
             totals: Default::default(),
         }))))
     }
@@ -140,21 +144,30 @@ impl Arena {
         (totals.slabs.load(Relaxed) * SLAB_BYTES + totals.loose_bytes.load(Relaxed)) as u64
     }
 
-    /// Whether a pass of [`Arena::defragment`] over all buffers would give back over 3% of the memory.
+    /// Whether there are slabs for a pass of [`Arena::defragment`] over all buffers to empty.
     ///
-    /// If so, this also chooses the slabs to empty, which now and then takes a millisecond and waits
-    /// for other threads. Otherwise it only reads a few counters.
+    /// This chooses them when over 3% of the memory could be given back, which takes about a millisecond
+    /// and waits for other threads. Otherwise it only reads a few counters.
     pub fn is_fragmented(&self) -> bool {
-        let totals = &self.shared().totals;
-        let slabs = || self.taken_bytes() as usize / SLAB_BYTES;
-        let is_fragmented = || totals.spare_slabs.load(Relaxed) * FRAGMENTED_PARTS > slabs();
-        // What no plan covers is left after the pass, and must then be well below the threshold.
-        let needed_slabs = slabs().saturating_sub(totals.spare_slabs.load(Relaxed));
-        let unplanned_slabs = totals.unplanned_slabs.load(Relaxed);
-        if is_fragmented() && unplanned_slabs * 2 * FRAGMENTED_PARTS > needed_slabs {
-            self.shared().plan();
+        let shared = self.shared();
+        let Totals { spare_slabs, unplanned_slabs, .. } = &*shared.totals;
+        let tolerated_slabs = || {
+            let slabs = self.taken_bytes() as usize / SLAB_BYTES;
+            slabs.saturating_sub(spare_slabs.load(Relaxed)) / FRAGMENTED_PARTS
+        };
+        if unplanned_slabs.load(Relaxed) > tolerated_slabs() {
+            shared.plan();
         }
-        is_fragmented()
+        // Most slabs become empty only near the end of a pass, so it goes on well below the threshold.
+        let is_draining = || {
+            spare_slabs.load(Relaxed).saturating_sub(unplanned_slabs.load(Relaxed))
+                > tolerated_slabs() / 4
+        };
+        if is_draining() && shared.has_strays.load(Relaxed) {
+            shared.has_strays.store(false, Relaxed);
+            shared.empty_caches();
+        }
+        is_draining()
     }
 
     /// Moves `buffer` if it lies in a slab that [`Arena::is_fragmented`] has chosen to empty.
@@ -200,7 +213,7 @@ impl Shared {
     /// A slot, unless the buffer should be loose.
     fn take_slot(self: &Arc<Self>, class: SizeClass) -> Option<Slot> {
         let state = self.classes.get(class.index())?;
-        if state.slab_count.load(Relaxed) == 0 && state.loose_bytes.load(Relaxed) < MOST_LOOSE_BYTES
+        if state.slot_count.load(Relaxed) == 0 && state.loose_bytes.load(Relaxed) < MOST_LOOSE_BYTES
         {
             return None;
         }
@@ -217,12 +230,12 @@ impl Shared {
     }
 
     /// Puts a freed slot in this thread's cache, unless that is full or the slot's slab should get it back.
-    fn cache(&self, class: SizeClass, slot: Slot, is_draining: bool) -> Result<(), Slot> {
+    fn cache(&self, class: SizeClass, slot: Slot, is_draining: &AtomicBool) -> Result<(), Slot> {
         let (cache, mut slots) = self.lock_cache();
         let slots = &mut slots[class.index()];
         cache.count(class.bytes().wrapping_neg());
         let is_full = slots.len() >= self.classes[class.index()].cached_slots();
-        if is_full || is_draining || self.is_closed.load(Relaxed) {
+        if is_full || is_draining.load(Relaxed) || self.is_closed.load(Relaxed) {
             return Err(slot);
         }
         slots.push(slot);
@@ -237,6 +250,7 @@ impl Shared {
         let is_closed = self.is_closed.load(Relaxed);
         let slabs = if is_closed { Some(state.slabs.lock()) } else { state.try_lock() };
         let Some(slabs) = slabs else {
+            self.has_strays.store(true, Relaxed);
             return slots.push(slot);
         };
         let limit = state.cached_slots();
@@ -264,7 +278,7 @@ impl Shared {
         change(&mut slabs);
         let Census { all, spare, unplanned } = slabs.census();
         if all != before.all {
-            state.slab_count.store(all, Relaxed);
+            state.slot_count.store(slabs.slot_count(), Relaxed);
         }
         for (total, change) in [
             (&self.totals.slabs, all.wrapping_sub(before.all)),
@@ -280,6 +294,7 @@ impl Shared {
     fn plan(&self) {
         self.empty_caches();
         self.classes.iter().for_each(|state| self.change(state, state.slabs.lock(), Slabs::plan));
+        self.has_strays.store(true, Relaxed);
     }
 
     fn empty_caches(&self) {
@@ -295,9 +310,9 @@ impl Shared {
 }
 
 impl Class {
-    /// How many slots a cache may keep. All caches together keep at most one for each slab.
+    /// How many slots a cache may keep. All caches together keep no more than fragmentation may waste.
     fn cached_slots(&self) -> usize {
-        (self.slab_count.load(Relaxed) / CACHES).min(MOST_CACHED_SLOTS)
+        (self.slot_count.load(Relaxed) / (CACHES * FRAGMENTED_PARTS)).min(MOST_CACHED_SLOTS)
     }
 
     /// Locks the slabs, unless their holder seems to have lost its core.

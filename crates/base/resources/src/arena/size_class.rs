@@ -35,15 +35,16 @@ const CAPACITIES: [u32; 256] = {
 pub const SLAB_CLASSES: usize = first_with(0, LARGEST_SLOT_BYTES + 1);
 
 /// The class of a buffer that is expected to grow, by the class that would fit it. All such buffers go
-/// through the same few classes, so that one can take the slot that another has just left.
+/// through the same few classes, so that one can take the slot that another has just left. Each is
+/// an eighth and three records larger than the last.
 const ROOMY: [u8; 256] = {
-    let (mut roomy, mut class, mut step) = ([0; _], 0, 1);
+    let (mut roomy, mut class, mut step) = ([0; _], 0, 3);
     while class < roomy.len() {
         if class >= SLAB_CLASSES {
             step = class;
         } else if class > step {
             let bytes = CAPACITIES[step] as usize;
-            step = first_with(step, bytes + bytes / 8 + 2 * LINE_BYTES);
+            step = first_with(step, bytes + bytes / 8 + 4 * LINE_BYTES);
             if step >= SLAB_CLASSES {
                 step = SLAB_CLASSES - 1;
             }

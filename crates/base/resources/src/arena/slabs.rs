@@ -73,6 +73,10 @@ impl Slabs {
         Census { all: self.slabs.len(), spare, unplanned }
     }
 
+    pub fn slot_count(&self) -> usize {
+        self.slabs.len() * self.class.slots_per_slab()
+    }
+
     /// A slot of the first open slab.
     pub fn take_open(&mut self) -> Option<Slot> {
         let key = *self.open.first()?;

@@ -137,10 +137,36 @@ fn one_pass_gives_back_what_was_freed_at_random() {
         assert!(arena.is_fragmented());
         defragment(&arena, &mut buffers);
         assert!(!arena.is_fragmented());
-        assert!(arena.taken_bytes() < capacities(&buffers) * 104 / 100 + MB);
+        assert!(arena.taken_bytes() < capacities(&buffers) * 103 / 100 + MB);
         assert!(pool.spare_bytes() >= taken_bytes - arena.taken_bytes());
         assert!(buffers.iter().zip(contents).all(|(buffer, bytes)| **buffer == bytes));
     }
+}
+
+#[test]
+fn one_pass_follows_a_shift_of_sizes() {
+    let (arena, mut rng) = (Arena::new(ChunkPool::default()), Rng::with_seed(1));
+    let mut buffers = filled(&arena, 30_000, || 4100);
+    for buffer in buffers.iter_mut().filter(|_| rng.u8(..10) > 0) {
+        *buffer = arena.copy_of(&[&[0; 5000]]);
+    }
+    assert!(arena.taken_bytes() > capacities(&buffers) * 3 / 2);
+    defragment(&arena, &mut buffers);
+    assert!(!arena.is_fragmented() && arena.taken_bytes() < capacities(&buffers) * 102 / 100);
+}
+
+#[test]
+fn slots_that_were_freed_past_a_held_lock_do_not_keep_their_slabs() {
+    let arena = Arena::new(ChunkPool::default());
+    let mut buffers = filled(&arena, 2000, || 4100);
+    let class = &arena.shared().classes[buffers[0].class().index()];
+    Rng::with_seed(1).shuffle(&mut buffers);
+    buffers.truncate(1000);
+    assert!(arena.is_fragmented());
+    let lock = class.slabs.lock();
+    drop(buffers);
+    drop(lock);
+    assert_eq!((arena.is_fragmented(), arena.taken_bytes()), (false, 0));
 }
 
 #[test]
