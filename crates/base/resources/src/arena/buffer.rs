@@ -16,7 +16,7 @@ use super::Shared;
 use super::size_class::{LINE_BYTES, SLACK_LIMIT_BYTES, SizeClass};
 use super::slabs::Slot;
 use crate::chunk_pool::{Chunk, SLAB_BYTES};
-use crate::cpu_prefetch::{PrefetchBatch, prefetch_for_writing};
+use crate::cpu_prefetch::prefetch_for_writing;
 
 const CLASS_SHIFT: u32 = SLACK_LIMIT_BYTES.ilog2();
 const LOOSE: u64 = 1 << (CLASS_SHIFT + u8::BITS);
@@ -102,17 +102,6 @@ impl Buffer {
             }
         }
         fits
-    }
-
-    /// Notes the memory that an append of `bytes` will touch, which is all of it if the buffer must move.
-    #[inline]
-    pub fn prefetch_append(&self, bytes: usize, batch: &mut PrefetchBatch) {
-        if bytes <= self.slack() {
-            batch.add_at(self.as_ptr_range().end.addr(), bytes);
-        } else {
-            batch.add(&**self);
-            self.header().into_iter().for_each(|header| batch.add(header));
-        }
     }
 
     /// How long the buffer can become without moving.

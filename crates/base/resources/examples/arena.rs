@@ -1,12 +1,10 @@
 //! Replays what the soak asks of the arena, with 4 GB of pages, and then frees half of them at random.
 //!
-//!     cargo run --release -p tidewell-resources --example arena -- ALLOCATOR [PAGES [BASE_BYTES [THREADS]]]
+//!     cargo run --release -p tidewell-resources --example arena -- [PAGES [BASE_BYTES [THREADS]]]
 //!
 //! Times are the threads' processor time. They include finding and locking the page.
 
-mod rivals;
-
-use std::ops::{Deref, Range};
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -23,71 +21,18 @@ const SWEPT: usize = 20;
 const MISSES: usize = 14;
 const LONGEST_TAIL_BYTES: usize = 112 * 85;
 
-static ENDS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ENDS").is_ok());
-
-trait Allocator: Sync {
-    type Buffer: Deref<Target = [u8]> + Send;
-    fn copy_of(&self, bytes: &[u8]) -> Self::Buffer;
-    fn append(&self, buffer: &mut Option<Self::Buffer>, bytes: &[u8]);
-    fn prefetch_append(buffer: &Self::Buffer, bytes: usize, batch: &mut PrefetchBatch);
-    fn is_fragmented(&self) -> bool {
-        false
-    }
-    fn defragment(&self, _: &mut Self::Buffer) {}
-    /// Gives free memory back to the system.
-    fn trim(&self) {}
-    fn describe(&self) -> String {
-        String::new()
-    }
-}
-
-impl Allocator for (Arena, ChunkPool) {
-    type Buffer = Buffer;
-
-    fn copy_of(&self, bytes: &[u8]) -> Buffer {
-        self.0.copy_of(&[bytes])
-    }
-
-    fn append(&self, buffer: &mut Option<Buffer>, bytes: &[u8]) {
-        self.0.append(buffer, &[bytes]);
-    }
-
-    fn prefetch_append(buffer: &Buffer, bytes: usize, batch: &mut PrefetchBatch) {
-        buffer.prefetch_append(bytes, batch);
-    }
-
-    fn is_fragmented(&self) -> bool {
-        self.0.is_fragmented()
-    }
-
-    fn defragment(&self, buffer: &mut Buffer) {
-        self.0.defragment(buffer);
-    }
-
-    fn trim(&self) {
-        while self.1.spare_bytes() > 0 {
-            self.1.keep_spare(0, 0);
-        }
-        rivals::trim_heap();
-    }
-
-    fn describe(&self) -> String {
-        let bytes = [self.0.used_bytes(), self.0.taken_bytes(), self.1.spare_bytes()];
-        format!(", {:?} MB used, taken and spare", bytes.map(|bytes| bytes / 1_000_000))
-    }
-}
-
-struct Page<A: Allocator> {
-    base: Option<A::Buffer>,
-    tail: Option<A::Buffer>,
+struct Page {
+    base: Option<Buffer>,
+    tail: Option<Buffer>,
 }
 
 #[repr(align(64))]
 struct Line<T>(Mutex<T>);
 
-struct Table<A: Allocator> {
-    allocator: A,
-    pages: Vec<Line<Page<A>>>,
+struct Table {
+    arena: Arena,
+    pool: ChunkPool,
+    pages: Vec<Line<Page>>,
     base_bytes: Range<usize>,
     threads: usize,
     sweep: AtomicUsize,
@@ -102,35 +47,29 @@ fn resident_bytes() -> f64 {
     statm.split(' ').nth(1).unwrap().parse::<f64>().unwrap() * rustix::param::page_size() as f64
 }
 
-impl<A: Allocator> Table<A> {
+impl Table {
     /// Half of the writes go to an eighth of the pages.
-    fn written(&self, rng: &mut Rng) -> &Line<Page<A>> {
+    fn written(&self, rng: &mut Rng) -> &Line<Page> {
         &self.pages[(rng.f64().powi(3) * self.pages.len() as f64) as usize]
     }
 
-    fn base(&self, rng: &mut Rng) -> Option<A::Buffer> {
-        Some(self.allocator.copy_of(&[1; 1 << 14][..rng.usize(self.base_bytes.clone())]))
+    fn base(&self, rng: &mut Rng) -> Option<Buffer> {
+        Some(self.arena.copy_of(&[&[1; 1 << 14][..rng.usize(self.base_bytes.clone())]]))
     }
 
-    /// Prefetches as the page table does: first the pages, and then their tails.
+    /// Prefetches first the pages, and then the ends of their tails.
     fn append(&self, rng: &mut Rng) {
         let batch: [_; 32] = std::array::from_fn(|_| (self.written(rng), rng.usize(60..=110)));
         batch.iter().for_each(|&(page, _)| prefetch_memory(page));
         let locked = || batch.iter().filter_map(|&(page, bytes)| Some((page.0.try_lock()?, bytes)));
         let mut hints = PrefetchBatch::default();
         for (page, bytes) in locked() {
-            page.tail.iter().for_each(|tail| {
-                if *ENDS {
-                    hints.add_at(tail.as_ptr_range().end.addr(), bytes)
-                } else {
-                    A::prefetch_append(tail, bytes, &mut hints)
-                }
-            });
+            page.tail.iter().for_each(|tail| hints.add_at(tail.as_ptr_range().end.addr(), bytes));
         }
         hints.issue();
         for (mut page, bytes) in locked() {
             page.tail.take_if(|tail| tail.len() >= LONGEST_TAIL_BYTES);
-            self.allocator.append(&mut page.tail, &[2; 128][..bytes]);
+            self.arena.append(&mut page.tail, &[&[2; 128][..bytes]]);
         }
     }
 
@@ -183,24 +122,45 @@ impl<A: Allocator> Table<A> {
     /// Makes one pass if it is needed, and returns its time.
     fn defragment(&mut self) -> Duration {
         let start = clock(ClockId::ThreadCPUTime);
-        for pages in self.pages.chunks_mut(128).take_while(|_| self.allocator.is_fragmented()) {
+        for pages in self.pages.chunks_mut(128).take_while(|_| self.arena.is_fragmented()) {
             for Page { base, tail } in pages.iter_mut().map(|page| page.0.get_mut()) {
-                base.iter_mut().chain(tail).for_each(|it| self.allocator.defragment(it));
+                base.iter_mut().chain(tail).for_each(|it| self.arena.defragment(it));
             }
         }
         clock(ClockId::ThreadCPUTime) - start
     }
 
+    /// Gives free memory back to the system.
+    fn trim(&self) {
+        while self.pool.spare_bytes() > 0 {
+            self.pool.keep_spare(0, 0);
+        }
+    }
+
+    fn describe(&self) -> String {
+        let [used, taken] =
+            [self.arena.used_bytes(), self.arena.taken_bytes()].map(|it| it / 1_000_000);
+        format!(", {used} MB used, {taken} MB taken")
+    }
+
     /// The lengths of all bases, and of all tails.
     fn live_bytes(&mut self) -> [f64; 2] {
-        let bytes = |buffer: &Option<A::Buffer>| buffer.as_deref().map_or(0, <[u8]>::len) as f64;
+        let bytes = |buffer: &Option<Buffer>| buffer.as_deref().map_or(0, <[u8]>::len) as f64;
         let pages = self.pages.iter_mut().map(|page| page.0.get_mut());
         pages.fold([0.0; 2], |sum, page| [sum[0] + bytes(&page.base), sum[1] + bytes(&page.tail)])
     }
 
-    fn run(allocator: A, pages: usize, base_bytes: Range<usize>, threads: usize) {
+    fn run(pages: usize, base_bytes: Range<usize>, threads: usize) {
         let pages = (0..pages).map(|_| Line(Mutex::new(Page { base: None, tail: None }))).collect();
-        let mut table = Table { allocator, pages, base_bytes, threads, sweep: 0.into() };
+        let pool = ChunkPool::default();
+        let mut table = Table {
+            arena: Arena::new(pool.clone()),
+            pool,
+            pages,
+            base_bytes,
+            threads,
+            sweep: 0.into(),
+        };
         let (mut rng, overhead_bytes) = (Rng::new(), resident_bytes());
         for page in &table.pages {
             page.0.lock().base = if rng.u8(..10) < 6 { table.base(&mut rng) } else { None };
@@ -208,14 +168,14 @@ impl<A: Allocator> Table<A> {
         for cycle in 1..=3 {
             let [append_ns, base_ns] = table.cycle(&mut rng);
             let ([bases, tails], pass) = (table.live_bytes(), table.defragment());
-            table.allocator.trim();
+            table.trim();
             println!(
                 "sweep {cycle}: {append_ns:.0} ns/append, {base_ns:.0} ns/base, {pass:.0?} to move, \
                  {:.0} + {:.0} MB live, {:.3} resident/live{}",
                 bases / 1e6,
                 tails / 1e6,
                 (resident_bytes() - overhead_bytes) / (bases + tails),
-                table.allocator.describe(),
+                table.describe(),
             );
         }
 
@@ -223,30 +183,22 @@ impl<A: Allocator> Table<A> {
             *page.0.get_mut() = Page { base: None, tail: None };
         }
         let (pass, passed) = (table.defragment(), clock(ClockId::ThreadCPUTime));
-        table.allocator.trim();
+        table.trim();
         println!(
             "half freed: {pass:.0?} to move, {:.0?} to trim, {:.3} resident/live{}",
             clock(ClockId::ThreadCPUTime) - passed,
             (resident_bytes() - overhead_bytes) / table.live_bytes().iter().sum::<f64>(),
-            table.allocator.describe(),
+            table.describe(),
         );
-        std::mem::forget(table);
     }
 }
 
 fn main() {
     let argument = |index| std::env::args().nth(index);
     let number = |index, default| argument(index).map_or(default, |text| text.parse().unwrap());
-    let (pages, threads) = (number(2, 1_200_000), number(4, 12));
-    let base_bytes = argument(3).unwrap_or("4100..4300".into());
+    let (pages, threads) = (number(1, 1_200_000), number(3, 12));
+    let base_bytes = argument(2).unwrap_or("4100..4300".into());
     let (least, most) = base_bytes.split_once("..").expect("a range such as 4000..6000");
     let base_bytes = least.parse().unwrap()..most.parse().unwrap();
-    let pool = ChunkPool::default();
-    match argument(1).as_deref() {
-        Some("arena") => Table::run((Arena::new(pool.clone()), pool), pages, base_bytes, threads),
-        Some("vec") => Table::run(rivals::Vecs { is_exact: false }, pages, base_bytes, threads),
-        Some("exact") => Table::run(rivals::Vecs { is_exact: true }, pages, base_bytes, threads),
-        Some("tlsf") => Table::run(rivals::Tlsf, pages, base_bytes, threads),
-        _ => panic!("the allocator is arena, vec, exact or tlsf"),
-    }
+    Table::run(pages, base_bytes, threads);
 }
