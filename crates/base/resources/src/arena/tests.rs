@@ -188,6 +188,10 @@ fn buffers_may_outlive_their_arena_which_goes_with_the_last_of_them() {
         drop(arena);
     });
     assert!(buffers.iter().zip(0..).all(|(buffer, number)| **buffer == [number as u8; 4100]));
+    // This frees one through a cache that is never used again.
+    CACHE.set(CACHES / 2);
+    buffers.pop();
+    CACHE.set(0);
     drop(buffers);
     assert_eq!(shared.strong_count(), 0);
 }
