@@ -67,6 +67,7 @@ and a *kept page* is a cached one.
 ## Memory and the disk
 
 - [The cache and the WAL own their memory](owned-memory.md)
+- [An arena for bases and tails](arena.md)
 - [Memory is charged before it is allocated](charging-memory.md)
 - [The heap is reused](reusing-the-heap.md)
 - [Who gets the memory](dividing-memory.md), and
