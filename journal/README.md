@@ -31,7 +31,8 @@ and a *kept page* is a cached one.
 - [Entries carry exact times](exact-times.md)
 - [Branches and restores copy nothing](branches.md)
 - [Backup and restore](backup-and-restore.md), and [how those tools are fenced](fencing-the-tools.md)
-- [Where a restored cluster's names begin](where-a-restored-cluster-begins.md)
+- [Where a restored cluster's names begin](where-a-restored-cluster-begins.md), and
+  [why its keys end in its id](eras.md)
 - [Upgrading a bucket to numbered indexes](upgrade.md)
 - [The object store verifies every upload](upload-checksums.md)
 - [Refusals, permissions and credentials](deploying.md)

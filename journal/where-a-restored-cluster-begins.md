@@ -34,3 +34,5 @@ A cluster that an earlier version restored already has names that begin at 1, an
 renumbered, since they hold inline layers that branches name by key. A cluster whose label was lost or
 damaged no longer knows its first generation. Backing such a cluster up and adopting that backup
 protects it.
+
+[Eras](eras.md) have since replaced this design.

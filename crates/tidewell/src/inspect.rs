@@ -8,7 +8,7 @@ use std::path::Path;
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
-use tidewell_index::{NamedObject, RootSummary, keys, summarize_chunk, summarize_root};
+use tidewell_index::{NamedObject, RootSummary, find_eras, keys, summarize_chunk, summarize_root};
 use tidewell_store::{Failure, Found, Operation, Request, Store, StoreOptions, Tries};
 use tidewell_types::Malformed;
 
@@ -96,6 +96,7 @@ fn inline_layer<'a>(root: &RootSummary, object: &'a [u8]) -> Option<&'a [u8]> {
 /// The object's bytes. If they cannot be decoded, the store holds them like that.
 async fn download(url: &str, key: &str) -> Result<Vec<u8>> {
     let store = Store::open(url, StoreOptions::new(fastrand::u64(..)))?;
+    find_eras(&store, url).await?;
     let request = Request::chore(Operation::Get, None, key, Tries::Few);
     let bytes = store.head(request).await?.bytes;
     let last_reply = Cell::default();

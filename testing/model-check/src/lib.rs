@@ -7,6 +7,7 @@
 pub mod ancestry;
 pub mod branches;
 pub mod election;
+pub mod eras;
 pub mod index;
 pub mod lapse;
 pub mod race;

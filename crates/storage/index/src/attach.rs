@@ -185,6 +185,8 @@ async fn read_base(
     if options.force.is_some() {
         stored = highest_lost_generation(indexes, &root.header, options.receipts, generation).await;
     }
+    // An object of a lower generation would get a former cluster's key.
+    let stored = stored.max(store.first_generation());
     if stored >= generation {
         return Err(AttachError::Superseded { stored });
     }

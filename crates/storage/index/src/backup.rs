@@ -6,6 +6,7 @@
 
 mod adopt;
 mod announcement;
+mod carry_over;
 mod error;
 mod lineage;
 pub(crate) mod manifest;
@@ -28,13 +29,15 @@ pub use self::adopt::{AdoptOptions, adopt, adopt_with};
 use self::announcement::check_writable;
 pub use self::error::BackupError;
 use self::manifest::{Entry, Manifest};
-pub use self::manifest::{backup_url, find_in_backup};
+pub use self::manifest::{backup_url, find_eras, find_in_backup};
 use self::needed::KeptObjects;
 pub(crate) use self::provenance::has_been_served;
 use self::tenant_copy::{Copied, Outcome, TenantCopy};
 pub use self::witness::{ConfirmedHead, Witness};
 use crate::keys;
-use crate::label::{LABELS, Label, LabelError, has_keys, label_as_backup, read_label};
+use crate::label::{
+    ERAS, LABELS, Label, LabelError, find_label, has_keys, label_as_backup, read_label,
+};
 use crate::name_key::list_names_by_any_key;
 
 const TENANTS_IN_FLIGHT: usize = 64;
@@ -114,9 +117,11 @@ impl Backup<'_> {
     pub async fn run(&self) -> Result<BackupReport, BackupError> {
         let started_unix_ms = self.to.unix_ms();
         let label = self.claim_destination().await?;
+        let eras = self.from.eras();
+        self.to.set_eras(eras.clone());
         let (cluster, series) = (Some(label.id), Some(label.series.unwrap_or_default()));
         let (earlier, number) = Manifest::read_with_next_number(self.to, self.to_url).await?;
-        let earlier = Manifest { number, cluster, series, ..earlier.unwrap_or_default() };
+        let earlier = Manifest { number, cluster, series, eras, ..earlier.unwrap_or_default() };
         let abandoned_uploads = self.to.list_uploads(None, keys::OBJECTS, Tries::Few).await;
 
         let mut manifest = Manifest { started_unix_ms, ..earlier.clone() };
@@ -157,7 +162,7 @@ impl Backup<'_> {
             false => Err(BackupError::OtherCluster { url: url.clone(), of }),
         };
         // A label that is lost, or is of an earlier version, is written again for the same series.
-        let (copied_cluster, series) = match read_label(self.to, self.to_url).await {
+        let (copied_cluster, series) = match find_label(self.to, self.to_url).await {
             Ok(label) => {
                 check_writable(&label, &url)?;
                 let series = match label.series {
@@ -176,7 +181,7 @@ impl Backup<'_> {
         };
         copied_cluster.map(check_cluster).transpose()?;
         // A cluster that has lost its label may still have that of the backup which it adopted.
-        if has_keys(self.to, keys::NAMES).await? {
+        if has_keys(self.to, keys::NAMES).await? || has_keys(self.to, ERAS).await? {
             return Err(BackupError::InUse { url });
         }
         self.to.probe().await?;
@@ -189,10 +194,10 @@ impl Backup<'_> {
     async fn copy_tenants(
         &self,
         kept: &KeptObjects<'_>,
-        Manifest { entries, replaced, other_names, .. }: &mut Manifest,
+        Manifest { entries, replaced, .. }: &mut Manifest,
     ) -> Result<BackupReport, BackupError> {
         let mut names = list_names_by_any_key(self.from).await?;
-        names.extend(entries.keys().chain(other_names.keys()).cloned());
+        names.extend(entries.keys().cloned());
         if let Some(witness) = self.witness {
             names.extend(witness.tenants().await);
         }
@@ -205,11 +210,7 @@ impl Backup<'_> {
         let mut copies = stream::iter(jobs).map(copy).buffer_unordered(TENANTS_IN_FLIGHT);
 
         let mut report = BackupReport::default();
-        while let Some((name, (outcome, reached))) = copies.next().await {
-            let reached = other_names.remove(name).map_or(reached, |it| it.max(reached));
-            if !matches!(outcome, Outcome::Copied(_)) {
-                other_names.insert(name.clone(), reached);
-            }
+        while let Some((name, outcome)) = copies.next().await {
             match outcome {
                 Outcome::Copied(Copied { entry, is_another_tenant }) => {
                     let former = entries.insert(name.clone(), entry).filter(|_| is_another_tenant);
@@ -254,6 +255,7 @@ fn lies_among_keys_of(inner: &str, outer: &str) -> bool {
         keys::HEAT,
         keys::REVOKED,
         LABELS,
+        ERAS,
         keys::MANIFESTS,
         keys::ANNOUNCED,
     ];

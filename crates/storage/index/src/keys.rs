@@ -28,6 +28,17 @@ pub const WRITTEN_AND_DELETED: [&str; 4] = [INDEXES, OBJECTS, HEAT, REVOKED];
 /// What the key of every chunk ends with.
 pub const CHUNK_SUFFIX: &str = ".chunk";
 
+/// The key of a label, a manifest or a record of eras. The newest sorts first.
+pub(crate) fn numbered(prefix: &str, number: u64) -> String {
+    format!("{prefix}{:016x}", u64::MAX - number)
+}
+
+/// The number in such a key. `None` for any other key.
+pub(crate) fn number_in(prefix: &str, key: &str) -> Option<u64> {
+    let number = u64::MAX - u64::from_str_radix(key.strip_prefix(prefix)?, 16).ok()?;
+    (numbered(prefix, number) == key && number < u64::MAX).then_some(number)
+}
+
 /// What the keys of all indexes of a name start with.
 pub fn indexes_of(tenant: &TenantName) -> String {
     format!("{INDEXES}{tenant}/")

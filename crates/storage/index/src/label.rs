@@ -7,19 +7,21 @@
 
 mod adoption;
 mod endpoint;
+mod eras;
 mod error;
 mod format;
 
 use tidewell_store::{
-    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+    Condition, Eras, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
 };
 use tidewell_types::{ClusterId, Generation, Malformed, Nonce};
 
-pub use self::adoption::adopt_label;
-pub(crate) use self::adoption::{Succession, UNSEEN_GENERATIONS};
+pub(crate) use self::adoption::Succession;
 pub use self::endpoint::{add_endpoint, remove_endpoint, reset_endpoints};
+pub(crate) use self::eras::{ERAS, decode_eras, encode_eras};
 pub use self::error::LabelError;
 pub(crate) use self::format::Fields;
+use crate::attach::FORCED_GENERATION_ROOM;
 use crate::keys;
 
 /// What the key of every label starts with.
@@ -45,7 +47,7 @@ pub struct Label {
     /// Whether the bucket is a backup of that cluster and URL, on which no server may run.
     #[serde(skip)]
     pub is_backup: bool,
-    /// Set in a backup whose adoption has begun. It identifies that run of the adoption.
+    /// Set while the bucket is being adopted. It identifies that run of the adoption.
     #[serde(skip)]
     pub claim: Option<Nonce>,
     /// Tells a backup from the others that have been in its prefix. Earlier versions wrote none.
@@ -54,10 +56,9 @@ pub struct Label {
     /// A former cluster may have used the generations up to this one, so no attach uses them again.
     #[serde(skip)]
     pub generation_floor: Generation,
-    /// The generation at which the cluster was restored from a backup, or else 0. A name whose keys
-    /// are all of lower generations is the former cluster's, and counts as unused (rule 17).
+    /// They say which keys are the cluster's (rule 17). A backup has them in its manifest instead.
     #[serde(skip)]
-    pub first_generation: Generation,
+    pub eras: Eras,
     /// The version that made the id. Versions before 0.2.0 did not record it.
     #[serde(skip)]
     pub made_by: Option<String>,
@@ -75,7 +76,7 @@ pub struct Membership<'a> {
 }
 
 impl Label {
-    /// A label with a new id, which permits only the endpoint of `store`.
+    /// A label with a new id, which has the eras of `store` and permits only its endpoint.
     fn new(store: &Store, url: &str, name: Option<&str>) -> Label {
         Label {
             id: ClusterId(store.nonce()),
@@ -86,14 +87,22 @@ impl Label {
             claim: None,
             series: None,
             generation_floor: Generation(0),
-            first_generation: Generation(0),
+            eras: Eras::default(),
             made_by: Some(env!("CARGO_PKG_VERSION").to_owned()),
         }
+        .with_eras(store.eras())
+    }
+
+    fn with_eras(self, eras: Eras) -> Label {
+        // A name may lose every index and receipt. A forced attach then knows only the floor.
+        let least =
+            eras.0.last().map_or(0, |era| era.first.0.saturating_add(FORCED_GENERATION_ROOM));
+        Label { generation_floor: self.generation_floor.max(Generation(least)), eras, ..self }
     }
 
     /// The same label for a backup, in which the manifest alone says which indexes count.
     fn for_backup(self) -> Label {
-        Label { is_backup: true, first_generation: Generation(0), ..self }
+        Label { is_backup: true, eras: Eras::default(), ..self }
     }
 
     /// Whether `url` is the cluster's bucket, or for a backup the bucket that it copies.
@@ -101,10 +110,14 @@ impl Label {
         self.url == normal_url(url)
     }
 
-    /// Fails if the label was written for another bucket than `url`, as in a copy or a backup.
+    /// Fails if the label was written for another bucket than `url`, as in a copy or a backup, or
+    /// if an adoption is under way.
     pub fn check_url(&self, url: &str) -> Result<(), LabelError> {
         if self.is_backup {
             return Err(LabelError::Backup { url: url.to_owned(), original: self.url.clone() });
+        }
+        if self.claim.is_some() {
+            return Err(LabelError::Claimed { url: url.to_owned() });
         }
         if self.has_url(url) {
             return Ok(());
@@ -174,8 +187,24 @@ async fn copy_first_label(store: &Store) -> Result<(), LabelError> {
 }
 
 /// Reads the label that is in force in the bucket at `url`. If there is none, the error says which
-/// command makes one.
+/// command makes one. Even then it gives `store` the bucket's eras, by which that finds the heads.
 pub async fn read_label(store: &Store, url: &str) -> Result<Label, LabelError> {
+    apply_eras(store, find_label(store, url).await).await
+}
+
+/// Gives `store` the eras of a bucket in which `found` is in force, and returns `found` with them.
+async fn apply_eras(store: &Store, found: Result<Label, LabelError>) -> Result<Label, LabelError> {
+    let labelled = match &found {
+        Ok(label) => label.eras.clone(),
+        Err(LabelError::Unavailable(_) | LabelError::LaterFormat { .. }) => return found,
+        Err(_) => Eras::default(),
+    };
+    store.set_eras(eras::read_eras(store, labelled).await?);
+    found.map(|label| if label.is_backup { label } else { label.with_eras(store.eras()) })
+}
+
+/// As [`read_label`], but it leaves the eras of `store` as they are.
+pub(crate) async fn find_label(store: &Store, url: &str) -> Result<Label, LabelError> {
     match read_newest(store).await? {
         Some(newest) => newest.into_label(url),
         None => Err(why_unlabelled(store, url).await?),
@@ -239,7 +268,7 @@ pub(crate) async fn label_as_backup(
     if must_move {
         store.delete(None, &[key_of(1)]).await;
     }
-    read_label(store, url).await
+    find_label(store, url).await
 }
 
 /// The series in a backup's own label, whichever label is in force. It is zero if that label names
@@ -277,19 +306,19 @@ impl Newest {
     }
 }
 
-/// It also tells `store` where the cluster began, so all who have read the label find the same heads.
 async fn read_newest(store: &Store) -> Result<Option<Newest>, ReadError> {
-    let listed = store.list(None, LABELS, Tries::Many).await;
-    let listed = listed.map_err(|why| ReadError::unavailable(LABELS, why))?;
-    let Some(number) = listed.iter().filter_map(|object| number_in(&object.key)).max() else {
-        return Ok(None);
-    };
-    let vanished = || ReadError::unavailable(&key_of(number), "it is listed, but not found");
-    let newest = read_number(store, number).await?.ok_or_else(vanished)?;
-    if let Ok(label) = &newest.label {
-        store.set_first_generation(label.first_generation);
-    }
-    Ok(Some(newest))
+    let Some(number) = newest_number(store, LABELS).await? else { return Ok(None) };
+    read_number(store, number).await?.ok_or_else(|| vanished(&key_of(number))).map(Some)
+}
+
+async fn newest_number(store: &Store, prefix: &str) -> Result<Option<u64>, ReadError> {
+    let listed = store.list(None, prefix, Tries::Many).await;
+    let listed = listed.map_err(|why| ReadError::unavailable(prefix, why))?;
+    Ok(listed.iter().filter_map(|object| keys::number_in(prefix, &object.key)).max())
+}
+
+fn vanished(key: &str) -> ReadError {
+    ReadError::unavailable(key, "it is listed, but not found")
 }
 
 async fn read_number(store: &Store, number: u64) -> Result<Option<Newest>, ReadError> {
@@ -367,14 +396,8 @@ pub(crate) async fn has_keys(store: &Store, prefix: &str) -> Result<bool, ReadEr
     Ok(!page.map_err(|why| ReadError::unavailable(prefix, why))?.0.is_empty())
 }
 
-/// The number is inverted, so that a listing shows the newest label first.
 fn key_of(number: u64) -> String {
-    format!("{LABELS}{:016x}", u64::MAX - number)
-}
-
-fn number_in(key: &str) -> Option<u64> {
-    let number = u64::MAX - u64::from_str_radix(key.strip_prefix(LABELS)?, 16).ok()?;
-    (key_of(number) == key && number < u64::MAX).then_some(number)
+    keys::numbered(LABELS, number)
 }
 
 fn normal_url(url: &str) -> &str {

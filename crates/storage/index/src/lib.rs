@@ -47,7 +47,7 @@ mod upload;
 pub use attach::{AttachError, AttachOptions, Attached, Force, attach};
 pub use backup::{
     AdoptOptions, Backup, BackupError, BackupProgress, BackupReport, ConfirmedHead, Pinner,
-    ReplacedTenant, Witness, adopt, adopt_with, backup_url, find_in_backup,
+    ReplacedTenant, Witness, adopt, adopt_with, backup_url, find_eras, find_in_backup,
 };
 pub use borrowers::write_borrower_key;
 pub use change::{ChangeError, DEFAULT_GRACE, TenantChange};
@@ -63,7 +63,7 @@ pub use index::{
     TooManyRetired, TopDeltas, summarize_chunk, summarize_root,
 };
 pub use label::{
-    Label, LabelError, Membership, add_endpoint, adopt_label, check_label, init_label, read_label,
+    Label, LabelError, Membership, add_endpoint, check_label, init_label, read_label,
     remove_endpoint, reset_endpoints,
 };
 pub use ledger::{Names, NewObject};

@@ -140,6 +140,7 @@ pub async fn scrub_backup(
     progress: impl FnMut(usize, usize),
 ) -> Result<ScrubReport, BackupError> {
     let manifest = Manifest::read_required(store, url).await?;
+    let store = &store.with_eras(manifest.eras.clone());
     let mut names = Vec::from_iter(manifest.copies().map(|(name, it)| (name.clone(), Some(*it))));
     if let Some(tenant) = &options.tenant {
         names.retain(|(name, _)| name == tenant);

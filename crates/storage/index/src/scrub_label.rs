@@ -17,12 +17,18 @@ pub async fn scrub_with_label(
     let label = read_label(store, url).await;
     let may_be_backup = match &label {
         Ok(label) => label.is_backup,
-        Err(error @ (LabelError::Unavailable(_) | LabelError::Empty { .. })) => {
+        Err(
+            error @ (LabelError::Unavailable(_)
+            | LabelError::Empty { .. }
+            | LabelError::DamagedEras { .. }),
+        ) => {
             return Err(error.clone().into());
         }
         Err(_) => has_keys(store, keys::MANIFESTS).await?,
     };
-    let is_backup = may_be_backup && !has_been_served(store, url).await?;
+    let is_backup = may_be_backup
+        && store.eras().last_cluster().is_none()
+        && !has_been_served(store, url).await?;
     let mut report = match is_backup {
         true => scrub_backup(store, url, options, progress).await?,
         false => scrub(store, options, progress).await?,

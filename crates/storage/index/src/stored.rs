@@ -71,9 +71,9 @@ impl<'a> Indexes<'a> {
     pub(crate) fn unused(self) -> Root {
         Root::empty(Header {
             number: self.first_number() - 1,
-            // The former cluster may have used the name after its backup. This generation is a time.
+            // The former cluster may have used the name after its backup.
             succession: Succession {
-                deleted_unix_ms: self.store.first_generation().0,
+                deleted_unix_ms: self.store.restored_unix_ms(),
                 ..Succession::default()
             },
             ..Header::unused(self.tenant.clone())

@@ -3,7 +3,7 @@
 //! A retry sends the same request. Whoever wants to send a different one starts over.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::bucket::{Bucket, Failure};
+use crate::eras::{EraBucket, Eras};
 use crate::hedge::Hedging;
 use crate::link::{Link, Request, Slot, Tries};
 use crate::metrics::{Metrics, Operation};
@@ -36,10 +37,9 @@ const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
 /// One process's access to the store. Clones share the same limits.
 #[derive(Clone)]
-pub struct Store(pub(crate) Arc<Shared>);
+pub struct Store(pub(crate) Arc<Shared>, Arc<EraBucket>);
 
 pub(crate) struct Shared {
-    pub(crate) bucket: Arc<dyn Bucket>,
     pub(crate) options: StoreOptions,
     pub(crate) link: Link,
     pub(crate) turns: Turns,
@@ -56,7 +56,6 @@ pub(crate) struct Shared {
     pub(crate) hedging: Mutex<Hedging>,
     pub(crate) metrics: Metrics,
     pins: Pins,
-    first_generation: AtomicU64,
     request_counts: RequestCounts,
     /// One permit for each byte of [`StoreOptions::copy_memory_bytes`].
     copy_memory: Semaphore,
@@ -95,8 +94,7 @@ impl Store {
 
     /// Reaches any bucket.
     pub fn new(bucket: Arc<dyn Bucket>, options: StoreOptions) -> Store {
-        Store(Arc::new(Shared {
-            bucket,
+        let shared = Arc::new(Shared {
             link: Link::new(&options),
             turns: Turns::default(),
             upload_turns: Turns::default(),
@@ -110,12 +108,12 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
-            first_generation: AtomicU64::new(0),
             request_counts: RequestCounts::default(),
             copy_memory: Semaphore::new(options.copy_memory_bytes as usize),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
-        }))
+        });
+        Store(shared, Arc::new(EraBucket { whole: bucket, eras: Default::default() }))
     }
 
     /// Adds the `store_*` metrics.
@@ -160,7 +158,7 @@ impl Store {
 
     /// As [`Bucket::endpoint`].
     pub fn endpoint(&self) -> Option<&str> {
-        self.0.bucket.endpoint()
+        self.bucket().endpoint()
     }
 
     /// The local wall clock, in Unix milliseconds.
@@ -175,7 +173,7 @@ impl Store {
 
     /// The bucket, for making the requests that are given to [`Store::send`].
     pub fn bucket(&self) -> &dyn Bucket {
-        &*self.0.bucket
+        &*self.1
     }
 
     /// The dropped layers that readers in this process still hold.
@@ -183,15 +181,32 @@ impl Store {
         &self.0.pins
     }
 
-    /// The generation with which the bucket's cluster began, if that cluster was restored from a
-    /// backup. It is 0 otherwise, and until the bucket's label has been read.
-    pub fn first_generation(&self) -> Generation {
-        Generation(self.0.first_generation.load(Ordering::Acquire))
+    /// The eras by which it finds indexes and layers. There are none until the label has been read.
+    pub fn eras(&self) -> Eras {
+        self.1.eras.read().clone()
     }
 
-    /// Records what the label says of [`Store::first_generation`].
-    pub fn set_first_generation(&self, generation: Generation) {
-        self.0.first_generation.store(generation.0, Ordering::Release);
+    /// As [`Eras::first_generation`].
+    pub fn first_generation(&self) -> Generation {
+        self.1.eras.read().first_generation()
+    }
+
+    /// When the bucket was last restored from a backup, or else 0.
+    pub fn restored_unix_ms(&self) -> u64 {
+        self.1.eras.read().0.last().map_or(0, |era| era.restored_unix_ms)
+    }
+
+    /// Changes the eras of this store and its clones.
+    pub fn set_eras(&self, eras: Eras) {
+        *self.1.eras.write() = eras;
+    }
+
+    /// The same bucket, within the same limits, as a cluster with other eras sees it.
+    pub fn with_eras(&self, eras: Eras) -> Store {
+        Store(
+            self.0.clone(),
+            Arc::new(EraBucket { whole: self.1.whole.clone(), eras: eras.into() }),
+        )
     }
 
     /// Waits until a copy to this store may hold `bytes`. One that needs all the memory runs alone.

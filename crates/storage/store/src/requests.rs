@@ -234,12 +234,13 @@ impl Store {
         self.list_page_as(Request::chore(Operation::List, tenant, prefix, tries), after, None).await
     }
 
-    /// As [`Store::list_page`], in any lane and with a limit. The request's key is the prefix.
+    /// As [`Store::list_page`], in any lane and with a limit on the first request. The request's key is
+    /// the prefix.
     pub async fn list_page_as(
         &self,
         request: Request<'_>,
         after: Option<&str>,
-        most_keys: Option<usize>,
+        mut most_keys: Option<usize>,
     ) -> Result<(Vec<Listed>, bool), Failure> {
         let (prefix, mut token) = (request.key, None);
         loop {
@@ -256,7 +257,8 @@ impl Store {
             if !page.is_empty() || next.is_none() {
                 return Ok((page, next.is_some()));
             }
-            token = next;
+            // Thousands of another cluster's keys may come first.
+            (token, most_keys) = (next, None);
         }
     }
 

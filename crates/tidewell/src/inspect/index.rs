@@ -5,9 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
-use tidewell_index::{
-    LabelError, NamedObject, RetiredFor, RootSummary, keys, read_head, read_label,
-};
+use tidewell_index::{NamedObject, RetiredFor, RootSummary, find_eras, keys, read_head};
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_store::{Store, StoreOptions};
 use tidewell_types::{Lsn, PageNo, TenantName};
@@ -30,10 +28,7 @@ struct Row {
 
 pub async fn print_whole(url: &str, tenant: &TenantName, format: Format) -> Result<()> {
     let store = Store::open(url, StoreOptions::new(fastrand::u64(..)))?;
-    // The label says which indexes count, but a bucket without one can be inspected too.
-    if let Err(why @ LabelError::Unavailable(_)) = read_label(&store, url).await {
-        return Err(why.into());
-    }
+    find_eras(&store, url).await?;
     let index = read_head(&store, tenant).await?;
     let root = index.summary();
     let map = index.map();

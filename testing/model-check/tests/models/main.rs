@@ -3,6 +3,7 @@
 mod ancestry;
 mod branches;
 mod election;
+mod eras;
 mod index;
 mod lapse;
 mod race;

@@ -1,37 +1,37 @@
 //! Makes a backup, or any other copy of a bucket, the bucket of a new cluster.
 //!
-//! A bucket in which a server has written only gets a new label, whatever its old label says. For a
-//! backup, each name is first set to its copy in the newest manifest:
+//! The new cluster begins an era, so no other cluster has the keys that it writes (rule 17):
 //!
-//! 1. Claim the label, which stops backups and earlier adoptions.
-//! 2. Choose each name's place, above all that the backup holds or has announced.
-//! 3. Check the claim. No place then depends on what a later adoption or its cluster has written.
-//! 4. Create a released attach index at each place. If this is late, it lands below a later run's.
-//! 5. Create the label that directly follows the claim.
+//! 1. Claim the label, which stops servers, backups and earlier adoptions.
+//! 2. Create each name's first index in the new era. In a backup, it continues the copy in the newest
+//!    manifest. In a bucket that has been a cluster's, it continues the head, whatever the label says.
+//! 3. Record the era. Until then, nobody else can see those indexes.
+//! 4. Write the name keys, and the label that directly follows the claim.
 //!
-//! No server starts before step 5, so a run may be paused or killed at any step, and repeated.
+//! No server starts before the end of step 4, so a run may be paused or killed at any step. A repeat
+//! after step 3 finds a cluster's bucket, and begins another era.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer::Layer;
-use tidewell_store::{Found, ReadError, Store, Tries};
-use tidewell_types::{Generation, Incarnation, IndexState, Nonce, TenantName};
+use tidewell_store::{Found, NUMBERS_PER_GENERATION, Store, Tries};
+use tidewell_types::{Generation, Incarnation, IndexState, Malformed, Nonce, TenantName};
 
 use super::BackupError;
-use super::announcement::read_announced;
+use super::carry_over::carry_heads_over;
 use super::manifest::{Entry, Manifest};
-use super::provenance::{find_servers_head, has_been_served, keep_copied_heads};
-use crate::attach::FORCED_GENERATION_ROOM;
+use super::provenance::{check_copied_heads, find_servers_head, has_been_served};
 use crate::borrowers::write_borrower_key;
 use crate::errors::{Corruption, IndexError};
-use crate::index::{Borrower, Header, Root, first_number_after_loss};
+use crate::index::{Borrower, Header, Root};
 use crate::keys;
-use crate::label::{self, Label, LabelError, Succession, UNSEEN_GENERATIONS, has_keys};
+use crate::label::{self, Label, LabelError, Succession, has_keys};
 use crate::name_key::list_names_by_any_key;
 use crate::stored::Indexes;
 
 pub(super) const NAMES_IN_FLIGHT: usize = 128;
+const NOT_AS_WRITTEN: Malformed = Malformed("the store holds other bytes than the adoption sent");
 
 /// What an operator has told an adoption.
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,6 +71,7 @@ pub async fn adopt_with(
     let has_manifests = has_keys(store, keys::MANIFESTS).await?;
     let may_be_backup = match &succession.former {
         Ok(label) if label.is_backup => true,
+        Ok(label) if label.claim.is_some() => false,
         // This is a backup that was copied to a labelled prefix, or a cluster without its name keys.
         Ok(_) => has_manifests && !has_keys(store, keys::NAMES).await?,
         Err(LabelError::UnlabelledBackup { .. }) => true,
@@ -78,113 +79,143 @@ pub async fn adopt_with(
         Err(LabelError::Unlabelled { .. }) if has_manifests => true,
         Err(error) => return Err(error.clone().into()),
     };
-    if may_be_backup
+    let is_backup = may_be_backup
+        && store.eras().last_cluster().is_none()
         && !has_been_served(store, url).await?
-        && find_servers_head(store, url, succession.former.as_ref().ok()).await?.is_none()
-    {
-        Box::pin(Adoption { store, url, given_up }.apply_manifest(&mut succession)).await?;
-    } else if has_manifests {
-        keep_copied_heads(store, url).await?;
-    }
+        && find_servers_head(store, url, succession.former.as_ref().ok()).await?.is_none();
+    let (next, names) = if is_backup {
+        Box::pin(apply_manifest(store, url, given_up, &mut succession)).await?
+    } else {
+        if has_manifests {
+            check_copied_heads(store, url).await?;
+        }
+        Box::pin(carry_heads_over(store, &mut succession)).await?
+    };
+    succession.begin_era(&next).await?;
+    let write_key = |tenant: TenantName| async move {
+        let written =
+            Indexes { store, tenant: &tenant, tries: Tries::Many }.replace_lost_name_key();
+        written.await.map_err(|why| LabelError::NotWritten { key: keys::name(&tenant), why })
+    };
+    stream::iter(names).map(Ok).try_for_each_concurrent(NAMES_IN_FLIGHT, write_key).await?;
     Ok(succession.finish(name).await?)
 }
 
-/// The generation and the number of the index with which a name begins in the new cluster.
-#[derive(Clone, Copy)]
-struct Place {
-    generation: Generation,
-    number: u64,
+/// Takes steps 1 and 2 in a backup. Returns the bucket as the new cluster sees it, and its names.
+async fn apply_manifest(
+    store: &Store,
+    url: &str,
+    given_up: &[TenantName],
+    succession: &mut Succession<'_>,
+) -> Result<(Store, BTreeSet<TenantName>), BackupError> {
+    // A backup that is refused stays unclaimed, so that the next run can repair it.
+    let checked = Manifest::read_required(store, url).await?;
+    let former = &store.with_eras(checked.eras.clone());
+    let adoption = Adoption { store: former, given_up };
+    let mut survey = adoption.survey(&checked).await?;
+    store.probe().await?;
+    succession.claim(true).await?;
+    let manifest = Manifest::read_required(store, url).await?;
+    if manifest != checked {
+        former.set_eras(manifest.eras.clone());
+        survey = adoption.survey(&manifest).await?;
+    }
+
+    // Every name gets an index, so that a sweep removes whatever else the backup has under it.
+    let mut names = list_names_by_any_key(former).await?;
+    names.extend(manifest.entries.keys().chain(survey.borrowers.keys()).cloned());
+    // Servers check the label only as they start, so an empty cluster may have been running.
+    if has_been_served(store, url).await? {
+        return Err(succession.overtaken().into());
+    }
+    succession.check_claim().await?;
+
+    let now_ms = store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
+    let next = succession.next_era(former, survey.highest, now_ms);
+    let create = |tenant| {
+        let borrowers = survey.borrowers.get(tenant).cloned().unwrap_or_default();
+        adoption.create_index(&next, tenant, manifest.entries.get(tenant), borrowers)
+    };
+    let creations = stream::iter(Vec::from_iter(names.iter().map(create)));
+    creations.buffer_unordered(NAMES_IN_FLIGHT).try_collect::<()>().await?;
+    Ok((next, names))
 }
 
-type Borrowers = BTreeMap<TenantName, Vec<Borrower>>;
+/// The lowest generation whose era would hold an index of this number.
+pub(super) fn generation_above(number: u64) -> Generation {
+    Generation(number / NUMBERS_PER_GENERATION + 1)
+}
+
+/// Stores an index unless another has taken its key, and returns whether it is stored.
+/// Unlike a server's write, this one gives up in an outage, since somebody is waiting.
+pub(super) async fn create_root(store: &Store, root: &Root) -> Result<bool, BackupError> {
+    let Root { header, .. } = root;
+    let indexes = Indexes { store, tenant: header.tenant(), tries: Tries::Many };
+    Ok(label::create(store, &header.key(), root.encode().into()).await?
+        || matches!(indexes.read(header.number).await?, Found::Whole(_, it) if it.header == *header))
+}
+
+/// Stores a name's first index in the era that `next` ends with.
+pub(super) async fn create_first_root(next: &Store, root: &Root) -> Result<(), BackupError> {
+    match create_root(next, root).await? {
+        true => Ok(()),
+        false => Err(Corruption { key: root.header.key(), why: NOT_AS_WRITTEN }.into()),
+    }
+}
+
+/// What the indexes in a manifest name.
+#[derive(Default)]
+struct Survey {
+    /// The borrowers of each name.
+    borrowers: BTreeMap<TenantName, Vec<Borrower>>,
+    /// No era that begins above this holds any of those indexes, or their objects.
+    highest: Generation,
+}
 
 #[derive(Clone, Copy)]
 struct Adoption<'a> {
+    /// The backup, with the eras of its manifest.
     store: &'a Store,
-    url: &'a str,
     given_up: &'a [TenantName],
 }
 
 impl<'a> Adoption<'a> {
-    /// Takes steps 1 to 4.
-    async fn apply_manifest(self, succession: &mut Succession<'_>) -> Result<(), BackupError> {
-        let Adoption { store, url, .. } = self;
-        // A backup that is refused stays unclaimed, so that the next run can repair it.
-        let checked = Manifest::read_required(store, url).await?;
-        let mut borrowers = self.find_borrowers(&checked).await?;
-        store.probe().await?;
-        succession.claim().await?;
-        let manifest = Manifest::read_required(store, url).await?;
-        if manifest != checked {
-            borrowers = self.find_borrowers(&manifest).await?;
-        }
-
-        let announced = read_announced(store).await?;
-        let mut names = list_names_by_any_key(store).await?;
-        names.extend(
-            manifest.entries.keys().chain(borrowers.keys()).chain(announced.keys()).cloned(),
-        );
-        names.extend(manifest.other_names.keys().cloned());
-        let floor = succession.generation_floor;
-        let choose = |tenant| {
-            let copied = manifest.entries.get(tenant).map(|entry| entry.receipt.generation);
-            let reached = announced.get(tenant).max(manifest.other_names.get(tenant));
-            self.choose_place(tenant, reached.copied().max(copied), floor)
-        };
-        let choices = stream::iter(Vec::from_iter(names.iter().map(choose)));
-        let places: Vec<_> = choices.buffered(NAMES_IN_FLIGHT).try_collect().await?;
-        // Servers check the label only as they start, so an empty cluster may have been running.
-        if has_been_served(store, url).await? {
-            return Err(succession.overtaken().into());
-        }
-        succession.check_claim().await?;
-
-        let create = |(tenant, &place)| {
-            let borrowers = borrowers.get(tenant).cloned().unwrap_or_default();
-            self.create_index(tenant, manifest.entries.get(tenant), borrowers, place)
-        };
-        let creations = stream::iter(names.iter().zip(&places)).map(create);
-        if !creations.buffer_unordered(NAMES_IN_FLIGHT).try_all(std::future::ready).await? {
-            return Err(succession.overtaken().into());
-        }
-        // A later backup of the former cluster may have names that this one lacks.
-        succession.first_generation = floor;
-        // A name may lose every index and receipt. A forced attach then knows only the floor.
-        let highest = places.iter().map(|it| it.generation).fold(floor, Ord::max);
-        succession.generation_floor = Generation(highest.0.saturating_add(FORCED_GENERATION_ROOM));
-        Ok(())
-    }
-
     fn indexes(self, tenant: &'a TenantName) -> Indexes<'a> {
         Indexes { store: self.store, tenant, tries: Tries::Many }
     }
 
-    /// The borrowers of each name. The heads were copied at different times, and a deleted parent's was
-    /// not copied at all, so their own lists prove nothing. Each branch is listed by every ancestor whose
-    /// layers it names.
-    async fn find_borrowers(self, manifest: &Manifest) -> Result<Borrowers, BackupError> {
+    /// The heads were copied at different times, and a deleted parent's was not copied at all, so their
+    /// own lists of borrowers prove nothing. Each branch is listed by every ancestor whose layers it names.
+    async fn survey(self, manifest: &Manifest) -> Result<Survey, BackupError> {
         let find = |(tenant, entry)| self.find_lenders(tenant, entry);
         let finds = Vec::from_iter(manifest.entries.iter().map(find));
         let found: Vec<_> = stream::iter(finds).buffered(NAMES_IN_FLIGHT).try_collect().await?;
-        let mut borrowers = Borrowers::new();
-        for borrower in found.into_iter().flatten() {
-            borrowers.entry(borrower.lender.tenant.clone()).or_default().push(borrower);
+        let mut survey = Survey::default();
+        for (borrowers, highest) in found {
+            survey.highest = survey.highest.max(highest);
+            for borrower in borrowers {
+                survey.borrowers.entry(borrower.lender.tenant.clone()).or_default().push(borrower);
+            }
         }
-        Ok(borrowers)
+        Ok(survey)
     }
 
     /// It reads the chunks of every tenant, so that none is found damaged only after the adoption.
+    /// It also returns the tenant's part of [`Survey::highest`].
     async fn find_lenders(
         self,
         tenant: &TenantName,
         entry: &Entry,
-    ) -> Result<Vec<Borrower>, BackupError> {
+    ) -> Result<(Vec<Borrower>, Generation), BackupError> {
+        let mut highest = entry.receipt.generation.max(generation_above(entry.receipt.number));
         let root = self.read_copy(tenant, Some(entry)).await?;
         let child = root.header.namespace.clone();
         // The parent always lists it, so that a damaged chunk stops that parent's sweeps.
         let mut lenders = vec![child.clone()];
         lenders.extend(root.header.source.iter().map(|source| source.namespace.clone()));
         let note = |layer: &Layer| {
+            let inline = keys::parse_index(&layer.key()).map_or(0, |(_, number)| number);
+            highest = highest.max(layer.object.generation).max(generation_above(inline));
             if !lenders.contains(&layer.object.namespace) {
                 lenders.push(layer.object.namespace.clone());
             }
@@ -193,7 +224,8 @@ impl<'a> Adoption<'a> {
             Err(IndexError::Corrupt(damage)) => self.give_up(tenant, damage)?,
             visited => visited?,
         }
-        Ok(lenders.drain(1..).map(|lender| Borrower { lender, child: child.clone() }).collect())
+        let borrowers = lenders.drain(1..).map(|lender| Borrower { lender, child: child.clone() });
+        Ok((borrowers.collect(), highest))
     }
 
     /// The root that a name is to continue from.
@@ -223,33 +255,16 @@ impl<'a> Adoption<'a> {
         }
     }
 
-    /// Its inputs only rise, so a later run never chooses a lower place than an earlier one.
-    async fn choose_place(
-        self,
-        tenant: &TenantName,
-        recorded: Option<Generation>,
-        floor: Generation,
-    ) -> Result<Place, ReadError> {
-        let indexes = self.indexes(tenant);
-        let (head, newest_object) = tokio::try_join!(biased; Box::pin(indexes.read_head(None)), Box::pin(indexes.newest_object()))?;
-        let next_number = head.as_ref().map_or(1, |head| head.number.saturating_add(1));
-        let stored = head.and_then(|head| Some(head.root.ok()?.header.generation));
-        let recorded = recorded.map(|it| Generation(it.0.saturating_add(UNSEEN_GENERATIONS)));
-        let stored = stored.max(newest_object).max(recorded).unwrap_or_default();
-        let generation = floor.max(Generation(stored.0.saturating_add(1)));
-        Ok(Place { generation, number: next_number.max(first_number_after_loss(generation)) })
-    }
-
-    /// Returns false if another run has taken the place.
     async fn create_index(
         self,
+        next: &Store,
         tenant: &TenantName,
         entry: Option<&Entry>,
         borrowers: Vec<Borrower>,
-        Place { generation, number }: Place,
-    ) -> Result<bool, BackupError> {
-        let (store, indexes) = (self.store, self.indexes(tenant));
+    ) -> Result<(), BackupError> {
+        let (store, generation) = (self.store, next.first_generation());
         let Root { header: copied, chunks, top } = self.read_copy(tenant, entry).await?;
+        let number = Indexes { store: next, ..self.indexes(tenant) }.first_number();
         let base = Header { number: number - 1, ..Header::unused(tenant.clone()) };
         // The former cluster's clients and delayed requests name another incarnation or version.
         let mut header = Header {
@@ -263,19 +278,11 @@ impl<'a> Adoption<'a> {
         };
         if header.state == IndexState::Tombstone {
             // The former cluster may have had a tenant of this name until now.
-            header.succession.deleted_unix_ms =
-                store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
+            header.succession.deleted_unix_ms = next.restored_unix_ms();
         }
         let write_key = |borrower| write_borrower_key(store, borrower);
         stream::iter(&borrowers).for_each_concurrent(NAMES_IN_FLIGHT, write_key).await;
         header.add_borrowers(borrowers);
-        let root = Root { header, chunks, top };
-        // Unlike a server's write, this one gives up in an outage, since somebody is waiting.
-        let is_stored = label::create(store, &root.header.key(), root.encode().into()).await?
-            || matches!(indexes.read(number).await?, Found::Whole(_, it) if it.header == root.header);
-        if is_stored {
-            indexes.mark_name_as_indexed().await;
-        }
-        Ok(is_stored)
+        create_first_root(next, &Root { header, chunks, top }).await
     }
 }

@@ -1,9 +1,7 @@
-//! Keeps a backup that is still running from harming the cluster that adopts its destination.
+//! Records what a run may have copied, even if it never writes its manifest.
 //!
 //! A run *announces* a name and a generation, then checks the label, and only then writes keys of that
-//! generation. An adoption claims the label, then reads the announcements, and starts each name above
-//! them. So either the run sees the claim and stops, or all that it may yet write lies below the new
-//! cluster's keys, however long it is paused.
+//! generation. So a head that is above all announcements was written by a server.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +11,7 @@ use tidewell_types::{Generation, Nonce, TenantName};
 
 use super::BackupError;
 use crate::keys::ANNOUNCED;
-use crate::label::{Label, read_label};
+use crate::label::{Label, find_label};
 
 /// Returns once the run may write the keys of these names, up to these generations.
 pub(super) async fn announce(
@@ -35,7 +33,7 @@ pub(super) async fn check_series(
     url: &str,
     series: Nonce,
 ) -> Result<(), BackupError> {
-    let label = read_label(store, url).await?;
+    let label = find_label(store, url).await?;
     check_writable(&label, url)?;
     match label.series.unwrap_or_default() == series {
         true => Ok(()),

@@ -6,20 +6,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tidewell_store::{Failure, Operation, ReadError, Store, Tries};
-use tidewell_types::{ClusterId, Generation, Lsn, Malformed, Nonce, Receipt, TenantName};
+use tidewell_store::{Eras, Failure, Operation, ReadError, Store, Tries};
+use tidewell_types::{ClusterId, Lsn, Malformed, Nonce, Receipt, TenantName};
 
 use super::BackupError;
 use super::announcement::check_series;
+use super::provenance::{has_been_served, read_manifest};
 use crate::errors::{Corruption, IndexError, Required};
 use crate::index::Root;
 use crate::keys::{self, MANIFESTS};
-use crate::label::{self, Fields, LabelError, read_backup_series, read_label};
+use crate::label::{
+    self, Fields, LabelError, decode_eras, encode_eras, find_label, read_backup_series, read_label,
+};
 use crate::stored::Indexes;
 
 /// What follows a backup's URL, together with the number of an index, to name one copy of a tenant.
 const COPY_SELECTOR: &str = "#index:";
 const FORMAT: u64 = 1;
+/// The format of a backup that has ids in its keys.
+const ADOPTED_FORMAT: u64 = 2;
 /// Enough for over a million tenants.
 const MOST_BYTES: u64 = 256 << 20;
 
@@ -36,9 +41,8 @@ pub(crate) struct Manifest {
     pub(crate) entries: BTreeMap<TenantName, Entry>,
     /// The deleted tenants whose names have been used again, oldest first for each name.
     pub(crate) replaced: Vec<(TenantName, Entry)>,
-    /// The source's names of which the run has copied no tenant, each with the generation that it
-    /// had reached. An older backup may have their keys, so an adoption starts them above those too.
-    pub(crate) other_names: BTreeMap<TenantName, Generation>,
+    /// Those of the cluster that was copied, which give the keys of its objects.
+    pub(crate) eras: Eras,
 }
 
 /// The newest complete copy of a tenant.
@@ -57,7 +61,7 @@ pub fn backup_url(source: &str) -> &str {
 
 /// The number of the index of `tenant` that `source` names. A plain URL names the newest copy. It is
 /// refused if that is empty and an earlier one is not, since merely opening a purged database creates
-/// an empty tenant.
+/// an empty tenant. It gives `store` the eras by which that finds the index and its layers.
 pub async fn find_in_backup(
     store: &Store,
     source: &str,
@@ -66,6 +70,7 @@ pub async fn find_in_backup(
     let url = backup_url(source);
     let manifest = Manifest::read_required(store, url).await?;
     check_not_adopted(store, url).await?;
+    store.set_eras(manifest.eras.clone());
     let copies = Vec::from_iter(manifest.copies().filter(|it| it.0 == tenant).map(|it| it.1));
     let absent = || BackupError::NoSuchTenant { url: url.to_owned(), tenant: tenant.clone() };
     let newest = copies.last().ok_or_else(absent)?;
@@ -83,9 +88,23 @@ pub async fn find_in_backup(
     Ok(entry.read_root(Indexes { store, tenant, tries: Tries::Many }).await?.header.number)
 }
 
+/// Gives `store` the eras of the cluster or the backup at `url`, even if that has no label.
+pub async fn find_eras(store: &Store, url: &str) -> Result<(), BackupError> {
+    let may_be_backup = match read_label(store, url).await {
+        Err(error @ (LabelError::Unavailable(_) | LabelError::DamagedEras { .. })) => {
+            return Err(error.into());
+        }
+        label => label.map_or(true, |label| label.is_backup),
+    };
+    if may_be_backup && store.eras().0.is_empty() && !has_been_served(store, url).await? {
+        store.set_eras(read_manifest(store, url).await?.eras);
+    }
+    Ok(())
+}
+
 /// A cluster that has adopted a backup deletes what the manifests name.
 async fn check_not_adopted(store: &Store, url: &str) -> Result<(), BackupError> {
-    match read_label(store, url).await {
+    match find_label(store, url).await {
         Ok(label) if !label.is_backup => Err(BackupError::Adopted { url: url.to_owned() }),
         Err(error @ (LabelError::Unavailable(_) | LabelError::LaterFormat { .. })) => {
             Err(error.into())
@@ -139,7 +158,8 @@ impl Manifest {
             listed => listed,
         };
         let listed = listed.map_err(|why| ReadError::unavailable(MANIFESTS, why))?;
-        let numbers = BTreeSet::from_iter(listed.iter().filter_map(|it| number_in(&it.key)));
+        let numbers =
+            BTreeSet::from_iter(listed.iter().filter_map(|it| keys::number_in(MANIFESTS, &it.key)));
         let Some(next) = numbers.last().map(|last| last + 1) else { return Ok((None, 1)) };
         let series = read_backup_series(store).await?;
         for number in numbers.into_iter().rev() {
@@ -158,7 +178,7 @@ impl Manifest {
     }
 
     async fn read_number(store: &Store, number: u64) -> Result<Manifest, IndexError> {
-        let key = key_of(number);
+        let key = keys::numbered(MANIFESTS, number);
         let request = label::request(Operation::Get, &key);
         let found = store.get_decoded(request, MOST_BYTES, |body| decode(body, number)).await?;
         Ok(found.required(|| key)?.1)
@@ -172,8 +192,10 @@ impl Manifest {
         series: Nonce,
     ) -> Result<(), BackupError> {
         check_series(store, url, series).await?;
-        let is_stored = label::create(store, &key_of(self.number), self.encode().into()).await?
-            || Manifest::read_number(store, self.number).await? == *self;
+        let is_stored =
+            label::create(store, &keys::numbered(MANIFESTS, self.number), self.encode().into())
+                .await?
+                || Manifest::read_number(store, self.number).await? == *self;
         if !is_stored {
             return Err(BackupError::Overtaken { url: url.to_owned() });
         }
@@ -182,11 +204,12 @@ impl Manifest {
     }
 
     fn encode(&self) -> Bytes {
-        let Manifest { number, started_unix_ms, cluster, series, entries, replaced, other_names } =
-            self;
-        let mut text = format!("format {FORMAT}\nnumber {number}\nstarted {started_unix_ms}\n");
+        let Manifest { number, started_unix_ms, cluster, series, entries, replaced, eras } = self;
+        let format = if eras.last_cluster().is_some() { ADOPTED_FORMAT } else { FORMAT };
+        let mut text = format!("format {format}\nnumber {number}\nstarted {started_unix_ms}\n");
         text.extend(cluster.map(|cluster| format!("cluster {cluster}\n")));
         text.extend(series.map(|series| format!("series {series}\n")));
+        text += &encode_eras(eras);
         let field_of = |entry: &Entry| if entry.is_deleted { "deleted" } else { "tenant" };
         let newest = entries.iter().map(|(name, entry)| (field_of(entry), name, entry));
         let replaced = replaced.iter().map(|(name, entry)| ("replaced", name, entry));
@@ -196,7 +219,6 @@ impl Manifest {
                 "{field} {name} {durable} {generation} {nonce} {attach_number} {number}\n"
             );
         }
-        text.extend(other_names.iter().map(|(name, reached)| format!("name {name} {reached}\n")));
         Fields::seal(&text)
     }
 }
@@ -205,7 +227,7 @@ fn decode(body: &[u8], number: u64) -> Result<Manifest, Malformed> {
     let fields = Fields::verify(body)?;
     let figure = |name| fields.values(name).next().and_then(|value| value.parse::<u64>().ok());
     let invalid = Malformed("one of its lines is missing or not valid");
-    if figure("format").ok_or(invalid)? > FORMAT {
+    if figure("format").ok_or(invalid)? > ADOPTED_FORMAT {
         return Err(Malformed::LATER_FORMAT);
     }
     if figure("number") != Some(number) {
@@ -216,14 +238,10 @@ fn decode(body: &[u8], number: u64) -> Result<Manifest, Malformed> {
     let replaced = fields.values("replaced").map(|line| decode_entry(line, true));
     let cluster = fields.values("cluster").next().map(str::parse).transpose();
     let series = fields.values("series").next().map(str::parse).transpose();
-    let other_names = fields.values("name").map(|line| {
-        let (name, generation) = line.split_once(' ')?;
-        Some((name.parse().ok()?, generation.parse().ok()?))
-    });
     Ok(Manifest {
         number,
         series: series.map_err(|_| invalid)?,
-        other_names: other_names.collect::<Option<_>>().ok_or(invalid)?,
+        eras: decode_eras(&fields)?,
         cluster: cluster.map_err(|_| invalid)?,
         replaced: replaced.collect::<Option<_>>().ok_or(invalid)?,
         started_unix_ms: figure("started").ok_or(invalid)?,
@@ -241,14 +259,4 @@ fn decode_entry(line: &str, is_deleted: bool) -> Option<(TenantName, Entry)> {
         number: number.parse().ok()?,
     };
     Some((name.parse().ok()?, Entry { receipt, durable: durable.parse().ok()?, is_deleted }))
-}
-
-/// The number is inverted, so that a listing shows the newest manifest first.
-fn key_of(number: u64) -> String {
-    format!("{MANIFESTS}{:016x}", u64::MAX - number)
-}
-
-fn number_in(key: &str) -> Option<u64> {
-    let number = u64::MAX - u64::from_str_radix(key.strip_prefix(MANIFESTS)?, 16).ok()?;
-    (key_of(number) == key && number < u64::MAX).then_some(number)
 }

@@ -16,7 +16,7 @@ use super::announcement::read_announced;
 use super::manifest::{Entry, Manifest};
 use crate::errors::IndexError;
 use crate::index::{Header, first_number_after_loss};
-use crate::label::{Label, LabelError, read_backup_series, read_label};
+use crate::label::{Label, LabelError, find_label, read_backup_series};
 use crate::name_key::{list_names, list_names_by_any_key};
 use crate::restore::check_objects;
 use crate::stored::Indexes;
@@ -26,7 +26,7 @@ use crate::stored::Indexes;
 pub(crate) async fn has_been_served(store: &Store, url: &str) -> Result<bool, ReadError> {
     let names = list_names(store).await?;
     let manifest = &read_manifest(store, url).await?;
-    let is_source = match read_label(store, url).await {
+    let is_source = match find_label(store, url).await {
         Err(LabelError::Unavailable(why)) => return Err(why),
         label => label.is_ok_and(|label| label.has_url(url)),
     };
@@ -93,23 +93,25 @@ pub(super) async fn find_servers_head(
 
 /// Fails unless a cluster's bucket may keep the heads that have come from a backup. Each must be
 /// whole, and no deleted tenant's. If no head is newer than the backup, that is the better source.
-/// It then writes the name keys that are missing.
-pub(super) async fn keep_copied_heads(store: &Store, url: &str) -> Result<(), BackupError> {
+pub(super) async fn check_copied_heads(store: &Store, url: &str) -> Result<(), BackupError> {
     let manifest = &read_manifest(store, url).await?;
     let announced = &read_announced(store).await?;
     let with_key = &BTreeSet::from_iter(list_names(store).await?);
+    // The versions that did not name the cluster in a manifest had no eras either.
+    let is_of_another_era = manifest.eras.last_cluster() != store.eras().last_cluster()
+        || manifest.cluster.is_none() && !store.eras().0.is_empty();
     let mixed = |tenant| BackupError::Mixed { url: url.to_owned(), tenant };
     let check = |tenant: TenantName| async move {
         let name = Name::new(store, &tenant, manifest);
         let Some(Ok(root)) = name.indexes.read_head(None).await?.map(|head| head.root) else {
             return Ok((false, None));
         };
-        let is_copied = !with_key.contains(&tenant) && root.header.state == IndexState::Live
+        let is_copied = !with_key.contains(&tenant)
+            && root.header.state == IndexState::Live
+            && !is_by_adoption(&root.header)
             || name.lacks_attach_indexes(&root.header).await?;
-        // A restored cluster's generations are times, which tells for an earlier version's manifest.
-        let is_younger = manifest.number > 0 && root.header.generation.0 > manifest.started_unix_ms;
-        let is_from_another_backup = is_unannounced(&root.header, manifest, announced)
-            || manifest.cluster.is_none() && is_younger;
+        let is_from_another_backup =
+            is_of_another_era || is_unannounced(&root.header, manifest, announced);
         if is_copied
             && (!is_from_another_backup && name.is_deleted_tenants(&root.header).await?
                 || !name.is_whole(&root.header).await?)
@@ -118,29 +120,18 @@ pub(super) async fn keep_copied_heads(store: &Store, url: &str) -> Result<(), Ba
         }
         Ok((root.header.number > name.copied_number(), is_copied.then_some(tenant)))
     };
-    let names = list_names_by_any_key(store).await?;
-    let checks = stream::iter(names.clone()).map(check);
+    let checks = stream::iter(list_names_by_any_key(store).await?).map(check);
     let heads: Vec<_> = checks.buffered(NAMES_IN_FLIGHT).try_collect().await?;
     if !heads.iter().any(|&(is_newer, _)| is_newer)
         && let Some(tenant) = heads.into_iter().find_map(|(_, copied)| copied)
     {
         return Err(mixed(tenant));
     }
-    let write_key = |tenant: TenantName| async move {
-        let Name { indexes, .. } = Name::new(store, &tenant, manifest);
-        if indexes.list_head().await?.is_some() {
-            indexes.mark_name_as_indexed().await;
-        }
-        Ok(())
-    };
-    stream::iter(&names - with_key)
-        .map(Ok)
-        .try_for_each_concurrent(NAMES_IN_FLIGHT, write_key)
-        .await
+    Ok(())
 }
 
 /// The newest manifest. It is empty if that is missing or damaged.
-async fn read_manifest(store: &Store, url: &str) -> Result<Manifest, ReadError> {
+pub(super) async fn read_manifest(store: &Store, url: &str) -> Result<Manifest, ReadError> {
     match Manifest::read(store, url).await {
         Err(BackupError::Index(IndexError::Unavailable(why))) => Err(why),
         manifest => Ok(manifest.ok().flatten().unwrap_or_default()),
@@ -156,7 +147,7 @@ fn is_unannounced(
 ) -> bool {
     let tenant = head.tenant();
     let copied = manifest.entries.get(tenant).map(|entry| &entry.receipt.generation);
-    let recorded = announced.get(tenant).max(manifest.other_names.get(tenant)).max(copied);
+    let recorded = announced.get(tenant).max(copied);
     manifest.cluster.is_some() && Some(&head.generation) > recorded
 }
 

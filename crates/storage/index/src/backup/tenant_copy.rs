@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_store::{
     Condition, Found, Lane, Listed, MOST_INDEX_BYTES, Operation, ReadError, Tries, Version,
 };
-use tidewell_types::{Error, Generation, IndexState, Malformed, TenantName};
+use tidewell_types::{Error, IndexState, Malformed, TenantName};
 use tokio::sync::Semaphore;
 
 use super::announcement::{announce, highest_of_each};
@@ -73,8 +73,6 @@ pub(super) struct TenantCopy<'a> {
     index_memory: &'a Semaphore,
     /// The keys whose objects were checked when they were put into the backup.
     verified: HashSet<String>,
-    /// The generation of the last head that was read.
-    reached: Generation,
 }
 
 impl<'a> TenantCopy<'a> {
@@ -87,20 +85,18 @@ impl<'a> TenantCopy<'a> {
     ) -> Self {
         let from = Indexes { store: backup.from, tenant, tries: Tries::Many };
         let to = Indexes { store: backup.to, ..from };
-        let (verified, reached) = Default::default();
-        TenantCopy { backup, from, to, earlier, kept, index_memory, verified, reached }
+        let verified = HashSet::default();
+        TenantCopy { backup, from, to, earlier, kept, index_memory, verified }
     }
 
-    /// Also returns the generation that the name has reached, as far as that is known.
-    pub(super) async fn run(mut self) -> (Outcome, Generation) {
-        let outcome = match self.copy_head().await {
+    pub(super) async fn run(mut self) -> Outcome {
+        match self.copy_head().await {
             Ok(copied) => copied.map_or(Outcome::Vacant, Outcome::Copied),
             Err(error) if self.backup.is_ended_by(&error) => {
                 Outcome::Failed { error, is_deleted: None }
             }
             Err(error) => Outcome::Failed { error, is_deleted: self.has_successor().await },
-        };
-        (outcome, self.reached)
+        }
     }
 
     /// Whether the name's live tenant is unrelated to its earlier copy. Though it cannot be copied,
@@ -191,7 +187,7 @@ impl<'a> TenantCopy<'a> {
     }
 
     /// A head that does not descend from the backup's may have other bytes under the same keys.
-    async fn read_live_head(&mut self) -> Result<Option<Root>, BackupError> {
+    async fn read_live_head(&self) -> Result<Option<Root>, BackupError> {
         let confirmed = match self.backup.witness {
             Some(witness) => witness.confirmed_head(self.from.tenant).await,
             None => Ok(None),
@@ -208,7 +204,6 @@ impl<'a> TenantCopy<'a> {
                 let root = examined.head.map(|head| head.root).transpose()?;
                 let unused = Header::unused(self.from.tenant.clone());
                 let header = root.as_ref().map_or(&unused, |root| &root.header);
-                self.reached = header.generation;
                 if confirmed.is_some_and(|confirmed| confirmed.is_ahead_of(header)) {
                     let key = root.map_or(keys::indexes_of(self.from.tenant), |it| it.header.key());
                     return Err(Corruption { key, why: BEHIND_ITS_OWNER }.into());
@@ -221,7 +216,7 @@ impl<'a> TenantCopy<'a> {
     /// Copies what the backup lacks, and returns the objects that the source no longer has intact.
     async fn copy_objects(&mut self, index: &Index) -> Result<Vec<Corruption>, BackupError> {
         let needs = Vec::from_iter(Needed::by(index));
-        // An adoption starts above the earlier copy anyway, and above all that it has borrowed.
+        // The earlier copy's run has announced this generation.
         if self.earlier.is_none_or(|entry| entry.receipt.generation != index.generation()) {
             let all = needs.iter().map(|it| it.1).chain([Needed::Head(index.header())]);
             let names = highest_of_each(all.map(Needed::writer));

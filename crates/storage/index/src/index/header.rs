@@ -30,7 +30,7 @@ const MOST_PINS: usize = 8;
 /// A number above all that a name can have used before `generation`, which is a time in
 /// milliseconds. No name commits once in each microsecond.
 pub(crate) fn first_number_after_loss(generation: Generation) -> u64 {
-    generation.0.saturating_mul(1000).min(u64::MAX / 2)
+    generation.0.saturating_mul(tidewell_store::NUMBERS_PER_GENERATION).min(u64::MAX / 2)
 }
 
 /// See the module's description.

@@ -4,14 +4,18 @@
 //! If that number is taken, the adoption fails. So one that was paused never replaces a newer label.
 //! Numbers come again if an operator deletes the labels, so it also compares their contents.
 
-use tidewell_store::Store;
-use tidewell_types::{Generation, Malformed, Nonce};
+use tidewell_store::{Era, Store};
+use tidewell_types::{ClusterId, Generation, Malformed, Nonce};
 
-use super::{Label, LabelError, create, format, key_of, read_newest, read_number, why_unlabelled};
+use super::eras::record_eras;
+use super::{
+    Label, LabelError, apply_eras, create, format, key_of, read_newest, read_number, why_unlabelled,
+};
 
-/// The room that is left for generations which the former cluster has used since it was copied. The
-/// time leaves more, unless a clock was wrong.
-pub(crate) const UNSEEN_GENERATIONS: u64 = 1_000_000;
+/// The room that is left for generations which the former cluster has used since it was copied, so that
+/// a request of its clients names no incarnation or version here. The time leaves more, unless a clock
+/// was wrong. What the bucket holds depends on neither.
+const UNSEEN_GENERATIONS: u64 = 1_000_000;
 
 /// An adoption's place in the sequence of labels.
 pub(crate) struct Succession<'a> {
@@ -23,34 +27,26 @@ pub(crate) struct Succession<'a> {
     last: Option<Result<Label, Malformed>>,
     /// The label that was in force when it began, or why there was none.
     pub(crate) former: Result<Label, LabelError>,
-    /// The time at which it began, which is above every generation of the former cluster (rule 15).
-    pub(crate) generation_floor: Generation,
-    /// As [`Label::first_generation`]. A cluster that is only moved keeps its own.
-    pub(crate) first_generation: Generation,
-}
-
-/// Gives the bucket to a new cluster: a new id, this URL, and only this endpoint. It also replaces a
-/// damaged label. The cluster that used this bucket before must have stopped.
-pub async fn adopt_label(
-    store: &Store,
-    url: &str,
-    name: Option<&str>,
-) -> Result<Label, LabelError> {
-    let succession = Succession::begin(store, url).await?;
-    match &succession.former {
-        Ok(_) | Err(LabelError::Damaged { .. }) => succession.finish(name).await,
-        Err(error) => Err(error.clone()),
-    }
+    /// The new cluster's id.
+    id: ClusterId,
+    /// The time at which it began, or more if the former cluster's floor was ahead of it.
+    generation_floor: Generation,
 }
 
 impl<'a> Succession<'a> {
-    /// Reads the label in force.
+    /// Reads the label in force, and gives `store` the eras of the bucket.
     pub(crate) async fn begin(store: &'a Store, url: &'a str) -> Result<Self, LabelError> {
         let newest = read_newest(store).await?;
         let last = newest.as_ref().map(|it| it.label.clone());
         let (number, former) = match newest {
             Some(newest) => (newest.number, newest.into_label(url)),
             None => (0, Err(why_unlabelled(store, url).await?)),
+        };
+        let former = match apply_eras(store, former).await {
+            Err(error @ (LabelError::Unavailable(_) | LabelError::DamagedEras { .. })) => {
+                return Err(error);
+            }
+            former => former,
         };
         let former_floor = former.as_ref().map_or(0, |label| {
             // No cluster has run above the floor of an unfinished adoption.
@@ -59,15 +55,44 @@ impl<'a> Succession<'a> {
         });
         let now_ms = store.unix_ms().max(store.latest_wall_seconds().saturating_mul(1000));
         let generation_floor = Generation(now_ms.max(former_floor));
-        let first_generation = former.as_ref().map_or(Generation(0), |it| it.first_generation);
-        Ok(Succession { store, url, number, last, former, generation_floor, first_generation })
+        let id = ClusterId(store.nonce());
+        Ok(Succession { store, url, number, last, former, id, generation_floor })
     }
 
-    /// Writes a label that admits no server, and that stops backups and earlier adoptions.
-    pub(crate) async fn claim(&mut self) -> Result<(), LabelError> {
+    /// Writes a label that admits no server, and that stops backups and earlier adoptions. It says
+    /// whether the bucket is being adopted as a backup.
+    pub(crate) async fn claim(&mut self, is_backup: bool) -> Result<(), LabelError> {
         let former = self.former.clone().unwrap_or_else(|_| Label::new(self.store, self.url, None));
-        let claim = Some(Nonce(self.store.nonce()));
-        self.append(Label { claim, ..former.for_backup() }).await.map(drop)
+        let claimed = Label { claim: Some(Nonce(self.store.nonce())), is_backup, ..former };
+        let claimed =
+            if is_backup { claimed.for_backup() } else { claimed.with_eras(self.store.eras()) };
+        self.append(claimed).await.map(drop)
+    }
+
+    /// The bucket as the new cluster will see it. `former` sees it as the former cluster did, which has
+    /// reached the generation `highest`.
+    pub(crate) fn next_era(
+        &self,
+        former: &Store,
+        highest: Generation,
+        restored_unix_ms: u64,
+    ) -> Store {
+        let highest = highest.max(former.first_generation());
+        let first =
+            Generation(highest.0.saturating_add(UNSEEN_GENERATIONS)).max(self.generation_floor);
+        let mut eras = former.eras();
+        eras.0.push(Era { first, cluster: Some(self.id), restored_unix_ms });
+        former.with_eras(eras)
+    }
+
+    /// Makes the eras of `next` the bucket's, unless another adoption has been faster.
+    pub(crate) async fn begin_era(&self, next: &Store) -> Result<(), LabelError> {
+        self.check_claim().await?;
+        if !record_eras(self.store, &next.eras()).await? {
+            return Err(self.overtaken());
+        }
+        self.store.set_eras(next.eras());
+        Ok(())
     }
 
     /// Fails unless the label that it has last read or written is still in force.
@@ -80,12 +105,13 @@ impl<'a> Succession<'a> {
     pub(crate) async fn finish(mut self, name: Option<&str>) -> Result<Label, LabelError> {
         let former_name = self.former.as_ref().ok().and_then(|label| label.name.as_deref());
         let label = Label::new(self.store, self.url, name.or(former_name));
-        self.append(Label { first_generation: self.first_generation, ..label }).await
+        self.append(Label { id: self.id, ..label }).await
     }
 
     async fn append(&mut self, label: Label) -> Result<Label, LabelError> {
         self.check_claim().await?;
-        let label = Label { generation_floor: self.generation_floor, ..label };
+        let label =
+            Label { generation_floor: self.generation_floor.max(label.generation_floor), ..label };
         let (store, number) = (self.store, self.number + 1);
         // An earlier attempt of this request may have taken the key.
         let is_stored = create(store, &key_of(number), format::encode(&label, number).into())

@@ -41,6 +41,13 @@ pub enum LabelError {
     )]
     Damaged { url: String, key: String, why: Malformed },
     #[error(
+        "{key} is damaged, and no label repeats it: {why}; put that object back, since it says which \
+         indexes are this cluster's"
+    )]
+    DamagedEras { key: String, why: Malformed },
+    #[error("an adoption of {url} has begun; finish it with `tidewell init --adopt --store {url}`")]
+    Claimed { url: String },
+    #[error(
         "{url} belongs to the cluster {owner}, and not to {given}; check --store and --cluster-id"
     )]
     OtherCluster { url: String, owner: ClusterId, given: ClusterId },

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use tidewell_layer::checksum;
 use tidewell_types::Malformed;
 
-use super::Label;
+use super::{Label, decode_eras, encode_eras};
 
 /// The format of the whole bucket. Format 1 had one mutable root for each name, and no such line.
 const FORMAT: u64 = 2;
-/// The format of a bucket whose names do not begin at index 1. A server that knows only format 2
-/// would write indexes there that no other server counts.
+/// The format of a cluster that version 0.2.0 restored, whose names do not begin at index 1.
 const RESTORED_FORMAT: u64 = 3;
+/// The format of a bucket that has ids in its keys, or in which an adoption is writing such keys.
+const ADOPTED_FORMAT: u64 = 4;
 
 pub(super) fn encode(label: &Label, number: u64) -> Bytes {
     let Label {
@@ -23,10 +24,13 @@ pub(super) fn encode(label: &Label, number: u64) -> Bytes {
         series,
         generation_floor,
         made_by,
-        first_generation,
+        eras,
     } = label;
-    let is_restored = first_generation.0 > 0;
-    let format = if is_restored { RESTORED_FORMAT } else { FORMAT };
+    let format = match eras.0.last() {
+        _ if claim.is_some() || eras.last_cluster().is_some() => ADOPTED_FORMAT,
+        Some(_) => RESTORED_FORMAT,
+        None => FORMAT,
+    };
     let mut text = format!("format {format}\nnumber {number}\nid {id}\nstore {url}\n");
     text.extend(name.iter().map(|name| format!("name {name}\n")));
     text.extend(endpoints.iter().map(|endpoint| format!("endpoint {endpoint}\n")));
@@ -34,7 +38,7 @@ pub(super) fn encode(label: &Label, number: u64) -> Bytes {
     text.extend(claim.map(|claim| format!("claim {claim}\n")));
     text.extend(series.map(|series| format!("series {series}\n")));
     text.extend((generation_floor.0 > 0).then(|| format!("floor {generation_floor}\n")));
-    text.extend(is_restored.then(|| format!("first {first_generation}\n")));
+    text += &encode_eras(eras);
     text.extend(made_by.iter().map(|version| format!("version {version}\n")));
     Fields::seal(&text)
 }
@@ -44,8 +48,8 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
     let fields = Fields::verify(body)?;
     let required = |name| fields.values(name).next().ok_or(Malformed("a line is missing"));
     match required("format")?.parse::<u64>() {
-        Ok(FORMAT | RESTORED_FORMAT) => {}
-        Ok(format) if format > RESTORED_FORMAT => return Err(Malformed::LATER_FORMAT),
+        Ok(FORMAT..=ADOPTED_FORMAT) => {}
+        Ok(format) if format > ADOPTED_FORMAT => return Err(Malformed::LATER_FORMAT),
         _ => return Err(Malformed("its format is not valid")),
     }
     if required("number")?.parse() != Ok(number) {
@@ -54,7 +58,6 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
     let claim = fields.values("claim").next().map(str::parse).transpose();
     let series = fields.values("series").next().map(str::parse).transpose();
     let floor = fields.values("floor").next().unwrap_or("0").parse();
-    let first = fields.values("first").next().unwrap_or("0").parse();
     Ok(Label {
         id: required("id")?.parse().map_err(|_| Malformed("its id is not valid"))?,
         url: required("store")?.to_owned(),
@@ -65,7 +68,7 @@ pub(super) fn decode(body: &[u8], number: u64) -> Result<Label, Malformed> {
         claim: claim.map_err(|_| Malformed("its claim is not valid"))?,
         series: series.map_err(|_| Malformed("its series is not valid"))?,
         generation_floor: floor.map_err(|_| Malformed("its floor is not valid"))?,
-        first_generation: first.map_err(|_| Malformed("its first generation is not valid"))?,
+        eras: decode_eras(&fields)?,
     })
 }
 

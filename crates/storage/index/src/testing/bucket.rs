@@ -21,6 +21,7 @@ use super::contents::{Contents, verify};
 use super::faults::{Catch, Faults, Hold, Kind, Logged, Rest, Trap};
 use crate::index::{RootSummary, summarize_root};
 use crate::keys;
+use crate::label::{ERAS, Fields, decode_eras};
 
 /// The store's clock when a bucket is made.
 const START_SECONDS: u64 = 1_800_000_000;
@@ -77,9 +78,19 @@ impl TestBucket {
         StoreOptions { wall_clock, ..StoreOptions::new(seed) }
     }
 
-    /// A store over this view, with [`TestBucket::options`].
+    /// A store over this view, with [`TestBucket::options`] and the eras that the bucket now records.
     pub fn store(self: &Arc<Self>) -> Store {
-        Store::new(self.clone(), self.options())
+        let newest = self
+            .shared
+            .contents
+            .lock()
+            .objects
+            .range(ERAS.to_owned()..)
+            .next()
+            .map(|it| it.0.clone());
+        let record = newest.filter(|key| key.starts_with(ERAS)).and_then(|key| self.object(&key));
+        let eras = record.and_then(|body| decode_eras(&Fields::verify(&body).ok()?).ok());
+        Store::new(self.clone(), self.options()).with_eras(eras.unwrap_or_default())
     }
 
     /// Changes this view's faults.

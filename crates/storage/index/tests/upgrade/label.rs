@@ -1,7 +1,9 @@
 //! The label. The tests of the binary try endpoints, which a bucket in memory lacks.
 
 use tidewell_index::testing::{Faults, TestBucket};
-use tidewell_index::{LabelError, Membership, adopt_label, check_label, init_label, read_label};
+use tidewell_index::{
+    BackupError, LabelError, Membership, adopt, check_label, init_label, read_label,
+};
 use tidewell_layer::checksum;
 use tidewell_types::ClusterId;
 use tokio::time::{Duration, sleep};
@@ -70,7 +72,7 @@ async fn a_stale_backup_does_not_undo_an_adoption() {
     let backup = bucket.object(FIRST).unwrap();
     assert!(matches!(init_label(&store, URL, None).await, Err(LabelError::Copy { .. })));
 
-    let adopted = adopt_label(&store, URL, None).await.unwrap();
+    let adopted = adopt(&store, URL, None).await.unwrap();
     assert!(adopted.id != original.id && adopted.name == original.name);
     bucket.plant(FIRST, backup);
     assert_eq!(read_label(&store, URL).await, Ok(adopted));
@@ -85,17 +87,18 @@ async fn a_damaged_label_is_not_passed_over_and_only_an_adoption_replaces_it() {
         bucket.plant(SECOND, damaged);
         assert!(matches!(init_label(&store, URL, None).await, Err(LabelError::Damaged { .. })));
     }
-    let adopted = adopt_label(&store, URL, None).await.unwrap();
+    let adopted = adopt(&store, URL, None).await.unwrap();
     assert_eq!(read_label(&store, URL).await, Ok(adopted));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_label_of_a_later_format_is_not_even_adopted() {
     let bucket = TestBucket::new(0);
-    let text = "format 4\n";
+    let text = "format 5\n";
     bucket.plant(FIRST, format!("{text}crc32c {:08x}\n", checksum(text.as_bytes())));
     let refusal = LabelError::LaterFormat { url: URL.into() };
-    assert_eq!(adopt_label(&bucket.store(), URL, None).await, Err(refusal.clone()));
+    let adopted = adopt(&bucket.store(), URL, None).await;
+    assert!(matches!(adopted, Err(BackupError::Label(why)) if why == refusal));
     let upgraded = tidewell_index::upgrade(&bucket.store(), URL, None, |_, _| {}).await;
     assert_eq!(upgraded.unwrap_err(), refusal);
 }

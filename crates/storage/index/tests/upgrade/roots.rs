@@ -196,7 +196,8 @@ async fn an_old_bucket_gets_no_label_but_by_an_upgrade() {
         let bucket = fixture.bucket(0);
         let refusal = LabelError::Unlabelled { url: URL.into() };
         assert_eq!(init_label(&bucket.store(), URL, None).await.unwrap_err(), refusal);
-        assert_eq!(tidewell_index::adopt_label(&bucket.store(), URL, None).await, Err(refusal));
+        let adopted = tidewell_index::adopt(&bucket.store(), URL, None).await;
+        assert!(matches!(adopted, Err(tidewell_index::BackupError::Label(why)) if why == refusal));
         assert!(!bucket.take_log().iter().any(|request| request.is_write()));
     }
 }

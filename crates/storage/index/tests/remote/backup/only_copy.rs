@@ -1,10 +1,13 @@
 //! No backup or adoption overwrites the only copy of something, or sets live data back.
 
+mod eras;
 mod generations;
 mod provenance;
 mod runs;
 
-use tidewell_index::{AdoptOptions, Membership, adopt_with, check_label, read_label, upgrade};
+use tidewell_index::{
+    AdoptOptions, Header, Membership, adopt_with, check_label, read_label, upgrade,
+};
 
 use super::*;
 use crate::branches::branch;
@@ -18,7 +21,8 @@ async fn contents_of(bucket: &Arc<TestBucket>) -> Vec<Bytes> {
 /// Does what a cluster on this bucket would do, and returns what the tenant then holds.
 async fn serve(bucket: &Arc<TestBucket>) -> Vec<Bytes> {
     let head = tidewell_index::lookup(&bucket.store(), &tenant(), &[]).await.unwrap().head;
-    let generation = head.unwrap().map_or(0, |header| header.generation.0) + 1;
+    let first = bucket.store().first_generation();
+    let generation = head.unwrap().map_or(first, |header| header.generation).0 + 1;
     let mut owner = Owner::attach(bucket.client().store(), generation).await;
     owner.commit(owner.plan_inline("only here".into())).await.unwrap();
     contents_of(bucket).await
@@ -381,7 +385,22 @@ async fn a_restored_cluster_that_loses_its_name_keys_is_not_set_back() {
     let before = head(&site.vault, &[]).await.unwrap();
     assert_ne!(adopt_with(&store, VAULT, options).await.unwrap().id, label.id);
     assert_eq!(contents_of(&site.vault).await, newer);
-    assert_eq!(head(&site.vault, &[]).await.unwrap(), before);
+    // The head descends from the former one, and has the same tenant.
+    let after = head(&site.vault, &[before.receipt()]).await.unwrap();
+    let tenant_of = |it: &Header| {
+        (
+            it.namespace.clone(),
+            it.incarnation,
+            it.version,
+            it.state,
+            it.durable(),
+            it.horizon,
+            it.settings,
+            it.succession,
+            it.retired.clone(),
+        )
+    };
+    assert_eq!(tenant_of(&after), tenant_of(&before));
     assert_eq!(tidewell_index::list_names(&store).await.unwrap(), [tenant()]);
 }
 

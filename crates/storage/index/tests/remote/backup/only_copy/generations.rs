@@ -69,7 +69,7 @@ async fn a_forced_change_that_knows_only_the_floor_skips_the_lost_numbers() {
 }
 
 /// A restored cluster, and a later backup of its forerunner. Only that backup has the tenant.
-async fn restored_before_the_tenant() -> (Site, owner::Backup) {
+pub(super) async fn restored_before_the_tenant() -> (Site, owner::Backup) {
     let former = Site::new(1, 1).await;
     let (whole, restored) = (owner::Backup::of(&former.live), TestBucket::new(2));
     for prefix in [keys::INDEXES, keys::NAMES, keys::OBJECTS] {

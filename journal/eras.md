@@ -1,0 +1,55 @@
+# An adopted cluster's keys end in its id
+
+## The problem
+
+A backup has the keys of a live bucket, and the guarantees call it harmless to copy one over the bucket.
+[A restored cluster began above its forerunner](where-a-restored-cluster-begins.md), at a generation
+that was the time. That orders two clusters only if their clocks do. An independent test restored three
+times within 17 minutes. The second cluster was then 1,012 s ahead of the clock, the third began below
+it, and the second's backup replaced the third's tenant: a durable LSN read as another cluster's page.
+Its random walk through backups and adoptions broke in 8 of 21 runs. Replacing a damaged label lost the
+first generation, and let former tenants in too.
+
+Two clusters that continue one history are siblings, and no order of numbers suits both: whichever is
+lower can be overwritten by the other's backup.
+
+## The options
+
+None was timed, since they differ in safety and size.
+
+| Option | Verdict |
+|---|---|
+| Leave less room, and have the adoption wait for the clock | It still trusts clocks, and the later sibling's backup still replaces the earlier one's tenants. |
+| Put the cluster's id in each index, and refuse a foreign head | The copy has overwritten the cluster's own indexes by then. |
+| Draw the first generation at random | Generations must fit JSON's 53 bits and rise, which leaves about 12 random bits. |
+| Copy the backup into a prefix of the new cluster | It is the simplest, but a restore would then pass every byte through one machine. |
+| Name the writer in every layer reference | It changes the index's format and every place that makes a key. |
+| Put the id in front of the key | Each listing of a name would merge one listing for each ancestor. |
+| Put the id at the end of the key, and derive it from the generation | Chosen. |
+
+Within one line of descent, generations rise at each adoption, so a short list of *eras* maps each
+generation to its writer. One wrapper around the bucket adds the id, and drops other clusters' keys
+from listings. The order of keys is unchanged, so no rule above the wrapper changed, and neither did
+the index's format. A cluster that was never adopted has the keys that it had.
+
+## What it replaced
+
+An adoption no longer chooses a place for each name above all that is stored or announced, since nobody
+else can write its keys. Manifests no longer list the generations of vacant names. The time is still a
+floor for generations, but only so that a former cluster's clients name no incarnation of the new one.
+
+## Wrong guesses
+
+- **Only a restore needs an era.** A copy of a whole bucket is a sibling too, if the original lives on.
+  The model finds that in four steps. So every adoption begins one, and a move now costs two PUTs for
+  each name: one fences a server that was left running, and one continues the head.
+- **The label is enough.** Its loss was the second bug. The eras have a record of their own, which no
+  backup has, and creating that record commits the adoption. The label repeats them.
+- **Announcements could go.** They no longer protect the new cluster, but they still tell an interrupted
+  run's heads from a server's, in a bucket without eras that has lost its label and its name keys.
+
+## What remains
+
+Two clusters that were each made by `init` have the same keys, so the backup of an unrelated cluster is
+outside assumption A. A cluster that version 0.2.0 or earlier adopted has plain keys until it is adopted
+once more. A bucket that loses both its labels and its newest record of eras falls back to the era before.
