@@ -1,0 +1,176 @@
+//! One page's entry: its spans in order, of which the newest lies in the entry's own cache line.
+
+use std::collections::VecDeque;
+
+use tidewell_resources::Arena;
+use tidewell_types::Lsn;
+
+use crate::span::{Base, Damaged, Origin, Span};
+
+/// A page is due to be materialized once this many records have followed its last base.
+pub const LONG_CHAIN: u8 = 112;
+
+#[repr(align(64))]
+pub struct Entry {
+    pub newest: Span,
+    /// The earlier spans, oldest first, which unflushed WAL and late reads need. It is never empty,
+    /// and the oldest span is never a continued one.
+    #[expect(clippy::box_collection, reason = "the entry must fit one cache line")]
+    older: Option<Box<VecDeque<Span>>>,
+    /// The page has not changed above this LSN.
+    pub changed_at: Lsn,
+    /// Its reads, in which old ones [fade](crate::clock).
+    pub heat: f32,
+    /// How many records have followed its last base in the layers, as far as that is known.
+    pub chain: u8,
+}
+
+const _: () = assert!(size_of::<Entry>() == 64);
+
+impl Default for Entry {
+    fn default() -> Entry {
+        Entry::unchanged_above(Lsn(0))
+    }
+}
+
+impl Entry {
+    /// A page that the layers have as of `lsn`, and that has not changed since.
+    pub fn unchanged_above(lsn: Lsn) -> Entry {
+        let newest = Span::new(lsn, Origin::Cached, None);
+        Entry { newest, older: None, changed_at: lsn, heat: 0.0, chain: 0 }
+    }
+
+    /// How many spans it has.
+    #[inline]
+    pub fn len(&self) -> usize {
+        1 + self.older.as_ref().map_or(0, |older| older.len())
+    }
+
+    pub fn has_older_spans(&self) -> bool {
+        self.older.is_some()
+    }
+
+    /// Spans are numbered from the oldest.
+    #[inline]
+    pub fn span(&self, index: usize) -> &Span {
+        self.older.as_ref().and_then(|older| older.get(index)).unwrap_or(&self.newest)
+    }
+
+    fn span_mut(&mut self, index: usize) -> &mut Span {
+        self.older.as_mut().and_then(|older| older.get_mut(index)).unwrap_or(&mut self.newest)
+    }
+
+    pub fn spans_mut(&mut self) -> impl Iterator<Item = &mut Span> {
+        self.older.iter_mut().flat_map(|older| older.iter_mut()).chain([&mut self.newest])
+    }
+
+    /// How many of the oldest spans have a start that `is_low`.
+    #[inline]
+    pub fn count_starts(&self, is_low: impl Fn(Lsn) -> bool) -> usize {
+        match &self.older {
+            _ if is_low(self.newest.start) => self.len(),
+            Some(older) => older.partition_point(|span| is_low(span.start)),
+            None => 0,
+        }
+    }
+
+    /// The last span that starts at or below `lsn`.
+    #[inline]
+    pub fn index_at(&self, lsn: Lsn) -> Option<usize> {
+        self.count_starts(|start| start <= lsn).checked_sub(1)
+    }
+
+    /// The span whose base lies beneath span `index`.
+    #[inline]
+    pub fn base_beneath(&self, index: usize) -> usize {
+        (0..=index).rfind(|&at| self.span(at).origin != Origin::Continued).unwrap_or(0)
+    }
+
+    /// The same, but it passes over the bases that readers have computed, as far as there are others.
+    pub fn proven_base_beneath(&self, index: usize) -> usize {
+        let is_proven = |span: &Span| span.origin != Origin::Continued && !span.is_computed;
+        (0..=index).rfind(|&at| is_proven(self.span(at))).unwrap_or(0)
+    }
+
+    /// Whether it has a base in memory, or any record.
+    pub fn holds_anything(&self) -> bool {
+        self.has_older_spans() || self.newest.base.is_some() || self.newest.tail.is_some()
+    }
+
+    /// Adds a record, and tells whether that has made the chain long.
+    #[inline]
+    pub fn push_record(&mut self, arena: &Arena, lsn: Lsn, record: &[u8]) -> bool {
+        if !self.newest.has_room_for(lsn, record) {
+            self.insert(self.len(), Span::new(lsn, Origin::Continued, None));
+        }
+        self.newest.push(arena, lsn, record);
+        (self.changed_at, self.chain) = (lsn, (self.chain + 1) % LONG_CHAIN);
+        // Materializing the page will read it.
+        self.heat += 1.0 / f32::from(LONG_CHAIN);
+        self.chain == 0
+    }
+
+    pub fn push_base(&mut self, lsn: Lsn, base: Base) {
+        self.insert(self.len(), Span::new(lsn, Origin::Logged, Some(base)));
+        (self.changed_at, self.chain) = (lsn, 0);
+    }
+
+    /// Makes a span begin with the page as of `lsn`, and returns it. Its base is missing if it is new.
+    /// `None` if the entry does not reach back that far.
+    pub fn split(&mut self, arena: &Arena, lsn: Lsn) -> Result<Option<&mut Span>, Damaged> {
+        let Some(index) = self.index_at(lsn) else { return Ok(None) };
+        let Some(later) = self.span_mut(index).split_after(arena, lsn)? else {
+            return Ok(Some(self.span_mut(index)));
+        };
+        self.insert(index + 1, later);
+        Ok(Some(self.span_mut(index + 1)))
+    }
+
+    /// Frees the spans that no read at or above `lsn` needs, and returns the bytes of their tails.
+    /// The layers must have everything up to `lsn`.
+    pub fn trim(&mut self, lsn: Lsn) -> usize {
+        if !self.has_older_spans() {
+            return 0;
+        }
+        let kept = self.index_at(lsn).map_or(0, |index| self.base_beneath(index));
+        let Some(older) = &mut self.older else { return 0 };
+        let freed_bytes = older.drain(..kept).map(|span| span.tail_bytes()).sum();
+        self.older.take_if(|older| older.is_empty());
+        freed_bytes
+    }
+
+    /// Frees every record up to `lsn` and the bases beneath them, as [`Entry::trim`] does.
+    pub fn shed(&mut self, arena: &Arena, lsn: Lsn) -> Result<usize, Damaged> {
+        self.split(arena, lsn)?;
+        Ok(self.trim(lsn))
+    }
+
+    /// Counts the chain from the last base in memory, since the layers now have that base too.
+    pub fn recount_chain(&mut self) {
+        let spans = self.base_beneath(self.len() - 1)..self.len();
+        let records: usize = spans.map(|index| usize::from(self.span(index).records)).sum();
+        self.chain = records.min(self.chain.into()) as u8;
+    }
+
+    /// Puts `earlier` beneath the oldest span, whose start must not be below `earlier.changed_at`.
+    pub fn prepend(&mut self, arena: &Arena, mut earlier: Entry) -> Result<(), Damaged> {
+        let oldest = self.span(0);
+        oldest.records()?.for_each(|(lsn, record)| _ = earlier.push_record(arena, lsn, record));
+        if self.base_beneath(self.len() - 1) == 0 {
+            self.chain = self.chain.max(earlier.chain);
+        }
+        *self.span_mut(0) = earlier.newest;
+        let beneath = earlier.older.into_iter().flat_map(|older| older.into_iter());
+        beneath.rev().for_each(|span| self.insert(0, span));
+        Ok(())
+    }
+
+    #[cold]
+    fn insert(&mut self, index: usize, mut span: Span) {
+        let older = self.older.get_or_insert_with(|| Box::new(VecDeque::with_capacity(2)));
+        if index > older.len() {
+            std::mem::swap(&mut span, &mut self.newest);
+        }
+        older.insert(index.min(older.len()), span);
+    }
+}

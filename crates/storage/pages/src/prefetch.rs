@@ -1,0 +1,52 @@
+//! Brings what several pages need into the processor's cache, so that their waits overlap.
+//!
+//! A page is three dependent loads away: its bucket, its entry and its bytes. A load that is waited
+//! for alone takes about 300 ns, and one among many a tenth of that.
+
+use tidewell_resources::{PrefetchBatch, prefetch_for_writing};
+use tidewell_types::{Lsn, PageNo};
+
+use crate::entry::Entry;
+use crate::leaf::LeafNo;
+use crate::pool::entry_in;
+use crate::table::PageTable;
+
+/// The processor follows a stream by itself once it has seen this much of it.
+const BASE_HINT_BYTES: usize = 256;
+
+/// Hints at the bases and tails that reads of these pages at these LSNs will copy.
+pub fn prefetch_pages<'a>(pages: impl Iterator<Item = (&'a PageTable, PageNo, Lsn)> + Clone) {
+    prefetch(pages, |entry, lsn, batch| {
+        if lsn >= entry.newest.start {
+            let base = entry.newest.base.as_ref();
+            base.inspect(|base| batch.add_at(base.0.as_ptr().addr(), BASE_HINT_BYTES));
+            entry.newest.tail.as_deref().inspect(|&tail| batch.add(tail));
+        }
+    });
+}
+
+/// Hints at the buckets of `pages`, then at their entries, and then at what `hint` finds in those.
+pub fn prefetch<'a, T>(
+    pages: impl Iterator<Item = (&'a PageTable, PageNo, T)> + Clone,
+    mut hint: impl FnMut(&Entry, T, &mut PrefetchBatch),
+) {
+    for (table, page, _) in pages.clone() {
+        prefetch_for_writing(std::ptr::from_ref(table.bucket(LeafNo::of(page))).addr());
+    }
+    let batch = &mut PrefetchBatch::default();
+    for (table, page, _) in pages.clone() {
+        look_at(table, page, |entry| batch.add(entry));
+    }
+    batch.issue();
+    for (table, page, more) in pages {
+        look_at(table, page, |entry| hint(entry, more, batch));
+    }
+    batch.issue();
+}
+
+#[inline]
+fn look_at(table: &PageTable, page: PageNo, look: impl FnOnce(&Entry)) {
+    if let Some(mut leaves) = table.bucket(LeafNo::of(page)).0.try_lock() {
+        entry_in(&mut leaves, &table.owner, page).map(|entry| look(entry));
+    }
+}

@@ -1,0 +1,161 @@
+//! A span: a base, and the records above it in one contiguous tail.
+//!
+//! ```text
+//! base   = packed_page checksum:u32
+//! tail   = record*
+//! record = lsn:u48 length:u16 bytes{length}
+//! ```
+//!
+//! A record keeps the low 48 bits of its LSN, and the span's start gives the rest.
+//!
+//! Bases and tails can stay in memory for days and then become durable images. So both have a
+//! CRC-32C, which is verified at every use.
+
+use std::cell::RefCell;
+
+use crc_fast::crc32_iscsi;
+use tidewell_resources::{Arena, Buffer};
+use tidewell_types::{Lsn, pack};
+
+pub const HEADER_BYTES: usize = size_of::<u64>();
+const LSN_BITS: u32 = 48;
+const LSN_MASK: u64 = (1 << LSN_BITS) - 1;
+/// A longer chain goes on in another span, which bounds what is copied or checked under a lock.
+pub const MOST_TAIL_BYTES: usize = 16 << 10;
+
+/// A base or a tail has failed its checksum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the versions of a page were damaged in memory")]
+pub struct Damaged;
+
+/// A whole page in its packed form, in the pool's memory.
+pub struct Base(pub(crate) Buffer);
+
+impl Base {
+    pub(crate) fn of_packed(arena: &Arena, packed: &[u8]) -> Base {
+        Base(arena.copy_of(&[packed, &crc32_iscsi(packed).to_le_bytes()]))
+    }
+
+    pub(crate) fn of_record(arena: &Arena, record: &[u8]) -> Base {
+        thread_local!(static PACKED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+        PACKED.with_borrow_mut(|packed| {
+            packed.clear();
+            pack(record, packed);
+            Base::of_packed(arena, packed)
+        })
+    }
+
+    /// The memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.capacity()
+    }
+
+    #[inline]
+    pub(crate) fn packed(&self) -> Result<&[u8], Damaged> {
+        let (packed, checksum) = self.0.split_last_chunk().ok_or(Damaged)?;
+        (crc32_iscsi(packed).to_le_bytes() == *checksum).then_some(packed).ok_or(Damaged)
+    }
+}
+
+/// What lies beneath a span's tail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// A base in the WAL. Records of its own entry may follow it.
+    Logged,
+    /// The page as of the span's start, which a flush writes to bound the page's chain.
+    Materialized,
+    /// The page as of the span's start, which a flush does not write.
+    Cached,
+    /// The span before, whose tail had no more room.
+    Continued,
+}
+
+pub struct Span {
+    /// No record of the tail is lower, and no record of an earlier span is higher.
+    pub start: Lsn,
+    /// `None` in a continued span, or if only the layers have it.
+    pub base: Option<Base>,
+    pub tail: Option<Buffer>,
+    tail_checksum: u32,
+    pub records: u16,
+    pub origin: Origin,
+    /// Whether a reader has computed its base, which then serves only other readers.
+    pub is_computed: bool,
+}
+
+impl Span {
+    pub fn new(start: Lsn, origin: Origin, base: Option<Base>) -> Span {
+        Span { start, base, tail: None, tail_checksum: 0, records: 0, origin, is_computed: false }
+    }
+
+    pub fn tail_bytes(&self) -> usize {
+        self.tail.as_ref().map_or(0, |tail| tail.len())
+    }
+
+    pub fn tail_capacity(&self) -> usize {
+        self.tail.as_ref().map_or(0, Buffer::capacity)
+    }
+
+    #[inline]
+    pub fn has_room_for(&self, lsn: Lsn, record: &[u8]) -> bool {
+        self.tail_bytes() + HEADER_BYTES + record.len() <= MOST_TAIL_BYTES
+            && lsn.0 - self.start.0 <= LSN_MASK
+    }
+
+    /// The record's length must fit 16 bits, as it does in the WAL.
+    #[inline]
+    pub fn push(&mut self, arena: &Arena, lsn: Lsn, record: &[u8]) {
+        let (header, end) =
+            (lsn.0 & LSN_MASK | (record.len() as u64) << LSN_BITS, self.tail_bytes());
+        arena.append(&mut self.tail, &[&header.to_le_bytes(), record]);
+        let added = &self.tail.as_deref().unwrap_or_default()[end..];
+        self.tail_checksum = crc32c::crc32c_append(self.tail_checksum, added);
+        self.records += 1;
+    }
+
+    #[inline]
+    pub fn records(&self) -> Result<Records<'_>, Damaged> {
+        let tail = self.tail.as_deref().unwrap_or_default();
+        let is_intact = tail.is_empty() || crc32_iscsi(tail) == self.tail_checksum;
+        is_intact.then_some(Records { start: self.start, rest: tail }).ok_or(Damaged)
+    }
+
+    /// Moves the records above `lsn` to a new span with no base, which starts at the last record
+    /// that stays. `None` if none would stay.
+    pub fn split_after(&mut self, arena: &Arena, lsn: Lsn) -> Result<Option<Span>, Damaged> {
+        let (mut records, mut kept, mut kept_bytes, mut last) = (self.records()?, 0, 0, None);
+        let whole = records.rest;
+        while let Some((at, _)) = records.next().filter(|&(at, _)| at <= lsn) {
+            (kept, kept_bytes, last) = (kept + 1, whole.len() - records.rest.len(), Some(at));
+        }
+        let Some(start) = last else { return Ok(None) };
+        let mut later = Span::new(start, Origin::Cached, None);
+        if kept < self.records {
+            let (lower, upper) = whole.split_at(kept_bytes);
+            arena.append(&mut later.tail, &[upper]);
+            (later.tail_checksum, later.records) = (crc32_iscsi(upper), self.records - kept);
+            (self.tail, self.tail_checksum) = (Some(arena.copy_of(&[lower])), crc32_iscsi(lower));
+            self.records = kept;
+        }
+        Ok(Some(later))
+    }
+}
+
+/// The records of a tail that has passed its checksum, with their LSNs.
+pub struct Records<'a> {
+    start: Lsn,
+    rest: &'a [u8],
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = (Lsn, &'a [u8]);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let (header, rest) = self.rest.split_first_chunk()?;
+        let header = u64::from_le_bytes(*header);
+        let record;
+        (record, self.rest) = rest.split_at_checked((header >> LSN_BITS) as usize)?;
+        Some((Lsn(self.start.0 + (header.wrapping_sub(self.start.0) & LSN_MASK)), record))
+    }
+}

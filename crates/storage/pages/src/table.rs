@@ -1,0 +1,256 @@
+//! One tenant's part of the pool, as reads use it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use tidewell_layer::Version;
+use tidewell_resources::Charge;
+use tidewell_resources::sync::{AtomicU64, Mutex, MutexGuard};
+use tidewell_types::{Lsn, PageNo};
+
+use crate::entry::{Entry, LONG_CHAIN};
+use crate::leaf::LeafNo;
+use crate::pool::{Bucket, Leaves, PagePool, entry_in, position_in};
+use crate::span::{Base, Damaged, Origin};
+use crate::walk::{Cursor, Walk, walk_absent};
+
+/// What a tenant's leaves have in common. Its locks are taken after a bucket's.
+pub struct Owner {
+    pub id: u64,
+    /// See [`PageTable::floor`]. It changes under `raised_to`.
+    pub floor: AtomicU64,
+    /// The highest LSN that the floor was asked to rise to since the last load of tails began.
+    pub raised_to: Mutex<Lsn>,
+    /// The layers have everything up to this LSN.
+    pub flushed: AtomicU64,
+    /// No read is expected below this LSN, which is at most `flushed`.
+    pub trimmed: AtomicU64,
+    /// The flushed records in its tails.
+    pub tails: parking_lot::Mutex<Charge>,
+    pub leaves: parking_lot::Mutex<BTreeSet<LeafNo>>,
+}
+
+impl Owner {
+    /// Must be called under the lock of the bucket that is about to lose a change at `lsn`.
+    pub fn raise_floor(&self, lsn: Lsn) {
+        let mut raised_to = self.raised_to.lock();
+        *raised_to = lsn.max(*raised_to);
+        self.floor.fetch_max(lsn.0, Release);
+    }
+
+    pub fn release_tails(&self, bytes: usize) {
+        if bytes > 0 {
+            self.tails.lock().release(bytes as u64);
+        }
+    }
+}
+
+/// Where a base that is given to the table comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BaseKind {
+    /// A read has found it in the layers or has computed it, from a chain of so many records, of
+    /// which the last is at `changed_at`.
+    #[expect(missing_docs, reason = "the variant describes its fields")]
+    Read { changed_at: Lsn, records: u32, is_computed: bool },
+    /// It ends a long chain, and the flush of its LSN is to write it.
+    Materialized,
+    /// An image job has written it. Only a page whose base is in memory takes it.
+    Image,
+}
+
+/// One tenant's pages. Dropping it leaves them to the next [eviction](PagePool::evict).
+pub struct PageTable {
+    pub(crate) pool: Arc<PagePool>,
+    pub(crate) owner: Arc<Owner>,
+    /// The owner's id, which is copied here because every lookup begins with it.
+    id: u64,
+}
+
+impl PageTable {
+    /// An empty table for a tenant whose layers have everything up to `flushed`.
+    pub fn new(pool: &Arc<PagePool>, flushed: Lsn) -> PageTable {
+        let id = pool.next_owner.fetch_add(1, Relaxed);
+        let owner = Owner {
+            id,
+            floor: AtomicU64::new(flushed.0),
+            raised_to: Mutex::new(flushed),
+            flushed: AtomicU64::new(flushed.0),
+            trimmed: AtomicU64::new(flushed.0),
+            tails: pool.tails.charge(0).into(),
+            leaves: Default::default(),
+        };
+        PageTable { pool: pool.clone(), owner: Arc::new(owner), id }
+    }
+
+    /// Above this LSN, every page that has changed has an entry with its last base's whole tail.
+    pub fn floor(&self) -> Lsn {
+        Lsn(self.owner.floor.load(Acquire))
+    }
+
+    /// The size of the records that it keeps although they have been flushed.
+    pub fn tail_bytes(&self) -> u64 {
+        self.owner.tails.lock().bytes()
+    }
+
+    /// Shows `visit` the next versions of `page` up to `through`, all of whose WAL must have been
+    /// inserted. `visit` runs under a lock, and sees at most about 40 KiB of versions in one step.
+    #[inline]
+    pub fn walk(
+        &self,
+        page: PageNo,
+        from: Cursor,
+        through: Lsn,
+        visit: impl FnMut(Version),
+    ) -> Result<Walk, Damaged> {
+        self.walk_and_count(page, from, through, 0.0, visit)
+    }
+
+    /// The first step of a client's read, which counts towards keeping the page in memory.
+    #[inline]
+    pub fn read(
+        &self,
+        page: PageNo,
+        lsn: Lsn,
+        visit: impl FnMut(Version),
+    ) -> Result<Walk, Damaged> {
+        self.walk_and_count(page, Cursor::Base, lsn, 1.0, visit)
+    }
+
+    #[inline]
+    fn walk_and_count(
+        &self,
+        page: PageNo,
+        from: Cursor,
+        through: Lsn,
+        reads: f32,
+        visit: impl FnMut(Version),
+    ) -> Result<Walk, Damaged> {
+        let mut leaves = self.lock(page);
+        let Some(entry) = entry_in(&mut leaves, &self.owner, page) else {
+            return Ok(walk_absent(self.floor(), from, through));
+        };
+        entry.heat += reads;
+        entry.walk(page, from, through, visit)
+    }
+
+    /// What a walk of `page` from a base would [lack](Walk::Lacks), unless that base is in memory.
+    pub fn lacks(&self, page: PageNo, from: Cursor, through: Lsn) -> Option<Lsn> {
+        match entry_in(&mut self.lock(page), &self.owner, page) {
+            Some(entry) => entry.lacks(from, through),
+            None => Some(self.floor().min(through)),
+        }
+    }
+
+    /// About how many records lie above the last base of `page` that has been written or logged, up
+    /// to the end of the span at `lsn`.
+    pub fn chain_records(&self, page: PageNo, lsn: Lsn) -> usize {
+        let mut leaves = self.lock(page);
+        let Some(entry) = entry_in(&mut leaves, &self.owner, page) else { return 0 };
+        let spans =
+            entry.index_at(lsn).map_or(0..0, |last| entry.proven_base_beneath(last)..last + 1);
+        spans.map(|index| usize::from(entry.span(index).records)).sum()
+    }
+
+    /// Whether a flush would end the versions of `page` at `lsn` with a base.
+    pub fn is_materialized(&self, page: PageNo, lsn: Lsn) -> bool {
+        let mut leaves = self.lock(page);
+        let entry = entry_in(&mut leaves, &self.owner, page);
+        let span = entry.and_then(|entry| Some(entry.span(entry.index_at(lsn)?)));
+        span.is_some_and(|span| {
+            let is_last = span.origin == Origin::Logged && span.records == 0;
+            span.start == lsn && (is_last || span.origin == Origin::Materialized)
+        })
+    }
+
+    /// Whether `page` has changed above `after` and up to `through`. It says yes if it cannot tell.
+    pub fn may_have_changed(&self, page: PageNo, after: Lsn, through: Lsn) -> bool {
+        let mut has_changed = false;
+        self.walk(page, Cursor::After(after), through, |_| has_changed = true) != Ok(Walk::Done)
+            || has_changed
+    }
+
+    /// The LSN above which the table has every change to `page`.
+    pub fn known_above(&self, page: PageNo) -> Lsn {
+        let mut leaves = self.lock(page);
+        entry_in(&mut leaves, &self.owner, page).map_or_else(|| self.floor(), |it| it.span(0).start)
+    }
+
+    /// Takes `base` as the page as of `lsn`, all of whose WAL must have been inserted. It returns
+    /// false if it has no use for that base, as when it does not know the page's later changes.
+    pub fn put_base(
+        &self,
+        page: PageNo,
+        lsn: Lsn,
+        kind: BaseKind,
+        base: Base,
+    ) -> Result<bool, Damaged> {
+        self.pool.room_bytes.fetch_sub(base.memory_bytes() as i64, Relaxed);
+        let mut leaves = self.lock(page);
+        let is_computed = matches!(kind, BaseKind::Read { is_computed: true, .. });
+        let Some(entry) = entry_in(&mut leaves, &self.owner, page) else {
+            let BaseKind::Read { changed_at, records, .. } = kind else { return Ok(false) };
+            let mut entry = Entry::unchanged_above(changed_at);
+            (entry.newest.base, entry.newest.is_computed, entry.heat) =
+                (Some(base), is_computed, 1.0);
+            entry.chain = records.saturating_sub(1).min(u32::from(LONG_CHAIN) - 1) as u8;
+            return Ok(self.add_from_layers(&mut leaves, page, lsn, entry));
+        };
+        if kind == BaseKind::Image && entry.lacks(Cursor::Base, lsn).is_some() {
+            return Ok(false);
+        }
+        let Some(span) = entry.split(&self.pool.arena, lsn)? else { return Ok(false) };
+        if span.base.is_none() || span.is_computed {
+            (span.base, span.is_computed) = (Some(base), is_computed);
+        }
+        if kind == BaseKind::Materialized && span.origin == Origin::Cached {
+            span.origin = Origin::Materialized;
+        }
+        if kind == BaseKind::Image {
+            entry.recount_chain();
+        }
+        self.owner.release_tails(entry.trim(Lsn(self.owner.trimmed.load(Acquire))));
+        Ok(true)
+    }
+
+    /// Gives a page that has no entry one which the layers have made as of `lsn`, unless the page may
+    /// have changed above that.
+    pub(crate) fn add_from_layers(
+        &self,
+        leaves: &mut Leaves,
+        page: PageNo,
+        lsn: Lsn,
+        entry: Entry,
+    ) -> bool {
+        if self.floor() > lsn {
+            return false;
+        }
+        self.pool.add_entry(leaves, &self.owner, page, entry);
+        // Whoever has raised the floor meanwhile, and is emptying the table, may have missed a new leaf.
+        if self.floor() > lsn {
+            let position = position_in(leaves, &self.owner, LeafNo::of(page));
+            self.pool
+                .retain(leaves, position.expect("it was just added"), |other, _| other != page);
+            return false;
+        }
+        true
+    }
+
+    #[inline]
+    pub(crate) fn bucket(&self, leaf: LeafNo) -> &Bucket {
+        self.pool.bucket(self.id, leaf)
+    }
+
+    #[inline]
+    pub(crate) fn lock(&self, page: PageNo) -> MutexGuard<'_, Leaves> {
+        self.bucket(LeafNo::of(page)).0.lock()
+    }
+}
+
+impl Drop for PageTable {
+    /// Freeing a large table takes seconds, and the last to let go of it may be a read.
+    fn drop(&mut self) {
+        self.owner.tails.lock().set(0);
+        self.pool.abandoned.lock().push(self.owner.clone());
+    }
+}

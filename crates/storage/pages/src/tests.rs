@@ -1,0 +1,342 @@
+//! Checks the table against a model that keeps every version, and stands in for the layers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tidewell_resources::ChunkPool;
+use tidewell_types::{Change, Lsn, PAGE_BYTES, Page, PageNo, Record, Redo, SyntheticRedo};
+
+use crate::*;
+
+const ALL_PAGES: std::ops::RangeInclusive<PageNo> = PageNo(0)..=PageNo(u64::MAX);
+
+/// A table, and all the WAL that it was given.
+struct Rig {
+    pool: Arc<PagePool>,
+    table: PageTable,
+    wal: BTreeMap<PageNo, Vec<(Lsn, Vec<u8>)>>,
+    tip: Lsn,
+    changed: PageSet,
+    unflushed_tail_bytes: u64,
+    random: Rng,
+}
+
+impl Rig {
+    fn new(seed: u64) -> Rig {
+        // A few buckets, so that leaves share them.
+        let pool = PagePool::new(ChunkPool::default(), 256 << 10, seed);
+        pool.evict(u64::MAX / 2, 0);
+        let (wal, tip, changed, unflushed_tail_bytes) = Default::default();
+        let (table, random) = (PageTable::new(&pool, tip), Rng::with_seed(seed));
+        Rig { pool, table, wal, tip, changed, unflushed_tail_bytes, random }
+    }
+
+    /// Appends one entry of the WAL.
+    fn append(&mut self, step: u64, changes: &[(PageNo, Change<Vec<u8>>)]) -> Vec<(PageNo, Lsn)> {
+        self.tip.0 += step;
+        let (mut wal, mut ends, mut batch) = (Vec::new(), vec![0], Batch::default());
+        for (_, change) in changes {
+            change.encode(&mut wal);
+            ends.push(wal.len());
+        }
+        for (&(page, _), ends) in changes.iter().zip(ends.windows(2)) {
+            let record = &wal[ends[0]..ends[1]];
+            match SyntheticRedo.is_base(record) {
+                true => batch.push_base(page, self.tip, &self.pool, record),
+                false => batch.push_record(page, self.tip, &wal, record),
+            }
+            self.wal.entry(page).or_default().push((self.tip, record.to_vec()));
+        }
+        let inserted = self.table.insert(batch, &wal, (&mut self.changed, self.table.flushed()));
+        self.unflushed_tail_bytes += inserted.tail_bytes;
+        inserted.long_chains
+    }
+
+    fn any_change(&mut self) -> Change<Vec<u8>> {
+        let random = &mut self.random;
+        let length = if random.u8(..8) == 0 { random.usize(..8000) } else { random.usize(..40) };
+        let (offset, mut data) = (random.u16(..100), vec![0; length]);
+        random.fill(&mut data);
+        match random.u8(..40) {
+            0 => Change::Image { data: [data, vec![0; PAGE_BYTES - length]].concat() },
+            1..20 => Change::Shift { offset, data },
+            _ => Change::Add { offset, value: random.u64(..) },
+        }
+    }
+
+    fn versions(&self, page: PageNo, lsn: Lsn) -> impl Iterator<Item = &(Lsn, Vec<u8>)> {
+        self.wal.get(&page).into_iter().flatten().filter(move |(at, _)| *at <= lsn)
+    }
+
+    /// The page as of `lsn`, and the LSN of its last change.
+    fn expected(&self, page: PageNo, lsn: Lsn) -> (Page, Lsn) {
+        let (mut contents, mut changed_at) = ([0; PAGE_BYTES], Lsn(0));
+        for (at, record) in self.versions(page, lsn) {
+            SyntheticRedo.apply(record, &mut contents).unwrap();
+            changed_at = *at;
+        }
+        (contents, changed_at)
+    }
+
+    fn put(&self, page: PageNo, lsn: Lsn, kind: impl Fn(Lsn) -> BaseKind) -> bool {
+        let (contents, changed_at) = self.expected(page, lsn);
+        let base = self.pool.pack_base(&SyntheticRedo.base_of(&contents));
+        self.table.put_base(page, lsn, kind(changed_at), base).unwrap()
+    }
+
+    /// Reads a page as the engine does, and lets `meanwhile` act between the steps. Returns how often
+    /// it needed the layers.
+    fn check_read(&mut self, page: PageNo, lsn: Lsn, meanwhile: fn(&mut Rig)) -> usize {
+        let (mut contents, mut misses) = ([7; PAGE_BYTES], 0);
+        let mut cursor = if lsn.0 % 3 == 1 { Cursor::ProvenBase } else { Cursor::Base };
+        loop {
+            let apply = |it: tidewell_layer::Version| {
+                it.record.apply(&SyntheticRedo, &mut contents).unwrap()
+            };
+            cursor = match self.table.walk(page, cursor, lsn, apply).unwrap() {
+                Walk::Done => break,
+                Walk::More(next) => next,
+                Walk::Lacks(at) => {
+                    assert!(at <= lsn.min(self.table.flushed()), "the layers cannot have {at}");
+                    let at = Lsn(self.random.u64(at.0..=lsn.min(self.table.flushed()).0));
+                    (contents, misses) = (self.expected(page, at).0, misses + 1);
+                    meanwhile(self);
+                    self.put(page, at, |changed_at| read(changed_at, at.0 % 2 == 0));
+                    Cursor::After(at)
+                }
+            };
+            meanwhile(self);
+        }
+        assert!(contents == self.expected(page, lsn).0, "page {page} at {lsn}");
+        misses
+    }
+
+    /// Checks that a flush would write all the new WAL and only true images, and then notes it.
+    fn flush(&mut self) {
+        let (start, changed) = (self.table.flushed(), std::mem::take(&mut self.changed));
+        let leaves =
+            std::iter::successors(changed.next_leaf(None), |it| changed.next_leaf(Some(it.0)));
+        let pages = Vec::from_iter(leaves.flat_map(|(_, pages)| pages));
+        let is_changed = |page: &PageNo| self.expected(*page, self.tip).1 > start;
+        assert_eq!(pages, Vec::from_iter(self.wal.keys().copied().filter(is_changed)));
+        for page in pages {
+            let (mut written, mut step) = (Vec::new(), Walk::More(Cursor::After(start)));
+            while let Walk::More(cursor) = step {
+                let copy = |it: tidewell_layer::Version| {
+                    written.push((it.lsn, it.record.with_plain(<[u8]>::to_vec).unwrap()))
+                };
+                step = self.table.walk(page, cursor, self.tip, copy).unwrap();
+            }
+            assert_eq!(step, Walk::Done);
+            let mut logged = self.versions(page, self.tip).filter(|it| it.0 > start).peekable();
+            for version in &written {
+                if logged.next_if_eq(&version).is_none() {
+                    assert!(logged.peek().is_none_or(|next| next.0 > version.0));
+                    assert!(version.1 == SyntheticRedo.base_of(&self.expected(page, version.0).0));
+                }
+            }
+            assert!(logged.next().is_none(), "page {page} lacks a version");
+        }
+        self.table.count_tails(std::mem::take(&mut self.unflushed_tail_bytes));
+        self.table.note_flushed(self.tip);
+    }
+
+    fn for_each_leaf(&self, act: impl Fn(LeafNo)) {
+        self.table.leaves(ALL_PAGES).for_each(act);
+    }
+
+    /// Loads the tails above `images`, and lets `meanwhile` act between the pages.
+    fn load(&mut self, images: Lsn, meanwhile: fn(&mut Rig)) {
+        let floor = self.table.begin_load();
+        for page in Vec::from_iter(self.wal.keys().copied()) {
+            let mut loaded = LoadedTail::above(images);
+            for (lsn, record) in self.versions(page, floor).filter(|it| it.0 > images) {
+                match SyntheticRedo.is_base(record) {
+                    true => loaded = LoadedTail::above(*lsn),
+                    false => loaded.push(&self.pool, *lsn, record),
+                }
+            }
+            if self.expected(page, floor).1 > images {
+                self.table.load(page, floor, loaded).unwrap();
+            }
+            meanwhile(self);
+        }
+        self.table.finish_load(images);
+    }
+
+    fn evict_to(&self, limit_bytes: u64) {
+        while self.pool.evict(limit_bytes, 0) {}
+    }
+
+    fn any_page(&mut self) -> PageNo {
+        PageNo([0, 1, 2, 63, 64, 1 << 40, u64::MAX][self.random.usize(..7)])
+    }
+
+    /// An LSN up to `highest`, and mostly near it.
+    fn any_lsn(&mut self, highest: Lsn) -> Lsn {
+        let farthest = [0, 3, 30, u64::MAX][self.random.usize(..4)].min(highest.0);
+        Lsn(highest.0 - self.random.u64(..=farthest))
+    }
+
+    fn do_any_upkeep(&mut self) {
+        let (page, flushed) = (self.any_page(), self.any_lsn(self.table.flushed()));
+        let ingested = self.any_lsn(self.tip);
+        match self.random.u8(..24) {
+            0 | 1 => self.flush(),
+            2 | 3 => {
+                self.table.note_passed(flushed);
+                self.table.trim(LeafNo::of(page), [page].into_iter());
+            }
+            4 => self.for_each_leaf(|leaf| self.table.fold(leaf, flushed).unwrap()),
+            5 => self.table.shed(LeafNo::of(page), flushed).unwrap(),
+            6 => self.table.forget(LeafNo::of(page), flushed).unwrap(),
+            7 => self.evict_to(self.pool.used_bytes() / 4 * 3),
+            8 => _ = self.put(page, flushed, |_| BaseKind::Image),
+            9 => _ = self.put(page, ingested, |_| BaseKind::Materialized),
+            10 => _ = self.put(page, ingested, |changed_at| read(changed_at, true)),
+            _ => {}
+        }
+    }
+}
+
+fn read(changed_at: Lsn, is_computed: bool) -> BaseKind {
+    BaseKind::Read { changed_at, records: 1, is_computed }
+}
+
+fn add(page: u64) -> (PageNo, Change<Vec<u8>>) {
+    (PageNo(page), Change::Add { offset: 0, value: 1 })
+}
+
+fn noise(page: u64) -> (PageNo, Change<Vec<u8>>) {
+    let mut data = vec![0; PAGE_BYTES];
+    Rng::with_seed(page).fill(&mut data);
+    (PageNo(page), Change::Image { data })
+}
+
+#[test]
+fn every_read_and_flush_is_exact_whatever_upkeep_comes_between_its_steps() {
+    for seed in 0..150 {
+        let mut rig = Rig::new(seed);
+        for _ in 0..120 {
+            let records = if rig.random.u8(..30) == 0 { 150 } else { rig.random.usize(1..6) };
+            let hot = Some(rig.any_page()).filter(|_| rig.random.bool());
+            let change = |_| (hot.unwrap_or_else(|| rig.any_page()), rig.any_change());
+            let changes = Vec::from_iter((0..records).map(change));
+            let step = if rig.random.u8(..100) == 0 { 1 << 49 } else { rig.random.u64(1..4) };
+            for (page, lsn) in rig.append(step, &changes) {
+                rig.put(page, lsn, |_| BaseKind::Materialized);
+            }
+            rig.do_any_upkeep();
+            if rig.random.u8(..16) == 0 {
+                let images = rig.any_lsn(rig.table.floor());
+                rig.load(images, Rig::do_any_upkeep);
+            }
+            let (page, lsn) = (rig.any_page(), rig.any_lsn(rig.tip));
+            rig.check_read(page, lsn, Rig::do_any_upkeep);
+        }
+        rig.flush();
+        rig.for_each_leaf(|leaf| rig.table.forget(leaf, rig.tip).unwrap());
+        assert_eq!((rig.pool.used_bytes(), rig.pool.tail_bytes()), (0, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_chain_is_reported_each_time_that_it_grows_long() {
+    let mut rig = Rig::new(1);
+    let long = Vec::from_iter((0..250).flat_map(|_| rig.append(1, &[add(5)])));
+    assert_eq!(long, [(PageNo(5), Lsn(112)), (PageNo(5), Lsn(224))]);
+    rig.append(1, &[noise(5)]);
+    assert_eq!((0..111).flat_map(|_| rig.append(1, &[add(5)])).count(), 0);
+}
+
+#[test]
+fn eviction_keeps_what_is_unflushed_or_read_and_takes_bases_before_tails() {
+    let mut rig = Rig::new(1);
+    for page in 0..640 {
+        rig.append(1, &[noise(page)]);
+        rig.append(1, &[add(page)]);
+    }
+    rig.evict_to(0);
+    assert!((0..640).all(|page| rig.table.lacks(PageNo(page), Cursor::Base, rig.tip).is_none()));
+    rig.flush();
+    for page in (0..640).chain((0..64).cycle().take(640)) {
+        rig.table.read(PageNo(page), rig.tip, |_| ()).unwrap();
+    }
+    rig.evict_to(rig.pool.used_bytes() / 4);
+    let is_cached = |page: &u64| rig.table.lacks(PageNo(*page), Cursor::Base, rig.tip).is_none();
+    assert_eq!((0..64).filter(is_cached).count(), 64);
+    assert!((60..100).contains(&(64..640).filter(is_cached).count()));
+    assert_eq!(rig.table.floor(), Lsn(0));
+    rig.evict_to(0);
+    assert_eq!((rig.pool.used_bytes(), rig.table.floor()), (0, rig.tip));
+}
+
+#[test]
+fn loaded_tails_make_a_miss_need_only_the_base() {
+    let mut rig = Rig::new(1);
+    rig.append(10, &[noise(1), add(2)]);
+    rig.append(10, &[add(1), add(2)]);
+    rig.flush();
+    rig.for_each_leaf(|leaf| rig.table.forget(leaf, Lsn(20)).unwrap());
+    rig.append(10, &[add(2)]);
+    let lacks = |rig: &Rig| {
+        [1, 2, 3].map(|page| rig.table.lacks(PageNo(page), Cursor::Base, rig.tip).unwrap().0)
+    };
+    assert_eq!(lacks(&rig), [20, 20, 20]);
+    rig.load(Lsn(5), |_| ());
+    assert_eq!(lacks(&rig), [10, 5, 5]);
+    assert_eq!(
+        [1, 1, 2, 2].map(|page| rig.check_read(PageNo(page), Lsn(30), |_| ())),
+        [1, 0, 1, 0]
+    );
+}
+
+#[test]
+fn nothing_durable_rests_on_a_page_that_a_reader_has_computed() {
+    let mut rig = Rig::new(1);
+    rig.put(PageNo(1), Lsn(0), |changed_at| read(changed_at, true));
+    rig.put(PageNo(2), Lsn(0), |changed_at| read(changed_at, false));
+    rig.append(10, &[add(1), add(2)]);
+    for page in [1, 2].map(PageNo) {
+        assert!(rig.put(page, Lsn(10), |changed_at| read(changed_at, true)));
+    }
+    let walk = |page, from| {
+        let mut lsns = Vec::new();
+        (rig.table.walk(PageNo(page), from, Lsn(10), |it| lsns.push(it.lsn.0)).unwrap(), lsns)
+    };
+    assert_eq!(walk(1, Cursor::Base), (Walk::Done, vec![10]));
+    assert_eq!(walk(1, Cursor::ProvenBase), (Walk::Lacks(Lsn(0)), vec![]));
+    assert_eq!(walk(2, Cursor::ProvenBase), (Walk::Done, vec![0, 10]));
+}
+
+#[test]
+fn a_dropped_table_is_freed_by_the_next_eviction() {
+    let mut rig = Rig::new(1);
+    (0..1000).for_each(|page| _ = rig.append(1, &[add(page * 20)]));
+    let pool = rig.pool.clone();
+    drop(rig);
+    while pool.evict(u64::MAX / 2, 0) {}
+    assert_eq!(pool.used_bytes(), 0);
+}
+
+#[test]
+fn a_base_or_a_tail_that_has_changed_in_memory_is_never_shown() {
+    for is_base in [false, true] {
+        let mut rig = Rig::new(1);
+        rig.append(1, &[noise(1), add(1)]);
+        {
+            let mut leaves = rig.table.lock(PageNo(1));
+            let span = &mut leaves[0].get(PageNo(1)).unwrap().newest;
+            let base = span.base.as_mut().map(|base| &mut base.0);
+            let buffer = if is_base { base } else { span.tail.as_mut() }.unwrap();
+            let mut bytes = buffer.to_vec();
+            bytes[10] ^= 4;
+            *buffer = rig.pool.arena.copy_of(&[&bytes]);
+        }
+        let refuse_damage = |it: tidewell_layer::Version| {
+            assert!(!is_base && matches!(it.record, Record::PackedBase(_)))
+        };
+        assert_eq!(rig.table.read(PageNo(1), Lsn(1), refuse_damage), Err(Damaged));
+    }
+}
