@@ -54,25 +54,19 @@ impl<'a> PackedPageWriter<'a> {
         Ok(())
     }
 
-    /// Where the base goes, for a caller that writes it there and then calls [`Self::keep_base`].
-    pub fn room_for_base(&mut self) -> &mut [u8] {
-        &mut self.buffer[BASE_START..]
+    /// The buffer, for a caller that gives the packed page up and builds the page there.
+    pub fn buffer(&mut self) -> &mut Page {
+        self.buffer
     }
 
-    /// Makes the first `bytes` of that room the base, which replaces everything before it.
-    pub fn keep_base(&mut self, bytes: usize) {
-        self.buffer[LENGTH_BYTES..BASE_START].copy_from_slice(&(bytes as u16).to_le_bytes());
-        self.end = BASE_START + bytes;
-    }
-
-    /// The base, which must have been added.
-    pub fn base(&self) -> &[u8] {
-        take_with_length(&mut Cursor::new(&self.buffer[LENGTH_BYTES..self.end]))
-            .expect("it has a base")
+    /// Builds the page from what has been added, which must include a base.
+    pub fn unpack(&mut self, redo: &dyn Redo, out: &mut Page) -> Result<(), Malformed> {
+        self.finish();
+        unpack_page(&mut Cursor::new(self.buffer), redo, out)
     }
 
     /// Writes the packed page's length.
-    pub fn finish(self) {
+    pub fn finish(&mut self) {
         let length = (self.end - LENGTH_BYTES) as u16;
         self.buffer[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_layer::{Block, Layer, LayerId, Table};
 use tidewell_store::{Priority, Store};
-use tidewell_types::{Lsn, Malformed, TenantName};
+use tidewell_types::{Malformed, TenantName};
 use tokio::runtime::Handle;
 
 pub use self::excerpt::TableExcerpt;
@@ -40,7 +40,6 @@ use crate::io::file_system::FileSystem;
 use crate::io::queue::{DiskQueue, concurrent_changes};
 use crate::location::Location;
 use crate::memory::cache::{CachedIndex, MemoryCache};
-use crate::memory::page_cache::PageCache;
 use crate::metrics::Metrics;
 use crate::staging::{Stage, Staging, WriteBehind};
 use tidewell_resources::ChunkPool;
@@ -233,11 +232,6 @@ impl LayerCache {
         layer: &Arc<Layer>,
     ) -> Result<Arc<CachedIndex>, Error> {
         Ok(self.clone().load_table(layer.clone(), Priority::Background, |_| {}).await?.value)
-    }
-
-    /// An empty set of materialized pages.
-    pub fn page_cache(&self, floor: Lsn) -> PageCache {
-        PageCache::new(self.memory.clone(), floor)
     }
 
     /// Consecutive blocks, for background work. What the cache holds does not change, so this
@@ -479,8 +473,8 @@ impl LayerCache {
     }
 
     /// Changes how much memory tables and blocks may take.
-    pub fn set_cache_limit(&self, bytes: u64) {
-        self.memory.set_limit(bytes);
+    pub fn set_cache_limits(&self, table_bytes: u64, block_bytes: u64) {
+        self.memory.set_limits(table_bytes, block_bytes);
     }
 
     /// Adds the cache's counters to `registry`.

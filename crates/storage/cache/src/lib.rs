@@ -35,6 +35,4 @@ pub use io::submitter::DiskSubmitters;
 pub use io::uring::{drive_disk_reads, has_disk_backlog, serve_disk_reads, wait_for_disk_backlog};
 pub use location::Location;
 pub use memory::cache::CachedIndex;
-pub use memory::page_cache::{CachedBase, PageCache};
-pub use memory::slab::Stamp;
 pub use staging::{Provisional, Staged, Staging};

@@ -1,6 +1,6 @@
 //! Lists the pages that a stretch of the log has changed, so that a replica can keep its other pages.
 //!
-//! Ingest records nothing for this. Memtables give their pages exactly. For older log the tables of the
+//! Ingest records nothing for this. Memtables and the page table give the recent ones exactly. For older log the tables of the
 //! deltas give them, and perhaps some more. No block is read.
 //!
 //! One entry can wake thousands of requests, so each borrows the memory for its list before it begins it.
@@ -16,6 +16,7 @@ use tidewell_types::{ChangedPages, Error, LogStretch, Lsn, MAX_CHANGED_PAGES, Pa
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 
+use crate::memtable::Memtable;
 use crate::shared::context::Context;
 use crate::shared::load_memory::{Borrower, Loan};
 use crate::state::attachment::Attachment;
@@ -30,7 +31,7 @@ const TABLE_EXPANSION: u64 = 256;
 const MOST_DECODED_TABLE_BYTES: u64 = 4 << 20;
 /// What the tables that one request holds at a time may take.
 const BATCH_BYTES: u64 = 2 * MOST_DECODED_TABLE_BYTES;
-/// What a list takes while it is built: a tree of its pages, and a vector of one memtable's.
+/// What a list takes while it is built: a tree of its pages, and the vector that is made of that.
 const LIST_BYTES: u64 = 5 * (MAX_CHANGED_PAGES * size_of::<PageNo>()) as u64;
 /// How long a request may wait for its memory and its tables.
 const TABLES_TIMEOUT: Duration = Duration::from_secs(10);
@@ -88,14 +89,17 @@ async fn list(
     if after < view.horizon {
         return Ok(Err(Unlisted::BelowHorizon));
     }
-    let retired = view.open_layers().filter(|memtable| memtable.start() < stored.end);
-    let mut pages = BTreeSet::new();
-    for memtable in Vec::from_iter(retired.chain(&view.recent)) {
-        if memtable.start() < through && memtable.end().is_none_or(|end| end > after) {
-            for page in memtable.changed_pages(after, through, MAX_CHANGED_PAGES + 1).await {
-                if pages.insert(page) && pages.len() > MAX_CHANGED_PAGES {
-                    return Ok(Err(Unlisted::TooMany));
-                }
+    let (table, mut pages) = (&attachment.reader.pages, BTreeSet::new());
+    let overlaps =
+        |it: &&Arc<Memtable>| it.start() < through && it.end().is_none_or(|end| end > after);
+    for memtable in view.recent.iter().filter(overlaps) {
+        for (seen, page) in (1_usize..).zip(memtable.leaves().flat_map(|(_, pages)| pages)) {
+            pages.extend(table.may_have_changed(page, after, through).then_some(page));
+            if pages.len() > MAX_CHANGED_PAGES {
+                return Ok(Err(Unlisted::TooMany));
+            }
+            if seen.is_multiple_of(PAGES_PER_SLICE) {
+                yield_now().await;
             }
         }
     }
@@ -143,7 +147,6 @@ async fn admit(
 
 /// The part of a stretch that lies below the recent memtables.
 struct StoredLog {
-    end: Lsn,
     /// Its layers, each with the last position that counts in it. `None` if they are too many.
     layers: Option<Vec<(Arc<Layer>, Lsn)>>,
     /// Whether its layers also have log outside the stretch.
@@ -161,7 +164,7 @@ impl StoredLog {
         let layers = Vec::from_iter(layers.take(MOST_LAYERS + 1));
         let table_bytes: u64 = layers.iter().map(|(layer, _)| u64::from(layer.tail_bytes)).sum();
         let are_few = layers.len() <= MOST_LAYERS && table_bytes <= MOST_TABLE_BYTES;
-        StoredLog { end, layers: are_few.then_some(layers), is_merged }
+        StoredLog { layers: are_few.then_some(layers), is_merged }
     }
 }
 

@@ -25,7 +25,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
 pub use self::parse::check_record;
-use self::parse::{BATCH_BYTES, BATCH_RECORDS, Batches, Survey, joined, parse_batches, survey};
+use self::parse::{BATCH_BYTES, Batches, Survey, joined, parse_batches, survey};
 use crate::memtable::Memtable;
 use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
@@ -70,7 +70,7 @@ pub async fn append(
             wait -= Box::pin(throttle(attachment, decision, log_bytes, wait)).await?.min(wait);
         }
     }
-    let Survey { reached, need, pages, last_dropped, has_only_drops, mut only_batch, batches } =
+    let Survey { reached, need, last_dropped, has_only_drops, mut only_batch, batches } =
         survey(&attachment.context, previous, &entries).await?;
     check_end(reached, end_digest, highest)?;
     check_continues(attachment, previous, ingested)?;
@@ -120,13 +120,8 @@ pub async fn append(
         return Box::pin(save_first(attachment, previous, &whole, entries, need, wait)).await;
     }
     if let Some((batch, times)) = only_batch {
-        let open = attachment.writer.log.lock().open.as_ref().map(|open| open.layer.clone());
-        if let Some(layer) = open {
-            layer.reserve_pages(batch.len()).await;
-        }
         let layer = begin_insert(attachment, previous)?;
-        let long_chains = layer.insert(&batch);
-        batch.recycle();
+        let long_chains = layer.insert(&attachment.reader.pages, batch, &entries);
         layer.add_times(&times, attachment.context.store.unix_ms());
         drop(memory);
         let overdue = inline_image::cut_within_one_slice(attachment, &layer, long_chains);
@@ -142,7 +137,7 @@ pub async fn append(
     let insertion = tokio::spawn(async move {
         let _turn = turn;
         let long_chains =
-            insert_in_slices(&attachment, &layer, &entries, batches, pages, &mut memory).await?;
+            insert_in_slices(&attachment, &layer, &entries, batches, &mut memory).await?;
         drop((entries, memory));
         inline_image::cut_in_slices(&attachment, &layer, long_chains).await;
         attachment.check_live()?;
@@ -208,7 +203,7 @@ fn begin_insert(attachment: &Arc<Attachment>, previous: Mark) -> Result<Arc<Memt
     Ok(open_stretch(attachment, &mut log).layer.clone())
 }
 
-/// Inserts records that change about so many `pages`, and releases what is `reserved` for them as the
+/// Inserts records, and releases what is `reserved` for them as the
 /// layer takes it. Returns where chains have grown long. It stops half way only if the attachment
 /// has ended, after which nothing reads or flushes the layer.
 async fn insert_in_slices(
@@ -216,22 +211,16 @@ async fn insert_in_slices(
     layer: &Memtable,
     entries: &Bytes,
     batches: Batches,
-    pages: usize,
     reserved: &mut Charge,
 ) -> Result<Vec<(PageNo, Lsn)>, Error> {
-    let (redo, mut layer_bytes) = (&attachment.context.redo, layer.memory_bytes());
-    if pages as u64 > layer.page_count() {
-        layer.reserve_pages(pages + BATCH_RECORDS).await;
-    }
+    let mut layer_bytes = layer.memory_bytes();
     let mut long_chains = Vec::new();
     let now_ms = attachment.context.store.unix_ms();
-    let mut parsed = parse_batches(redo, entries, batches);
+    let mut parsed = parse_batches(&attachment.context, entries, batches);
     while let Some((batch, times)) = parsed.next().await.transpose()? {
         PROCESS_MEMORY.wait_for_room().await;
         attachment.check_live()?;
-        layer.reserve_pages(batch.len()).await;
-        long_chains.extend(layer.insert(&batch));
-        batch.recycle();
+        long_chains.extend(layer.insert(&attachment.reader.pages, batch, entries));
         layer.add_times(&times, now_ms);
         let bytes_before = std::mem::replace(&mut layer_bytes, layer.memory_bytes());
         reserved.release(layer_bytes - bytes_before);
@@ -289,12 +278,10 @@ pub fn check_continues(
 }
 
 fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut ActiveMemtable {
-    let Log { open, carry_over, ingested, .. } = log;
+    let Log { open, ingested, .. } = log;
     open.get_or_insert_with(|| {
         let context = &attachment.context;
-        let (carry_over, chunks) = (std::mem::take(carry_over), context.cache.chunks());
-        let layer =
-            Arc::new(Memtable::new(ingested.lsn, carry_over, chunks, &context.layer_memory));
+        let layer = Arc::new(Memtable::new(ingested.lsn, &context.layer_memory));
         attachment.reader.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
         attachment.writer.lag.record_opened(ingested.lsn);

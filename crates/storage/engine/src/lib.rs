@@ -12,14 +12,10 @@ mod gc;
 mod heat;
 mod host;
 mod ingest;
-#[cfg(all(test, feature = "loom"))]
-mod interleavings;
 mod memtable;
 mod read;
 mod shared;
 mod state;
-mod sync;
-mod tails;
 mod tenant;
 mod times;
 mod usage;

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use tidewell_cache::LayerCache;
 use tidewell_index::{Edit, Index, Swept};
 use tidewell_layer::{Layer, Namespace, Stratum};
+use tidewell_pages::{Cursor, prefetch_pages};
 use tidewell_types::{
     Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
     TokenRule,
@@ -21,8 +22,8 @@ use crate::compact;
 use crate::gc::{expiry, retention, sweep};
 use crate::heat;
 use crate::ingest;
-use crate::read::prefetch::{PAGES_AT_ONCE, prefetch_pages};
-use crate::read::{Depth, Trace, read_cached, read_or_copy_from_layers, stale_view, trace_page};
+use crate::read::prefetch::PAGES_AT_ONCE;
+use crate::read::{Depth, PageRead, ReadError, Trace};
 use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
@@ -53,7 +54,7 @@ type Places = SmallVec<[usize; 2]>;
 pub struct UnfinishedRead {
     view: Arc<View>,
     lsn: Lsn,
-    /// How many of the pages have been looked for in the page cache.
+    /// How many of the pages have been looked for in the page table.
     tried: usize,
     /// Those of them that it could not give.
     missing: Places,
@@ -197,10 +198,9 @@ impl Tenant {
 
     /// Whether a read of these pages is likely to need no waiting, and so to start no other work.
     pub fn has_cached(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
-        let view = self.0.reader.view.load();
-        let kept = |&page| view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
-        self.0.reader.has_ingested(lsn)
-            && pages.iter().all(|page| kept(page).is_some_and(|changed_at| changed_at <= lsn))
+        let reader = &self.0.reader;
+        reader.has_ingested(lsn)
+            && pages.iter().all(|&page| reader.pages.lacks(page, Cursor::Base, lsn).is_none())
     }
 
     /// Builds each page as of `lsn` in the buffer that comes with it, and sets the flag beside that
@@ -215,10 +215,7 @@ impl Tenant {
         if !self.0.reader.has_ingested(lsn) {
             Box::pin(self.wait_for_log(lsn, wait)).await?;
         }
-        {
-            let view = self.0.reader.view.load();
-            prefetch_pages(pages.iter().map(|page| (&**view, lsn, page.0)));
-        }
+        self.prefetch_first(lsn, pages);
         match self.begin_read(lsn, pages, &mut [])? {
             None => Ok(()),
             Some(unfinished) => Box::pin(self.finish_read(unfinished, pages, &mut [], wait)).await,
@@ -241,9 +238,9 @@ impl Tenant {
         self.check_readable(&view, lsn)?;
         self.check_read_rate(&view, pages.len())?;
         attachment.reader.traffic.record_reads(pages.len());
-        attachment.reader.watermark.record_read(lsn, pages.len());
+        attachment.reader.watermark.record_read(lsn);
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
-        let (slice, mut missing) = (TimeSlice::default(), SmallVec::new());
+        let (slice, mut missing) = (TimeSlice::of_request(), SmallVec::new());
         let tried = self.read_cached_pages(&view, lsn, (pages, is_packed), 0, &mut missing, &slice);
         if missing.is_empty() && tried == pages.len() {
             return Ok(None);
@@ -263,7 +260,9 @@ impl Tenant {
         wait: Duration,
     ) -> Result<(), Error> {
         if !queued.is_zero() {
-            view = stale_view::with_loaded_tails(&self.0.reader, view, lsn);
+            // New images may spare it many layers by now.
+            view =
+                Some(self.0.reader.view.load_full()).filter(|it| it.horizon <= lsn).unwrap_or(view);
         }
         let mut slice = TimeSlice::of_request();
         slice.deep_turns = depth.turns(pages.len());
@@ -274,28 +273,27 @@ impl Tenant {
             tried =
                 self.read_cached_pages(&view, lsn, (pages, is_packed), tried, &mut missing, slice);
         }
-        let (limit, mut waited) = (wait.max(STORAGE_WAIT.saturating_sub(queued)), Duration::ZERO);
-        loop {
-            let read = async {
-                if let [only] = missing[..] {
-                    let is_packed = is_packed.get_mut(only);
-                    return self.read_missing(&view, lsn, &mut pages[only], is_packed, slice).await;
-                }
-                let flags = is_packed.iter_mut().map(Some).chain(std::iter::repeat_with(|| None));
-                let pages = pages.iter_mut().zip(flags).enumerate();
-                let pages = pages.filter(|(at, _)| missing.binary_search(at).is_ok());
-                let reads = pages.map(|(_, it)| self.read_missing(&view, lsn, it.0, it.1, slice));
-                try_join_all(Vec::from_iter(reads)).await.map(drop)
-            };
-            if self.wait_for_storage(&view, slice, limit, &mut waited, pin!(read)).await?.is_some()
-            {
-                return Ok(());
+        let read = async {
+            if let [only] = missing[..] {
+                let is_packed = is_packed.get_mut(only);
+                return self.read_missing(&view, lsn, &mut pages[only], is_packed, slice).await;
             }
-            view = self.view_in_place_of(&view, lsn)?;
-        }
+            let flags = is_packed.iter_mut().map(Some).chain(std::iter::repeat_with(|| None));
+            let pages = pages.iter_mut().zip(flags).enumerate();
+            let pages = pages.filter(|(at, _)| missing.binary_search(at).is_ok());
+            let reads = pages.map(|(_, it)| self.read_missing(&view, lsn, it.0, it.1, slice));
+            try_join_all(Vec::from_iter(reads)).await.map(drop)
+        };
+        self.wait_for_storage(slice, wait.max(STORAGE_WAIT.saturating_sub(queued)), pin!(read))
+            .await
     }
 
-    /// Tries the page cache for the pages from `first` on, until `slice` is spent. It adds the places of
+    fn prefetch_first(&self, lsn: Lsn, pages: &[(PageNo, &mut Page, bool)]) {
+        let first = pages.iter().take(PAGES_AT_ONCE);
+        prefetch_pages(first.map(|page| (&self.0.reader.pages, page.0, lsn)));
+    }
+
+    /// Tries the page table for the pages from `first` on, until `slice` is spent. It adds the places of
     /// those that it could not build to `missing`, and returns the place of the first that it left.
     fn read_cached_pages(
         &self,
@@ -312,61 +310,54 @@ impl Tenant {
             }
             // The caller has prefetched the first pages, together with those of other reads.
             if at > 0 && at.is_multiple_of(PAGES_AT_ONCE) {
-                prefetch_pages(pages[at..].iter().map(|page| (view, lsn, page.0)));
+                self.prefetch_first(lsn, &pages[at..]);
             }
             let (page, out, _) = &mut pages[at];
-            match read_cached(&self.0.reader, view, (*page, lsn), out, is_packed.get_mut(at), slice)
-            {
-                Some(stats) => self.0.context.metrics.reads.record_read(&stats, None),
+            let read = PageRead::new(&self.0.reader, (*page, lsn), out, slice);
+            match read.packed(at < is_packed.len(), view).try_in_memory(view) {
+                Some(stats) => {
+                    is_packed.get_mut(at).map(|flag| *flag = stats.is_packed);
+                    self.0.context.metrics.reads.record_read(&stats, None);
+                }
                 None => missing.push(at),
             }
         }
         pages.len()
     }
 
-    /// Runs a read of the layers of `view`, but not for long after the attachment has ended, nor
-    /// for longer than `limit`. The store's own retries and queues can take minutes. It gives `None`
-    /// if the read must [begin again](stale_view).
+    /// Runs a read of the layers, but not for long after the attachment has ended, nor for longer
+    /// than `limit`. The store's own retries and queues can take minutes.
     async fn wait_for_storage<T>(
         &self,
-        view: &View,
         slice: &TimeSlice,
         limit: Duration,
-        waited: &mut Duration,
-        read: Pin<&mut impl Future<Output = Result<T, tidewell_cache::Error>>>,
-    ) -> Result<Option<T>, Error> {
-        let _counted = self.0.reader.storage_reads.token();
+        read: Pin<&mut impl Future<Output = Result<T, ReadError>>>,
+    ) -> Result<T, Error> {
+        let (_counted, mut waited) = (self.0.reader.storage_reads.token(), Duration::ZERO);
         let mut read = pin!(async {
             match read.await {
                 Ok(found) => Ok(found),
-                Err(error) => Err(Box::pin(self.0.explain(error)).await),
+                Err(ReadError::Layers(error)) => Err(Box::pin(self.0.explain(error)).await),
+                Err(ReadError::Damaged) => Err(self.0.abandon_as_damaged()),
             }
         });
         // Intervals are counted, so that storage is not blamed for a time when the read did not run.
         loop {
             let number = slice.number();
             if let Ok(outcome) = timeout(END_CHECK_INTERVAL, &mut read).await {
-                return outcome.map(Some);
+                return outcome;
             }
             self.0.check_live_for_read()?;
             // Nor is it blamed when the read is found between two of its time slices.
             if !slice.is_spent() || slice.number() == number {
-                *waited += END_CHECK_INTERVAL;
+                waited += END_CHECK_INTERVAL;
             }
-            if *waited >= limit {
+            if waited >= limit {
                 let error = Error::unavailable(format!("storage did not answer within {limit:?}"));
                 self.0.context.metrics.record_failed_read(error.code);
                 return Err(error);
             }
-            if stale_view::is_in_the_way(&self.0.reader, view) {
-                return Ok(None);
-            }
         }
-    }
-
-    fn view_in_place_of(&self, stale: &View, lsn: Lsn) -> Result<Arc<View>, Error> {
-        let view = stale_view::replacement(&self.0.reader, stale, lsn);
-        self.check_readable(&view, lsn).map(|()| view)
     }
 
     /// Reads one page as [`Tenant::read`] does, and tells how.
@@ -381,21 +372,16 @@ impl Tenant {
         if !self.0.reader.has_ingested(lsn) {
             self.wait_for_log(lsn, wait).await?;
         }
-        let (log_time, mut view) = (began.elapsed(), self.0.reader.view.load_full());
+        let (log_time, view) = (began.elapsed(), self.0.reader.view.load_full());
         self.check_readable(&view, lsn)?;
         self.check_read_rate(&view, 1)?;
         self.0.reader.traffic.record_reads(1);
-        let (slice, limit) = (&TimeSlice::of_request(), wait.max(STORAGE_WAIT));
-        let mut waited = Duration::ZERO;
-        loop {
-            let trace = trace_page(&self.0.reader, &view, page, lsn, out, slice);
-            let trace =
-                self.wait_for_storage(&view, slice, limit, &mut waited, pin!(trace)).await?;
-            match trace {
-                Some(trace) => return Ok(Trace { log_time, ..trace }),
-                None => view = self.view_in_place_of(&view, lsn)?,
-            }
-        }
+        let (slice, mut trace) = (&TimeSlice::of_request(), Trace { log_time, ..Trace::default() });
+        let read = PageRead::new(&self.0.reader, (page, lsn), out, slice).traced(&mut trace);
+        let read = read.run(&view, Cursor::Base);
+        let stats = self.wait_for_storage(slice, wait.max(STORAGE_WAIT), pin!(read)).await?;
+        let redo_time = began.elapsed() - log_time - trace.tables_time - trace.blocks_time;
+        Ok(Trace { records: stats.records, redo_time, ..trace })
     }
 
     /// `view` must have been loaded after `lsn` was ingested.
@@ -426,16 +412,14 @@ impl Tenant {
         (page, out, waited_on_store): &mut (PageNo, &mut Page, bool),
         is_packed: Option<&mut bool>,
         slice: &TimeSlice,
-    ) -> Result<(), tidewell_cache::Error> {
-        let context = &self.0.context;
-        let read = read_or_copy_from_layers(context, view, (*page, lsn), out, is_packed, slice);
+    ) -> Result<(), ReadError> {
+        let read = PageRead::new(&self.0.reader, (*page, lsn), out, slice);
+        let read = read.packed(is_packed.is_some(), view).run(view, Cursor::Base);
         let (stats, wait) = with_wait(pin!(read)).await;
         let stats = stats?;
-        if wait.is_some() {
-            self.0.reader.traffic.record_miss();
-            if lsn > view.newest_image {
-                self.0.reader.traffic.record_depth(stats.files);
-            }
+        is_packed.map(|flag| *flag = stats.is_packed);
+        if wait.is_some() && lsn > view.newest_image {
+            self.0.reader.traffic.record_depth(stats.files);
         }
         compact::load_tails::record_read(&self.0, view, lsn, stats.files);
         stats.uncut_at.inspect(|&at| compact::uncut::cut_if_inherited(&self.0, view, at));
@@ -620,7 +604,8 @@ impl Tenant {
 
     async fn drop_copies_except(&self, is_kept: impl Fn(&Layer) -> bool + Send + Sync + 'static) {
         self.0.heat.stop_prefetch().await;
-        self.0.reader.view.rcu(|view| view.without_cached_pages());
+        self.0.reader.traffic.forget_use();
+        _ = self.0.spawn(async |attachment| retire::shed_flushed(&attachment).await).await;
         let strata = self.0.reader.view.load().strata().cloned().collect();
         // The eviction goes on even if its caller stops waiting.
         let context = &self.0.context;

@@ -1,6 +1,4 @@
-//! Tables, blocks and materialized pages in memory, under one limit for all tenants.
-//!
-//! Blocks and pages share a cache, so that they compete by use alone.
+//! Tables and blocks in memory, for all tenants.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -96,15 +94,13 @@ impl MemoryCache {
             items: SlabCache::new(chunks, limit_bytes),
             serials: AtomicU64::new(0),
         };
-        memory.set_limit(limit_bytes);
+        memory.set_limits(limit_bytes / 4 * 3, limit_bytes);
         memory
     }
 
-    /// Tables may take three quarters, since a read that lacks one must load all of it. Blocks and
-    /// pages get whatever they leave.
-    pub fn set_limit(&self, bytes: u64) {
-        self.tables.set_capacity(bytes / 4 * 3);
-        self.items.set_limit(bytes.saturating_sub(self.tables.weight()));
+    pub fn set_limits(&self, table_bytes: u64, block_bytes: u64) {
+        self.tables.set_capacity(table_bytes);
+        self.items.set_limit(block_bytes);
     }
 
     /// The memory that holds something.
@@ -187,11 +183,11 @@ mod tests {
     fn a_table_that_is_in_use_stays_cached_and_counted_however_small_the_limit() {
         let (cache, layer) = (MemoryCache::new(ChunkPool::default(), 1 << 20), LayerId([1; 16]));
         let in_use = cache.insert_table(layer, Table::default());
-        cache.set_limit(0);
+        cache.set_limits(0, 0);
         assert!(cache.table(layer).is_some_and(|found| Arc::ptr_eq(&found, &in_use)));
         assert!(cache.taken_bytes() > 0);
         drop(in_use);
-        cache.set_limit(0);
+        cache.set_limits(0, 0);
         assert_eq!(cache.taken_bytes(), 0);
     }
 }

@@ -2,5 +2,4 @@
 
 pub mod cache;
 pub mod eviction;
-pub mod page_cache;
 pub mod slab;

@@ -21,7 +21,7 @@ async fn assert_repaired(damage: impl Fn(&Path)) {
         assert!(rig.read(&layer, 0).await.unwrap(), "{pages} pages: the store was not asked");
         settle().await;
         assert_eq!(rig.counter("damaged_files"), 1);
-        rig.cache.set_cache_limit(0);
+        rig.cache.set_cache_limits(0, 0);
         rig.stampede(&layer, pages, 200).all_served().await;
         settle().await;
         assert!(fs::read(&file).unwrap() == intact, "{pages} pages: the file was not replaced");

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use super::turn::Turn;
 use crate::read::read_from_layers;
 use crate::shared::time_slice::TimeSlice;
-use crate::state::view::{Source, View};
+use crate::state::view::View;
 
 /// A load that takes longer has failed.
 const LONGEST_LOAD: Duration = Duration::from_secs(5);
@@ -83,7 +83,7 @@ impl<'a> Beneath<'a> {
 
     pub async fn contents(&mut self, page: PageNo) -> Option<Box<Page>> {
         let (view, start) = (self.view, self.start);
-        let layers = || view.sources(page, start).filter_map(Source::file);
+        let layers = || view.sources(page, start).map(|source| source.layer);
         if !self.has_time() || layers().any(|layer| self.unreadable.contains(&layer.id)) {
             return None;
         }

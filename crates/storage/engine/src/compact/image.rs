@@ -5,18 +5,16 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewell_cache::CachedBase;
 use tidewell_layer::{Layer, Stratum, Version};
+use tidewell_pages::{BaseKind, Cursor};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pack};
-use tokio::sync::Semaphore;
 
-use super::from_tails::{CONCURRENT_READS, FromTails};
+use super::from_memory::{FromMemory, Stopped};
 use super::readahead::Readahead;
 use super::scan::{Scan, ScanInput, layers_from};
 use super::turn::{Turn, Unreadable};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
-use crate::tails::Tails;
 use crate::write::run_writer::RunWriter;
 
 /// Packing a page costs as much as applying this many records.
@@ -25,25 +23,22 @@ const PAGE_WORK: usize = 64;
 const MOST_PACKED_ZEROS_BYTES: usize = 128;
 
 /// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
-/// The `tails` must cover the deltas and end with them.
 pub async fn write_images(
     turn: &Turn<'_>,
     output: &mut RunWriter<'_>,
     base: Option<&Stratum>,
     deltas: &[Stratum],
-    tails: Option<&Tails>,
-    from: PageNo,
+    mut from: PageNo,
 ) -> Result<Option<PageNo>, Unreadable> {
     let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
     let mut writer = ImageWriter { output, attachment: turn.attachment, lsn, work: 0 };
-    let bases = turn.attachment.reader.view.load().page_cache.clone();
-    if let Some((tails, bases)) = tails.zip(bases) {
-        let reads = Semaphore::new(CONCURRENT_READS);
-        let from_tails = FromTails { turn, tails, bases, old: base, deltas, reads };
-        if from_tails.is_cheaper().await {
-            turn.attachment.context.metrics.images_from_tails.inc_by((from == PageNo(0)).into());
-            return from_tails.write(&mut writer, from).await;
+    if let Some(memory) = FromMemory::begin(turn, base, deltas).await {
+        turn.attachment.context.metrics.images_from_tails.inc_by((from == PageNo(0)).into());
+        match memory.write(&mut writer, from).await? {
+            Stopped::Done => return Ok(None),
+            Stopped::TurnOver(next) => return Ok(Some(next)),
+            Stopped::TailsLost(next) => from = next,
         }
     }
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
@@ -106,16 +101,6 @@ pub struct PageImage {
     records: usize,
 }
 
-impl From<CachedBase<'_>> for PageImage {
-    fn from(base: CachedBase) -> PageImage {
-        PageImage {
-            changed_at: base.changed_at,
-            packed: base.packed.to_vec(),
-            ..PageImage::default()
-        }
-    }
-}
-
 impl PageImage {
     pub fn apply(&mut self, redo: &dyn Redo, version: Version) -> Result<(), Malformed> {
         self.changed_at = version.lsn;
@@ -172,23 +157,25 @@ impl ImageWriter<'_, '_> {
             self.work = 0;
             self.attachment.context.give_way().await;
         }
-        let changed_at = image.changed_at;
+        let is_new = image.contents.is_some();
         let Some(packed) = image.into_packed(&*self.attachment.context.redo) else {
             return;
         };
-        self.cache(page, CachedBase { packed: &packed, changed_at, proven_through: self.lsn });
+        if is_new {
+            self.cache(page, &packed);
+        }
         self.output.reach(page).await;
         self.output.add(Version { page, lsn: self.lsn, record: Record::PackedBase(&packed) });
         self.output.drain().await;
     }
 
-    /// Late reads may still need the page as it was before a change that has not been retired.
-    fn cache(&self, page: PageNo, base: CachedBase) {
-        let view = self.attachment.reader.view.load();
-        if let Some((bases, tails)) = view.page_cache.as_ref().zip(view.tails.as_ref())
-            && base.changed_at <= tails.end()
-        {
-            bases.replace(page, base);
+    fn cache(&self, page: PageNo, packed: &[u8]) {
+        let Attachment { context, reader, .. } = self.attachment;
+        if reader.pages.lacks(page, Cursor::Base, self.lsn).is_none() {
+            let base = context.page_pool.copy_base(packed);
+            if reader.pages.put_base(page, self.lsn, BaseKind::Image, base).is_err() {
+                self.attachment.abandon_as_damaged();
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Carries out one plan, in as many [turns](super::turn) as it takes, and commits the result.
 //!
-//! Between turns a job holds no buffer, only its tails and the layers that it has uploaded. Those cover all the
+//! Between turns a job holds no buffer, only the layers that it has uploaded. Those cover all the
 //! pages below some page, and the next turn opens the inputs at that page. So a turn that fails or is
 //! cut short loses two layers at most. If the store loses a layer's parts, the next turn begins there.
 //!
@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::buffers::{Buffers, FULL_JOB_BYTES};
 use super::depth::JobProgress;
-use super::from_tails::Snapshot;
 use super::plan::{BYTES_PER_READ, Plan};
 use super::requester::Requester;
 use super::scheduler::JobPermit;
@@ -28,7 +27,6 @@ use super::{RETRY_AFTER, image, merge, refusal};
 use crate::shared::context::LATE_WEIGHT;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
-use crate::tails::Tails;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// A turn that makes no progress for this long has stalled. It is twice the store's deadline for a part.
@@ -62,17 +60,10 @@ struct Job<'a> {
     stalls: u32,
     /// For the first turn, if it was admitted as it was planned.
     permit: Option<JobPermit<'a>>,
-    /// For an image job, if memory has all the changes of its deltas. A job that has failed or stalled may
-    /// wait for long, so it lets go of them.
-    tails: Option<Arc<Tails>>,
 }
 
 /// What a job that was admitted as it was planned has for its first turn.
-#[derive(Default)]
-pub struct FirstTurn<'a> {
-    permit: Option<JobPermit<'a>>,
-    snapshot: Option<Snapshot>,
-}
+pub type FirstTurn<'a> = Option<JobPermit<'a>>;
 
 /// Waits for the first turn of the job that `next_plan` gives, unless it gives none. It plans again
 /// as it waits, so that one job covers the flushes that arrive meanwhile. Otherwise a long queue would
@@ -87,17 +78,9 @@ pub async fn plan_first_turn(
         if plan.inputs().next().is_none() {
             return Some((plan, FirstTurn::default()));
         }
-        let snapshot = match &plan {
-            // A tenant that nobody reads has no cached bases, and its tails are not worth building.
-            Plan::Image { deltas, .. } if attachment.reader.is_in_use() => {
-                let stretch = deltas.first()?.start()..deltas.last()?.end();
-                Snapshot::of(&attachment.reader.view.load(), stretch)
-            }
-            _ => None,
-        };
         let bytes = Buffers::wanted_bytes(plan.input_bytes());
         if let Some(permit) = try_admit(attachment, bytes, Requester::Server, due_at).await {
-            return Some((plan, FirstTurn { permit: Some(permit), snapshot }));
+            return Some((plan, Some(permit)));
         }
     }
 }
@@ -120,7 +103,7 @@ pub async fn run<'a>(
     attachment: &'a Attachment,
     plan: &Plan,
     requester: Requester,
-    FirstTurn { permit, snapshot }: FirstTurn<'a>,
+    permit: FirstTurn<'a>,
     superseded: BoxFuture<'_, ()>,
 ) -> Result<(), Error> {
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
@@ -134,10 +117,6 @@ pub async fn run<'a>(
     };
     let is_past = is_under_an_image(view, plan);
     let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
-    let tails = match snapshot {
-        Some(snapshot) => Box::pin(snapshot.into_tails(&attachment.context)).await,
-        None => None,
-    };
     let progress = JobProgress::new(
         attachment,
         plan.input_bytes(),
@@ -158,7 +137,6 @@ pub async fn run<'a>(
         patience: STALL,
         stalls: 0,
         permit,
-        tails,
     };
     let failure = match select(pin!(job.write()), superseded).await {
         Either::Left((Ok(()), _)) => None,
@@ -227,7 +205,6 @@ impl<'a> Job<'a> {
                     STALL
                 }
             };
-            self.tails = None;
             sleep(pause.mul_f64(1.0 + self.attachment.context.jitter())).await;
         }
     }
@@ -241,12 +218,10 @@ impl<'a> Job<'a> {
         let turn = &Turn::begin(self.attachment, self.requester, permit.bytes(), self.progress);
         self.output.hold_at_most(turn.buffers.output_bytes, turn.buffers.uploads);
         let (output, from) = (&mut self.output, self.next_page);
-        let tails = self.tails.as_deref();
         let work = Box::pin(async {
             let outcome = match self.plan {
                 Plan::Image { base, deltas } => {
-                    let images =
-                        image::write_images(turn, output, base.as_ref(), deltas, tails, from);
+                    let images = image::write_images(turn, output, base.as_ref(), deltas, from);
                     let next = LATE_WEIGHT.scope(IMAGE_WEIGHT, images).await?;
                     next.map_or(Ok(()), |page| Err(Halt::Paused(page)))
                 }
@@ -276,21 +251,13 @@ impl<'a> Job<'a> {
     /// Waits for its turn. Each stall in a row doubles how far back it queues, so a job that stays
     /// stuck yields to all that can work.
     async fn admit(&mut self) -> JobPermit<'a> {
-        let began = Instant::now();
-        let due_at = began + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
+        let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
         loop {
             if let Some(permit) = self.permit.take() {
                 return permit;
             }
             self.permit =
                 try_admit(self.attachment, self.wanted_bytes, self.requester, due_at).await;
-            // Shedding cannot free these, and would take other tenants' tails instead.
-            let context = &self.attachment.context;
-            if began.elapsed() > STALL
-                && context.tail_memory.bytes() > context.tail_target_bytes.load(Relaxed)
-            {
-                self.tails = None;
-            }
         }
     }
 

@@ -1,11 +1,11 @@
-//! Gives a tenant the [tails](crate::tails) that it lacks, by one scan of the deltas above its images.
+//! Gives a page table the tails that it lacks, by one scan of the deltas above its images.
 //!
 //! A tenant lacks them after an attach, a written-through append, or shedding. Each miss then reads a
 //! block of every delta that has changed its page. The scan begins once those reads have cost as much as
 //! it will, so the total is at most twice that of the best choice in hindsight.
 //!
 //! A load writes nothing, and does not wait in the queue of compactions, which is longest after an overload.
-//! It may fail or come too late, and then changes nothing.
+//! If it fails or comes too late, the table keeps its floor.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_layer::Layer;
-use tidewell_types::{Error, Lsn, PageNo};
+use tidewell_pages::{LoadedTail, MOST_TAIL_BYTES};
+use tidewell_types::{Error, Lsn, Malformed, PageNo};
 use tokio::time::sleep;
 
 use super::depth::JobProgress;
@@ -23,7 +24,6 @@ use super::turn::{Turn, Unreadable};
 use crate::shared::context::{CONCURRENT_TAIL_LOADS, Context};
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
-use crate::tails::{Tails, TailsBuilder};
 
 /// One read of a file pays for scanning this many local bytes.
 const LOCAL_BYTES_PER_READ: u64 = 32 << 10;
@@ -40,23 +40,24 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 /// Notes that a read at `lsn` has needed so many `files`.
 pub fn record_read(attachment: &Arc<Attachment>, view: &View, lsn: Lsn, files: usize) {
-    let is_spared = files > 1 && missing_stretch(view).is_some_and(|it| it.start < lsn);
+    let is_spared = files > 1
+        && missing_stretch(view, attachment.reader.pages.floor()).is_some_and(|it| it.start < lsn);
     if is_spared && attachment.reader.tail_load.pay(files as u64 - 1) {
         drop(attachment.spawn(|attachment| Box::pin(review(attachment))));
     }
 }
 
-/// The log between the newest images and the start of the tails, if there is any and it can be loaded.
-fn missing_stretch(view: &View) -> Option<Range<Lsn>> {
-    let stretch = view.newest_image..view.tails.as_ref()?.start();
+/// The log between the newest images and the table's `floor`, if there is any and it can be loaded.
+fn missing_stretch(view: &View, floor: Lsn) -> Option<Range<Lsn>> {
+    let stretch = view.newest_image..floor;
     let can_be_loaded = stretch.end <= view.durable && view.deltas_above_image <= MOST_DELTAS;
     (can_be_loaded && !stretch.is_empty()).then_some(stretch)
 }
 
 /// That stretch, and the deltas that hold it, oldest first.
-fn plan(attachment: &Attachment) -> Option<(Range<Lsn>, Vec<ScanInput>)> {
+fn plan(attachment: &Attachment, floor: Lsn) -> Option<(Range<Lsn>, Vec<ScanInput>)> {
     let view = attachment.reader.view.load();
-    let stretch = missing_stretch(&view).filter(|_| has_room(&attachment.context))?;
+    let stretch = missing_stretch(&view, floor).filter(|_| has_room(&attachment.context))?;
     let downward = view.index.map().iter().rev().take_while(|it| it.end() > stretch.start);
     let deltas = downward.filter(|delta| delta.start() < stretch.end);
     let mut inputs = Vec::from_iter(deltas.map(|delta| layers_from(delta, PageNo(0))));
@@ -64,9 +65,9 @@ fn plan(attachment: &Attachment) -> Option<(Range<Lsn>, Vec<ScanInput>)> {
     Some((stretch, inputs))
 }
 
-/// Loads stop well below the point at which tails are shed, so that the two never alternate.
+/// Loads leave most of the cache to bases, and so stop well below the point at which tails are evicted.
 fn has_room(context: &Context) -> bool {
-    context.tail_memory.bytes() < context.tail_target_bytes.load(Relaxed) / 4 * 3
+    context.page_pool.tail_bytes() < context.tail_target_bytes.load(Relaxed) / 2 * 3
 }
 
 /// What a load would cost, in reads of files.
@@ -77,7 +78,11 @@ async fn price(attachment: &Attachment) -> Option<u64> {
         READS_PER_LAYER + local_bytes / LOCAL_BYTES_PER_READ + remote_bytes / REMOTE_BYTES_PER_READ
     };
     let mut price = 0;
-    for layer in plan(attachment)?.1.into_iter().flat_map(|input| input.layers) {
+    for layer in plan(attachment, attachment.reader.pages.floor())?
+        .1
+        .into_iter()
+        .flat_map(|input| input.layers)
+    {
         price += of_layer(&layer);
         tokio::task::coop::consume_budget().await;
     }
@@ -86,7 +91,7 @@ async fn price(attachment: &Attachment) -> Option<u64> {
 
 /// Loads the tails if reads have paid for that.
 async fn review(attachment: Arc<Attachment>) -> Result<(), Error> {
-    let Attachment { context, reader, wake, .. } = &*attachment;
+    let Attachment { context, reader, .. } = &*attachment;
     let price = price(&attachment).await.unwrap_or(u64::MAX);
     let paid = reader.tail_load.paid();
     if paid < price {
@@ -98,33 +103,46 @@ async fn review(attachment: Arc<Attachment>) -> Result<(), Error> {
         let _turn = context.tail_load_turns.acquire().await;
         load(&attachment).await
     };
-    if let Ok(Some(tails)) = loaded.inspect_err(|why| tracing::debug!(?why, "loading no tails")) {
-        *reader.tail_load.loaded.lock() = Some(Box::new(tails));
-        wake.retire.notify_one();
+    if let Ok(true) = loaded.inspect_err(|why| tracing::debug!(?why, "loading no tails")) {
+        context.metrics.loaded_tails.inc();
+        reader.traffic.forget_excess_reads(u64::MAX);
     } else {
         sleep(PAUSE_AFTER_FAILURE).await;
-        reader.tail_load.start_over();
     }
+    reader.tail_load.start_over();
     Ok(())
 }
 
-/// `None` if no tails are missing any more, or they do not fit.
-async fn load(attachment: &Attachment) -> Result<Option<Tails>, Unreadable> {
-    let context = &attachment.context;
-    let Some((stretch, inputs)) = plan(attachment) else { return Ok(None) };
+/// False if no tails are missing any more, or they do not fit.
+async fn load(attachment: &Attachment) -> Result<bool, Unreadable> {
+    let (context, table) = (&attachment.context, &attachment.reader.pages);
+    let Some((stretch, inputs)) = plan(attachment, table.begin_load()) else { return Ok(false) };
     let window_bytes = context.config.compaction_memory_bytes / 8 / CONCURRENT_TAIL_LOADS as u64;
     let progress = JobProgress::new(attachment, 0, 0);
     let turn = Turn::begin(attachment, Requester::Readers, window_bytes, &progress);
     let mut scan = Scan::open(&turn, inputs, PageNo(0), window_bytes).await?;
-    let mut builder = TailsBuilder::new(stretch, context.tail_memory.clone());
     while let Some(page) = scan.next_page() {
+        let mut tail = LoadedTail::above(stretch.start);
         while let Some((version, layer)) = scan.next_of(page).await? {
-            builder.add(&*context.redo, version).map_err(|why| Unreadable::corrupt(layer, why))?;
+            let (lsn, record) = (version.lsn, version.record);
+            if lsn > stretch.end {
+                continue;
+            }
+            if record.is_base(&*context.redo) || tail.bytes() > MOST_TAIL_BYTES {
+                tail = LoadedTail::above(lsn);
+                continue;
+            }
+            // Readers trust the records of a tail, so each is checked as it was at ingest.
+            let invalid = |_| Unreadable::corrupt(layer, Malformed("a record is invalid"));
+            context.redo.check(record.stored()).map_err(invalid)?;
+            tail.push(&context.page_pool, lsn, record.stored());
         }
-        builder.end_page(page);
-        if !has_room(context) {
-            return Ok(None);
+        if table.load(page, stretch.end, tail).is_err() || !has_room(context) {
+            return Ok(false);
         }
+        context.memory_wanted.notify_one();
     }
-    Ok(Some(builder.finish()))
+    // An image job that has found the floor low enough relies on its never falling.
+    let imaging_at = attachment.reader.imaging_at.lock();
+    Ok(imaging_at.is_none().then(|| table.finish_load(stretch.start)).is_some())
 }

@@ -7,13 +7,13 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer::{Stratum, TimeWindow, Version};
+use tidewell_pages::LONG_CHAIN;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record};
 
 use super::beneath::Beneath;
 use super::page_history::{self, MAX_PAGE_HISTORY_BYTES, MAX_PAGE_RUNS};
 use super::scan::{Scan, layers_from};
 use super::turn::{Halt, Turn, Unreadable};
-use crate::memtable::LONG_CHAIN;
 use crate::state::view::View;
 use crate::times::TimeList;
 use crate::write::run_writer::RunWriter;

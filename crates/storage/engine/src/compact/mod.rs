@@ -1,6 +1,6 @@
 //! Compaction: keeps reads shallow and files few, and drops history below the horizon.
 //!
-//! A job reads committed strata, or [proven copies](from_tails) of them, and uploads its output as it goes.
+//! A job reads committed strata, or [proven copies](from_memory) of them, and uploads its output as it goes.
 //! Readers see nothing of it before its one commit, so a job that fails or is cut short leaves only
 //! unnamed objects behind.
 //!
@@ -11,7 +11,7 @@ mod beneath;
 mod beside;
 pub mod buffers;
 pub mod depth;
-mod from_tails;
+mod from_memory;
 mod image;
 pub mod inline_run;
 mod job;

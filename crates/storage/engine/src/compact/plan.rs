@@ -156,11 +156,6 @@ impl TopSizes {
         Interval::top(strata.rev()).sizes()
     }
 
-    /// What reading the deltas would cost.
-    pub fn scan_cost_bytes(self) -> u64 {
-        JOB_BYTES + self.delta_bytes
-    }
-
     /// What writing new images would cost.
     pub fn image_cost_bytes(self) -> u64 {
         JOB_BYTES + self.image_bytes

@@ -80,7 +80,7 @@ pub struct Turn<'a> {
     pub buffers: Buffers,
     /// The block that each input has decoded. It can be hundreds of times as large as the input.
     pub decoded: Meter,
-    requester: Requester,
+    pub requester: Requester,
     memory_bytes: u64,
     /// `None` if its memory covers its buffers, however much it writes.
     output_allowance: Option<u64>,

@@ -9,9 +9,10 @@
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidewell_pages::Cursor;
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 
-use crate::read::read_or_copy_from_layers;
+use crate::read::PageRead;
 use crate::shared::time_slice::TimeSlice;
 use crate::tenant::Tenant;
 
@@ -51,10 +52,8 @@ impl Tenant {
             return;
         }
         let _counted = self.0.reader.storage_reads.token();
-        let (context, slice) = (&self.0.context, TimeSlice::of_request());
-        let (mut out, mut is_packed) = ([0; PAGE_BYTES], false);
-        let is_packed = Some(&mut is_packed);
-        _ = read_or_copy_from_layers(context, &view, (page, lsn), &mut out, is_packed, &slice)
-            .await;
+        let (mut out, slice) = ([0; PAGE_BYTES], TimeSlice::of_request());
+        let read = PageRead::new(&self.0.reader, (page, lsn), &mut out, &slice);
+        _ = read.packed(true, &view).run(&view, Cursor::Base).await;
     }
 }

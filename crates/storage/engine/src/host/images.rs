@@ -2,17 +2,15 @@
 //!
 //! | Resource | Taken by | Target |
 //! |---|---|---|
-//! | Memory | [Tails](crate::tails) | A third of their limit, and up to half while the cache has no use for the rest |
+//! | Memory | The flushed records in the page tables | A quarter of the room for the cache |
 //! | Disk | The newest images and the deltas above them, all of which reads at the tip may need | Three quarters. The rest is for jobs in progress. |
 //!
 //! Only as many are asked as bring the rest back under the target. So images are made at the rate at
 //! which the log grows, and none are made while there is room.
 //!
-//! Above their limit itself, tails are *shed*. That needs neither the disk nor the store, but the
-//! tenant's misses then read every delta until its next images. So the limit lies far above the target:
-//! images that are late free more for the same work, and catch up by themselves.
+//! Images that are late free more for the same work, and catch up by themselves. Meanwhile the tails
+//! take memory from the bases, and a miss stays one read of the disk.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,8 +20,8 @@ use tokio::time::sleep;
 use super::Host;
 use crate::compact::TopSizes;
 use crate::compact::depth::is_late_for_readers;
-use crate::shared::memory_split::TAIL_SHARE;
 use crate::state::attachment::Attachment;
+use crate::state::reader::Reader;
 use crate::tenant::Tenant;
 
 /// Images are not worth their cost unless each byte that they write ends this much use of a byte of
@@ -52,14 +50,9 @@ impl Host {
         let (context, mut reviewed_bytes) = (&self.context, 0);
         let mut is_disk_late = false;
         loop {
-            let limit_bytes = context.tail_target_bytes.load(Relaxed);
-            let tail_bytes = context.tail_memory.bytes();
-            if tail_bytes > limit_bytes {
-                self.shed_tails(tail_bytes - limit_bytes / 16 * 15, limit_bytes / 8 * 5);
-            }
-            let target_bytes = tail_target_bytes(limit_bytes, context.cache.cache_taken_bytes());
-            let is_memory_late =
-                tail_bytes > target_bytes && self.ask_for_images(target_bytes, memory_of);
+            let target_bytes = context.tail_target_bytes.load(Relaxed);
+            let is_memory_late = context.page_pool.tail_bytes() > target_bytes
+                && self.ask_for_images(target_bytes, memory_of);
             let disk_bytes = context.cache.disk_limit_bytes();
             let flushed_bytes = context.metrics.flushed_bytes.get();
             let has_news = flushed_bytes - reviewed_bytes > disk_bytes / DISK_REVIEW_SHARE;
@@ -112,50 +105,19 @@ impl Host {
         }
         all_freed_bytes > staying_bytes.max(room_bytes) / 2 * 3
     }
-
-    /// Those that nobody reads go first, and then those that take the least reading to get back, for
-    /// their size. The busiest tenants are dear, since most of their deltas is history.
-    ///
-    /// Slow reads and jobs keep old versions, so what is shed may not come free for seconds. Each review
-    /// would shed more meanwhile, until no tenant had any, so shedding stops at `kept_bytes`.
-    fn shed_tails(&self, excess_bytes: u64, kept_bytes: u64) {
-        let weigh = |Tenant(attachment): Tenant| {
-            let bytes = attachment.reader.view.load().tails.as_ref()?.bytes();
-            (bytes > 0).then_some((bytes, attachment))
-        };
-        let mut holders: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
-        let current_bytes: u64 = holders.iter().map(|(bytes, _)| bytes).sum();
-        let mut excess_bytes = excess_bytes.min(current_bytes.saturating_sub(kept_bytes));
-        holders.sort_by_cached_key(|(bytes, attachment)| {
-            let scan_bytes = attachment.reader.view.load().index_load.top.scan_cost_bytes();
-            (Reverse((attachment.reader.is_in_use(), scan_bytes / bytes)), *bytes)
-        });
-        while excess_bytes > 0
-            && let Some((bytes, attachment)) = holders.pop()
-        {
-            attachment.reader.must_shed_tails.store(true, Relaxed);
-            attachment.wake.retire.notify_one();
-            excess_bytes = excess_bytes.saturating_sub(bytes);
-        }
-    }
-}
-
-/// The cache never quite fills its room, so an eighth of that is not counted as free. Half of the
-/// limit always stays free, because a retirement may copy all of a tenant's tails.
-fn tail_target_bytes(limit_bytes: u64, cache_bytes: u64) -> u64 {
-    let free_bytes = (limit_bytes * TAIL_SHARE / 8 * 7).saturating_sub(cache_bytes);
-    free_bytes.clamp(limit_bytes / 3, limit_bytes / 2)
 }
 
 fn worth(attachment: &Attachment, freed_bytes: u64, cost_bytes: u64) -> Duration {
     attachment.imaged_at.lock().elapsed().mul_f64(freed_bytes as f64 / cost_bytes as f64)
 }
 
-/// Tails that begin below the newest images are about to be folded, and do not count.
+/// The tails of a tenant that nobody reads are simply evicted. Those that begin below the newest images
+/// are about to be folded, and do not count either.
 fn memory_of(attachment: &Attachment) -> Holding {
-    let view = attachment.reader.view.load();
-    let tails = view.tails.as_ref().filter(|tails| tails.start() >= view.newest_image);
-    let (freed_bytes, top) = (tails.map_or(0, |tails| tails.bytes()), view.index_load.top);
+    let Reader { view, pages, traffic, .. } = &attachment.reader;
+    let view = view.load();
+    let counts = traffic.is_in_use() && pages.floor() >= view.newest_image;
+    let (freed_bytes, top) = (if counts { pages.tail_bytes() } else { 0 }, view.index_load.top);
     let is_worth = top.delta_bytes > 0
         && worth(attachment, freed_bytes, top.image_cost_bytes()) >= LEAST_WORTH;
     Holding { fixed_bytes: 0, freed_bytes, cost_bytes: is_worth.then(|| top.image_cost_bytes()) }
@@ -163,21 +125,10 @@ fn memory_of(attachment: &Attachment) -> Holding {
 
 /// Images are worth their cost if they free half as much as they write.
 fn disk_of(attachment: &Attachment) -> Holding {
-    if !attachment.reader.is_in_use() {
+    if !attachment.reader.traffic.is_in_use() {
         return Holding::default();
     }
     let top @ TopSizes { image_bytes, delta_bytes } = attachment.reader.view.load().index_load.top;
     let cost_bytes = Some(top.image_cost_bytes()).filter(|&cost| 2 * delta_bytes >= cost);
     Holding { fixed_bytes: image_bytes, freed_bytes: delta_bytes, cost_bytes }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn tails_may_take_more_while_the_cache_leaves_memory_unused() {
-        let targets = [0, 1600, 2400].map(|cache_bytes| tail_target_bytes(1200, cache_bytes));
-        assert_eq!(targets, [600, 500, 400]);
-    }
 }

@@ -34,6 +34,8 @@ pub struct Usage {
     pub index_memory_bytes: u64,
     /// The most that they may.
     pub index_limit_bytes: u64,
+    /// What the cache has taken and holds nothing in.
+    pub hole_bytes: u64,
     /// Free chunks that are kept ready for the log and the cache.
     pub spare_chunk_bytes: u64,
     /// What the process took beside the log, the cache and those, when it was last measured.
@@ -69,6 +71,10 @@ impl Host {
         let mut throttled = Vec::from_iter(writing.filter_map(|it| Some((it, it.throttled_by()?))));
         throttled.sort_by_cached_key(|(tenant, _)| Reverse(tenant.undurable_bytes()));
         let name = |(tenant, cause): (&Tenant, _)| (tenant.namespace().tenant.clone(), cause);
+        let pooled_bytes = self.context.page_pool.used_bytes();
+        let taken_bytes =
+            self.context.page_pool.taken_bytes() + self.context.cache.cache_taken_bytes();
+        let cached_page_bytes = pooled_bytes.saturating_sub(self.context.pooled_log_bytes());
         Usage {
             throttled: throttled.into_iter().map(name).collect(),
             read_p99: metrics.reads.recent_p99(Instant::now()),
@@ -85,11 +91,12 @@ impl Host {
             undurable_bytes: self.context.undurable.bytes(),
             log_memory_bytes: self.context.log_memory_bytes(),
             retained_log_bytes: self.context.retained_memory.bytes(),
-            cache_memory_bytes: self.context.cache.cache_bytes() + self.context.tail_memory.bytes(),
-            tail_bytes: self.context.tail_memory.bytes(),
+            cache_memory_bytes: self.context.cache.cache_bytes() + cached_page_bytes,
+            tail_bytes: self.context.page_pool.tail_bytes(),
             block_index_bytes: self.context.cache.index_bytes(),
             index_memory_bytes: self.context.index_memory.bytes(),
             index_limit_bytes: self.context.config.index_memory_bytes,
+            hole_bytes: taken_bytes.saturating_sub(pooled_bytes + self.context.cache.cache_bytes()),
             spare_chunk_bytes: self.context.cache.chunks().spare_bytes(),
             other_memory_bytes: self.memory_split.lock().other_bytes(),
             unwritten_bytes: self.context.cache.unwritten_bytes(),

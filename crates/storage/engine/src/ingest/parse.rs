@@ -8,12 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use smallvec::SmallVec;
+use tidewell_pages::{Batch, Footprint};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Bookmark, Change, Error, LogRecord, LogScanner, Mark, PageNo, Redo};
 use tokio::runtime::Handle;
 use tokio::task::{JoinError, yield_now};
 
-use crate::memtable::{PageCounter, ParsedBatch, WriterTimes, most_bytes_for_record};
+use crate::memtable::WriterTimes;
 use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::write::admission::Need;
@@ -31,13 +32,11 @@ const MOST_PACKING_THREADS: usize = 4;
 pub struct Survey {
     pub reached: Mark,
     pub need: Need,
-    /// About how many pages a large append changes.
-    pub pages: usize,
     /// The highest page that it drops.
     pub last_dropped: Option<PageNo>,
     pub has_only_drops: bool,
     /// The records and times of an append that is not large.
-    pub only_batch: Option<(ParsedBatch, WriterTimes)>,
+    pub only_batch: Option<(Batch, WriterTimes)>,
     /// Where each batch begins, and how much log it has.
     pub batches: Batches,
 }
@@ -47,63 +46,50 @@ pub type Batches = SmallVec<[(Bookmark, usize); 1]>;
 /// Checks every record.
 pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
     let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
-    let (log_bytes, mut records, mut memory_bytes) = (entries.len() as u64, 0, 0);
+    let (log_bytes, mut footprint) = (entries.len() as u64, Footprint::default());
     let (mut last_dropped, mut has_only_drops) = (None, true);
     let mut check = |change: LogRecord| {
-        records += 1;
-        memory_bytes += most_bytes_for_record(change.record.len());
+        footprint.add(change.page, change.record.len());
         check_record(redo, change, &mut last_dropped).map(|is_drop| has_only_drops &= is_drop)
     };
     PROCESS_MEMORY.wait_for_room().await;
-    let mut counter = None;
     let (mut time_bytes, mut batches) = (0, Batches::new());
-    let mut start_counter = || PageCounter::for_log(entries.len(), context.config.seed);
     if entries.len() < MOST_BATCH_BYTES {
-        let (mut batch, start) = (ParsedBatch::for_log(entries.len()), scanner.bookmark());
+        let (mut batch, start) = (Batch::for_wal(entries.len()), scanner.bookmark());
         let times = scan_batch(&mut scanner, true, |it| {
-            check(it).map(|()| batch.push(it.page, it.lsn, it.record, redo.is_base(it.record)))
+            check(it).map(|()| push(context, &mut batch, entries, it))
         })?;
         time_bytes = times.memtable_bytes();
         batches.push((start, entries.len() - scanner.bytes_left()));
         if scanner.bytes_left() == 0 {
-            let need = Need { log_bytes, memory_bytes: memory_bytes + time_bytes, is_large: false };
-            let only_batch = Some((batch, times));
-            return Ok(Survey {
-                reached: scanner.mark(),
-                need,
-                pages: 0,
-                last_dropped,
-                has_only_drops,
-                only_batch,
-                batches,
-            });
+            let need =
+                Need { log_bytes, memory_bytes: footprint.bytes + time_bytes, is_large: false };
+            let (reached, only_batch) = (scanner.mark(), Some((batch, times)));
+            return Ok(Survey { reached, need, last_dropped, has_only_drops, only_batch, batches });
         }
-        batch.pages().for_each(|page| counter.get_or_insert_with(&mut start_counter).add(page));
-        batch.recycle();
     }
-    let mut counter = counter.unwrap_or_else(start_counter);
     while scanner.bytes_left() > 0 {
         yield_now().await;
         let (start, bytes_before) = (scanner.bookmark(), scanner.bytes_left());
-        let times = scan_batch(&mut scanner, batches.is_empty(), |it| {
-            check(it).map(|()| counter.add(it.page))
-        })?;
+        let times = scan_batch(&mut scanner, batches.is_empty(), &mut check)?;
         time_bytes += times.memtable_bytes();
         batches.push((start, bytes_before - scanner.bytes_left()));
     }
     // The entries are kept until they are inserted, even if their caller has gone.
     let need =
-        Need { log_bytes, memory_bytes: memory_bytes + time_bytes + log_bytes, is_large: true };
-    let pages = counter.pages().min(records);
-    Ok(Survey {
-        reached: scanner.mark(),
-        need,
-        pages,
-        last_dropped,
-        has_only_drops,
-        only_batch: None,
-        batches,
-    })
+        Need { log_bytes, memory_bytes: footprint.bytes + time_bytes + log_bytes, is_large: true };
+    let (reached, only_batch) = (scanner.mark(), None);
+    Ok(Survey { reached, need, last_dropped, has_only_drops, only_batch, batches })
+}
+
+/// Adds a record of `entries` to a batch. A base is packed now, and any other is copied only once it is inserted.
+#[inline]
+fn push(context: &Context, batch: &mut Batch, entries: &[u8], change: LogRecord) {
+    let LogRecord { lsn, page, record } = change;
+    match context.redo.is_base(record) {
+        true => batch.push_base(page, lsn, &context.page_pool, record),
+        false => batch.push_record(page, lsn, entries, record),
+    }
 }
 
 /// Shows `visit` the records of the next batch, and returns their times. Unless the batch
@@ -142,15 +128,15 @@ fn scan_batch<'a>(
 
 /// The `batches` that [`survey`] has found in `entries`, in order and ready for a memtable.
 pub fn parse_batches(
-    redo: &Arc<dyn Redo>,
+    context: &Arc<Context>,
     entries: &Bytes,
     batches: Batches,
-) -> impl Stream<Item = Result<(ParsedBatch, WriterTimes), Error>> {
+) -> impl Stream<Item = Result<(Batch, WriterTimes), Error>> {
     let threads =
         (Handle::current().metrics().num_workers() * 2 / 3).clamp(1, MOST_PACKING_THREADS);
     let parse = move |(start, bytes): (Bookmark, usize)| {
-        let (redo, entries) = (redo.clone(), entries.clone());
-        let parse = async move { parse_batch(&*redo, LogScanner::resume(start, &entries), bytes) };
+        let (context, entries) = (context.clone(), entries.clone());
+        let parse = async move { parse_batch(&context, &entries, start, bytes) };
         // A batch of small records has little to pack, and would cost more to hand over.
         let is_handed_over = threads > 1 && bytes >= BATCH_BYTES / 2;
         async move { if is_handed_over { joined(tokio::spawn(parse).await) } else { Ok(parse.await) } }
@@ -158,19 +144,20 @@ pub fn parse_batches(
     stream::iter(batches).map(parse).buffered(threads)
 }
 
-/// Packs the next batch, which has so many `bytes` of log.
+/// Packs the batch at `start`, which has so many `bytes` of log.
 fn parse_batch(
-    redo: &dyn Redo,
-    mut scanner: LogScanner,
+    context: &Context,
+    entries: &[u8],
+    start: Bookmark,
     bytes: usize,
-) -> (ParsedBatch, WriterTimes) {
-    let mut batch = ParsedBatch::for_log(bytes);
-    let push = |LogRecord { lsn, page, record }| {
-        batch.push(page, lsn, record, redo.is_base(record));
+) -> (Batch, WriterTimes) {
+    let (mut batch, mut scanner) = (Batch::for_wal(bytes), LogScanner::resume(start, entries));
+    let add = |change| {
+        push(context, &mut batch, entries, change);
         Ok(())
     };
     let times =
-        scan_batch(&mut scanner, true, push).expect("the first pass has read the same bytes");
+        scan_batch(&mut scanner, true, add).expect("the first pass has read the same bytes");
     (batch, times)
 }
 

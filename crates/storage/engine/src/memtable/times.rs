@@ -1,7 +1,6 @@
 //! The times of the entries in a memtable.
 
 use smallvec::SmallVec;
-use tidewell_resources::prefetch_memory_at;
 use tidewell_types::{Lsn, TimeRun};
 
 use super::Memtable;
@@ -37,13 +36,6 @@ pub(super) struct Times {
 }
 
 impl Times {
-    /// Hints at the last run and the place of the next.
-    pub fn prefetch(&self) {
-        if let Some(last) = self.newest_chunk.last() {
-            prefetch_memory_at(std::ptr::from_ref(last).addr(), 2 * size_of_val(last));
-        }
-    }
-
     /// Returns false if `run` has only extended the last one.
     fn push(&mut self, run: TimeRun) -> bool {
         if let Some(last) = self.newest_chunk.last_mut().filter(|it| it.unix_ms == run.unix_ms) {
@@ -66,15 +58,15 @@ impl Times {
 impl Memtable {
     /// Adds the times of the next entries. Those that their writer has not dated get `now_ms`.
     pub fn add_times(&self, times: &WriterTimes, now_ms: u64) {
-        let writer = &mut *self.writer.lock();
+        let contents = &mut *self.contents.lock();
         let runs = times.0.iter().map(|&(end, ms)| TimeRun { end, unix_ms: ms.unwrap_or(now_ms) });
-        let added = runs.filter(|&run| writer.times.push(run)).count();
-        writer.memory.add(added as u64 * TIME_RUN_BYTES);
+        let added = runs.filter(|&run| contents.times.push(run)).count();
+        contents.memory.add(added as u64 * TIME_RUN_BYTES);
     }
 
     /// Its runs in the order of the log, one chunk at a time. While an append is being inserted, they
     /// can reach above the ingested position.
     pub fn times(&self) -> impl Iterator<Item = Vec<TimeRun>> {
-        (0..).map_while(|chunk| self.writer.lock().times.chunk(chunk).cloned())
+        (0..).map_while(|chunk| self.contents.lock().times.chunk(chunk).cloned())
     }
 }

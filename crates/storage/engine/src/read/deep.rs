@@ -7,7 +7,7 @@
 use tidewell_types::{Lsn, PageNo};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::Step;
+use super::file_step::FileStep;
 use crate::state::depth_limits::deltas_below;
 use crate::state::view::View;
 
@@ -16,7 +16,7 @@ pub const SHALLOW_STEPS: usize = 16;
 /// Those have more layers between them than one request may load from at once.
 const DEEP_PAGES_AT_ONCE: usize = 16;
 /// The list grows by doubling.
-const STEP_BYTES: usize = 2 * size_of::<Step>();
+const STEP_BYTES: usize = 2 * size_of::<FileStep>();
 
 /// How many steps beyond [`SHALLOW_STEPS`] a page of one request may have.
 #[derive(Clone, Copy)]

@@ -9,7 +9,7 @@ use tidewell_cache::{CachedIndex, Error, LayerCache, Location, Sourced, TableExc
 use tidewell_layer::{Block, Chain, Layer, Version};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, PageNo};
 
-use super::{CONCURRENT_TABLES, Read, Step, WINDOW_BLOCKS};
+use super::layers::{CONCURRENT_TABLES, LayerRead, WINDOW_BLOCKS};
 use crate::shared::context::Context;
 use crate::shared::load_memory::Loan;
 use crate::state::view::Source;
@@ -104,21 +104,18 @@ impl<'a> FileStep<'a> {
     }
 }
 
-impl<'a> Read<'a> {
+impl<'a> LayerRead<'a> {
     /// Borrows for loading the tables of `sources`. If that would mean waiting, it borrows only for the
     /// first ones that are local, since the base may be among them and the store may be silent.
     pub(super) async fn borrow_for_tables(&self, sources: &[Source<'a>]) -> TablesLoan {
         let Context { cache, load_memory, .. } = self.context;
-        let Some(first) = sources.iter().find_map(|source| source.file()) else {
-            return TablesLoan { sources: sources.len(), at_once: 1, _loan: None };
-        };
-        let borrower = (&first.object.namespace.tenant, self.slice.borrower);
+        let borrower = (&sources[0].layer.object.namespace.tenant, self.slice.borrower);
         let (at_once, bytes) = self.plan_tables(sources);
         if let Ok(_loan) = load_memory.try_borrow(borrower, bytes) {
             return TablesLoan { sources: sources.len(), at_once, _loan };
         }
-        let is_remote = |layer: &Arc<Layer>| cache.locate_table(layer) > Location::Disk;
-        let local = sources.iter().take_while(|it| !it.file().is_some_and(is_remote)).count();
+        let local = sources.iter().take_while(|it| cache.locate_table(it.layer) <= Location::Disk);
+        let local = local.count();
         let sources = if local > 0 { &sources[..local] } else { sources };
         let (at_once, bytes) = self.plan_tables(sources);
         let _loan = load_memory.borrow(borrower, bytes, || local > 0).await;
@@ -128,8 +125,7 @@ impl<'a> Read<'a> {
     /// How many of these tables to load at once, and the bytes that this takes.
     fn plan_tables(&self, sources: &[Source]) -> (usize, u64) {
         let Context { cache, load_memory, .. } = self.context;
-        let layers = sources.iter().filter_map(|source| source.file());
-        let sizes = layers.map(|layer| cache.table_load_bytes(layer));
+        let sizes = sources.iter().map(|source| cache.table_load_bytes(source.layer));
         let (count, all_bytes, largest_bytes) =
             sizes.fold((0, 0, 1), |(count, all, most), it| (count + 1, all + it, it.max(most)));
         let at_once =
@@ -140,10 +136,7 @@ impl<'a> Read<'a> {
     /// Borrows for the blocks that it loads at first, and for a window of any others.
     pub(super) async fn borrow_for_blocks(&self) -> Option<Loan> {
         let Context { cache, load_memory, .. } = self.context;
-        let files = self.steps.iter().filter_map(|step| match step {
-            Step::File(step) => Some(step),
-            Step::Open(..) | Step::LongOpen(..) | Step::Tail(..) => None,
-        });
+        let files = self.steps.iter();
         let (mut bytes, mut window_bytes, mut room) = (0, 0, self.most_blocks());
         for FileStep { layer, excerpt, chain, .. } in files.clone() {
             let wanted = first_blocks(excerpt.numbers(), room);

@@ -1,28 +1,19 @@
 //! Brings what several reads will need into the processor's cache, so that their waits overlap.
 //!
-//! A read follows about 25 pointers, in chains of up to 12, and little of that memory is cached. A load
-//! that is waited for alone takes 300 to 450 ns, and one among eight about 60. So each loop here takes
-//! one step for every page, and touches only what an earlier loop has asked for.
+//! A load that is waited for alone takes 300 to 450 ns, and one among eight about 60. So each loop here
+//! takes one step for every read, and touches only what an earlier loop has asked for.
 
-use std::sync::Arc;
-
-use smallvec::SmallVec;
-use tidewell_resources::{PrefetchBatch, prefetch_memory};
+use tidewell_pages::prefetch_pages;
+use tidewell_resources::prefetch_memory;
 use tidewell_types::{Lsn, PageNo};
 
-use crate::memtable::{ChainPrefetch, Memtable};
 use crate::state::view::View;
 use crate::tenant::Tenant;
 
-/// How many reads are prefetched together. A thread can borrow eight `ArcSwap`s without counting
-/// references, and a memtable needs one of those.
-pub const READS_AT_ONCE: usize = 7;
+/// How many reads are prefetched together.
+pub const READS_AT_ONCE: usize = 8;
 /// How many pages are prefetched together. Their bases fill the processor's first cache.
 pub const PAGES_AT_ONCE: usize = 12;
-/// Late reads make a tenant keep many memtables, and a busy page has a base in each.
-const MEMTABLES_AT_ONCE: usize = 3;
-/// Enough to reach the sixth segment of a page in a memtable.
-const STEPS: usize = 10;
 
 /// The pages that a read is expected to ask for. Nothing in it has been checked.
 #[derive(Clone, Copy)]
@@ -38,43 +29,12 @@ pub struct ExpectedRead<'a> {
 /// Hints at the tenants of these reads, and then at their first pages.
 pub fn prefetch_reads(reads: &[(&Tenant, ExpectedRead)]) {
     reads.iter().for_each(|(tenant, _)| tenant.0.prefetch());
-    let views: SmallVec<[_; READS_AT_ONCE]> =
-        reads.iter().map(|(tenant, _)| tenant.0.reader.view.load()).collect();
-    for ((tenant, _), view) in reads.iter().zip(&views) {
-        prefetch_memory::<View>(view);
+    for (tenant, _) in reads {
+        prefetch_memory::<View>(&tenant.0.reader.view.load());
         tenant.0.prefetch_liveness();
     }
-    let pages = views.iter().zip(reads).flat_map(|(view, (_, read))| {
-        read.pages.iter().map(move |&page| (&***view, read.lsn, page))
+    let pages = reads.iter().flat_map(|(tenant, read)| {
+        read.pages.iter().map(|&page| (&tenant.0.reader.pages, page, read.lsn))
     });
-    prefetch_pages(pages);
-}
-
-/// Hints at the cached bases, the tails and the recent records of the first [`PAGES_AT_ONCE`] pages.
-pub fn prefetch_pages<'a>(pages: impl Iterator<Item = (&'a View, Lsn, PageNo)>) {
-    let pages: SmallVec<[_; PAGES_AT_ONCE]> = pages.take(PAGES_AT_ONCE).collect();
-    let mut chains = SmallVec::<[ChainPrefetch; 2 * PAGES_AT_ONCE]>::new();
-    let batch = &mut PrefetchBatch::default();
-    for step in 0..STEPS {
-        // Taking a lock waits for all earlier loads, so the tails' map is searched in a loop without one.
-        for &(view, _, page) in &pages {
-            view.tails.iter().for_each(|tails| tails.prefetch(page, step, batch));
-        }
-        for &(view, lsn, page) in &pages {
-            match step {
-                0 => batch.add(&view.recent[..]),
-                1 => (view.recent.iter().rev().take(MEMTABLES_AT_ONCE)).for_each(|layer| {
-                    batch.add_at(Arc::as_ptr(layer).addr(), align_of::<Memtable>())
-                }),
-                2 => (view.recent_below(lsn).take(MEMTABLES_AT_ONCE))
-                    .for_each(|layer| chains.push(ChainPrefetch::new(layer, page, lsn))),
-                _ => break,
-            }
-        }
-        chains.retain(|chain| chain.step(batch));
-        for &(view, _, page) in &pages {
-            view.page_cache.iter().for_each(|bases| bases.prefetch(page, step, batch));
-        }
-        batch.issue();
-    }
+    prefetch_pages(pages.take(PAGES_AT_ONCE));
 }

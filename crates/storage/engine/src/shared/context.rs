@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
 use tidewell_index::Deleter;
+use tidewell_pages::{Base, PagePool};
 use tidewell_resources::{Meter, PROCESS_MEMORY, Pool, yield_core};
 use tidewell_store::Store;
-use tidewell_types::{Redo, TenantName};
+use tidewell_types::{Page, Redo, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::time::Instant;
@@ -45,6 +46,7 @@ pub struct Context {
     pub config: Config,
     pub store: Store,
     pub cache: Arc<LayerCache>,
+    pub page_pool: Arc<PagePool>,
     pub redo: Arc<dyn Redo>,
     pub deleter: Deleter,
     /// Runs everything but reads and small appends.
@@ -67,11 +69,7 @@ pub struct Context {
     /// Memory that log which is not durable takes beside its bytes: its marks, and the tasks,
     /// requests and descriptions of its flushes.
     pub bookkeeping: Meter,
-    /// Memory in what frozen memtables leave to the next ones.
-    pub carry_over_memory: Meter,
-    /// Memory in [tails](crate::tails).
-    pub tail_memory: Meter,
-    /// Above this much of it, the largest tails are shed. It follows the room for the cache.
+    /// Images are made to keep the flushed records in the page tables within this. It follows the room for the cache.
     pub tail_target_bytes: AtomicU64,
     /// Tells the host to look at the tails and the deltas again.
     pub memory_was_divided: Notify,
@@ -119,6 +117,11 @@ impl Context {
     ) -> Context {
         Context {
             deleter: Deleter::new(store.clone()),
+            page_pool: PagePool::new(
+                cache.chunks().clone(),
+                config.shared_memory_bytes,
+                config.seed,
+            ),
             store,
             cache,
             redo,
@@ -133,8 +136,6 @@ impl Context {
             reserved_memory: Meter::default(),
             retained_memory: Meter::default(),
             bookkeeping: Meter::default(),
-            carry_over_memory: Meter::default(),
-            tail_memory: Meter::default(),
             tail_target_bytes: AtomicU64::new(config.shared_memory_bytes / TAIL_SHARE),
             late_steps: AtomicU64::new(0),
             memory_was_divided: Notify::new(),
@@ -174,7 +175,7 @@ impl Context {
     /// The part of that which can be given up.
     fn spare_log_memory_bytes(&self) -> u64 {
         let write_behind = self.cache.staged_bytes().saturating_sub(self.cache.unuploaded_bytes());
-        self.retained_memory.bytes() + self.carry_over_memory.bytes() + write_behind
+        self.retained_memory.bytes() + write_behind
     }
 
     /// What is left for flushed memtables that late reads still use. Giving them up takes time, so they
@@ -185,9 +186,14 @@ impl Context {
         own_bytes.saturating_sub(self.retained_memory.bytes()).min(of_log_bytes)
     }
 
-    /// No tails grow beyond this. The room above the target is for the time that shedding takes.
-    pub fn most_tail_bytes(&self) -> u64 {
-        self.tail_target_bytes.load(Relaxed) / 4 * 5
+    /// The part of the memory for log that lies in the page tables.
+    pub fn pooled_log_bytes(&self) -> u64 {
+        self.layer_memory.bytes() + self.retained_memory.bytes()
+    }
+
+    /// A page as a base for a page table.
+    pub fn pack_page(&self, contents: &Page) -> Base {
+        self.page_pool.pack_base(&self.redo.base_of(contents))
     }
 
     /// Drops the writes of uploaded layers to the disk if the log needs their memory.

@@ -19,11 +19,12 @@ const READY_SHARE: u64 = 128;
 /// The cache keeps this share of the memory whatever else is needed. With less, block indexes no
 /// longer fit, every read loads its own, and that takes more memory than it saved.
 const FLOOR_SHARE: u64 = 32;
-/// Tails may take this share of what the log and the rest of the process leave.
-pub const TAIL_SHARE: u64 = 2;
-/// An overload takes some of that room, and is the worst time to shed tails, since every miss would then
-/// read many files. So they keep this share of all the memory, within three quarters of the room.
-const KEPT_TAIL_SHARE: u64 = 3;
+/// Images are made to keep the tails within this share of the room for the cache.
+pub const TAIL_SHARE: u64 = 4;
+/// Blocks, which reads of history need, keep this share of the cache however many pages there are.
+const BLOCK_SHARE: u64 = 16;
+/// Holes in the page tables' memory count against them up to this share. Any more are about to be closed.
+const HOLE_SHARE: u64 = 16;
 /// The cache shrinks by at most this much before memory goes back to the system. That takes about 3 ms.
 const LARGEST_STEP_BYTES: u64 = 4 << 20;
 /// A shortage is complete when the cache has shrunk all it can, and the process is still this far above
@@ -38,7 +39,7 @@ pub struct Fit {
     /// Rises from 0 to 1 as the room for the cache falls from three times its floor to the floor.
     /// Work that has been admitted goes on growing, so admission must tighten while some is left.
     ///
-    /// That room includes tails and tables, which cannot be freed while reads or jobs use them. So
+    /// That room includes tables, which cannot be freed while reads or jobs use them. So
     /// it also rises with what remains above the aim once the cache has stopped shrinking.
     pub shortage: f64,
     /// How much more the log and the rest of the process can take before a shortage begins.
@@ -50,9 +51,8 @@ pub struct MemorySplit {
     /// free chunks. Until the process has been measured, the configuration's estimate is used.
     aim_bytes: u64,
     other_bytes: u64,
-    /// Of all that is not cache, and of that without the tails.
+    /// Of all that is neither in the cache nor in the page tables.
     need: RecentPeak,
-    need_without_tails: RecentPeak,
 }
 
 /// The most that has been needed lately: see [`NEED_WINDOW`].
@@ -80,15 +80,16 @@ impl MemorySplit {
     pub fn new(config: &Config) -> MemorySplit {
         let (aim_bytes, window_began) = (config.shared_memory_bytes, Instant::now());
         let need = RecentPeak { earlier_bytes: 0, window_bytes: 0, window_began };
-        MemorySplit { aim_bytes, other_bytes: 0, need, need_without_tails: need }
+        MemorySplit { aim_bytes, other_bytes: 0, need }
     }
 
     /// Notes that the process takes `resident_bytes`, and should take at most `aim_bytes`.
     pub fn record_measurement(&mut self, context: &Context, resident_bytes: u64, aim_bytes: u64) {
-        let cache = context.cache.cache_taken_bytes()
+        let known_bytes = context.cache.cache_taken_bytes()
             + context.cache.chunks().spare_bytes()
-            + context.tail_memory.bytes();
-        self.other_bytes = resident_bytes.saturating_sub(context.log_memory_bytes() + cache);
+            + context.page_pool.taken_bytes()
+            + unpooled_log_bytes(context);
+        self.other_bytes = resident_bytes.saturating_sub(known_bytes);
         self.aim_bytes = aim_bytes;
     }
 
@@ -99,19 +100,30 @@ impl MemorySplit {
 
     /// Moves the cache's limit and the number of free chunks one step towards what they should be.
     pub fn divide(&mut self, context: &Context) -> Fit {
-        let (Context { config, cache, .. }, log) = (context, context.log_memory_bytes());
-        let tails = context.tail_memory.bytes();
-        let [limit, tail_limit] = self.limits(log, tails, cache.index_bytes(), Instant::now());
+        let (Context { config, cache, page_pool: pool, .. }, log) =
+            (context, context.log_memory_bytes());
+        let (pooled_log, unpooled_log) = (context.pooled_log_bytes(), unpooled_log_bytes(context));
+        let limit = self.cache_limit(pooled_log, unpooled_log, cache.index_bytes(), Instant::now());
+        context.tail_target_bytes.store(limit / TAIL_SHARE, Relaxed);
         let limit = limit.min(config.cache_memory_bytes);
-        context.tail_target_bytes.store(tail_limit, Relaxed);
-        let taken = cache.cache_taken_bytes();
-        let step = limit.max(taken.saturating_sub(LARGEST_STEP_BYTES));
-        cache.set_cache_limit(step);
-        // Block indexes that reads are using cannot be evicted.
-        let has_more = step > limit && cache.cache_taken_bytes() < taken;
 
-        let used = self.other_bytes + context.log_memory_bytes() + cache.cache_taken_bytes();
-        let room = self.aim_bytes.saturating_sub(used + tails);
+        let (taken, pages) =
+            (cache.cache_taken_bytes(), pool.taken_bytes().saturating_sub(pooled_log));
+        let for_blocks = limit.saturating_sub(pages + cache.index_bytes()).max(limit / BLOCK_SHARE);
+        let blocks = taken.saturating_sub(cache.index_bytes());
+        let step = for_blocks.max(blocks.saturating_sub(LARGEST_STEP_BYTES));
+        // A read that lacks a table loads hundreds of times the bytes that it needs, so tables come first.
+        cache.set_cache_limits(limit / 4 * 3, step);
+        let holes = pool.taken_bytes().saturating_sub(pool.used_bytes()).min(limit / HOLE_SHARE);
+        let for_pages = limit.saturating_sub(cache.cache_taken_bytes() + holes);
+        let reads = context.metrics.reads.by_source().iter().sum();
+        let has_more = pool.evict(pooled_log + for_pages, reads)
+            | (step > for_blocks && cache.cache_taken_bytes() < taken);
+
+        context.metrics.shed_tails.inc_by(pool.take_shed_tails());
+
+        let used = self.other_bytes + unpooled_log + pool.taken_bytes() + cache.cache_taken_bytes();
+        let room = self.aim_bytes.saturating_sub(used);
         // While memory is short appends wait, and the chunks that are ready for them are the quickest to free.
         let ready =
             if log == 0 || PROCESS_MEMORY.is_short() { 0 } else { self.aim_bytes / READY_SHARE };
@@ -121,7 +133,7 @@ impl MemorySplit {
         cache.chunks().keep_spare(room.min(ready), most_spare);
         let left = self.aim_bytes.saturating_sub(self.other_bytes + log);
         let floors = left as f64 / (self.aim_bytes / FLOOR_SHARE) as f64;
-        let excess = if has_more { 0 } else { (used + tails).saturating_sub(self.aim_bytes) };
+        let excess = if has_more { 0 } else { used.saturating_sub(self.aim_bytes) };
         let overdraft = excess as f64 / LARGEST_EXCESS_BYTES as f64;
         Fit {
             is_shrinking: has_more || cache.chunks().spare_bytes() > most_spare,
@@ -130,20 +142,24 @@ impl MemorySplit {
         }
     }
 
-    /// The limits of the cache and of the tails, given the bytes that the log, the tails and the cached tables take.
-    ///
-    /// A read that lacks a table loads hundreds of times the bytes that it needs. So tables come before
-    /// tails and pages, and give way only to memory that is in use now.
-    fn limits(&mut self, log: u64, tails: u64, tables: u64, now: Instant) -> [u64; 2] {
-        let (aim, needed) = (self.aim_bytes, self.other_bytes + log);
-        let for_tables = tables / 2 * 3;
-        let for_both = aim.saturating_sub(self.need_without_tails.including(needed, now));
-        let for_cache =
-            aim.saturating_sub(aim / READY_SHARE + self.need.including(needed + tails, now));
-        let least = for_tables.min(aim.saturating_sub(needed + tails)).max(aim / FLOOR_SHARE);
-        let for_tails = (aim / KEPT_TAIL_SHARE).min(for_both / 4 * 3).max(for_both / TAIL_SHARE);
-        [for_cache.max(least), for_tails.min(for_both.saturating_sub(for_tables))]
+    /// What tables, blocks and cached pages may take together. Tables give way only to memory that is in use now.
+    fn cache_limit(
+        &mut self,
+        pooled_log: u64,
+        unpooled_log: u64,
+        tables: u64,
+        now: Instant,
+    ) -> u64 {
+        let (aim, needed) = (self.aim_bytes, self.other_bytes + unpooled_log);
+        let kept_free = aim / READY_SHARE + self.need.including(needed, now);
+        let least = (tables / 2 * 3).min(aim.saturating_sub(needed + pooled_log));
+        aim.saturating_sub(kept_free + pooled_log).max(least).max(aim / FLOOR_SHARE)
     }
+}
+
+/// The memory for log that does not lie in the page tables.
+fn unpooled_log_bytes(context: &Context) -> u64 {
+    context.log_memory_bytes().saturating_sub(context.pooled_log_bytes())
 }
 
 #[cfg(test)]
@@ -156,7 +172,7 @@ mod tests {
         let (mut split, mut now) = (MemorySplit::new(&config), Instant::now());
         let mut limit = |log| {
             now += Duration::from_millis(100);
-            split.limits(log, 0, 0, now)[0]
+            split.cache_limit(0, log, 0, now)
         };
         let alone = limit(0);
         for log in [2_000_000_000, 0, 0, 1_000_000_000, 0].repeat(50) {
@@ -166,18 +182,11 @@ mod tests {
     }
 
     #[test]
-    fn an_overload_takes_memory_from_the_cache_before_it_takes_any_from_the_tails() {
-        let config = Config { shared_memory_bytes: 9000, ..Config::for_memory(1 << 30, 2, 1) };
-        let for_tails = |log| MemorySplit::new(&config).limits(log, 0, 0, Instant::now())[1];
-        assert_eq!([0, 3000, 5000, 7000].map(for_tails), [4500, 3000, 3000, 1500]);
-    }
-
-    #[test]
-    fn after_a_burst_tables_grow_at_once_and_tails_do_not() {
+    fn after_a_burst_tables_grow_at_once() {
         const MB: u64 = 1_000_000;
         let config = Config { shared_memory_bytes: 400 * MB, ..Config::for_memory(500 * MB, 2, 1) };
         let (mut split, now) = (MemorySplit::new(&config), Instant::now());
-        assert_eq!(split.limits(380 * MB, 0, 20 * MB, now), [20 * MB, 0]);
-        assert_eq!(split.limits(300 * MB, 0, 20 * MB, now), [30 * MB, 0]);
+        assert_eq!(split.cache_limit(0, 380 * MB, 20 * MB, now), 20 * MB);
+        assert_eq!(split.cache_limit(0, 300 * MB, 20 * MB, now), 30 * MB);
     }
 }

@@ -45,12 +45,6 @@ impl Metrics {
         self.unavailable_reads.inc_by((code == ErrorCode::Unavailable).into());
     }
 
-    pub fn record_damaged_tail(&self) {
-        if self.wrong_cached_pages.inc().is_multiple_of(1024) {
-            tracing::error!("the records of a page were damaged in memory, and are not used");
-        }
-    }
-
     pub fn register(&self, registry: &mut Registry) {
         registry.register_collector(Box::new(self.reads.clone()));
         for cause in ThrottleCause::ALL {
@@ -77,7 +71,7 @@ impl Metrics {
             ("flushes", "Memtables flushed", &self.flushes),
             ("flushed_bytes", "Bytes of layers made by flushes", &self.flushed_bytes),
             ("tail_reads", "Misses that took records from a tail", &self.tail_reads),
-            ("shed_tails", "Times that a tenant gave up its tails for memory", &self.shed_tails),
+            ("shed_tails", "Tails of pages that were given up for memory", &self.shed_tails),
             ("loaded_tails", "Times that tails were loaded from deltas", &self.loaded_tails),
             ("images_from_tails", "Image jobs that scanned no delta", &self.images_from_tails),
             ("image_base_reads", "Pages that those jobs read one by one", &self.image_base_reads),
@@ -92,7 +86,7 @@ impl Metrics {
             ),
             (
                 "wrong_cached_pages",
-                "Cached pages that differed from layers, or whose tail was damaged",
+                "Cached pages that differed from layers, or were damaged in memory",
                 &self.wrong_cached_pages,
             ),
             ("compacted_bytes", "Bytes of layers made by compactions", &self.compacted_bytes),

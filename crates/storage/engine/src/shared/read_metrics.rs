@@ -19,12 +19,15 @@ use tidewell_types::Lsn;
 use tokio::time::Instant;
 
 /// What a read took.
+#[derive(Default)]
 pub struct ReadStats {
     pub layers: usize,
     /// How many of those are files.
     pub files: usize,
     pub records: u32,
     pub waited_on_store: bool,
+    /// Whether it has left a packed page.
+    pub is_packed: bool,
     /// A position within a chain in one file that is far longer than a cut would have left it.
     pub uncut_at: Option<Lsn>,
 }
@@ -192,8 +195,7 @@ mod tests {
     #[test]
     fn the_percentile_forgets_reads_after_two_periods() {
         let (metrics, began) = (ReadMetrics::default(), Instant::now());
-        let stats =
-            ReadStats { layers: 1, files: 0, records: 1, waited_on_store: false, uncut_at: None };
+        let stats = ReadStats::default();
         let record = |reads, wait| (0..reads).for_each(|_| metrics.record_read(&stats, wait));
         assert_eq!(metrics.recent_p99(began), Duration::ZERO);
         record(98, None);
@@ -211,10 +213,8 @@ mod tests {
             for (reads, wait, waited_on_store) in
                 [(3, None, false), (2, wait, false), (1, wait, true)]
             {
-                let (tally, stats) = (
-                    &tally,
-                    ReadStats { layers: 1, files: 0, records: 1, waited_on_store, uncut_at: None },
-                );
+                let (tally, stats) =
+                    (&tally, ReadStats { waited_on_store, ..ReadStats::default() });
                 scope.spawn(move || (0..reads).for_each(|_| tally.record_read(&stats, wait)));
             }
         });

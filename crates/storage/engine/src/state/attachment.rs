@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tidewell_index::Committer;
 use tidewell_layer::{LayerId, Namespace};
+use tidewell_pages::Damaged;
 use tidewell_resources::{Charge, prefetch_for_writing, prefetch_memory};
 use tidewell_store::RequestCount;
 use tidewell_types::{Error, Generation, Incarnation, Lsn, TokenRule, UsageCounts};
@@ -205,13 +206,8 @@ impl Attachment {
     }
 
     pub fn demand(&self) -> Demand {
-        let view = self.reader.view.load();
         Demand {
-            tails_start: view
-                .tails
-                .as_ref()
-                .filter(|_| self.reader.is_in_use())
-                .map(|it| it.start()),
+            tails_start: Some(self.reader.pages.floor()),
             depth: self.compaction_depth,
             wants_images: self.wants_images.load(Relaxed),
             excess_reads: self.reader.traffic.excess_reads(),
@@ -252,6 +248,12 @@ impl Attachment {
     pub fn abandon(&self, why: &dyn std::error::Error) -> Error {
         tracing::error!(tenant = %self.namespace.tenant, %why, "giving up the attachment");
         self.lose(self.generation)
+    }
+
+    /// The same when its page table has failed a checksum, since the damaged records may have no other copy here.
+    pub fn abandon_as_damaged(&self) -> Error {
+        self.context.metrics.wrong_cached_pages.inc();
+        self.abandon(&Damaged)
     }
 
     pub fn fenced(&self, stored: Generation) -> Error {

@@ -11,12 +11,12 @@ use tidewell_resources::Charge;
 use tidewell_types::{Error, Lsn, Mark};
 use tokio::time::Instant;
 
-use crate::memtable::{CarryOver, Memtable};
+use crate::memtable::Memtable;
 use crate::state::drop_run::DropRun;
 use crate::state::pending_append::{PendingAppend, QueuePlace};
 use crate::state::size_limit::SizeLimit;
 
-/// What an open memtable takes beside its records and its directory.
+/// What an open memtable takes beside its versions.
 pub const MEMTABLE_BYTES: u64 = 1 << 10;
 /// What a flush takes until its commit beside the bytes of one layer: its task and the layer's upload.
 pub const FLUSH_BYTES: u64 = 6 << 10;
@@ -85,8 +85,6 @@ pub struct Log {
     pub has_stalled_upload: bool,
     /// When it was last flushed for want of memory, until the flush timer has taken note.
     pub flushed_for_memory_at: Option<Instant>,
-    /// What the next memtable inherits.
-    pub carry_over: CarryOver,
     /// By the position that each starts from. Uploads finish in any order.
     pub ready: BTreeMap<Lsn, Ready>,
 }

@@ -1,15 +1,13 @@
 //! The low-water mark of a tenant's reads: the oldest position near the tip that is being read.
 //!
-//! The page cache holds one version of each page, and a read can use that version only if it is not
-//! newer than the read's position. So the cache is never advanced past this mark, in the way that a
-//! multi-version database keeps what its oldest active snapshot needs. When reads fall behind, as
-//! after a pause or on a lagging replica, the mark falls behind with them, and they stay cache hits.
-//!
-//! In an overload, a few reads are late all the time. The memtables that are kept for these *stragglers*
-//! would take the cache from all other reads, whose misses would then prolong the overload.
+//! The page table keeps the versions above this mark, in the way that a multi-version database keeps
+//! what its oldest active snapshot needs. When reads fall behind, as after a pause or on a lagging
+//! replica, the mark falls behind with them, and they stay cache hits. It follows them only for a few
+//! seconds, or in an overload the old versions would take the cache from all other reads.
 //!
 //! The mark is only a hint, and no answer depends on it.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -19,15 +17,9 @@ use tokio::time::Instant;
 
 /// A read holds the mark down for between one and two windows of this length.
 pub const WINDOW: Duration = Duration::from_millis(200);
-/// A read that is less than this far behind the tip always counts. One that is more than twice as
-/// far behind is a read of history, which the page cache does not wait for.
-const LATE_READ_LIMIT: Duration = Duration::from_secs(5);
-/// A read is late if it is between one and two of these periods behind the tip, or more.
-const LATE_PERIOD: Duration = Duration::from_millis(400);
-/// Late reads are stragglers once fewer than one read in this many has been late for [`STRAGGLING_PERIODS`].
-const READS_PER_STRAGGLER: u64 = 4;
-/// The backlog of a pause gets this long to begin draining.
-const STRAGGLING_PERIODS: u32 = 10;
+/// A read that is further behind the tip than this many windows is a read of history, which the page
+/// table does not wait for.
+const LATE_WINDOWS: usize = 20;
 
 pub struct ReadWatermark {
     /// The lowest position that was read in the present window, or the tip at its beginning.
@@ -36,20 +28,13 @@ pub struct ReadWatermark {
     previous: AtomicU64,
     /// Reads below this position are not counted.
     history_below: AtomicU64,
-    /// Reads below this position are late, and this many have been in the present period.
-    late_below: AtomicU64,
-    late_reads: AtomicU64,
     clock: Mutex<Clock>,
 }
 
 struct Clock {
     window_began: Instant,
-    /// An earlier tip, which becomes `history_below` when it is [`LATE_READ_LIMIT`] old.
-    checkpoint: (Instant, Lsn),
-    /// The time, the tip and the count of all reads at the start of the present [`LATE_PERIOD`].
-    period_start: (Instant, Lsn, u64),
-    /// How many periods in a row have had few late reads.
-    straggling_periods: u32,
+    /// The tips at which the last [`LATE_WINDOWS`] windows began, oldest first.
+    tips: VecDeque<Lsn>,
 }
 
 impl ReadWatermark {
@@ -58,49 +43,19 @@ impl ReadWatermark {
             present: tip.0.into(),
             previous: tip.0.into(),
             history_below: tip.0.into(),
-            late_below: 0.into(),
-            late_reads: 0.into(),
-            clock: Mutex::new(Clock {
-                window_began: now,
-                checkpoint: (now, tip),
-                period_start: (now, tip, 0),
-                straggling_periods: 0,
-            }),
+            clock: Mutex::new(Clock { window_began: now, tips: VecDeque::new() }),
         }
     }
 
     /// Most calls write nothing, so the cores that read one tenant do not fight over the mark.
     #[inline]
-    pub fn record_read(&self, lsn: Lsn, pages: usize) {
+    pub fn record_read(&self, lsn: Lsn) {
         if lsn.0 < self.history_below.load(Relaxed) {
             return;
         }
         if lsn.0 < self.present.load(Relaxed) {
             self.present.fetch_min(lsn.0, Relaxed);
         }
-        if lsn.0 < self.late_below.load(Relaxed) {
-            self.late_reads.fetch_add(pages as u64, Relaxed);
-        }
-    }
-
-    /// The position below which only stragglers read, or 0. `reads` counts all the tenant's reads.
-    /// It takes calls in every [`LATE_PERIOD`] to find stragglers, and a gap starts the search again.
-    pub fn stragglers_below(&self, now: Instant, tip: Lsn, reads: u64) -> Lsn {
-        let Clock { period_start, straggling_periods, .. } = &mut *self.clock.lock();
-        if now >= period_start.0 + LATE_PERIOD {
-            let (began, earlier_tip, earlier_reads) =
-                std::mem::replace(period_start, (now, tip, reads));
-            self.late_below.store(earlier_tip.0, Relaxed);
-            let are_few = self.late_reads.swap(0, Relaxed) * READS_PER_STRAGGLER
-                < reads.saturating_sub(earlier_reads);
-            let goes_on = are_few && now < began + 4 * LATE_PERIOD;
-            *straggling_periods = if goes_on { straggling_periods.saturating_add(1) } else { 0 };
-        }
-        Lsn(if *straggling_periods >= STRAGGLING_PERIODS {
-            self.late_below.load(Relaxed)
-        } else {
-            0
-        })
     }
 
     pub fn get(&self) -> Lsn {
@@ -114,10 +69,13 @@ impl ReadWatermark {
         if now >= clock.window_began + WINDOW {
             clock.window_began = now;
             self.previous.store(self.present.swap(tip.0, Relaxed), Relaxed);
-        }
-        if now >= clock.checkpoint.0 + LATE_READ_LIMIT {
-            let (_, earlier_tip) = std::mem::replace(&mut clock.checkpoint, (now, tip));
-            self.history_below.store(earlier_tip.0, Relaxed);
+            if clock.tips.len() == LATE_WINDOWS {
+                clock
+                    .tips
+                    .pop_front()
+                    .inspect(|oldest| self.history_below.store(oldest.0, Relaxed));
+            }
+            clock.tips.push_back(tip);
         }
     }
 }
@@ -133,7 +91,7 @@ mod tests {
         let (mark, mut range) = (ReadWatermark::new(began, Lsn(0)), (u64::MAX, 0));
         for tip in 0..30_000 {
             mark.tick(began + Duration::from_millis(tip), Lsn(tip));
-            lag_ms.inspect(|&lag_ms| mark.record_read(Lsn(tip.saturating_sub(lag_ms)), 1));
+            lag_ms.inspect(|&lag_ms| mark.record_read(Lsn(tip.saturating_sub(lag_ms))));
             if tip > 20_000 {
                 range = (range.0.min(tip - mark.get().0), range.1.max(tip - mark.get().0));
             }
@@ -145,25 +103,8 @@ mod tests {
     fn the_mark_trails_the_latest_reader_by_one_to_two_windows_and_ignores_history() {
         assert_eq!(trail_ms(None), (200, 399));
         assert_eq!(trail_ms(Some(100)), (300, 499));
-        assert_eq!(trail_ms(Some(4000)), (4200, 4399));
-        assert_eq!(trail_ms(Some(11_000)), (200, 399));
-    }
-
-    /// When stragglers are first found, if one read in `reads_per_late` is 2 s behind the tip.
-    fn stragglers_found_at_ms(reads_per_late: u64) -> Option<u64> {
-        let began = Instant::now();
-        let mark = ReadWatermark::new(began, Lsn(0));
-        (0..30_000).find(|&tip| {
-            let now = began + Duration::from_millis(tip);
-            mark.tick(now, Lsn(tip));
-            mark.record_read(Lsn(tip.saturating_sub(2000)), 1);
-            mark.stragglers_below(now, Lsn(tip), tip * reads_per_late) > Lsn(0)
-        })
-    }
-
-    #[test]
-    fn late_reads_are_stragglers_only_once_they_have_been_few_for_seconds() {
-        assert_eq!([1, 3, 20].map(stragglers_found_at_ms), [None, None, Some(4000)]);
+        assert_eq!(trail_ms(Some(3900)), (4100, 4299));
+        assert_eq!(trail_ms(Some(4300)), (200, 399));
     }
 
     #[test]
@@ -171,7 +112,7 @@ mod tests {
         let began = Instant::now();
         let mark = ReadWatermark::new(began, Lsn(0));
         mark.tick(began + WINDOW, Lsn(100));
-        mark.record_read(Lsn(90), 1);
+        mark.record_read(Lsn(90));
         mark.tick(began + 20 * WINDOW, Lsn(5000));
         assert_eq!(mark.get(), Lsn(90));
     }

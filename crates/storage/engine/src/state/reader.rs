@@ -1,4 +1,4 @@
-//! All that reading a tenant takes: its view, its caches and the reads that wait for log.
+//! All that reading a tenant takes: its view, its page table and the reads that wait for log.
 //!
 //! A reader is made from an index alone. It needs no committer and no lease.
 //!
@@ -6,22 +6,24 @@
 //! that position in the view.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
 use tidewell_index::Index;
+use tidewell_layer::Stratum;
+use tidewell_pages::PageTable;
 use tidewell_types::{Lsn, Mark};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
+use crate::memtable::Memtable;
 use crate::shared::context::Context;
 use crate::state::lsn_waiters::LsnWaiters;
 use crate::state::read_watermark::ReadWatermark;
 use crate::state::tail_load::TailLoad;
 use crate::state::traffic::TrafficCounter;
 use crate::state::view::View;
-use crate::sync::ArcSwap;
-use crate::tails::Tails;
 
 /// Where a tenant's log stands: `horizon <= durable <= ingested`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,10 +39,12 @@ pub struct Progress {
 pub struct Reader {
     pub context: Arc<Context>,
     pub view: ArcSwap<View>,
+    /// The view learns of a flush first, so it has the layers for whatever the table lacks.
+    pub pages: PageTable,
     pub watermark: ReadWatermark,
     pub traffic: TrafficCounter,
-    /// Whether the host wants the memory of its tails.
-    pub must_shed_tails: AtomicBool,
+    /// The position of the images that are being made from the page table.
+    pub imaging_at: Mutex<Option<Lsn>>,
     pub tail_load: TailLoad,
     /// The reads that are waiting for the disk or the store.
     pub storage_reads: TaskTracker,
@@ -54,14 +58,13 @@ impl Reader {
     pub fn new(context: Arc<Context>, index: Arc<Index>) -> Reader {
         let durable = index.durable();
         let progress = Progress { ingested: durable, durable, horizon: index.horizon() };
-        let page_cache = Some(context.cache.page_cache(durable.lsn));
-        let tails = Some(Arc::new(Tails::empty(durable.lsn, context.tail_memory.clone())));
         Reader {
+            pages: PageTable::new(&context.page_pool, durable.lsn),
             context,
-            view: ArcSwap::from_pointee(View { page_cache, tails, ..View::of_saved(index) }),
+            view: ArcSwap::from_pointee(View::of_saved(index)),
             watermark: ReadWatermark::new(Instant::now(), durable.lsn),
             traffic: TrafficCounter::default(),
-            must_shed_tails: AtomicBool::new(false),
+            imaging_at: Mutex::default(),
             tail_load: TailLoad::default(),
             storage_reads: TaskTracker::new(),
             progress: watch::Sender::new(progress),
@@ -71,12 +74,6 @@ impl Reader {
 
     pub fn progress(&self) -> Progress {
         *self.progress.borrow()
-    }
-
-    /// Whether the tenant has a cached page, or its reads have needed a file lately.
-    pub fn is_in_use(&self) -> bool {
-        self.traffic.has_read_files()
-            || self.view.load().page_cache.as_ref().is_some_and(|bases| bases.pages() > 0)
     }
 
     /// Changes with each commit.
@@ -108,8 +105,17 @@ impl Reader {
         });
     }
 
+    /// Shows reads the layers of a memtable, and then lets the page table evict what those have.
+    pub fn publish_flushed(&self, memtable: &Memtable, stratum: &Stratum) {
+        self.pages.count_tails(memtable.tail_bytes());
+        memtable.set_stratum(stratum);
+        self.view.rcu(|view| view.with_flushed(stratum));
+        self.pages.note_flushed(self.view.load().flushed());
+    }
+
     /// Reports the marks of `index`, which the view must hold.
     pub fn publish_durable(&self, index: &Index) {
+        self.pages.note_flushed(index.durable().lsn);
         self.progress.send_modify(|progress| {
             progress.durable = index.durable();
             progress.horizon = index.horizon();

@@ -2,10 +2,6 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use parking_lot::Mutex;
-
-use crate::tails::Tails;
-
 /// No load is cheaper than this many reads of files.
 const LEAST_PRICE: u64 = 32;
 
@@ -15,8 +11,6 @@ pub struct TailLoad {
     paid: AtomicU64,
     /// A review is due once this much is paid. It is `u64::MAX` during a review.
     review_at: AtomicU64,
-    /// Tails that have been loaded, until the task that retires memtables takes them.
-    pub loaded: Mutex<Option<Box<Tails>>>,
 }
 
 impl TailLoad {

@@ -1,8 +1,11 @@
 //! Counts one tenant's reads and log, so that the controller can place it by its load.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::state::read_count::ReadCount;
 
@@ -10,6 +13,9 @@ use crate::state::read_count::ReadCount;
 const READS_PER_BATCH: u64 = 61;
 /// The planner looks at a tenant again after this many excess reads.
 const EXCESS_READS_PER_REVIEW: u64 = 64;
+
+/// A tenant is in use for this long after a read.
+const IN_USE_FOR: Duration = Duration::from_secs(600);
 
 /// What a tenant has been asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,8 +31,8 @@ pub struct TrafficCounter {
     pub reads: ReadCount,
     reported_reads: AtomicU64,
     ingested_bytes: AtomicU64,
-    /// Recent reads that had to wait for a file.
-    file_reads: AtomicUsize,
+    /// The count of reads when it was last looked at, and when it was last seen to have grown.
+    last_read: Mutex<(u64, Option<Instant>)>,
     /// Reads of files that compaction would have spared, and that have paid for no job yet.
     excess_reads: AtomicU64,
     pub excess_reads_grew: Notify,
@@ -39,11 +45,6 @@ impl TrafficCounter {
 
     pub fn record_log(&self, bytes: usize) {
         self.ingested_bytes.fetch_add(bytes as u64, Relaxed);
-    }
-
-    /// Notes a read that had to wait for a file.
-    pub fn record_miss(&self) {
-        self.file_reads.fetch_add(1, Relaxed);
     }
 
     /// Notes that a read above the newest images needed so many files.
@@ -65,13 +66,18 @@ impl TrafficCounter {
         self.excess_reads.fetch_sub(most.min(self.excess_reads()), Relaxed);
     }
 
-    pub fn has_read_files(&self) -> bool {
-        self.file_reads.load(Relaxed) > 0
+    /// Whether the tenant has been read lately.
+    pub fn is_in_use(&self) -> bool {
+        let (last_read, reads) = (&mut *self.last_read.lock(), self.reads.get());
+        if reads != last_read.0 {
+            *last_read = (reads, Some(Instant::now()));
+        }
+        last_read.1.is_some_and(|at| at.elapsed() < IN_USE_FOR)
     }
 
-    /// Halves the count of those reads, at each flush.
-    pub fn forget_file_reads(&self) {
-        self.file_reads.store(self.file_reads.load(Relaxed) / 2, Relaxed);
+    /// Makes it unused until its next read.
+    pub fn forget_use(&self) {
+        *self.last_read.lock() = (self.reads.get(), None);
     }
 
     pub fn take(&self) -> Traffic {

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tidewell_cache::PageCache;
 use tidewell_index::Index;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_types::{Lsn, PageNo, TenantLimits};
@@ -14,10 +13,6 @@ use tidewell_types::{Lsn, PageNo, TenantLimits};
 use crate::compact::TopSizes;
 use crate::memtable::Memtable;
 use crate::state::depth_limits::{SLOWING_DEPTH, deltas_below};
-use crate::tails::Tails;
-
-/// Each may be a whole copy, and in an outage of the store no commit would free them.
-const MOST_EARLIER_TAILS: usize = 3;
 
 /// A stretch of the log that the index does not name yet.
 #[derive(Clone)]
@@ -33,24 +28,23 @@ impl Unsaved {
             Unsaved::Flushed(stratum) => stratum.start(),
         }
     }
-}
 
-/// Something that may hold versions of a page.
-#[derive(Clone, Copy)]
-pub enum Source<'a> {
-    Open(&'a Memtable),
-    /// A layer, and the end of its stratum. The layer may hold later versions, which belong to
-    /// another history and must not be read.
-    File(&'a Arc<Layer>, Lsn),
-}
-
-impl<'a> Source<'a> {
-    pub fn file(self) -> Option<&'a Arc<Layer>> {
+    /// Its layers, if it has been flushed by now.
+    fn stratum(&self) -> Option<&Stratum> {
         match self {
-            Source::File(layer, _) => Some(layer),
-            Source::Open(_) => None,
+            Unsaved::InMemory(memtable) => memtable.stratum(),
+            Unsaved::Flushed(stratum) => Some(stratum),
         }
     }
+}
+
+/// A layer that may hold versions of a page.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub layer: &'a Arc<Layer>,
+    /// The end of its stratum. The layer may hold later versions, which belong to another history
+    /// and must not be read.
+    pub end: Lsn,
 }
 
 /// The figures of an index that appends and the host look at. They are worked out once for each view, since
@@ -105,19 +99,13 @@ pub struct View {
     pub inline_run_start: Lsn,
     /// Everything above the durable position, oldest first and without gaps.
     pub unsaved: Vec<Unsaved>,
-    /// The end of the log that the tails lack, saved or not, oldest first and without gaps.
+    /// The memtables that have not been [retired](crate::write::retire), saved or not, oldest first
+    /// and without gaps.
     pub recent: Vec<Arc<Memtable>>,
-    /// The cached bases of pages, under the invariants of [`retire`](crate::write::retire).
-    pub page_cache: Option<PageCache>,
-    /// The records between the bases and the recent memtables.
-    pub tails: Option<Arc<Tails>>,
-    /// Their earlier versions that end at or above the durable position, oldest first. The next images
-    /// will be made at one of those ends.
-    pub earlier_tails: Vec<Arc<Tails>>,
 }
 
 impl View {
-    /// A view of what is durable, which holds no log and uses no cached page.
+    /// A view of what is durable, which holds no memtable.
     pub fn of_saved(index: Arc<Index>) -> View {
         View {
             horizon: index.horizon(),
@@ -129,40 +117,23 @@ impl View {
             index,
             unsaved: Vec::new(),
             recent: Vec::new(),
-            page_cache: None,
-            tails: None,
-            earlier_tails: Vec::new(),
         }
     }
 
-    /// The same history, to be read without the page cache.
-    pub fn uncached(&self) -> View {
-        View { page_cache: None, ..self.clone() }
+    /// The position up to which its layers have the log by now, whether or not that is durable.
+    pub fn flushed(&self) -> Lsn {
+        self.unsaved.iter().map_while(Unsaved::stratum).last().map_or(self.durable, Stratum::end)
     }
 
-    /// The recent memtables that may have changes at or below `lsn`, newest first.
-    pub fn recent_below(&self, lsn: Lsn) -> impl Iterator<Item = &Memtable> {
-        self.recent.iter().rev().map(|layer| &**layer).skip_while(move |layer| layer.start() >= lsn)
-    }
-
-    /// The tails, if they and the recent memtables leave no gap up to `lsn`.
-    pub fn tails_for(&self, lsn: Lsn) -> Option<&Tails> {
-        let tails = self.tails.as_deref()?;
-        let needed_through = self.recent.first().map_or(lsn, |oldest| oldest.start());
-        (needed_through <= tails.end()).then_some(tails)
-    }
-
-    /// Where `page` as of `lsn` may have versions: newest first, down to the first image.
+    /// Where `page` as of `lsn`, which must be [flushed](View::flushed), may have versions: newest
+    /// first, down to the first image.
     pub fn sources(&self, page: PageNo, lsn: Lsn) -> impl Iterator<Item = Source<'_>> + Send {
         fn file(stratum: &Stratum, page: PageNo) -> Option<Source<'_>> {
             let layer = stratum.layer_for(page);
-            layer.mask.may_hold(page).then_some(Source::File(layer, stratum.end()))
+            layer.mask.may_hold(page).then_some(Source { layer, end: stratum.end() })
         }
         let unsaved = self.unsaved.iter().rev().filter(move |unsaved| unsaved.start() < lsn);
-        let unsaved = unsaved.filter_map(move |unsaved| match unsaved {
-            Unsaved::InMemory(layer) => Some(Source::Open(layer)),
-            Unsaved::Flushed(stratum) => file(stratum, page),
-        });
+        let unsaved = unsaved.filter_map(move |unsaved| file(unsaved.stratum()?, page));
         let mut saved = Some(self.index.map().downward_from(lsn));
         let saved = std::iter::from_fn(move || {
             let stratum = saved.as_mut()?.next()?;
@@ -183,11 +154,7 @@ impl View {
 
     /// Every stratum, saved or not, oldest first.
     pub fn strata(&self) -> impl Iterator<Item = &Stratum> {
-        let flushed = self.unsaved.iter().filter_map(|unsaved| match unsaved {
-            Unsaved::InMemory(_) => None,
-            Unsaved::Flushed(stratum) => Some(stratum),
-        });
-        self.index.map().iter().chain(flushed)
+        self.index.map().iter().chain(self.unsaved.iter().filter_map(Unsaved::stratum))
     }
 
     /// The layers of every stratum. One that strata share comes once for each.
@@ -237,40 +204,8 @@ impl View {
         view
     }
 
-    /// With `tails` in the place of its own and of the oldest recent memtable.
-    pub fn with_oldest_retired(&self, tails: &Arc<Tails>) -> View {
-        let mut view = View { recent: self.recent[1..].to_vec(), ..self.clone() };
-        let earlier = view.tails.replace(tails.clone());
-        if view.earlier_tails.len() < MOST_EARLIER_TAILS {
-            view.earlier_tails.extend(earlier.filter(|it| it.end() >= self.index.durable().lsn));
-        }
-        view
-    }
-
-    /// With the tails `new`, if it still has `old`.
-    pub fn with_tails_replaced(&self, old: &Arc<Tails>, new: &Arc<Tails>) -> View {
-        if !self.tails.as_ref().is_some_and(|tails| Arc::ptr_eq(tails, old)) {
-            return self.clone();
-        }
-        View { tails: Some(new.clone()), earlier_tails: Vec::new(), ..self.clone() }
-    }
-
-    /// With no cached base and no tail.
-    pub fn without_cached_pages(&self) -> View {
-        self.with_caches_restarted_at(Lsn(0))
-    }
-
-    /// The same, when the log up to `lsn` will pass through no memtable.
-    pub fn with_caches_restarted_at(&self, lsn: Lsn) -> View {
-        let start = self.tails.as_ref().map_or(lsn, |tails| tails.end().max(lsn));
-        // The new set must take no base that lacks a change from before the new tails.
-        self.page_cache.iter().for_each(|bases| bases.raise_floor(start));
-        View {
-            page_cache: self.page_cache.as_ref().map(PageCache::emptied),
-            tails: self.tails.as_ref().map(|it| Arc::new(it.emptied_at(start))),
-            earlier_tails: Vec::new(),
-            ..self.clone()
-        }
+    pub fn with_oldest_retired(&self) -> View {
+        View { recent: self.recent[1..].to_vec(), ..self.clone() }
     }
 
     /// With `stratum` in the place of the memtable that it was made from.
@@ -285,9 +220,7 @@ impl View {
     pub fn with_index(&self, index: &Arc<Index>) -> View {
         let inline_run_start = first_inline_above(index, self.inline_run_start);
         let unsaved = self.unsaved.iter().filter(|it| it.start() >= index.durable().lsn);
-        let earlier_tails = self.earlier_tails.iter().filter(|it| it.end() >= index.durable().lsn);
         View {
-            earlier_tails: earlier_tails.cloned().collect(),
             index: index.clone(),
             horizon: index.horizon(),
             newest_image: newest_image(index),

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use tidewell_cache::Provisional;
 use tidewell_index::{CommitError, Committer, Edit};
-use tidewell_layer::StratumKind;
 use tidewell_types::{Error, Lsn, Mark, Retention};
 use tokio::time::timeout;
 
@@ -67,7 +66,6 @@ impl Attachment {
             log.size_limit.promise(committer.index(), &edit, log.is_inserting)
         };
         let removed = layer_report::outline(edit.remove.iter()).collect();
-        let adds_images = edit.add.iter().any(|stratum| stratum.kind() == StratumKind::Image);
         let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();
         let committed = match committer.commit(edit).await {
             Ok(committed) => committed,
@@ -101,9 +99,7 @@ impl Attachment {
         if let Some(shown) = shown {
             self.context.background.spawn(async move { (deletion.done().await, shown) });
         }
-        if adds_images {
-            self.wake.retire.notify_one();
-        }
+        self.wake.retire.notify_one();
         self.wake.compactor.notify_one();
         self.wake.inline_run.notify_one();
         self.wake.retention.notify_one();

@@ -8,16 +8,16 @@
 //! request. A commit carries only one such layer. So small flushes that are asked for during another
 //! one share a memtable and the next commit (group commit), and any that still meet are uploaded.
 
-use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_cache::Staged;
 use tidewell_index::{Edit, Upload, UploadError, Uploaded};
+use tidewell_pages::{Cursor, Damaged, Walk, prefetch_pages};
 use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Error, Lsn, PageNo};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::compact::uncut;
 use crate::memtable::Memtable;
@@ -33,10 +33,6 @@ use crate::write::run_writer::{Destination, RunWriter, Written};
 const DEFERRED_IMAGES_LIMIT: Duration = Duration::from_millis(750);
 /// How many layers of one flush are uploaded at once. No tenant gets more connections than this.
 const CONCURRENT_UPLOADS: usize = 64;
-/// A large carry-over is dropped if no append has taken it by then.
-const CARRY_OVER_LIFE: Duration = Duration::from_secs(5);
-/// All of them together may take this share of the memory for log.
-const CARRY_OVER_SHARE: u64 = 16;
 /// Flushes that are asked for wait while this many are unfinished, and then go together. While the
 /// memory for log is full, they wait for any unfinished one.
 const MAX_UNSAVED: usize = 8;
@@ -53,31 +49,8 @@ pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
             log.small_flush_end = end;
         }
         stretch.add_bookkeeping(FLUSH_BYTES);
-        leave_carry_over(attachment, log, &stretch.layer);
         drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
-        attachment.wake.retire.notify_one();
     }
-}
-
-/// The carry-over is only a hint for cuts, so a tenant that goes idle does not keep it.
-fn leave_carry_over(attachment: &Arc<Attachment>, log: &mut Log, frozen: &Memtable) {
-    let images = attachment.reader.view.load().newest_image;
-    let (context, carry_over, end) =
-        (&attachment.context, frozen.carry_over(images), log.ingested.lsn);
-    if carry_over.is_small() {
-        log.carry_over = carry_over;
-        return;
-    }
-    let limit_bytes = context.log_limit_bytes() / CARRY_OVER_SHARE;
-    log.carry_over = carry_over.charged(&context.carry_over_memory, limit_bytes);
-    drop(attachment.spawn(|attachment| async move {
-        sleep(CARRY_OVER_LIFE).await;
-        let mut log = attachment.writer.log.lock();
-        let unused = (log.carry_over.end == end).then(|| std::mem::take(&mut log.carry_over));
-        // Readers take this lock, and freeing megabytes takes time.
-        drop((log, unused));
-        Ok(())
-    }));
 }
 
 /// Makes the log durable up to `lsn`, which has been ingested.
@@ -188,15 +161,17 @@ async fn flush(
     let is_uncut = cuts.await.is_err();
     let Written { stratum, waiting, copies, .. } = {
         let _turn = context.flush_turns.acquire().await;
-        Box::pin(write(&attachment, &layer, end)).await
+        let written = Box::pin(write(&attachment, &layer, end)).await;
+        written.map_err(|Damaged| attachment.abandon_as_damaged())?
     };
     let further_layers = waiting.len().saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
-    attachment.reader.view.rcu(|view| view.with_flushed(&stratum));
+    layer.charge_to(&context.retained_memory);
+    attachment.reader.publish_flushed(&layer, &stratum);
+    attachment.wake.retire.notify_one();
     if is_uncut {
         uncut::cut_later(&attachment, &stratum);
     }
-    layer.charge_to(&context.retained_memory);
     drop(layer);
     context.metrics.flushes.inc();
     context.metrics.flushed_bytes.inc_by(stratum.bytes());
@@ -244,38 +219,35 @@ async fn queue_for_commit(
     Ok(())
 }
 
-async fn write(attachment: &Attachment, layer: &Arc<Memtable>, end: Lsn) -> Written {
+async fn write(
+    attachment: &Attachment,
+    layer: &Arc<Memtable>,
+    end: Lsn,
+) -> Result<Written, Damaged> {
     PROCESS_MEMORY.wait_for_room().await;
-    let mut memory = FlushMemory::new(&attachment.context, layer);
-    let mut sorted = layer.pages().await;
+    let (mut memory, table) =
+        (FlushMemory::new(&attachment.context, layer), &attachment.reader.pages);
     let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
-    attachment.reader.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;
     for runs in layer.times() {
         output.add_times(&runs).await;
     }
-    let mut segments = Vec::new();
-    while let Some(pages) = sorted.next_batch() {
-        for (at, &(page, history)) in pages.iter().enumerate() {
-            layer.prefetch_after(&pages[at..]);
+    for (_, pages) in layer.leaves() {
+        prefetch_pages(pages.clone().map(|page| (table, page, end)));
+        for page in pages {
             output.reach(page).await;
-            segments.extend(successors(Some(history), |it| {
-                Some(it.older()).filter(|it| !it.is_empty())
-            }));
-            while let Some(segment) = segments.pop() {
-                if let [.., later, next] = segments[..] {
-                    later.prefetch();
-                    next.prefetch_long();
-                }
-                output.add_from(layer, page, segment);
+            let mut step = Walk::More(Cursor::After(layer.start()));
+            while let Walk::More(from) = step {
+                step = table.walk(page, from, end, |version| output.add(version))?;
                 if output.is_turn_over() {
                     memory.wait_for_room().await;
                     output.drain().await;
                 }
             }
+            assert_eq!(step, Walk::Done, "the page table keeps all that is not flushed");
         }
     }
-    output.finish(layer.start(), end).await
+    Ok(output.finish(layer.start(), end).await)
 }
 
 /// Without these bytes the durable position can never move again, so failing ends the attachment.

@@ -14,8 +14,8 @@
 //! A cut that needs a file is left to the job too. If the page needs another before that one is made,
 //! it is [overdue](OverdueCuts), and the append waits for it. So log cannot outrun its cuts.
 //!
-//! The records of a chain are in the memtables and the page's tail. So a cut reads nothing if its base
-//! is cached, and otherwise one block.
+//! The records of a chain are in the page table. So a cut reads nothing if its base is there too, and
+//! otherwise one block.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -23,25 +23,23 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
-use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
+use tidewell_pages::{BaseKind, Cursor};
+use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::compact::depth::COSTLY_DEPTH;
-use crate::memtable::{LONG_CHAIN, Memtable};
-use crate::read::{peek_cached, read_from_layers, stale_view};
+use crate::memtable::Memtable;
+use crate::read::{PageRead, ReadError};
 use crate::shared::config::Config;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
+use crate::state::depth_limits::MAX_CHAIN;
 use crate::state::view::View;
-use crate::write::verify::check_cached_page;
+use crate::write::verify::{cached_page, check_cached_page};
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
 const CONCURRENT_OVERDUE_CUTS: usize = 64;
-/// A tenant that keeps up has fewer layers than this above its images.
-const MOST_LAYERS: usize = 32;
-/// How often cuts that are waiting look whether their memtable has been flushed without them, or their
-/// view is in the way.
+/// How often cuts that are waiting look whether their memtable has been flushed without them.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// An append waits this long for its overdue cuts, which is enough for two requests to the store.
 const OVERDUE_LIMIT: Duration = Duration::from_millis(250);
@@ -59,7 +57,7 @@ impl OverdueCuts {
     }
 
     /// Makes them, unless that takes too long. Each page needs its files only for its first.
-    pub async fn make(self, attachment: &Attachment, layer: &Memtable) {
+    pub async fn make(self, attachment: &Arc<Attachment>, layer: &Memtable) {
         let waits_from = &attachment.appends_wait_for_cuts_from;
         if Instant::now() < *waits_from.lock() {
             return;
@@ -86,7 +84,7 @@ impl OverdueCuts {
 /// Makes those of `cuts` that need no waiting, until one time slice is spent, and leaves the others
 /// to [`write_images_when_woken`]. All the records at their positions must have been inserted.
 pub fn cut_within_one_slice(
-    attachment: &Attachment,
+    attachment: &Arc<Attachment>,
     layer: &Memtable,
     cuts: Vec<(PageNo, Lsn)>,
 ) -> OverdueCuts {
@@ -98,7 +96,11 @@ pub fn cut_within_one_slice(
 }
 
 /// As [`cut_within_one_slice`], but takes as many time slices as the cuts need, and makes the overdue ones.
-pub async fn cut_in_slices(attachment: &Attachment, layer: &Memtable, cuts: Vec<(PageNo, Lsn)>) {
+pub async fn cut_in_slices(
+    attachment: &Arc<Attachment>,
+    layer: &Memtable,
+    cuts: Vec<(PageNo, Lsn)>,
+) {
     let (slice, mut overdue) = (TimeSlice::default(), OverdueCuts::default());
     // A large entry makes a chain long many times over, and all those cuts are the same.
     for (page, lsn) in cuts.into_iter().unique() {
@@ -109,7 +111,7 @@ pub async fn cut_in_slices(attachment: &Attachment, layer: &Memtable, cuts: Vec<
 }
 
 fn cut_or_defer(
-    attachment: &Attachment,
+    attachment: &Arc<Attachment>,
     layer: &Memtable,
     (page, lsn): (PageNo, Lsn),
     slice: &TimeSlice,
@@ -119,39 +121,20 @@ fn cut_or_defer(
     if !has_room_for_cut(attachment, layer) {
         return;
     }
-    if let Some(records) = short_chain_above_images(&attachment.reader.view.load(), page) {
-        return layer.correct_chain(page, records);
-    }
     let is_behind = overdue.0.contains_key(&page);
     if !is_behind && !slice.is_spent() && try_cut(attachment, layer, page, lsn, slice) {
         return;
     }
     layer.defer_cut(page, lsn);
     attachment.wake.inline_images.notify_one();
-    if is_behind || records_in(layer, page, lsn).is_none_or(|records| records > LONG_CHAIN.into()) {
+    if is_behind || attachment.reader.pages.chain_records(page, lsn) > MAX_CHAIN {
         overdue.0.entry(page).or_default().push(lsn);
     }
 }
 
-/// The length of the page's chain, if that begins at the newest images and is not long yet. A memtable
-/// counts on across images, so it asks too early for the next cut of most pages.
-fn short_chain_above_images(view: &View, page: PageNo) -> Option<u8> {
-    let (images, end) = (view.newest_image, Lsn(u64::MAX));
-    let tails = view.tails_for(end).filter(|tails| tails.start() <= images)?;
-    if view.recent_below(end).any(|layer| layer.last_base(page, end).is_some()) {
-        return None;
-    }
-    let tail = tails.of(page).ok().filter(|tail| tail.anchor <= images)?;
-    let mut records = tail.records(images, end).count();
-    for layer in view.recent_below(end) {
-        records += layer.short_chain(page, images, end).ok()?.map_or(0, |it| it.versions.len());
-    }
-    u8::try_from(records).ok().filter(|&records| records < LONG_CHAIN)
-}
-
 /// Makes a cut if that needs no waiting.
 fn try_cut(
-    attachment: &Attachment,
+    attachment: &Arc<Attachment>,
     layer: &Memtable,
     page: PageNo,
     lsn: Lsn,
@@ -161,26 +144,13 @@ fn try_cut(
     let own_slice = TimeSlice::default();
     let is_made = is_in_memory(attachment, page, lsn)
         && cut(attachment, layer, page, lsn, &own_slice).now_or_never().is_some();
-    slice.charge(own_slice.records().max(LONG_CHAIN.into()));
+    slice.charge(own_slice.records());
     is_made
 }
 
-/// How many records follow the page's last base in `layer`, unless they are very many.
-fn records_in(layer: &Memtable, page: PageNo, lsn: Lsn) -> Option<usize> {
-    let chain = layer.short_chain(page, Lsn(0), lsn).ok()?;
-    Some(chain.map_or(0, |chain| chain.versions.len() - usize::from(chain.has_base)))
-}
-
-/// Whether the cut is likely to need no file.
+/// Whether the cut needs no file.
 fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
-    let view = attachment.reader.view.load();
-    let has_proven_base = || {
-        let (bases, tails) = view.page_cache.as_ref().zip(view.tails.as_ref())?;
-        let needed = tails.of(page).ok()?.anchor.max(tails.start()).max(Lsn(1));
-        Some(bases.proven_through(page)? >= needed)
-    };
-    view.recent.iter().rev().chain(view.open_layers()).any(|it| it.last_base(page, lsn).is_some())
-        || has_proven_base() == Some(true)
+    attachment.reader.pages.lacks(page, Cursor::ProvenBase, lsn).is_none()
 }
 
 /// A standing job.
@@ -192,11 +162,10 @@ pub async fn write_images_when_woken(attachment: Arc<Attachment>) -> Result<(), 
 }
 
 /// Makes every cut that is waiting, in all the tenant's memtables.
-async fn condense(attachment: &Attachment) {
+async fn condense(attachment: &Arc<Attachment>) {
     // One memtable's cuts can take long, and must not keep the others.
     let layers: Vec<_> = attachment.reader.view.load().open_layers().map(Arc::downgrade).collect();
     for layer in layers.iter().filter_map(Weak::upgrade) {
-        // Cuts that wait for the store or the disk hold a view, and so all its memtables.
         let flushed = async {
             while is_open(&attachment.reader.view.load(), &layer) {
                 sleep(FLUSH_CHECK_INTERVAL).await;
@@ -215,7 +184,7 @@ fn is_open(view: &View, layer: &Memtable) -> bool {
 }
 
 /// Returns when every cut that was waiting in `layer` has been made.
-pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
+pub async fn write_deferred_images(attachment: &Arc<Attachment>, layer: &Memtable) {
     // Taking turns by the batch lets a flush in, however fast new cuts arrive.
     loop {
         let _turn = attachment.imaging.lock().await;
@@ -230,71 +199,51 @@ pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
     }
 }
 
-async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
+async fn cut(
+    attachment: &Arc<Attachment>,
+    layer: &Memtable,
+    page: PageNo,
+    lsn: Lsn,
+    slice: &TimeSlice,
+) {
     slice.yield_if_spent().await;
     let context = &attachment.context;
-    let is_wanted = || has_room_for_cut(attachment, layer) && !layer.ends_with_base(page, lsn);
+    let pages = &attachment.reader.pages;
+    let is_wanted = || has_room_for_cut(attachment, layer) && !pages.is_materialized(page, lsn);
     if !is_wanted() {
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
-    if is_cold && is_left_to_a_merge(attachment, layer, page, lsn) {
-        return;
-    }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
-    loop {
-        let view = attachment.reader.view.load_full();
-        let mut contents = Box::new([0; PAGE_BYTES]);
-        // A view that has moved on from the layer may no longer reach back to `lsn`.
-        if !is_open(&view, layer) {
-            return;
-        }
-        let built = tokio::select! {
-            biased;
-            built = build(attachment, &view, layer, (page, lsn), &mut contents, slice) => built,
-            () = wait_until_in_the_way(attachment, &view) => continue,
-        };
-        if built.is_ok()
-            && is_wanted()
-            && (!has_size_limit(attachment)
-                || attachment.writer.log.lock().size_limit.reserve_cut_in_memtable(layer.start()))
-        {
-            layer.cut(page, lsn, &context.redo.base_of(&contents));
-            context.metrics.inline_images.inc();
-            context.metrics.cold_cuts.inc_by(is_cold.into());
-        }
+    let view = attachment.reader.view.load_full();
+    // The horizon of a view that has moved on from the layer may be above `lsn`.
+    if !is_open(&view, layer) {
         return;
     }
-}
-
-/// Whether the page trickles through so many layers that the merge which is due will cut it for far less.
-///
-/// While compaction is late, fewer are enough, unless the tails cover them. Such a cut reads a block of each
-/// layer on the threads that compaction needs, so every flush would make cuts dearer and compaction slower.
-fn is_left_to_a_merge(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn) -> bool {
-    let Some(records) = records_in(layer, page, lsn) else { return false };
-    let view = attachment.reader.view.load();
-    let trickles_through = |layers: usize, below: Lsn| {
-        records * layers < LONG_CHAIN.into() && view.sources(page, below).nth(layers).is_some()
+    let cached = is_cold.then(|| cached_page(attachment, page, lsn)).flatten();
+    let mut contents = Box::new([0; PAGE_BYTES]);
+    let read = PageRead::new(&attachment.reader, (page, lsn), &mut contents, slice);
+    match Box::pin(read.run(&view, Cursor::ProvenBase)).await {
+        Ok(_) => cached.inspect(|it| check_cached_page(attachment, (page, lsn), it, &contents)),
+        Err(ReadError::Damaged) => return drop(attachment.abandon_as_damaged()),
+        Err(_) => return,
     };
-    let below_tails = view.tails_for(lsn).map_or(lsn, |tails| tails.start().max(view.newest_image));
-    trickles_through(MOST_LAYERS, lsn)
-        || attachment.context.cache.is_compaction_late()
-            && trickles_through(COSTLY_DEPTH, below_tails)
-}
-
-/// Returns once `view` keeps a retired memtable whose memory [others need](stale_view).
-async fn wait_until_in_the_way(attachment: &Attachment, view: &View) {
-    loop {
-        Box::pin(sleep(FLUSH_CHECK_INTERVAL)).await;
-        if stale_view::is_in_the_way(&attachment.reader, view) {
-            return;
+    if is_wanted()
+        && (!has_size_limit(attachment)
+            || attachment.writer.log.lock().size_limit.reserve_cut_in_memtable(layer.start()))
+    {
+        let base = context.pack_page(&contents);
+        layer.charge_cut(base.memory_bytes() as u64);
+        if pages.put_base(page, lsn, BaseKind::Materialized, base).is_err() {
+            attachment.abandon_as_damaged();
         }
+        context.metrics.inline_images.inc();
+        context.metrics.cold_cuts.inc_by(is_cold.into());
     }
 }
 
 /// Nothing has reserved memory for cuts, and they go on after their appends have been answered.
-fn has_room_for_cut(attachment: &Attachment, layer: &Memtable) -> bool {
+fn has_room_for_cut(attachment: &Arc<Attachment>, layer: &Memtable) -> bool {
     let context = &attachment.context;
     let log_bytes = context.needed_log_memory_bytes() + context.reserved_memory.bytes();
     layer.cut_bytes() < context.config.most_cut_bytes()
@@ -303,29 +252,6 @@ fn has_room_for_cut(attachment: &Attachment, layer: &Memtable) -> bool {
             || attachment.writer.log.lock().size_limit.has_room_for_cut())
 }
 
-fn has_size_limit(attachment: &Attachment) -> bool {
+fn has_size_limit(attachment: &Arc<Attachment>) -> bool {
     attachment.reader.view.load().index_load.limits.stored_bytes.is_some()
-}
-
-/// Builds the page from the nearest base.
-async fn build(
-    attachment: &Attachment,
-    view: &View,
-    layer: &Memtable,
-    (page, lsn): (PageNo, Lsn),
-    contents: &mut Page,
-    slice: &TimeSlice,
-) -> Result<(), tidewell_cache::Error> {
-    let context = &attachment.context;
-    let chain = layer.short_chain(page, Lsn(0), lsn).ok().flatten();
-    if let Some(chain) = chain.filter(|chain| chain.has_base) {
-        slice.charge(chain.versions.len());
-        layer.apply(&*context.redo, page, &chain.versions, contents);
-    } else if !peek_cached(&*context.redo, view, page, lsn, contents, slice)
-        .is_some_and(|built| built.is_proven)
-    {
-        Box::pin(read_from_layers(context, &view.uncached(), page, lsn, contents, slice)).await?;
-        check_cached_page(attachment, view, (page, lsn), contents, slice);
-    }
-    Ok(())
 }

@@ -1,4 +1,4 @@
-//! The write path after an append: memtables become layer files, and the page cache follows.
+//! The write path after an append: memtables become layer files, and the page table frees what those replace.
 
 pub mod admission;
 pub mod backpressure;

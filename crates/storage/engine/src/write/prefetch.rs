@@ -2,7 +2,7 @@
 //!
 //! Most tenants append a few times a second, so none of their state is cached. An append touches about
 //! twenty objects, and each takes 300 ns or more if it is waited for alone. Here they are asked for in
-//! three rounds, each of which needs only what the one before has brought.
+//! two rounds, the second of which needs only what the first has brought.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -27,9 +27,7 @@ pub fn prefetch_append(attachment: &Arc<Attachment>) {
     log.marks.back().inspect(|&last| {
         prefetch_memory_at(std::ptr::from_ref(last).addr(), 2 * size_of_val(last))
     });
-    // These have no address to hint at. Taking the lock of the last waits for all of this round.
+    // These have no address to hint at.
     black_box((writer.undurable.bytes(), writer.bookkeeping.bytes()));
     black_box(reader.progress());
-
-    memtable.inspect(|memtable| memtable.prefetch_insert());
 }

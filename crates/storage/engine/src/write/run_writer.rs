@@ -15,7 +15,6 @@ use tidewell_types::{Lsn, PageNo, TimeRun};
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::memtable::{Memtable, VersionList};
 use crate::state::attachment::Attachment;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
@@ -185,15 +184,6 @@ impl<'a> RunWriter<'a> {
         let Some(cut) = cut else { return false };
         self.cuts.get_or_insert_with(|| cut.meter().charge(0)).absorb(cut);
         true
-    }
-
-    /// Adds the newest segment of `list`, which has versions of that page in a memtable.
-    pub fn add_from(&mut self, memtable: &Memtable, page: PageNo, list: VersionList) {
-        let writer = &mut self.current.as_mut().expect("its page was reached").writer;
-        memtable.visit_segment(page, list, |version, is_base| {
-            writer.add(version, is_base);
-            self.bytes_this_turn += version.record.stored().len();
-        });
     }
 
     /// Whether [`RunWriter::drain`] has anything to do.

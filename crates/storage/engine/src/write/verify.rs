@@ -1,34 +1,39 @@
 //! Compares a cached page with its layers, whenever a cut has built the page from those.
 //!
-//! The cache's checksum finds bytes that were damaged in memory, but not a page that was built
-//! wrongly or that missed a change. Nothing durable is made from a page that a reader has built, so
-//! such a page misleads only its readers, and only until it is dropped.
+//! The page table's checksums find bytes that were damaged in memory, but not a page that was built
+//! wrongly. Nothing durable is made from a page that a reader has built, so such a page misleads only
+//! its readers, and only until it is dropped.
 
+use tidewell_pages::{Cursor, Walk};
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
 
-use crate::read::peek_cached;
-use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
-use crate::state::view::View;
+use crate::write::retire::shed_flushed;
 
-/// Drops all of the tenant's cached pages if they give `page` at `lsn` other contents than
-/// `expected`, which came from the layers of `view`.
+/// The page as readers get it from memory, if that takes one step.
+pub fn cached_page(attachment: &Attachment, page: PageNo, lsn: Lsn) -> Option<Box<Page>> {
+    let (pages, redo) = (&attachment.reader.pages, &*attachment.context.redo);
+    pages.lacks(page, Cursor::Base, lsn).is_none().then_some(())?;
+    let (mut contents, mut is_sound) = (Box::new([0; PAGE_BYTES]), true);
+    let walk = pages.walk(page, Cursor::Base, lsn, |it| {
+        is_sound &= it.record.apply(redo, &mut contents).is_ok()
+    });
+    (is_sound && walk == Ok(Walk::Done)).then_some(contents)
+}
+
+/// Drops all of the tenant's cached pages if one that was `cached` is not what the layers have `built`.
 pub fn check_cached_page(
-    attachment: &Attachment,
-    view: &View,
+    attachment: &std::sync::Arc<Attachment>,
     (page, lsn): (PageNo, Lsn),
-    expected: &Page,
-    slice: &TimeSlice,
+    cached: &Page,
+    built: &Page,
 ) {
-    let (context, mut cached) = (&attachment.context, Box::new([0; PAGE_BYTES]));
-    if peek_cached(&*context.redo, view, page, lsn, &mut cached, slice).is_none() {
-        return;
-    }
-    context.metrics.verified_cached_pages.inc();
-    if *cached != *expected {
+    let metrics = &attachment.context.metrics;
+    metrics.verified_cached_pages.inc();
+    if cached != built {
         let tenant = &attachment.namespace.tenant;
         tracing::error!(%tenant, %page, %lsn, "a cached page differs from its layers");
-        context.metrics.wrong_cached_pages.inc();
-        attachment.reader.view.rcu(|view| view.without_cached_pages());
+        metrics.wrong_cached_pages.inc();
+        drop(attachment.spawn(async |attachment| shed_flushed(&attachment).await));
     }
 }

@@ -15,8 +15,8 @@ use crate::model::Changes;
 use crate::server::{HOUR, SECOND, Server, Setup, is_layer_read, is_layer_write, simulate};
 
 const MB: u64 = 1 << 20;
-/// An append of this many records takes 4 MB as a memtable.
-const RECORDS: u64 = 77_000;
+/// An append of this many records, each of a page far from the others, takes 4 MB as a memtable.
+const RECORDS: u64 = 13_000;
 
 /// Never flushes by age within a test.
 fn patient() -> Setup {

@@ -33,6 +33,7 @@ async fn assert_life_goes_on(is_image: bool, is_lost: bool, deltas: usize) {
     } else {
         server.bucket.plant(&key, damaged)
     }
+    checked.tenant.evict().await;
 
     server.host.pause_compaction(false);
     for _ in 0..100 {
@@ -86,6 +87,7 @@ fn deltas_under_a_damaged_one_hold_no_ingest_back_and_are_compacted_once_it_is_p
             }
             let whole = server.bucket.object(&key).unwrap();
             server.bucket.lose(&key);
+            checked.tenant.evict().await;
             server.host.pause_compaction(false);
             let entries = checked.images(0..2);
             checked.try_append(entries, MINUTE).await.unwrap();

@@ -337,7 +337,7 @@ fn the_tables_of_a_jobs_inputs_stay_within_its_memory() {
         let _uploads = server.bucket.hold(crate::server::is_layer_write);
         let _asked = crate::long_jobs::ask_to_compact(&checked);
         settle().await;
-        server.cache.set_cache_limit(0);
+        server.cache.set_cache_limits(0, 0);
         let bytes = server.cache.index_bytes();
         assert!(bytes <= MEMORY_BYTES / 2, "the job holds more tables than its memory: {bytes}");
         assert!(bytes < MB as u64, "the job holds a table: {bytes}");

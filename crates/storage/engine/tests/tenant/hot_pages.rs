@@ -108,6 +108,7 @@ fn a_chain_that_images_have_ended_is_cut_only_once_it_is_long_again() {
         checked.touch([HOT; 100]).await;
         checked.flush().await;
         checked.compact().await;
+        settle().await;
         for (records, cuts) in [(60, 0), (51, 0), (1, 1), (111, 1), (1, 2)] {
             checked.touch(vec![HOT; records]).await;
             sleep(SECOND / 10).await;

@@ -161,7 +161,7 @@ fn tiny_layers_take_no_more_files_than_the_memory_allows_although_the_disk_has_r
         }
         let local = || checked.tenant.layers().iter().filter(|it| it.local_bytes > 0).count();
         assert!((80..=100).contains(&local()), "{} layers are local", local());
-        server.cache.set_cache_limit(0);
+        server.cache.set_cache_limits(0, 0);
         checked.check_at(checked.tip()).await;
         settle().await;
         assert!((80..=100).contains(&local()), "{} layers are local", local());

@@ -108,6 +108,7 @@ fn a_long_job_keeps_its_work_while_one_of_its_inputs_is_refused_for_a_while() {
             let server = Server::new(cold());
             let mut checked = Checked::create(&server, "a").await;
             pile_up(&mut checked, 6, 100).await;
+            checked.tenant.evict().await;
             let index = checked.tenant.index();
             let last = index.map().iter().next().unwrap().layer_for(PageNo(99));
             let refused = server.bucket.refuse(reads_of([last.key()].into()));

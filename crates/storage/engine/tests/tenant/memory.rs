@@ -23,14 +23,17 @@ fn small_server() -> Server {
     }))
 }
 
+/// All the memory that the cache has taken, with its holes and the free chunks.
+fn cache_bytes(server: &Server) -> u64 {
+    let usage = server.host.usage();
+    usage.cache_memory_bytes + usage.hole_bytes + usage.spare_chunk_bytes
+}
+
 /// Looks ten times a second, as a server does, at a process that has `others` beside the host's
 /// memory. Returns what it takes in the end.
 async fn watch(server: &Server, others: u64, aim: u64, time: Duration) -> u64 {
-    let Server { host, cache, .. } = server;
-    let resident = || {
-        let cache = cache.cache_taken_bytes() + cache.chunks().spare_bytes();
-        others + host.usage().log_memory_bytes + cache
-    };
+    let host = &server.host;
+    let resident = || others + host.usage().log_memory_bytes + cache_bytes(server);
     for _ in 0..time.as_millis() / 100 {
         host.fit_process(resident(), aim);
         sleep(SECOND / 10).await;
@@ -77,8 +80,7 @@ fn the_cache_gives_way_down_to_its_floor_without_waiting_for_a_timer() {
         checked.flush().await;
         watch(&server, 0, SHARED, 120 * SECOND).await;
         checked.check_at(checked.tip()).await;
-        let Server { host, cache, .. } = &server;
-        let taken = || cache.cache_taken_bytes() + cache.chunks().spare_bytes();
+        let (host, taken) = (&server.host, || cache_bytes(&server));
         assert!(taken() > 30 * MB);
         let fit_beside = |others| {
             let fits = std::iter::repeat_with(|| host.fit_process(others + taken(), SHARED));
@@ -120,7 +122,7 @@ async fn keep_reading(tenant: Tenant, model: Arc<Model>, mut random: Rng) {
 /// Makes the cache hand its chunks to the log, and take the log's, again and again.
 async fn keep_squeezing(server: Arc<Server>, tenant: Tenant, mut random: Rng) {
     while tenant.progress().durable.lsn.0 < END {
-        server.cache.set_cache_limit(random.u64(..16 * MB));
+        server.host.fit_process(0, server.host.usage().log_memory_bytes + random.u64(..16 * MB));
         sleep(Duration::from_millis(5)).await;
     }
 }

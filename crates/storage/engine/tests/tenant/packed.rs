@@ -118,7 +118,8 @@ pub fn assert_shows_only_readable_versions(checked: &Checked) {
     if !is_packed[0] {
         return assert!(packed[..] == checked.model.page(PAGE, checked.tip()));
     }
-    let readable = Vec::from_iter(checked.model.positions(PAGE).map(checked.model.replay(PAGE)));
+    let positions = [Lsn(0)].into_iter().chain(checked.model.positions(PAGE));
+    let readable = Vec::from_iter(positions.map(checked.model.replay(PAGE)));
     let mut records = Cursor::new(&packed[2..packed_page_bytes(&packed)]);
     let (mut page, mut steps) = ([0; PAGE_BYTES], 0);
     while let Ok(length) = records.u16() {

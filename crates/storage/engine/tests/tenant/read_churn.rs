@@ -82,7 +82,7 @@ fn long_chains_are_exact_while_tables_are_evicted_and_other_reads_are_given_up()
                     sleep(Duration::from_millis(random.u64(1..20))).await;
                     match random.u8(..4) {
                         0 => [&a, &b][random.usize(..2)].tenant.evict().await,
-                        _ => server.cache.set_cache_limit([0, 0, 8 << 20][random.usize(..3)]),
+                        _ => _ = server.host.fit_process(0, [0, 0, 8 << 20][random.usize(..3)]),
                     }
                 }
             };

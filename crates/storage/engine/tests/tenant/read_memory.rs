@@ -167,7 +167,7 @@ fn a_full_pool_stops_no_read_whose_base_is_local_although_older_layers_are_not()
         local.fill([0, 1, 2]).await;
         local.flush().await;
         sleep(2 * SECOND).await;
-        server.cache.set_cache_limit(0);
+        server.cache.set_cache_limits(0, 0);
         let read = timeout(SECOND, local.try_check(PageNo(0), local.tip())).await;
         read.expect("it waited for the pool").unwrap();
         [hogs, store].into_iter().for_each(Hold::release);
@@ -208,7 +208,7 @@ fn reads_that_wait_for_blocks_keep_no_table_in_memory() {
         start_reads(&mut reads, &checked, 0..8);
         assert!(bytes_asked_for(&server).await >= CHAIN_BYTES);
         assert!(server.cache.index_bytes() > 0);
-        server.cache.set_cache_limit(0);
+        server.cache.set_cache_limits(0, 0);
         assert_eq!(server.cache.index_bytes(), 0);
         store.release();
         reads.join_all().await;

@@ -93,6 +93,7 @@ fn a_paused_read_is_exact_after_its_layers_are_compacted_collected_and_swept() {
         let mut checked = Checked::create(&server, "a").await;
         checked.fill(0..20).await;
         checked.flush().await;
+        settle().await;
         let (tenant, past) = (checked.tenant.clone(), checked.tip());
         let needed = tenant.layers()[0].layer.key();
         let mut paused = Box::pin(read(&tenant, &[PageNo(7)], past));

@@ -78,6 +78,7 @@ fn a_job_covers_the_flushes_that_arrive_while_it_waits_for_its_first_turn() {
             tenants.push(Checked::create(&server, name).await);
             pile_up(tenants.last_mut().unwrap(), if name == "last" { 5 } else { 6 }, 1).await;
         }
+        settle().await;
         let reads = server.bucket.hold(is_layer_read);
         server.host.pause_compaction(false);
         for _ in 0..6 {

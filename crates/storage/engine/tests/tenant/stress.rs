@@ -13,8 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewell_cache::LayerCache;
-use tidewell_engine::Tenant;
+use tidewell_engine::{Host, Tenant};
 use tidewell_layer::StratumKind;
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};
 use tokio::task::{JoinSet, yield_now};
@@ -97,16 +96,15 @@ async fn keep_reading(
 
 async fn keep_taking_memory_away(
     tenant: Tenant,
-    cache: Arc<LayerCache>,
+    host: Arc<Host>,
     is_over: Arc<AtomicBool>,
     mut random: Rng,
 ) {
     while !is_over.load(Relaxed) {
         match random.u8(..16) {
             0 => tenant.evict().await,
-            1 => cache.set_cache_limit(random.u64(..1 << 20)),
-            2 => cache.chunks().keep_spare(0, 0),
-            _ => cache.set_cache_limit(8 << 20),
+            1 | 2 => _ = host.fit_process(0, random.u64(..2 << 20)),
+            _ => _ = host.fit_process(0, 64 << 20),
         }
         sleep(Duration::from_millis(1)).await;
     }
@@ -124,8 +122,8 @@ async fn stress(pages: u64, setup: Setup, seed: u64) {
         let tenant = checked.tenant.clone();
         tasks.spawn(keep_reading(tenant, expected.clone(), is_over.clone(), random.fork()));
     }
-    let (tenant, cache) = (checked.tenant.clone(), server.cache.clone());
-    tasks.spawn(keep_taking_memory_away(tenant, cache, is_over.clone(), random.fork()));
+    let (tenant, host) = (checked.tenant.clone(), server.host.clone());
+    tasks.spawn(keep_taking_memory_away(tenant, host, is_over.clone(), random.fork()));
     for stretch in log.chunks(ENTRIES_PER_APPEND * APPENDS_PER_FLUSH) {
         for entries in stretch.chunks(ENTRIES_PER_APPEND) {
             checked.try_append_at(entries.to_vec(), WAIT).await.unwrap();

@@ -1,7 +1,7 @@
 //! Joins the layers of an append's parts into one stratum, and commits that.
 //!
-//! The cached bases and the tails [follow the log through memtables](crate::write::retire). So all
-//! earlier memtables are retired first, and the caches are emptied before the commit.
+//! The page table sees none of its records. So all earlier memtables are retired first, and the
+//! tenant's table is emptied before the commit.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,6 +20,7 @@ use crate::state::attachment::Attachment;
 use crate::state::log::Log;
 use crate::state::pending_append::{CheckedPart, PartUpload, UploadedPart};
 use crate::write::limits::full;
+use crate::write::retire::forget_up_to;
 
 const POLL: Duration = Duration::from_millis(10);
 /// Uploads are kept this long for their writer's next request, beside the time that it may take to arrive.
@@ -65,8 +66,7 @@ pub async fn collect_and_commit(
     if has_long_chain {
         uncut::cut_later(&attachment, &stratum);
     }
-    // The new page cache takes no page until the append can be read.
-    attachment.reader.view.rcu(|view| view.with_caches_restarted_at(last.end.lsn));
+    Box::pin(forget_up_to(&attachment, last.end.lsn)).await?;
 
     let metrics = &attachment.context.metrics;
     metrics.flushes.inc();

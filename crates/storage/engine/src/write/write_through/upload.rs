@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_index::UploadError;
 use tidewell_layer::Version;
+use tidewell_pages::LONG_CHAIN;
 use tidewell_types::{
     Error, LogRecord, Lsn, Mark, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, pack,
 };
@@ -16,7 +17,6 @@ use tokio::time::{Instant, sleep};
 use super::drops::Expansion;
 use super::sorted_log::{BYTES_PER_SLICE, SortedLog};
 use super::stored_pages::StoredPages;
-use crate::memtable::LONG_CHAIN;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
 use crate::state::pending_append::{CheckedPart, UploadedPart};
