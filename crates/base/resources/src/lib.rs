@@ -14,7 +14,6 @@ mod cpu_prefetch;
 mod meter;
 mod pool;
 mod suspend;
-pub mod sync;
 mod token_bucket;
 
 pub use account::{Expected, MemoryAccount, PROCESS_MEMORY};

@@ -63,7 +63,7 @@ pub struct Config {
     pub disk_bytes: u64,
     /// How many files it may have. Each takes about 250 bytes of memory.
     pub most_files: usize,
-    /// The most that tables, blocks and pages may ever take in memory.
+    /// The most that tables and blocks may ever take in memory.
     pub cache_bytes: u64,
     /// What downloads on their way to the disk may take. Writes of flushed layers that have begun take half as much.
     pub buffer_bytes: u64,
@@ -480,7 +480,7 @@ impl LayerCache {
     /// Adds the cache's counters to `registry`.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.metrics.register(registry);
-        let help = "Cached pages and blocks dropped as damaged";
+        let help = "Cached blocks dropped as damaged";
         registry.register("damaged_cache_items", help, self.memory.damaged_items());
     }
 

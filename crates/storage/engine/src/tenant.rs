@@ -316,7 +316,7 @@ impl Tenant {
             let read = PageRead::new(&self.0.reader, (*page, lsn), out, slice);
             match read.packed(at < is_packed.len(), view).try_in_memory(view) {
                 Some(stats) => {
-                    is_packed.get_mut(at).map(|flag| *flag = stats.is_packed);
+                    is_packed.get_mut(at).into_iter().for_each(|flag| *flag = stats.is_packed);
                     self.0.context.metrics.reads.record_read(&stats, None);
                 }
                 None => missing.push(at),
@@ -417,7 +417,7 @@ impl Tenant {
         let read = read.packed(is_packed.is_some(), view).run(view, Cursor::Base);
         let (stats, wait) = with_wait(pin!(read)).await;
         let stats = stats?;
-        is_packed.map(|flag| *flag = stats.is_packed);
+        is_packed.into_iter().for_each(|flag| *flag = stats.is_packed);
         if wait.is_some() && lsn > view.newest_image {
             self.0.reader.traffic.record_depth(stats.files);
         }

@@ -19,13 +19,16 @@
 mod batch;
 mod clock;
 mod entry;
+#[cfg(all(test, feature = "loom"))]
+mod interleavings;
 mod leaf;
 mod page_set;
 mod pool;
 mod prefetch;
 mod span;
+mod sync;
 mod table;
-#[cfg(test)]
+#[cfg(all(test, not(feature = "loom")))]
 mod tests;
 mod upkeep;
 mod walk;

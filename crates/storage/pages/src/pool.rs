@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use foldhash::quality::FixedState;
 use smallvec::SmallVec;
-use tidewell_resources::sync::Mutex;
 use tidewell_resources::{Arena, ChunkPool, Meter, PROCESS_MEMORY};
 use tidewell_types::PageNo;
 
@@ -19,6 +18,7 @@ use crate::entry::Entry;
 use crate::leaf::{Leaf, LeafNo};
 use crate::page_set::BYTES_PER_LEAF;
 use crate::span::Base;
+use crate::sync::Mutex;
 use crate::table::Owner;
 
 /// The hash table takes a thousandth of the memory.

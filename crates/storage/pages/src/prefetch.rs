@@ -46,7 +46,9 @@ pub fn prefetch<'a, T>(
 
 #[inline]
 fn look_at(table: &PageTable, page: PageNo, look: impl FnOnce(&Entry)) {
-    if let Some(mut leaves) = table.bucket(LeafNo::of(page)).0.try_lock() {
-        entry_in(&mut leaves, &table.owner, page).map(|entry| look(entry));
+    if let Some(mut leaves) = table.bucket(LeafNo::of(page)).0.try_lock()
+        && let Some(entry) = entry_in(&mut leaves, &table.owner, page)
+    {
+        look(entry);
     }
 }

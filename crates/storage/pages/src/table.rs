@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use tidewell_layer::Version;
 use tidewell_resources::Charge;
-use tidewell_resources::sync::{AtomicU64, Mutex, MutexGuard};
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::{Entry, LONG_CHAIN};
 use crate::leaf::LeafNo;
 use crate::pool::{Bucket, Leaves, PagePool, entry_in, position_in};
 use crate::span::{Base, Damaged, Origin};
+use crate::sync::{AtomicU64, Mutex, MutexGuard};
 use crate::walk::{Cursor, Walk, walk_absent};
 
 /// What a tenant's leaves have in common. Its locks are taken after a bucket's.
@@ -28,7 +28,7 @@ pub struct Owner {
     pub trimmed: AtomicU64,
     /// The flushed records in its tails.
     pub tails: parking_lot::Mutex<Charge>,
-    pub leaves: parking_lot::Mutex<BTreeSet<LeafNo>>,
+    pub leaves: Mutex<BTreeSet<LeafNo>>,
 }
 
 impl Owner {
@@ -78,7 +78,7 @@ impl PageTable {
             flushed: AtomicU64::new(flushed.0),
             trimmed: AtomicU64::new(flushed.0),
             tails: pool.tails.charge(0).into(),
-            leaves: Default::default(),
+            leaves: Mutex::new(BTreeSet::new()),
         };
         PageTable { pool: pool.clone(), owner: Arc::new(owner), id }
     }

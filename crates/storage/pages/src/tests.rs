@@ -102,7 +102,7 @@ impl Rig {
                     let at = Lsn(self.random.u64(at.0..=lsn.min(self.table.flushed()).0));
                     (contents, misses) = (self.expected(page, at).0, misses + 1);
                     meanwhile(self);
-                    self.put(page, at, |changed_at| read(changed_at, at.0 % 2 == 0));
+                    self.put(page, at, |changed_at| read(changed_at, at.0.is_multiple_of(2)));
                     Cursor::After(at)
                 }
             };

@@ -368,7 +368,7 @@ fn directory(root: &Path, number: u8) -> PathBuf {
     root.join(format!("{number:02x}"))
 }
 
-#[cfg(all(test, not(feature = "loom")))]
+#[cfg(test)]
 mod tests {
     use std::fs;
     use std::os::unix::fs::symlink;

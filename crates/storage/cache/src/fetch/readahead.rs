@@ -91,7 +91,7 @@ impl Readahead {
     }
 }
 
-#[cfg(all(test, not(feature = "loom")))]
+#[cfg(test)]
 mod tests {
     use futures::FutureExt;
     use futures::future::pending;

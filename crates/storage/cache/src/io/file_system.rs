@@ -267,7 +267,7 @@ impl OpenFile for File {
     }
 }
 
-#[cfg(all(test, not(feature = "loom")))]
+#[cfg(test)]
 mod tests {
     use super::*;
 

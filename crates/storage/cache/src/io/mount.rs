@@ -48,7 +48,7 @@ fn devices(directory: &Path) -> impl Iterator<Item = u64> {
     directory.ancestors().filter_map(|it| Some(it.metadata().ok()?.dev()))
 }
 
-#[cfg(all(test, not(feature = "loom")))]
+#[cfg(test)]
 mod tests {
     use std::fs;
     use std::os::unix::fs::symlink;

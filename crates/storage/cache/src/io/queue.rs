@@ -312,7 +312,7 @@ impl Turn {
     }
 }
 
-#[cfg(all(test, not(feature = "loom")))]
+#[cfg(test)]
 mod tests {
     use std::sync::mpsc;
 

@@ -10,8 +10,8 @@ use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 use tidewell_layer::{Block, LayerId, Table};
 
 use crate::memory::eviction::CacheGroup;
-use crate::memory::slab::{ItemPart, Place, SlabCache, Stamp, with_item_buffer};
-use tidewell_resources::{ChunkPool, PrefetchBatch};
+use crate::memory::slab::{Place, SlabCache, with_item_buffer};
+use tidewell_resources::ChunkPool;
 
 /// What the cache and the allocator add to each table.
 const OVERHEAD_BYTES: u64 = 240;
@@ -23,11 +23,6 @@ pub struct Owner(Arc<CacheGroup>);
 impl Owner {
     pub fn items(&self) -> u32 {
         self.0.items()
-    }
-
-    /// Hints that one of its items will be looked for soon.
-    pub fn prefetch(&self, batch: &mut PrefetchBatch) {
-        batch.add(&*self.0);
     }
 }
 
@@ -118,7 +113,7 @@ impl MemoryCache {
         self.tables.weight() + self.items.taken_bytes()
     }
 
-    /// Counts the pages and blocks that failed their checksum.
+    /// Counts the blocks that failed their checksum.
     pub fn damaged_items(&self) -> Counter {
         self.items.damaged_items.clone()
     }
@@ -141,17 +136,17 @@ impl MemoryCache {
             return None;
         }
         let mut place = self.place(&table.owner, number.into());
-        place.lsn()?;
+        place.is_taken().then_some(())?;
         place.record_hit();
         with_item_buffer(|buffer| place.copy_to(buffer).map(Block::from_checked))
     }
 
     pub fn has_block(&self, table: &CachedIndex, number: u32) -> bool {
-        self.place(&table.owner, number.into()).lsn().is_some()
+        self.place(&table.owner, number.into()).is_taken()
     }
 
     pub fn insert_block(&self, table: &CachedIndex, number: u32, block: &Block) {
-        self.place(&table.owner, number.into()).put(Stamp::default(), block.frame());
+        self.place(&table.owner, number.into()).put(block.frame());
     }
 
     pub fn remove(&self, layer: LayerId) {
@@ -162,16 +157,12 @@ impl MemoryCache {
         }
     }
 
-    pub fn new_owner(&self) -> Owner {
+    fn new_owner(&self) -> Owner {
         Owner(Arc::new(CacheGroup::new(self.serials.fetch_add(1, Ordering::Relaxed))))
     }
 
-    pub fn place<'a>(&'a self, owner: &'a Owner, number: u64) -> Place<'a> {
+    fn place<'a>(&'a self, owner: &'a Owner, number: u64) -> Place<'a> {
         self.items.place(&owner.0, number)
-    }
-
-    pub fn prefetch(&self, owner: &Owner, number: u64, part: ItemPart, batch: &mut PrefetchBatch) {
-        self.items.prefetch(&owner.0, number, part, batch);
     }
 }
 

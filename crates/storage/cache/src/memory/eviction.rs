@@ -1,7 +1,7 @@
 //! Guesses how often an item in memory will be read.
 //!
 //! An item that is close to eviction is read once or twice a minute, so its own history says next to
-//! nothing. Its *group* says much more: the pages of one tenant, or the blocks of one layer. So the
+//! nothing. Its *group* says much more: the blocks of one layer. So the
 //! guess starts from the group's hits for each item, and the item's own hits then scale it.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};

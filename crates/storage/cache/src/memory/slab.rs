@@ -5,7 +5,7 @@
 //! A short remainder would waste most of a cell, and lies on the heap instead.
 //! Items are copied in and out under their shard's lock, and nothing else ever points to them.
 //!
-//! An item can stay for days, and a cached page can become a durable image. So each item has a
+//! An item can stay for days, and a cached block can go into a durable layer. So each item has a
 //! checksum, which is verified whenever the item is copied out. A damaged item is dropped.
 
 mod hash_table;
@@ -19,16 +19,13 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use crc_fast::crc32_iscsi;
 use foldhash::quality::FixedState;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use smallvec::SmallVec;
-use tidewell_types::Lsn;
 
-use self::hash_table::{HashTable, Hashed, Outline};
+use self::hash_table::{HashTable, Hashed};
 use crate::memory::eviction::{CacheGroup, Epoch, HITS_PER_SAMPLE, Hits};
-use tidewell_resources::sync::{Mutex, MutexGuard, thread_local};
-use tidewell_resources::{
-    CHUNK_BYTES, Chunk, ChunkPool, PrefetchBatch, prefetch_for_writing, prefetch_memory,
-};
+use tidewell_resources::{CHUNK_BYTES, Chunk, ChunkPool, prefetch_for_writing, prefetch_memory};
 
 pub const CELL_BYTES: usize = 512;
 /// Enough for a page that does not compress, and a few records.
@@ -54,51 +51,23 @@ pub fn with_item_buffer<T>(work: impl FnOnce(&mut [u8; MAX_ITEM_BYTES]) -> T) ->
     BUFFER.with(|buffer| work(&mut buffer.borrow_mut()))
 }
 
-/// The positions that are kept with an item. Those of a block are 0.
-#[derive(Clone, Copy, Default)]
-pub struct Stamp {
-    /// See [`CachedBase::changed_at`](crate::CachedBase::changed_at).
-    pub changed_at: Lsn,
-    /// See [`CachedBase::proven_through`](crate::CachedBase::proven_through).
-    pub proven_through: Lsn,
-}
-
 struct Entry {
     group: Arc<CacheGroup>,
     /// Its own number in the group.
     number: u64,
     hash: u32,
     hits: Hits,
-    /// Of these very bytes. `hits` also counts those of the items that they have replaced.
-    reads: u8,
-    stamp: Stamp,
     bytes: u16,
-    /// The CRC-32C of its bytes, XORed with [`Entry::salt`].
+    /// The CRC-32C of its bytes, XORed with `hash`.
     checksum: u32,
     cells: [u16; MAX_CELLS],
     /// What follows its cells.
     remainder: Box<[u8]>,
 }
 
-/// The steps in which an item is brought into the processor's cache. Each needs the one before.
-#[derive(Clone, Copy)]
-pub enum ItemPart {
-    Entry,
-    ChunkAddresses,
-    Cells,
-}
-
 impl Entry {
     fn cell_count(&self) -> usize {
         cells_for(self.bytes.into())
-    }
-
-    /// Makes the checksum cover the stamp and the item's identity too.
-    fn salt(&self) -> u32 {
-        let fold = |Lsn(lsn)| (lsn >> 32) as u32 ^ lsn as u32;
-        // The two positions are often equal, and must not cancel out.
-        let proof = fold(self.stamp.proven_through).wrapping_mul(0x9e37_79b1).rotate_left(16);
-        self.hash ^ fold(self.stamp.changed_at) ^ proof
     }
 }
 
@@ -122,7 +91,6 @@ struct Guarded(Mutex<Shard>);
 
 pub struct SlabCache {
     shards: Box<[Guarded]>,
-    outlines: Box<[Outline]>,
     taken_chunks: AtomicUsize,
     pool: ChunkPool,
     limit_chunks: AtomicUsize,
@@ -154,8 +122,7 @@ impl SlabCache {
         };
         let numbers = 0..most_bytes.div_ceil(SHARD_BYTES).max(1);
         let cells = SlabCache {
-            shards: numbers.clone().map(|number| Guarded(Mutex::new(shard(number)))).collect(),
-            outlines: numbers.map(|_| Outline::default()).collect(),
+            shards: numbers.map(|number| Guarded(Mutex::new(shard(number)))).collect(),
             taken_chunks: AtomicUsize::new(0),
             pool,
             limit_chunks: AtomicUsize::new(0),
@@ -211,39 +178,7 @@ impl SlabCache {
         let (shard_number, hash) = self.address(group, number);
         let shard = self.shards[shard_number].0.lock();
         let index = shard.find(group, number, hash);
-        Place { cache: self, shard, shard_number, group, number, hash, index }
-    }
-
-    /// Hints that the item will be copied soon.
-    pub fn prefetch(
-        &self,
-        group: &Arc<CacheGroup>,
-        number: u64,
-        part: ItemPart,
-        batch: &mut PrefetchBatch,
-    ) {
-        let (shard_number, hash) = self.address(group, number);
-        let guarded = &self.shards[shard_number];
-        if let ItemPart::Entry = part {
-            prefetch_all_for_writing(guarded);
-            self.outlines[shard_number].prefetch::<Entry>(hash, batch);
-        } else if let Some(shard) = guarded.0.try_lock()
-            && let Some(index) = shard.find(group, number, hash)
-        {
-            let entry = &shard.entries[index];
-            let cells = entry.cells[..entry.cell_count()].iter();
-            if let ItemPart::Cells = part {
-                // A full batch is issued, which takes too long to hold the lock for.
-                let cells = cells.map(|&cell| shard.cell(cell).as_ptr().addr());
-                let addresses = SmallVec::<[_; MAX_CELLS]>::from_iter(cells);
-                let counts = [(&raw const entry.hits).addr(), (&raw const entry.reads).addr()];
-                drop(shard);
-                counts.into_iter().for_each(prefetch_for_writing);
-                return addresses.into_iter().for_each(|it| batch.add_at(it, CELL_BYTES));
-            }
-            batch.add(&*entry.remainder);
-            cells.for_each(|&cell| batch.add(&shard.chunks[usize::from(cell) / CELLS_PER_CHUNK]));
-        }
+        Place { cache: self, shard, group, number, hash, index }
     }
 
     /// Whether a shard that has `held` chunks is below its share, and the cache below its limit.
@@ -279,7 +214,6 @@ impl SlabCache {
 pub struct Place<'a> {
     cache: &'a SlabCache,
     shard: MutexGuard<'a, Shard>,
-    shard_number: usize,
     group: &'a Arc<CacheGroup>,
     number: u64,
     hash: u32,
@@ -287,14 +221,9 @@ pub struct Place<'a> {
 }
 
 impl Place<'_> {
-    /// The item's stamp, if it is there. Only [`Place::copy_to`] verifies it.
-    pub fn stamp(&self) -> Option<Stamp> {
-        Some(self.shard.entries[self.index?].stamp)
-    }
-
-    /// The position of its last change.
-    pub fn lsn(&self) -> Option<Lsn> {
-        self.stamp().map(|stamp| stamp.changed_at)
+    /// Whether the item is there.
+    pub fn is_taken(&self) -> bool {
+        self.index.is_some()
     }
 
     /// Copies the item, which must be there, to the start of `out`, unless that is too short. If the
@@ -308,10 +237,10 @@ impl Place<'_> {
             piece.copy_from_slice(&self.shard.cell(cell)[..piece.len()]);
         }
         remainder.copy_from_slice(&entry.remainder);
-        if crc32_iscsi(copy) ^ entry.salt() == entry.checksum {
+        if crc32_iscsi(copy) ^ entry.hash == entry.checksum {
             return Some(copy);
         }
-        tracing::error!("dropping a page or a block that was damaged in memory");
+        tracing::error!("dropping a block that was damaged in memory");
         self.cache.damaged_items.inc();
         self.index.take().map(|index| self.shard.remove(index));
         None
@@ -322,61 +251,30 @@ impl Place<'_> {
         let now = self.tick();
         let entry = &mut self.shard.entries[self.index.expect("the item is there")];
         entry.hits = entry.hits.and_one(now);
-        entry.reads = entry.reads.saturating_add(1);
         self.group.record_hit(now, self.shard.uses == 0);
     }
 
-    /// How often the item has been read since it was put, up to 255.
-    pub fn reads(&self) -> u8 {
-        self.index.map_or(0, |index| self.shard.entries[index].reads)
-    }
-
     /// Makes the item `bytes`, or leaves none if there is no room. The old one never stays.
-    pub fn put(mut self, stamp: Stamp, bytes: &[u8]) {
+    pub fn put(mut self, bytes: &[u8]) {
         self.tick();
         let hits = self.index.map(|index| self.shard.remove(index)).unwrap_or_default();
         let cell_count = cells_for(bytes.len());
         if bytes.len() <= MAX_ITEM_BYTES && self.make_room(cell_count) {
             self.group.record_arrival();
             let (in_cells, remainder) = bytes.split_at(bytes.len().min(cell_count * CELL_BYTES));
-            let mut entry = Entry {
+            let entry = Entry {
                 group: self.group.clone(),
                 number: self.number,
                 hash: self.hash,
                 hits,
-                reads: 0,
-                stamp,
                 bytes: bytes.len() as u16,
-                checksum: crc32_iscsi(bytes),
+                checksum: crc32_iscsi(bytes) ^ self.hash,
                 cells: self.shard.fill_cells(in_cells),
                 remainder: remainder.into(),
             };
-            entry.checksum ^= entry.salt();
             self.shard.remainder_bytes += remainder.len();
             self.shard.entries.insert(entry);
-            self.shard.entries.show(&self.cache.outlines[self.shard_number]);
         }
-    }
-
-    /// Makes room for a new item of about `bytes`, unless that would evict a far more useful one.
-    ///
-    /// Eviction takes the worst of a small sample. If every miss were admitted, a stream of misses
-    /// would wear away the useful items whenever a sample held nothing else. A newcomer's worth is only
-    /// a guess, so one that seems worse than the victim still has a chance, which falls steeply.
-    pub fn admit(mut self, bytes: usize) -> bool {
-        let (cells, now) = (cells_for(bytes), self.cache.now());
-        let is_full = !self.cache.may_grow(self.shard.chunks.len());
-        if self.index.is_some() || !is_full || self.shard.free.len() >= cells {
-            return true;
-        }
-        let Some(victim) = self.shard.choose_victim(now) else { return false };
-        let worth = self.group.worth(Hits::default().and_one(now), now);
-        let ratio = worth_per_cell(worth, cells) / victim.worth_per_cell;
-        let is_admitted = self.shard.random.f32() < ratio.powi(3);
-        if is_admitted {
-            self.shard.remove(victim.index);
-        }
-        is_admitted
     }
 
     pub fn remove(mut self) {

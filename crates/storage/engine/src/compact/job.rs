@@ -329,7 +329,7 @@ fn covered_layers(plan: &Plan, images: &Stratum) -> Vec<Arc<Layer>> {
     plan.inputs().flat_map(Stratum::tiles).filter(is_covered).map(|it| it.layer.clone()).collect()
 }
 
-#[cfg(all(test, not(feature = "loom")))]
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -3,9 +3,7 @@
 //!
 //! An item is in its *home* slot or after it, with no free slot between. One slot at least is free.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-use tidewell_resources::{PrefetchBatch, prefetch_memory};
+use tidewell_resources::prefetch_memory;
 
 /// A draw usually takes about a dozen items, and two slots in five are free.
 const SLOTS_PREFETCHED: usize = 20;
@@ -19,34 +17,11 @@ pub struct HashTable<T> {
     count: usize,
 }
 
-/// Where a table lay when it was last [shown](HashTable::show). It can be read without the table's lock.
-#[derive(Default)]
-pub struct Outline {
-    address: AtomicUsize,
-    slots: AtomicUsize,
-}
-
-impl Outline {
-    /// Hints that the home of `hash` will be looked at, in a table of `T`.
-    pub fn prefetch<T>(&self, hash: u32, batch: &mut PrefetchBatch) {
-        let (size, home) = (size_of::<Option<T>>(), home(hash, self.slots.load(Relaxed)));
-        batch.add_at(self.address.load(Relaxed) + home * size, 3 * size);
-    }
-}
-
 impl<T: Hashed> HashTable<T> {
     pub fn new() -> HashTable<T> {
         HashTable { slots: Box::new([None]), count: 0 }
     }
 
-    pub fn show(&self, outline: &Outline) {
-        if outline.slots.load(Relaxed) != self.slots.len() {
-            outline.address.store(self.slots.as_ptr().addr(), Relaxed);
-            outline.slots.store(self.slots.len(), Relaxed);
-        }
-    }
-
-    /// The number of the item's slot, which holds until an item is added or removed.
     pub fn find(&self, hash: u32, is_it: impl Fn(&T) -> bool) -> Option<usize> {
         let mut at = home(hash, self.slots.len());
         while !is_it(self.slots[at].as_ref()?) {
