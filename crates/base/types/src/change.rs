@@ -79,6 +79,17 @@ impl<D: AsRef<[u8]>> Change<D> {
         Ok(())
     }
 
+    /// The same change, with its data borrowed.
+    pub fn as_borrowed(&self) -> Change<&[u8]> {
+        match *self {
+            Change::Image { ref data } => Change::Image { data: data.as_ref() },
+            Change::Patch { offset, ref data } => Change::Patch { offset, data: data.as_ref() },
+            Change::Add { offset, value } => Change::Add { offset, value },
+            Change::Shift { offset, ref data } => Change::Shift { offset, data: data.as_ref() },
+            Change::Drop { last_page } => Change::Drop { last_page },
+        }
+    }
+
     /// The size of the change's record.
     pub fn encoded_bytes(&self) -> usize {
         match self {

@@ -3,6 +3,7 @@
 mod change;
 mod changed_pages;
 mod cursor;
+mod diff;
 mod error;
 mod ids;
 mod index;
@@ -21,6 +22,7 @@ mod usage;
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use changed_pages::{ChangedPages, LogStretch, MAX_CHANGED_PAGES, Unlisted};
 pub use cursor::{Cursor, Malformed, put_varint};
+pub use diff::{PATCH_OVERHEAD_BYTES, differing_ranges};
 pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
 pub use ids::{
     ClusterId, Digest, Generation, Incarnation, Lsn, Mark, Nonce, PageNo, RevocationId, ServerId,

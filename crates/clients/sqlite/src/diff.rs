@@ -2,16 +2,11 @@
 
 use std::ops::Range;
 
-use tidewell_types::{Change, PAGE_BYTES, Page};
-
-/// What a patch takes in the log beside its data. A gap of up to this is cheaper to send along.
-const PATCH_OVERHEAD_BYTES: usize = 13;
-/// Each patch lengthens the chain that a read must apply, so a page gets only a few.
-const MOST_PATCHES: usize = 8;
+use tidewell_types::{Change, PAGE_BYTES, PATCH_OVERHEAD_BYTES, Page, differing_ranges};
 
 /// Without the `old` page, only an image will do.
 pub fn changes<'a>(old: Option<&Page>, new: &'a Page) -> Vec<Change<&'a [u8]>> {
-    let patches = old.map(|old| differences(old, new)).filter(|runs| {
+    let patches = old.map(|old| differing_ranges(old, new)).filter(|runs| {
         runs.iter().map(|run| run.len() + PATCH_OVERHEAD_BYTES).sum::<usize>() < PAGE_BYTES
     });
     let patch = |run: Range<usize>| Change::Patch { offset: run.start as u16, data: &new[run] };
@@ -19,23 +14,6 @@ pub fn changes<'a>(old: Option<&Page>, new: &'a Page) -> Vec<Change<&'a [u8]>> {
         Some(runs) => runs.into_iter().map(patch).collect(),
         None => vec![Change::Image { data: new }],
     }
-}
-
-/// A few runs that cover every byte that differs, parted by the widest gaps.
-fn differences(old: &Page, new: &Page) -> Vec<Range<usize>> {
-    let mut runs: Vec<Range<usize>> = Vec::new();
-    for at in (0..PAGE_BYTES).filter(|&at| old[at] != new[at]) {
-        match runs.last_mut() {
-            Some(run) if at - run.end <= PATCH_OVERHEAD_BYTES => run.end = at + 1,
-            _ => runs.push(at..at + 1),
-        }
-        if runs.len() > MOST_PATCHES
-            && let Some(nearest) = (1..runs.len()).min_by_key(|&i| runs[i].start - runs[i - 1].end)
-        {
-            runs[nearest - 1].end = runs.remove(nearest).end;
-        }
-    }
-    runs
 }
 
 #[cfg(test)]
@@ -67,7 +45,7 @@ mod tests {
                 new[at..PAGE_BYTES.min(at + length)].fill(byte);
             }
             let changes = changes(Some(&page), &new);
-            assert!(changes.len() <= MOST_PATCHES);
+            assert!(changes.len() <= 8);
             for change in changes {
                 let mut record = Vec::new();
                 change.encode(&mut record);
