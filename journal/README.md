@@ -108,6 +108,10 @@ and a *kept page* is a cached one.
 - [A list says when it is incomplete](incomplete-lists.md)
 - [Zones, sizes and 100 servers](zones-and-scale.md)
 
+## PostgreSQL
+
+- [Unmodified PostgreSQL runs on a file system in a tenant](postgres.md)
+
 ## SQLite
 
 - [SQLite on a tenant](sqlite.md)

@@ -56,7 +56,13 @@ fn advice(error: &anyhow::Error) -> Option<&'static str> {
             "check the names and the AWS_* variables, which `tidewell up` leaves in DIR/env",
         );
     }
-    Some(match error.downcast_ref::<Error>()?.code {
+    let refusal = match error.downcast_ref() {
+        Some(
+            tidewell_postgres::Error::Refused(why) | tidewell_postgres::Error::GaveUp(.., why),
+        ) => why,
+        _ => error.downcast_ref::<Error>()?,
+    };
+    Some(match refusal.code {
         ErrorCode::Unavailable | ErrorCode::Moved => "look at `tidewell status`, then try again",
         ErrorCode::Overloaded => "try again later",
         ErrorCode::RateLimited => {

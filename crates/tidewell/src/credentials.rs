@@ -4,10 +4,10 @@ use std::env::var_os;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tidewell_auth::{Credentials, read_token, trusting};
+use tidewell_auth::{Credentials, Token, read_token, trusting};
 use tidewell_net::Network;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Access {
     // clap does not read these two variables, since it would let one beat the other's flag.
     /// A token; other users of this machine can see it here, but not in the variable or a file
@@ -27,8 +27,12 @@ impl Access {
         Ok(self.tls_ca.as_deref().map(trusting).transpose()?.unwrap_or_default())
     }
 
-    /// The variables count only if neither flag is given.
     pub fn credentials(&self) -> Result<Credentials> {
+        Ok(self.read_token()?.map(Credentials::of).transpose()?.unwrap_or_default())
+    }
+
+    /// The variables count only if neither flag is given.
+    pub fn read_token(&self) -> Result<Option<Token>> {
         let given = match (self.token.clone(), self.token_file.clone()) {
             (None, None) => (
                 var_os("TIDEWELL_TOKEN").map(|text| text.to_string_lossy().into_owned()),
@@ -37,9 +41,9 @@ impl Access {
             flags => flags,
         };
         Ok(match &given {
-            (Some(text), _) => Credentials::of(text.trim().parse()?)?,
-            (None, Some(path)) => Credentials::of(read_token(path)?)?,
-            (None, None) => Credentials::default(),
+            (Some(text), _) => Some(text.trim().parse()?),
+            (None, Some(path)) => Some(read_token(path)?),
+            (None, None) => None,
         })
     }
 }

@@ -29,7 +29,9 @@ pub fn format_flag() -> Arg {
 pub fn start(matches: &ArgMatches) -> io::Result<Drain> {
     let (queue, drain) = LogQueue::start(io::stderr())?;
     let format = matches.subcommand().and_then(|(_, it)| it.try_get_one::<String>(FORMAT).ok()?);
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tidewell=info".into());
+    // `fuser` warns of each optional request that a file system leaves to the kernel.
+    let filter = EnvFilter::try_from_default_env();
+    let filter = filter.unwrap_or_else(|_| "warn,tidewell=info,fuser=error".into());
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue);
     // The library would report its own errors with `eprintln!`, which can block or panic.
     let logger = logger.log_internal_errors(false);

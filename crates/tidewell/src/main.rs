@@ -17,6 +17,7 @@ mod logging;
 mod operator;
 mod output;
 mod panics;
+mod postgres;
 mod roles;
 mod scrub;
 mod settings;
@@ -50,6 +51,8 @@ enum Command {
     Append(operator::append::Args),
     /// Reads a page, or explains how it is read
     Get(operator::get::Args),
+    /// Runs the installed PostgreSQL on a tenant, in the foreground
+    Postgres(postgres::Args),
     /// Runs a workload on a cluster of its own, times it, and checks every answer
     Bench(bench::Args),
     /// Looks inside a layer or an index, in a bucket or a file
@@ -110,6 +113,7 @@ fn execute(command: Command) -> Result<()> {
         Command::Node(args) => block_on(operator::node::run(args)),
         Command::Append(args) => block_on(operator::append::run(args)),
         Command::Get(args) => block_on(operator::get::run(args)),
+        Command::Postgres(args) => block_on(postgres::run(args)),
         Command::Bench(args) => bench::run(args),
         Command::Inspect(args) => block_on(inspect::run(args)),
         Command::Scrub(args) => block_on(scrub::run(args)),

@@ -18,6 +18,7 @@ mod loopback;
 mod names;
 mod parts;
 mod paused;
+mod postgres;
 mod records;
 mod served;
 mod stored;
@@ -43,6 +44,7 @@ pub const TARGETS: &[Target] = &[
     index::INDEX,
     upgrade::UPGRADE,
     layer::LAYER,
+    postgres::POSTGRES,
     served::BINARY_PORT,
     served::HTTP,
     served::INTRUDER,

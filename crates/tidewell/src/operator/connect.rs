@@ -28,7 +28,7 @@ pub struct Connect {
     #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
     #[command(flatten)]
-    access: Access,
+    pub access: Access,
     #[command(flatten)]
     pub format: Format,
 }
@@ -43,16 +43,23 @@ impl Connect {
         self.url.is_some()
     }
 
-    /// A client of a controller that has just answered, so that a wrong URL fails quickly.
-    pub async fn client(&self) -> Result<Client> {
-        let options = ClientOptions {
+    pub fn options(&self) -> Result<ClientOptions> {
+        Ok(ClientOptions {
             deadline: self.timeout.unwrap_or(FOR_A_QUESTION).min(LONGEST),
             work_deadline: self.patience(),
             seed: std::process::id().into(),
             network: self.access.network()?,
             credentials: self.access.credentials()?,
             ..ClientOptions::default()
-        };
+        })
+    }
+
+    /// A client of a controller that has just answered, so that a wrong URL fails quickly.
+    pub async fn client(&self) -> Result<Client> {
+        self.client_with(self.options()?).await
+    }
+
+    pub async fn client_with(&self, options: ClientOptions) -> Result<Client> {
         let client = Client::new(self.url(), options)?;
         match client.servers().await {
             Err(error) if error.code.is_retryable() => Err(error).context(NoCluster),

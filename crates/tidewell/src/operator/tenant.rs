@@ -16,6 +16,7 @@ use tidewell_client::{Client, Tenant};
 use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
 use tidewell_types::{Error, Lsn, ServerId, TenantName, TenantSettings};
 
+pub use self::branches::point;
 use super::confirm::Confirm;
 use super::connect::Connect;
 use super::node;

@@ -1,0 +1,266 @@
+//! The file system as its users see it: one lock around the files, and the waits.
+//!
+//! No thread is blocked for a fetch, a sync or room. The lock is never held across a wait, a diff
+//! or the I/O of a local file's content.
+//!
+//! The first failure is final. Every operation after it fails with `EIO`, so no sync can be
+//! repeated into a success.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tidewell_client::{Position, Tenant};
+use tidewell_types::{ErrorCode, Generation, Lsn, TenantName};
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::DropGuard;
+
+use crate::error::{Error, errno};
+use crate::files::{Blocked, Files, Reading};
+use crate::lane::Lane;
+use crate::layout::{Ino, Label};
+use crate::volume::Fetch;
+
+/// How often a primary looks for a successor, and a refused request is repeated.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A tenant's data directory, opened as [its primary](FileSystem::primary) or
+/// [in the past](FileSystem::past). It is cheap to clone.
+///
+/// Whatever has not been [saved](FileSystem::save) when the last clone is dropped may be lost.
+#[derive(Clone)]
+pub struct FileSystem {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) _stop_lanes: Arc<DropGuard>,
+}
+
+pub struct State {
+    pub files: Files,
+    /// The highest LSN that somebody wants to be durable.
+    pub wanted_lsn: Lsn,
+}
+
+/// What the file system shares with its tasks.
+pub struct Shared {
+    pub tenant: TenantName,
+    pub patience: Duration,
+    /// The generation in which the file system was opened.
+    pub generation: Generation,
+    pub read_lanes: Vec<Lane>,
+    pub state: Mutex<State>,
+    pub failure: SetOnce<Error>,
+    /// Wakes the task that cuts.
+    pub work: Notify,
+    /// Wakes all who wait for a cut, for durability or for the failure.
+    pub progressed: Notify,
+}
+
+impl Shared {
+    pub fn fail(&self, error: Error) {
+        _ = self.failure.set(error);
+        self.progressed.notify_waiters();
+    }
+
+    /// Uses the files under the lock, and has any change cut in time.
+    pub fn with<T, E: From<Errno>>(
+        &self,
+        operation: impl FnOnce(&mut Files) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let files = &mut self.state.lock().files;
+        if self.failure.initialized() {
+            return Err(Errno::IO.into());
+        }
+        let urgency = |files: &Files| (files.has_changes(), files.volume.is_entry_full());
+        let before = urgency(files);
+        let outcome = operation(files);
+        if urgency(files) != before {
+            self.work.notify_one();
+        }
+        outcome
+    }
+
+    /// Waits until a condition holds that only a cut or a flush can bring about.
+    pub async fn until(&self, holds: impl Fn(&Files) -> bool) -> Result<(), Errno> {
+        loop {
+            let progressed = self.progressed.notified();
+            if self.with(|files| Ok::<_, Errno>(holds(files)))? {
+                return Ok(());
+            }
+            progressed.await;
+        }
+    }
+
+    /// Has everything up to an LSN cut and flushed, without waiting for that.
+    pub fn want_durable(&self, lsn: Lsn) {
+        let mut state = self.state.lock();
+        if lsn > state.wanted_lsn {
+            state.wanted_lsn = lsn;
+            self.work.notify_one();
+        }
+    }
+
+    async fn make_durable(&self, lsn: Lsn) -> Result<(), Errno> {
+        self.want_durable(lsn);
+        self.until(|files| files.volume.durable_lsn() >= lsn).await
+    }
+
+    /// The calling thread's lane. A fetch and the task that waits for it then need one wake-up.
+    pub fn lane(&self) -> &Lane {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static NUMBER: usize = THREADS.fetch_add(1, Ordering::Relaxed));
+        &self.read_lanes[NUMBER.with(|number| number % self.read_lanes.len())]
+    }
+
+    async fn fetch(&self, tenant: &Tenant, fetch: &Fetch) -> Option<Vec<Bytes>> {
+        let (mut lsn, deadline) = (fetch.lsn, Instant::now() + self.patience);
+        loop {
+            let at = Position { lsn, generation: self.generation };
+            let read = tokio::select! {
+                biased;
+                read = tenant.read_until(at, &fetch.pages, deadline) => read,
+                _ = self.failure.wait() => return None,
+            };
+            let error = match read {
+                // A page that stayed in its answer would keep a whole receive buffer alive.
+                Ok(batch) => {
+                    return Some(batch.pages.iter().map(|it| it.bytes.to_vec().into()).collect());
+                }
+                Err(failed) => failed.error,
+            };
+            let durable_lsn = self.state.lock().files.volume.durable_lsn();
+            match error.code {
+                // The pages are the same at a later LSN, unless a write has raced the read.
+                ErrorCode::BelowHorizon if durable_lsn > lsn => lsn = durable_lsn,
+                ErrorCode::Unauthorized if Instant::now() + POLL_INTERVAL < deadline => {
+                    sleep(POLL_INTERVAL).await;
+                }
+                // The other pages can still be read.
+                ErrorCode::Corrupt => {
+                    tracing::error!("a read of {} has failed: {error}", self.tenant);
+                    return None;
+                }
+                code if code.is_retryable() || code == ErrorCode::Unauthorized => {
+                    self.fail(Error::GaveUp(self.tenant.clone(), self.patience, error));
+                    return None;
+                }
+                _ => {
+                    self.fail(error.into());
+                    return None;
+                }
+            }
+        }
+    }
+}
+
+impl FileSystem {
+    /// What the database needs from a machine, or `None` if the data directory is not complete.
+    pub fn label(&self) -> Option<Label> {
+        self.shared.state.lock().files.tree.label().cloned()
+    }
+
+    /// Replaces the label, and [saves](FileSystem::save).
+    pub async fn set_label(&self, label: Label) -> Result<(), Error> {
+        self.shared.state.lock().files.tree.set_label(label);
+        self.save().await.map(drop)
+    }
+
+    /// Makes every change so far durable, and returns the LSN that has them. A mount of the past
+    /// has nothing to save.
+    pub async fn save(&self) -> Result<Lsn, Error> {
+        let lsn = self.shared.state.lock().files.newest_lsn();
+        match self.shared.make_durable(lsn).await {
+            Ok(()) => Ok(lsn),
+            Err(_) => Err(self.failure().await),
+        }
+    }
+
+    /// Waits until the file system has failed for good. PostgreSQL must then be stopped, since it
+    /// could go on answering from its own and the kernel's caches.
+    pub async fn failure(&self) -> Error {
+        self.shared.failure.wait().await.clone()
+    }
+
+    pub(crate) async fn sync(&self, ino: Ino) -> Result<(), Errno> {
+        self.shared.make_durable(self.shared.with(|files| files.lsn_to_sync(ino))?).await
+    }
+
+    /// Runs an operation on a stored file under the lock, or else returns the local file.
+    fn if_stored<T, E: From<Errno>>(
+        &self,
+        ino: Ino,
+        operation: impl FnOnce(&mut Files) -> Result<T, E>,
+    ) -> Result<Result<T, Arc<File>>, E> {
+        self.shared.with(|files| match &files.tree.node(ino)?.local {
+            Some(file) => Ok(Err(file.clone())),
+            None => operation(files).map(Ok),
+        })
+    }
+
+    /// Returns the bytes in pieces. They are fewer than `length` only at the end of the file.
+    pub(crate) async fn read(&self, ino: Ino, at: u64, length: u32) -> Result<Vec<Bytes>, Errno> {
+        match self.if_stored(ino, |files| files.read(ino, at, length.into()))? {
+            Ok(reading) => self.start_fetches(reading).finish().await,
+            Err(file) => {
+                let left = file.metadata().map_err(errno)?.len().saturating_sub(at);
+                let mut bytes = vec![0; left.min(length.into()) as usize];
+                file.read_exact_at(&mut bytes, at).map_err(errno)?;
+                Ok(vec![bytes.into()])
+            }
+        }
+    }
+
+    fn start_fetches(&self, mut reading: Reading) -> Reading {
+        for fetch in std::mem::take(&mut reading.fetches) {
+            let (shared, lane) = (self.shared.clone(), self.shared.lane());
+            let tenant = lane.tenant.clone();
+            lane.runtime.spawn(async move {
+                let answer = shared.fetch(&tenant, &fetch).await;
+                shared.state.lock().files.volume.finish(&fetch, answer);
+            });
+        }
+        reading
+    }
+
+    pub(crate) fn try_write(&self, ino: Ino, at: u64, data: &[u8]) -> Result<(), Blocked> {
+        let stored = self.if_stored(ino, |files| files.write(ino, at, data))?;
+        stored.or_else(|file| Ok(file.write_all_at(data, at)?))
+    }
+
+    pub(crate) async fn write(&self, ino: Ino, at: u64, data: &[u8]) -> Result<(), Errno> {
+        while let Err(blocked) = self.try_write(ino, at, data) {
+            self.unblock(blocked).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn resize(&self, ino: Ino, size: u64) -> Result<(), Errno> {
+        loop {
+            match self.if_stored(ino, |files| files.resize(ino, size)) {
+                Ok(stored) => return stored.or_else(|file| file.set_len(size).map_err(errno)),
+                Err(blocked) => self.unblock(blocked).await?,
+            }
+        }
+    }
+
+    /// Makes the file at least this long.
+    pub(crate) fn grow(&self, ino: Ino, size: u64) -> Result<(), Errno> {
+        self.if_stored(ino, |files| files.grow(ino, size))?.or_else(|file| {
+            file.metadata().and_then(|it| file.set_len(size.max(it.len()))).map_err(errno)
+        })
+    }
+
+    /// Waits until a change is worth trying again. Whoever is blocked must call this.
+    pub(crate) async fn unblock(&self, blocked: Blocked) -> Result<(), Errno> {
+        match blocked {
+            Blocked::Failed(errno) => Err(errno),
+            Blocked::NoRoom => self.shared.until(|files| files.volume.has_room()).await,
+            Blocked::Missing(reading) => self.start_fetches(reading).finish().await.map(drop),
+        }
+    }
+}

@@ -1,0 +1,411 @@
+//! The kernel's requests, and the mount.
+//!
+//! The kernel's write-back cache stays off, because it would reorder and tear the writes. Nothing
+//! changes behind the kernel's back, so it may keep names, attributes and pages for as long as it
+//! likes. Links of both kinds are refused: a tablespace outside the tenant would be in no cut.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use fuser::{
+    BackgroundSession, Config, FallocateFlags, FileAttr, FileHandle, FileType, FopenFlags,
+    Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode, MountOption, OpenFlags,
+    RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
+    ReplyOpen, ReplyWrite, Request, SecurityContext, SessionACL, SetAttr, WriteFlags,
+};
+use futures::FutureExt;
+use rustix::io::Errno;
+
+use crate::layout::{BLOCK_BYTES, Ino, Record};
+use crate::tree::{Node, Tree};
+use crate::{Error, FileSystem};
+
+const TTL: Duration = Duration::from_secs(24 * 3600);
+/// How many threads take the kernel's requests. None of them waits for the tenant.
+const THREADS: usize = 4;
+/// How many reads the kernel may have in flight. Its default of 12 would queue the backends' misses.
+const MAX_BACKGROUND: u16 = 1024;
+/// A listing's positions 1 and 2 follow `.` and `..`. An entry's is its inode's number plus this.
+const DOT_ENTRIES: u64 = 2;
+
+/// Who owns every file of a mount.
+#[derive(Clone, Copy, Debug)]
+pub struct Owner {
+    /// The user's id.
+    pub uid: u32,
+    /// The group's id.
+    pub gid: u32,
+}
+
+/// Fails unless this process may use FUSE. Call it before fencing a primary that does work.
+pub fn check_fuse() -> Result<(), Error> {
+    File::options().read(true).write(true).open("/dev/fuse").map(drop).map_err(|why| {
+        Error::Local(format!(
+            "cannot open /dev/fuse: {why}; load the module `fuse`, and give this user or container \
+             access to the device"
+        ))
+    })
+}
+
+/// A file system in a directory. Dropping this unmounts it, and saves nothing.
+///
+/// The process that has the mount should reach its files only through [`FileSystem`]. If it were
+/// killed inside a request to itself, it could never end.
+pub struct Mount {
+    is_mounted: Arc<AtomicBool>,
+    _session: BackgroundSession,
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        // A process or a mount namespace may keep the session alive, but can do nothing more with it.
+        self.is_mounted.store(false, Ordering::SeqCst);
+    }
+}
+
+impl FileSystem {
+    /// Mounts the file system, which must have no other mount. What the processes on an earlier one
+    /// left half written is discarded.
+    pub fn mount(&self, directory: &Path, owner: Owner) -> Result<Mount, Error> {
+        self.shared.state.lock().files.tree.forget_all();
+        let mut config = Config::default();
+        config.n_threads = Some(THREADS);
+        config.mount_options = vec![
+            MountOption::FSName(self.shared.tenant.to_string()),
+            MountOption::Subtype("tidewell".into()),
+            MountOption::DefaultPermissions,
+            MountOption::NoAtime,
+        ];
+        // Only root may serve another user, and `fusermount3` before 3.15 cleans up only such mounts.
+        if rustix::process::geteuid().is_root() {
+            config.acl = SessionACL::All;
+            config.mount_options.push(MountOption::AutoUnmount);
+        }
+        let is_mounted = Arc::new(AtomicBool::new(true));
+        let adapter = Adapter { files: self.clone(), owner, is_mounted: is_mounted.clone() };
+        let session = fuser::spawn_mount(adapter, directory, &config);
+        let _session = session.map_err(Error::at("run fusermount3 to mount", directory))?;
+        Ok(Mount { is_mounted, _session })
+    }
+}
+
+#[derive(Clone)]
+struct Adapter {
+    files: FileSystem,
+    owner: Owner,
+    is_mounted: Arc<AtomicBool>,
+}
+
+fn code(errno: Errno) -> fuser::Errno {
+    fuser::Errno::from_i32(errno.raw_os_error())
+}
+
+fn kind(record: &Record) -> FileType {
+    if record.is_directory { FileType::Directory } else { FileType::RegularFile }
+}
+
+fn acknowledge(reply: ReplyEmpty, outcome: Result<(), Errno>) {
+    match outcome {
+        Ok(()) => reply.ok(),
+        Err(errno) => reply.error(code(errno)),
+    }
+}
+
+impl Adapter {
+    fn files(&self) -> Result<&FileSystem, Errno> {
+        if self.is_mounted.load(Ordering::SeqCst) { Ok(&self.files) } else { Err(Errno::NOTCONN) }
+    }
+
+    fn tree<T>(&self, operation: impl FnOnce(&mut Tree) -> Result<T, Errno>) -> Result<T, Errno> {
+        self.files()?.shared.with(|files| operation(&mut files.tree))
+    }
+
+    /// Answers on this thread if that takes no waiting, and otherwise on a lane.
+    fn answer(&self, request: impl Future<Output = ()> + Send + 'static) {
+        let mut request = Box::pin(request);
+        if request.as_mut().now_or_never().is_none() {
+            self.files.shared.lane().runtime.spawn(request);
+        }
+    }
+
+    /// No times are stored. The kernel asks again after each write, so the time of asking is never
+    /// before the last change, and a backup tool that goes by times misses nothing.
+    fn attributes(&self, record: &Record, size: u64, is_linked: bool) -> FileAttr {
+        let now = SystemTime::now();
+        FileAttr {
+            ino: INodeNo(record.ino),
+            size,
+            blocks: size.div_ceil(512),
+            atime: now,
+            mtime: now,
+            ctime: now,
+            crtime: now,
+            kind: kind(record),
+            perm: record.mode,
+            nlink: is_linked.into(),
+            uid: self.owner.uid,
+            gid: self.owner.gid,
+            rdev: 0,
+            blksize: BLOCK_BYTES as u32,
+            flags: 0,
+        }
+    }
+
+    fn describe(&self, node: &Node) -> Result<FileAttr, Errno> {
+        Ok(self.attributes(&node.record, node.size()?, node.is_linked()))
+    }
+
+    fn send_attributes(&self, ino: Ino, reply: ReplyAttr) {
+        match self.tree(|tree| self.describe(tree.node(ino)?)) {
+            Ok(attributes) => reply.attr(&TTL, &attributes),
+            Err(errno) => reply.error(code(errno)),
+        }
+    }
+
+    fn make(&self, at: INodeNo, name: &OsStr, is_dir: bool, mode: Mode) -> Result<FileAttr, Errno> {
+        self.tree(|tree| {
+            let ino = tree.create(at.0, name.as_bytes(), is_dir, mode.bits())?;
+            self.describe(tree.hold(ino)?)
+        })
+    }
+
+    fn sync(&self, INodeNo(ino): INodeNo, reply: ReplyEmpty) {
+        let files = self.files().cloned();
+        self.answer(async move { acknowledge(reply, async { files?.sync(ino).await }.await) });
+    }
+}
+
+impl fuser::Filesystem for Adapter {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // `FUSE_HAS_SYNCFS` stays off, since it would make every `sync` on the machine wait for the bucket.
+        // These only add speed, so a kernel may refuse them.
+        _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
+        _ = config.set_max_write(1 << 20);
+        _ = config.set_max_background(MAX_BACKGROUND);
+        _ = config.set_congestion_threshold(MAX_BACKGROUND);
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let found = self.tree(|tree| match tree.find(parent.0, name.as_bytes()) {
+            // Inode 0 lets the kernel remember that the name is absent, as most forks are.
+            Err(Errno::NOENT) => Ok(self.attributes(&Record::default(), 0, false)),
+            found => self.describe(tree.hold(found?)?),
+        });
+        match found {
+            Ok(attributes) => reply.entry(&TTL, &attributes, Generation(0)),
+            Err(errno) => reply.error(code(errno)),
+        }
+    }
+
+    fn forget(&self, _: &Request, ino: INodeNo, references: u64) {
+        _ = self.tree(|tree| {
+            tree.forget(ino.0, references);
+            Ok(())
+        });
+    }
+
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.send_attributes(ino.0, reply);
+    }
+
+    fn setattr(
+        &self,
+        _: &Request,
+        INodeNo(ino): INodeNo,
+        changes: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        let this = self.clone();
+        self.answer(async move {
+            let change = async {
+                if let Some(size) = changes.size {
+                    this.files()?.resize(ino, size).await?;
+                }
+                let Some(mode) = changes.mode else { return Ok(()) };
+                this.tree(|tree| tree.edit(ino).map(|record| record.mode = mode.bits()))
+            };
+            match change.await {
+                Ok(()) => this.send_attributes(ino, reply),
+                Err(errno) => reply.error(code(errno)),
+            }
+        });
+    }
+
+    fn mkdir(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        _: fuser::Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        match self.make(parent, name, true, mode) {
+            Ok(attributes) => reply.entry(&TTL, &attributes, Generation(0)),
+            Err(errno) => reply.error(code(errno)),
+        }
+    }
+
+    fn create(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        _: OpenFlags,
+        _: bool,
+        _: fuser::Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let flags = FopenFlags::FOPEN_KEEP_CACHE;
+        match self.make(parent, name, false, mode) {
+            Ok(made) => reply.created(&TTL, &made, Generation(0), FileHandle(0), flags),
+            Err(errno) => reply.error(code(errno)),
+        }
+    }
+
+    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        acknowledge(reply, self.tree(|tree| tree.remove(parent.0, name.as_bytes())));
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.unlink(request, parent, name, reply);
+    }
+
+    fn rename(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<fuser::Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let (from, to) = ((parent.0, name.as_bytes()), (new_parent.0, new_name.as_bytes()));
+        let rename = |tree: &mut Tree| tree.rename(from, to);
+        acknowledge(reply, if flags.is_empty() { self.tree(rename) } else { Err(Errno::INVAL) });
+    }
+
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        // After this answer the kernel opens and closes files by itself, and keeps their pages.
+        reply.error(fuser::Errno::ENOSYS);
+    }
+
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        reply.error(fuser::Errno::ENOSYS);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        INodeNo(ino): INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let files = self.files().cloned();
+        self.answer(async move {
+            match async { files?.read(ino, offset, length).await }.await {
+                Ok(pieces) => {
+                    reply.data_vectored(&Vec::from_iter(pieces.iter().map(|it| IoSlice::new(it))));
+                }
+                Err(errno) => reply.error(code(errno)),
+            }
+        });
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        INodeNo(ino): INodeNo,
+        _: FileHandle,
+        offset: u64,
+        data: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let attempt = || self.files()?.try_write(ino, offset, data);
+        let Err(blocked) = attempt() else { return reply.written(data.len() as u32) };
+        let (files, data) = (self.files.clone(), data.to_vec());
+        self.answer(async move {
+            let again = async {
+                files.unblock(blocked).await?;
+                files.write(ino, offset, &data).await
+            };
+            match again.await {
+                Ok(()) => reply.written(data.len() as u32),
+                Err(errno) => reply.error(code(errno)),
+            }
+        });
+    }
+
+    fn fallocate(
+        &self,
+        _: &Request,
+        ino: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let grow = || self.files()?.grow(ino.0, offset.saturating_add(length));
+        acknowledge(reply, if mode.is_empty() { grow() } else { Err(Errno::OPNOTSUPP) });
+    }
+
+    fn fsync(&self, _: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.sync(ino, reply);
+    }
+
+    fn fsyncdir(&self, _: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.sync(ino, reply);
+    }
+
+    fn readdir(
+        &self,
+        _: &Request,
+        ino: INodeNo,
+        _: FileHandle,
+        after: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        let listed = self.tree(|tree| {
+            for (position, name) in [(1, "."), (DOT_ENTRIES, "..")] {
+                if position > after {
+                    _ = reply.add(ino, position, FileType::Directory, name);
+                }
+            }
+            for Node { record, .. } in tree.list(ino.0, after.saturating_sub(DOT_ENTRIES) + 1)? {
+                let name = OsStr::from_bytes(&record.name);
+                if reply.add(INodeNo(record.ino), record.ino + DOT_ENTRIES, kind(record), name) {
+                    break;
+                }
+            }
+            Ok(())
+        });
+        match listed {
+            Ok(()) => reply.ok(),
+            Err(errno) => reply.error(code(errno)),
+        }
+    }
+}

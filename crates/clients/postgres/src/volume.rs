@@ -1,0 +1,244 @@
+//! The tenant's pages as this mount sees them: pending writes, the cache, and fetches in flight.
+//!
+//! A written page is *pinned* in memory until its entry is durable, and a fetch names the durable
+//! LSN of this mount's own history. So no failover and no rival can change what the mount reads.
+//!
+//! Whatever is pinned or cached is the page's newest content, so a write can be sent as patches
+//! against it. A write therefore disowns any fetch of its page that is in flight.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use quick_cache::unsync::Cache;
+use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, Page, PageNo, differing_ranges};
+use tokio::sync::SetOnce;
+
+use crate::layout::MetadataChange;
+use crate::overlay::Overlay;
+
+static ZERO_PAGE: Page = [0; PAGE_BYTES];
+
+/// An entry of 4 MiB is cut without waiting for a sync.
+const FULL_ENTRY_PAGES: usize = 512;
+/// Writes wait while the open entry has 16 MiB, which keeps it well within one append.
+const MAX_ENTRY_PAGES: usize = 4 * FULL_ENTRY_PAGES;
+/// Writes wait while 256 MiB are not durable.
+const MAX_PINNED_PAGES: usize = 32_768;
+/// From this size on, an image is better than patches: it is compressed, and ends the page's chain.
+const MAX_PATCH_BYTES: usize = PAGE_BYTES * 3 / 4;
+
+pub fn zeros() -> Bytes {
+    Bytes::from_static(&ZERO_PAGE)
+}
+
+/// One read of the tenant, which any number of operations may wait for.
+#[derive(Debug)]
+pub struct Fetch {
+    pub lsn: Lsn,
+    pub pages: Vec<PageNo>,
+    /// `None` if the read has failed.
+    answer: SetOnce<Option<Vec<Bytes>>>,
+}
+
+/// A page as it was when somebody asked for it.
+#[derive(Debug)]
+pub enum Promise {
+    Ready(Bytes),
+    Fetching(Arc<Fetch>, usize),
+}
+
+impl Promise {
+    /// Returns `None` if the fetch has failed.
+    pub async fn page(self) -> Option<Bytes> {
+        match self {
+            Promise::Ready(page) => Some(page),
+            Promise::Fetching(fetch, index) => {
+                fetch.answer.wait().await.as_ref().map(|pages| pages[index].clone())
+            }
+        }
+    }
+}
+
+/// One entry, before its pages have been compared. That takes a while, and needs no lock.
+pub struct Cut {
+    pub lsn: Lsn,
+    /// Each page, with what the tenant has for it if that is known, and its new content.
+    edits: Vec<(PageNo, Option<Bytes>, Bytes)>,
+    metadata: Vec<MetadataChange>,
+}
+
+impl Cut {
+    pub fn entry(&self) -> Entry<&[u8]> {
+        let mut changes = Vec::new();
+        for (page, old, new) in &self.edits {
+            let ranges = old.as_ref().map(|old| differing_ranges(old, new));
+            match ranges.filter(|it| it.iter().map(Range::len).sum::<usize>() < MAX_PATCH_BYTES) {
+                Some(ranges) => changes.extend(ranges.into_iter().map(|range| {
+                    (*page, Change::Patch { offset: range.start as u16, data: &new[range] })
+                })),
+                None => changes.push((*page, Change::Image { data: &new[..] })),
+            }
+        }
+        changes.extend(self.metadata.iter().map(|(page, change)| (*page, change.as_borrowed())));
+        if changes.is_empty() {
+            // The writes have undone each other, but a sync may be waiting for this LSN.
+            changes.push((PageNo(0), Change::Add { offset: 0, value: 0 }));
+        }
+        Entry { lsn: self.lsn, changes }
+    }
+}
+
+pub struct Volume {
+    /// The LSN of the entry that is being collected.
+    open_lsn: Lsn,
+    durable_lsn: Lsn,
+    /// The open entry's pages, each with what the tenant has for it, if that is known.
+    open: HashMap<PageNo, Option<Bytes>>,
+    /// The pages written above `durable_lsn`, each with the LSN of its last write.
+    pinned: HashMap<PageNo, (Bytes, Lsn)>,
+    /// The pages of each entry that has been cut and is not durable.
+    undurable: VecDeque<(Lsn, Vec<PageNo>)>,
+    cache: Cache<PageNo, Bytes>,
+    fetching: HashMap<PageNo, (Arc<Fetch>, usize)>,
+    /// Takes all writes in a mount of the past, which never has an entry to cut.
+    overlay: Option<Overlay>,
+}
+
+impl Volume {
+    pub fn new(durable_lsn: Lsn, cache_pages: usize, overlay: Option<Overlay>) -> Volume {
+        Volume {
+            open_lsn: Lsn(durable_lsn.0.saturating_add(1)),
+            durable_lsn,
+            open: HashMap::default(),
+            pinned: HashMap::default(),
+            undurable: VecDeque::new(),
+            cache: Cache::new(cache_pages),
+            fetching: HashMap::default(),
+            overlay,
+        }
+    }
+
+    pub fn open_lsn(&self) -> Lsn {
+        self.open_lsn
+    }
+
+    pub fn durable_lsn(&self) -> Lsn {
+        self.durable_lsn
+    }
+
+    pub fn is_past(&self) -> bool {
+        self.overlay.is_some()
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn is_entry_full(&self) -> bool {
+        self.open.len() >= FULL_ENTRY_PAGES
+    }
+
+    /// Whether so much is pinned that it should be made durable before writes have to wait.
+    pub fn is_crowded(&self) -> bool {
+        self.pinned.len() >= MAX_PINNED_PAGES / 4
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.open.len() < MAX_ENTRY_PAGES && self.pinned.len() < MAX_PINNED_PAGES
+    }
+
+    /// A page's content, unless it would have to be fetched.
+    pub fn get(&self, page: PageNo) -> io::Result<Option<Bytes>> {
+        let written = match &self.overlay {
+            Some(overlay) => overlay.get(page)?,
+            None => self.pinned.get(&page).map(|(bytes, _)| bytes.clone()),
+        };
+        Ok(written.or_else(|| self.cache.get(&page).cloned()))
+    }
+
+    /// Promises these pages. The caller must carry out the fetch, if there is one, and
+    /// [finish](Volume::finish) it.
+    pub fn request(
+        &mut self,
+        pages: impl Iterator<Item = PageNo>,
+    ) -> io::Result<(Vec<Promise>, Option<Arc<Fetch>>)> {
+        let (mut known, mut missing) = (Vec::new(), Vec::new());
+        for page in pages {
+            let bytes = self.get(page)?;
+            if bytes.is_none() && !self.fetching.contains_key(&page) {
+                missing.push(page);
+            }
+            known.push((page, bytes));
+        }
+        let fetch = (!missing.is_empty()).then(|| {
+            Arc::new(Fetch { lsn: self.durable_lsn, pages: missing, answer: SetOnce::new() })
+        });
+        if let Some(fetch) = &fetch {
+            let pages = fetch.pages.iter().enumerate();
+            self.fetching.extend(pages.map(|(index, &page)| (page, (fetch.clone(), index))));
+        }
+        let promises = known.into_iter().map(|(page, bytes)| match bytes {
+            Some(bytes) => Promise::Ready(bytes),
+            None => {
+                let (fetch, index) = &self.fetching[&page];
+                Promise::Fetching(fetch.clone(), *index)
+            }
+        });
+        Ok((promises.collect(), fetch))
+    }
+
+    /// Hands out the answer to a fetch, and caches those of its pages that nobody has written since.
+    pub fn finish(&mut self, fetch: &Arc<Fetch>, answer: Option<Vec<Bytes>>) {
+        for (index, page) in fetch.pages.iter().enumerate() {
+            if self.fetching.get(page).is_some_and(|(owner, _)| Arc::ptr_eq(owner, fetch)) {
+                self.fetching.remove(page);
+                if let Some(pages) = &answer {
+                    self.cache.insert(*page, pages[index].clone());
+                }
+            }
+        }
+        _ = fetch.answer.set(answer);
+    }
+
+    /// Writes a page. One that `was_empty` has never been stored, or has been dropped by an entry
+    /// that need not be durable yet. Whatever is pinned or cached for it is then out of date.
+    pub fn put(&mut self, page: PageNo, bytes: Bytes, was_empty: bool) -> io::Result<()> {
+        if let Some(overlay) = &mut self.overlay {
+            return overlay.put(page, &bytes);
+        }
+        if !self.open.contains_key(&page) {
+            let old = if was_empty { Some(zeros()) } else { self.get(page)? };
+            self.open.insert(page, old);
+        }
+        self.fetching.remove(&page);
+        self.cache.insert(page, bytes.clone());
+        self.pinned.insert(page, (bytes, self.open_lsn));
+        Ok(())
+    }
+
+    /// Closes the open entry. The `metadata` is applied after its pages.
+    pub fn cut(&mut self, metadata: Vec<MetadataChange>) -> Cut {
+        let edits = self.open.drain().map(|(page, old)| (page, old, self.pinned[&page].0.clone()));
+        let mut edits = Vec::from_iter(edits);
+        edits.sort_unstable_by_key(|&(page, ..)| page);
+        let lsn = self.open_lsn;
+        self.open_lsn = Lsn(lsn.0.saturating_add(1));
+        self.undurable.push_back((lsn, edits.iter().map(|&(page, ..)| page).collect()));
+        Cut { lsn, edits, metadata }
+    }
+
+    pub fn note_durable(&mut self, lsn: Lsn) {
+        self.durable_lsn = self.durable_lsn.max(lsn);
+        while let Some((_, pages)) = self.undurable.pop_front_if(|(cut, _)| *cut <= lsn) {
+            for page in pages {
+                if self.pinned.get(&page).is_some_and(|&(_, written)| written <= lsn) {
+                    self.pinned.remove(&page);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! PostgreSQL's settings on a tenant. None is stored in the data directory, so an export is as safe
+//! on a local disk as any other database.
+
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+
+/// The file system depends on these, so they go on the command line, which nothing overrides.
+pub const REQUIRED: [&str; 2] = [
+    "fsync=on",
+    // A backend that is killed may leave half a page in the kernel's cache.
+    "restart_after_crash=off",
+];
+
+/// These override `postgresql.conf`, and yield to `ALTER SYSTEM` and to `-c`. `journal/postgres.md`
+/// says what each gains.
+const DEFAULTS: &str = "\
+full_page_writes = off
+wal_init_zero = off
+wal_buffers = 16MB
+commit_delay = 2000
+recovery_init_sync_method = syncfs
+checkpoint_timeout = 30s
+checkpoint_completion_target = 0.1
+checkpoint_warning = 0
+log_checkpoints = off
+min_wal_size = 64MB
+max_wal_size = 64MB
+effective_io_concurrency = 128
+maintenance_io_concurrency = 128
+";
+
+/// The file that PostgreSQL is given in place of its own.
+pub fn configuration(data: &Path) -> String {
+    let own = data.join("postgresql.conf").display().to_string();
+    format!("include_if_exists '{}'\n{DEFAULTS}", own.replace('\\', "\\\\").replace('\'', "''"))
+}
+
+/// A `NAME=VALUE` from the user.
+#[derive(Clone)]
+pub struct Setting(pub String);
+
+impl FromStr for Setting {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Setting> {
+        let name =
+            text.split_once('=').context("it has no `=`")?.0.to_lowercase().replace('-', "_");
+        let required = REQUIRED.iter().flat_map(|setting| setting.split('=').next());
+        let mut fixed = required.chain(["config_file", "data_directory"]);
+        ensure!(!fixed.any(|it| it == name), "{name} cannot be changed on a tenant");
+        let mut placed = ["listen_addresses", "port", "unix_socket_directories"].into_iter();
+        ensure!(!placed.any(|it| it == name), "use --listen to say where PostgreSQL listens");
+        Ok(Setting(text.into()))
+    }
+}

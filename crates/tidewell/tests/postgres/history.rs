@@ -1,0 +1,72 @@
+//! The past, branches and restores.
+
+use std::time::SystemTime;
+
+use crate::rig::Rig;
+use crate::shell::Site;
+
+const TIMELINE: &str = "SELECT left(pg_walfile_name(pg_current_wal_insert_lsn()), 8)::int";
+const SLOTS_AND_ARCHIVING: &str = "SELECT count(*), current_setting('archive_mode'), \
+    current_setting('max_logical_replication_workers') FROM pg_replication_slots";
+
+#[tokio::test]
+async fn a_dropped_table_is_read_in_the_past_written_on_a_branch_and_restored() {
+    let rig = Rig::new(Site::new(1).await);
+    let postgres = rig.start("shop").await;
+    let set_up = "ALTER SYSTEM SET archive_mode = on
+        ALTER SYSTEM SET archive_command = 'true'
+        SELECT pg_create_physical_replication_slot('standby')
+        CREATE TABLE orders AS SELECT 'tea' AS item";
+    postgres.sql(set_up).await;
+    let (lsn, time) = (rig.durable_lsn("shop").await, SystemTime::now());
+    tokio::time::sleep(std::time::Duration::from_millis(2)).await; // Times are whole milliseconds.
+    postgres.sql("DROP TABLE orders").await;
+
+    // The parent's primary goes on running.
+    rig.shell().text(&format!("tenant branch shop preview --lsn {lsn}")).await;
+    for items in ["tea\ncake", "tea\ncake\ncake"] {
+        let branch = rig.start("preview").await;
+        assert_eq!(branch.sql("INSERT INTO orders VALUES ('cake'); TABLE orders").await, items);
+        assert_eq!(branch.sql(TIMELINE).await, "2");
+        assert_eq!(branch.sql(SLOTS_AND_ARCHIVING).await, "0|off|0");
+        branch.kill().await;
+    }
+    assert_eq!(postgres.sql(TIMELINE).await, "1");
+    postgres.stop().await;
+
+    let end = rig.state("shop", "ingested_lsn").await;
+    for point in
+        [format!("--lsn {lsn}"), format!("--at {}", humantime::format_rfc3339_millis(time))]
+    {
+        let past = rig.start(&format!("shop {point}")).await;
+        assert_eq!(past.sql("TABLE orders").await, "tea");
+        assert_eq!(past.sql(SLOTS_AND_ARCHIVING).await, "0|off|0");
+        assert!(past.try_sql("DELETE FROM orders").await.unwrap_err().contains("read-only"));
+        past.sql("BEGIN READ WRITE; DELETE FROM orders; COMMIT\nCHECKPOINT").await;
+        past.stop().await;
+    }
+    assert_eq!(rig.state("shop", "ingested_lsn").await, end);
+    rig.shell().fails("postgres shop --lsn 1", "shop has no database at position 1").await;
+    rig.shell().fails(&format!("postgres shop --lsn {}", end + 1), "ends at").await;
+
+    let replaced = rig.start("shop").await;
+    rig.shell().text(&format!("tenant restore shop --lsn {lsn}")).await;
+    replaced.ends(Some(1), "was restored").await;
+    let restored = rig.start("shop").await;
+    assert_eq!(restored.sql("TABLE orders").await, "tea");
+    assert_eq!(restored.sql(TIMELINE).await, "2");
+    assert_eq!(restored.sql(SLOTS_AND_ARCHIVING).await, "1|on|4");
+    restored.stop().await;
+}
+
+#[tokio::test]
+async fn a_branch_starts_although_its_parent_wrote_only_minimal_wal() {
+    let rig = Rig::new(Site::new(1).await);
+    let postgres = rig.start("shop -c wal_level=minimal -c max_wal_senders=0").await;
+    postgres.sql("CREATE TABLE orders AS SELECT generate_series(1, 100000)").await;
+    postgres.kill().await;
+    rig.shell().text("tenant branch shop preview").await;
+    let branch = rig.start("preview").await;
+    assert_eq!(branch.sql("SELECT count(*) FROM orders").await, "100000");
+    branch.stop().await;
+}
