@@ -547,7 +547,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [Unfinished entries filled the bucket past both limits](abandoned-parts-filled-the-bucket.md)
 - [Usage that could not be saved prevented a removal](unsaved-usage-prevents-a-removal.md)
 - [Valid tokens left no room for a list of changed pages](tokens-left-no-room-for-a-list.md)
-- [Waiting for the rate used up a part's deadline](the-rate-used-up-a-parts-deadline.md) (partly open)
+- [Waiting for the rate used up a part's deadline](the-rate-used-up-a-parts-deadline.md)
 - [With APSW, an attached tenant kept an old header](sqlite-old-header-without-a-profile-hook.md)
 - [With URIs off, ATTACH wrote to a local file in place of the tenant](sqlite-attached-a-local-file.md)
 - [With URIs off, a relative path in a tenant's name led to a local file](sqlite-relative-path-opened-a-local-file.md)
@@ -660,7 +660,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A lost name key could not be repaired](a-lost-name-key-could-not-be-repaired.md)
 - [A running program does not find a replaced cluster while half of its URLs are down](a-replaced-cluster-is-not-found.md)
 - [A stop gave up while WAL was being saved](a-stop-gave-up-while-wal-was-being-saved.md)
-- [An earlier extension's resent commit undid a later `DELETE`](an-earlier-extensions-commit-undid-a-delete.md) (partly open)
+- [An earlier extension's resent commit undid a later `DELETE`](an-earlier-extensions-commit-undid-a-delete.md)
 - [The Python client applied a thread's repeat twice](python-applied-a-threads-repeat-twice.md)
 - [The Python client hung after a fork](python-hung-after-a-fork.md)
 - [The Python client never heard a slow controller](python-never-heard-a-slow-controller.md)

@@ -34,3 +34,9 @@ That first commit waits for a PUT. Any commit of no change may read the stamp.
 A full tenant refuses the empty entry, and the commit is confirmed without it. By the code, the
 resend can still undo it if the tenant has room by then. An empty drop in its place [made concurrent
 transactions fail](sqlite-idle-commits-race-on-a-full-tenant.md).
+
+## The removal of the fix
+
+The empty entry served only extensions from before 0.2.0, so 0.3.0 has removed it, with the stamp's field and the
+test. Readers also no longer save the commits that such an extension has confirmed early. The upgrade steps say to
+close its connections first.

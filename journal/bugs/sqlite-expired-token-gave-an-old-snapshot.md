@@ -27,3 +27,5 @@ Such a statement now fails until the token is renewed, as the next one did alrea
 ## The attack on the fix
 
 An independent tester tried ten ways for a token to expire or change in an outage. Only read tokens saw the old row.
+
+Since 0.3.0 a reader asks for no flush, so both the fix and its test are gone.

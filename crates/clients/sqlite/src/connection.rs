@@ -238,7 +238,7 @@ impl Connection {
     /// Makes sure of the write lock, while it is not too late to say "busy".
     pub fn renew_lock(&mut self) -> Result<(), Failure> {
         self.check()?;
-        self.runtime.block_on(self.database.renew_lock()).map(drop)
+        self.runtime.block_on(self.database.renew_lock())
     }
 
     /// Gives up the write lock without ending the transaction, whose commit would have to ask for it again.

@@ -8,8 +8,7 @@
 
 use std::ops::Range;
 
-use tidewell_types::{Change, Cursor, Generation, Lsn, PAGE_BYTES, Page, PageNo, TenantName};
-use xxhash_rust::xxh3::xxh3_64;
+use tidewell_types::{Change, Cursor, Lsn, PAGE_BYTES, Page, PageNo};
 
 pub const STAMP_PAGE: PageNo = PageNo(0);
 pub const HEADER_PAGE: PageNo = PageNo(1);
@@ -71,36 +70,22 @@ pub fn is_same_but_for_counters(one: &Page, other: &Page) -> bool {
     [0..24, 28..92, 100..PAGE_BYTES].into_iter().all(|part| one[part.clone()] == other[part])
 }
 
-/// Who wrote an entry, and how much of the log a reader must see.
+/// Who wrote an entry. Stored stamps can have further fields, which mean nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// Drawn at random by each pen, so that no two of them ever write the same entry.
     pub pen: u64,
     pub lsn: Lsn,
-    /// No commit above this position, up to `lsn`, is confirmed before it is durable.
-    pub confirmed_early: Lsn,
-    /// The [`attachment_id`] under which the entry was made. Earlier versions leave this field as it was.
-    pub attachment: u64,
-}
-
-/// Identifies one generation of a tenant. The name counts, since a branch inherits its parent's stamp.
-pub fn attachment_id(tenant: &TenantName, generation: Generation) -> u64 {
-    xxh3_64(format!("{tenant} {}", generation.0).as_bytes())
 }
 
 impl Stamp {
-    /// The third field is a distance, so that 0 means the cautious case.
     pub fn encode(self) -> Vec<u8> {
-        let fields = [self.pen, self.lsn.0, self.lsn.0 - self.confirmed_early.0, self.attachment];
-        [STAMP_MAGIC, fields.map(u64::to_le_bytes).as_flattened()].concat()
+        [STAMP_MAGIC, [self.pen, self.lsn.0].map(u64::to_le_bytes).as_flattened()].concat()
     }
 
     pub fn decode(page: &[u8]) -> Option<Stamp> {
         let mut fields = Cursor::new(page.strip_prefix(STAMP_MAGIC)?);
-        let mut field = || fields.u64().ok();
-        let (pen, lsn, distance, attachment) = (field()?, field()?, field()?, field()?);
-        let confirmed_early = Lsn(lsn.checked_sub(distance).unwrap_or(lsn));
-        Some(Stamp { pen, lsn: Lsn(lsn), confirmed_early, attachment })
+        Some(Stamp { pen: fields.u64().ok()?, lsn: Lsn(fields.u64().ok()?) })
     }
 }
 
@@ -109,14 +94,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_stored_stamp_with_the_time_of_a_lock_hides_no_commit() {
-        let stamp = Stamp { pen: 7, lsn: Lsn(301), confirmed_early: Lsn(100), attachment: 0 };
-        let mut page = stamp.encode();
+    fn a_stored_stamp_with_further_fields_is_read() {
+        let fields = [7, 301, 1_800_000_000_000, 600_000].map(u64::to_le_bytes);
+        let page = [b"TWSQLite", fields.as_flattened()].concat();
+        let stamp = Stamp { pen: 7, lsn: Lsn(301) };
         assert_eq!(Stamp::decode(&page), Some(stamp));
-        for locked_at_unix_ms in [0, 1_800_000_000_000_u64] {
-            page[24..32].copy_from_slice(&locked_at_unix_ms.to_le_bytes());
-            assert_eq!(Stamp::decode(&page), Some(Stamp { confirmed_early: Lsn(301), ..stamp }));
-        }
+        assert!(page.starts_with(&stamp.encode()));
     }
 
     #[test]

@@ -10,13 +10,12 @@ use tidewell_protocol::wire::Marks;
 use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, MAX_PARTS, PAGE_BYTES, PageNo};
 use tokio::time::timeout;
 
-use crate::layout::{STAMP_PAGE, Stamp, attachment_id, drop_from, next_commit};
+use crate::layout::{STAMP_PAGE, Stamp, drop_from, next_commit};
 use crate::snapshot::Witness;
 use crate::spill::Spill;
 
 pub struct Pen {
     id: u64,
-    tenant: Tenant,
     writer: LogWriter,
     /// The position that its first entry continues.
     start: Lsn,
@@ -47,13 +46,7 @@ impl Pen {
     /// Continues the log at `marks.ingested`, which must be durable.
     pub fn open(tenant: &Tenant, marks: Marks, timeout: Duration) -> Result<Pen, Error> {
         let writer = tenant.open_writer_at(marks, WriterOptions::default());
-        Ok(Pen {
-            id: random()?,
-            tenant: tenant.clone(),
-            writer,
-            start: marks.ingested.lsn,
-            timeout,
-        })
+        Ok(Pen { id: random()?, writer, start: marks.ingested.lsn, timeout })
     }
 
     pub fn progress(&self) -> Progress {
@@ -92,8 +85,7 @@ impl Pen {
     }
 
     fn stamp(&self, lsn: Lsn) -> Vec<u8> {
-        let attachment = attachment_id(self.tenant.name(), self.tenant.generation());
-        Stamp { pen: self.id, lsn, confirmed_early: Lsn(0), attachment }.encode()
+        Stamp { pen: self.id, lsn }.encode()
     }
 
     /// Commits all the pages in `spill`. Once the entry may be on its way, this returns its position,

@@ -62,8 +62,8 @@ impl Rig {
         self.append_stamped(name, lsn, last_fields, Vec::new()).await;
     }
 
-    /// Sets `user_version` to 2 as earlier versions did under `NORMAL`: confirmed, but not durable.
-    pub async fn commit_early(&self, name: &str) {
+    /// Sets `user_version` to 2 as a writer that dies before it asks for a flush.
+    pub async fn commit_unsaved(&self, name: &str) {
         let lsn = self.tenant(name).marks().await.unwrap().ingested.lsn.0 + 100;
         let version = (PageNo(1), Change::Patch { offset: 63, data: vec![2] });
         self.append_stamped(name, lsn, &[0], vec![version]).await;

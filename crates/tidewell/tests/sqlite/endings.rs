@@ -77,16 +77,13 @@ async fn a_writer_that_has_slept_through_a_crash_undoes_no_later_commit() {
 }
 
 #[tokio::test]
-async fn a_commit_of_no_change_displaces_what_an_earlier_version_could_resend() {
+async fn a_commit_of_no_change_makes_no_entry_although_the_owner_is_new() {
     let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;
     shell.ok("CREATE TABLE t(x);").await;
     rig.restart(SERVER).await;
-    // Such a resend would continue the log at 100. One entry is enough for each owner.
-    for _ in 0..2 {
-        shell.ok("BEGIN IMMEDIATE; DELETE FROM t WHERE x = 1; COMMIT;").await;
-        assert_eq!(rig.tenant("shop").marks().await.unwrap().durable.lsn, Lsn(200));
-    }
+    shell.ok("BEGIN IMMEDIATE; DELETE FROM t WHERE x = 1; COMMIT;").await;
+    assert_eq!(rig.tenant("shop").marks().await.unwrap().ingested.lsn, Lsn(100));
 }
 
 #[tokio::test]

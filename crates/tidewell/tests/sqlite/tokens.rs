@@ -42,7 +42,7 @@ async fn a_read_token_sees_what_is_saved_and_neither_writes_nor_locks() {
     let mut reader = rig.open(&issue(&rig, "read", Scope::Read(shop), AN_HOUR)).await;
     writer.ok("CREATE TABLE t AS SELECT 1 AS n; PRAGMA user_version=1;").await;
     reader.fails("UPDATE t SET n = 0;", REFUSED).await;
-    rig.commit_early("shop").await;
+    rig.commit_unsaved("shop").await;
     assert_eq!(reader.ok(VERSION).await, "1");
     rig.tenant("shop").flush().await.unwrap();
     assert_eq!(reader.ok(VERSION).await, "2");
@@ -54,7 +54,7 @@ async fn a_read_token_waits_for_the_commit_of_its_time_to_be_saved() {
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
     let past = issue(&rig, "read", Scope::Read(shop), AN_HOUR) + "&at=now";
     writer.ok("CREATE TABLE t AS SELECT 1 AS n; PRAGMA user_version=1;").await;
-    rig.commit_early("shop").await;
+    rig.commit_unsaved("shop").await;
     let save = async {
         sleep(Duration::from_secs(1)).await;
         rig.tenant("shop").flush().await.unwrap();
@@ -64,35 +64,11 @@ async fn a_read_token_waits_for_the_commit_of_its_time_to_be_saved() {
 }
 
 #[tokio::test]
-async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_token() {
-    let (rig, shop) = start().await;
-    let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
-    writer.ok("CREATE TABLE t AS SELECT 1 AS n; PRAGMA user_version=1;").await;
-    // A server keeps the rights that a connection has shown. So this one will get the marks and be
-    // refused the flush, as one does whose token runs out between the two.
-    let mut reader = rig.open(&issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR)).await;
-    assert_eq!(reader.ok(VERSION).await, "1");
-    rig.commit_early("shop").await;
-
-    let expired =
-        Claims { expiry_unix_seconds: 1, ..Claims::lasting(Scope::Write(shop.clone()), AN_HOUR) };
-    let expired = rig.cluster.keys().unwrap().keyring.issue(&expired).unwrap();
-    fs::write(rig.dir.path().join("token"), expired.expose()).unwrap();
-    // Only the first statement with the new token has the old connection.
-    sleep(Duration::from_secs(2)).await;
-    reader.fails(VERSION, REFUSED).await;
-
-    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
-    let reads = async || reader.run(VERSION).await.inspect(|n| assert_eq!(n, "2")).is_ok();
-    eventually("the renewed token was taken up", reads).await;
-}
-
-#[tokio::test]
 async fn a_write_with_a_read_token_is_refused_and_not_retried_although_its_snapshot_is_behind() {
     let (rig, shop) = start().await;
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
     writer.ok("CREATE TABLE t AS SELECT 1 AS n;").await;
-    rig.commit_early("shop").await;
+    rig.commit_unsaved("shop").await;
     // It may not have that commit saved, so each of its snapshots is behind.
     let mut behind = rig.open(&issue(&rig, "read", Scope::Read(shop), AN_HOUR)).await;
     behind.fails(".timeout 1000\nUPDATE t SET n = 0;", REFUSED).await;

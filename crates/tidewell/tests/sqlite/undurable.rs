@@ -166,15 +166,6 @@ async fn a_full_commit_that_waits_hides_no_normal_commit_below_it() {
 }
 
 #[tokio::test]
-async fn a_reader_has_a_commit_saved_that_an_earlier_version_has_confirmed_early() {
-    let (rig, mut reader) = start().await;
-    rig.commit_early("inn").await;
-    assert_eq!(reader.ok("PRAGMA user_version;").await, "2");
-    rig.wipe(SERVER).await;
-    assert_eq!(rig.open("inn").await.ok("PRAGMA user_version;").await, "2");
-}
-
-#[tokio::test]
 async fn a_transaction_that_begins_by_reading_gets_its_turn_among_writers_that_never_rest() {
     let (rig, mut deferred) = start().await;
     rig.store().set_faults(&Faults { latency_ms: 20.0, ..Faults::default() }).await.unwrap();
@@ -201,7 +192,7 @@ async fn a_transaction_that_begins_by_reading_gets_its_turn_among_writers_that_n
 #[tokio::test]
 async fn the_unsaved_commit_of_a_dead_writer_does_not_keep_deferred_transactions_busy() {
     let (rig, _first) = start().await;
-    // This is a commit under `FULL`, so readers neither see it nor have it saved.
+    // Readers neither see this commit nor have it saved.
     rig.append_stamp("inn", 300, &[300]).await;
     let transaction = format!("BEGIN; {NAMES} {} COMMIT;", admit("bo"));
     let commits = async || rig.open("inn").await.run(&transaction).await.is_ok();
@@ -258,7 +249,7 @@ async fn a_query_after_a_busy_write_does_not_need_another_writers_put() {
 #[tokio::test]
 async fn saving_a_log_whose_mark_the_server_has_forgotten_needs_no_controller() {
     let (rig, mut writer) = start().await;
-    rig.commit_early("inn").await;
+    rig.commit_unsaved("inn").await;
     let tenant = rig.tenant("inn");
     let seen = tenant.marks().await.unwrap();
     writer.ok(&format!("PRAGMA synchronous=FULL; {}", admit("cy").repeat(40))).await;

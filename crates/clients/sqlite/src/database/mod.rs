@@ -16,15 +16,13 @@ use tokio::time::{Instant, timeout};
 
 use crate::address::Address;
 use crate::failure::Failure;
-use crate::layout::{STAMP_PAGE, Stamp, last_commit};
+use crate::layout::last_commit;
 use crate::link::Link;
 use crate::past;
 use crate::pen::{Pen, random};
 use crate::process::Process;
 use crate::snapshot::{Snapshot, Witness};
 
-/// A stamp above durable may have been lost since the marks were read, and would never come.
-const STAMP_WAIT: Duration = Duration::from_secs(2);
 /// A witness may lie in a layer that only the store has. To do without it costs only the caches.
 const WITNESS_WAIT: Duration = Duration::from_secs(10);
 
@@ -46,8 +44,6 @@ pub struct Database {
     pub snapshot: Snapshot,
     /// The end of the snapshot's history, and who reported it, while there is no pen.
     seen: (Generation, Mark),
-    /// The last stamp that was read at the end of the log, with the end of its entry.
-    tip: Option<(Mark, Stamp)>,
     lock: WriteLock,
     /// When a transaction that began as a reader was last refused as a writer.
     refused_at: Option<Instant>,
@@ -82,7 +78,6 @@ impl Database {
             is_past: address.past.is_some(),
             seen: (marks.generation, marks.durable),
             pen: None,
-            tip: None,
             refused_at: None,
             is_cache_stale: false,
             in_doubt: None,
@@ -104,20 +99,7 @@ impl Database {
     async fn begin_reading(&mut self) -> Result<(), Failure> {
         let marks = self.link.tenant.marks().await?;
         let Some(marks) = self.leave_own_log(marks).await? else { return Ok(()) };
-        // The token may be replaced while the save is under way.
-        let was_reader = self.link.has_read_token();
-        let newest = match self.save_confirmed_commits(marks).await {
-            // One who may only read sees a commit when its writer or the server has saved it.
-            // Any other token is refused because it has run out, which is no reason for an old snapshot.
-            Err(error)
-                if error.code == ErrorCode::Unauthorized
-                    && (was_reader || self.link.has_read_token()) =>
-            {
-                marks
-            }
-            newest => newest?,
-        };
-        self.move_to_durable(newest).await
+        self.move_to_durable(marks).await
     }
 
     /// Returns `None` if the log ends with the pen's entries, so that the snapshot is the newest.
@@ -210,30 +192,6 @@ impl Database {
 
     async fn briefly<T>(&self, read: impl Future<Output = Result<T, Error>>) -> Option<T> {
         timeout(WITNESS_WAIT.min(self.timeout / 2), read).await.ok()?.ok()
-    }
-
-    /// The stamp of the last entry in `marks`, unless that may have been lost.
-    async fn tip_stamp(&mut self, marks: Marks) -> Option<Stamp> {
-        if self.tip.is_none_or(|(mark, _)| mark != marks.ingested) {
-            let tenant = &self.link.tenant;
-            let tip = Position { lsn: marks.ingested.lsn, generation: marks.generation };
-            let read = tenant.read_until(tip, &[STAMP_PAGE], Instant::now() + STAMP_WAIT).await;
-            // A later generation may have another entry at that position.
-            let page =
-                read.ok().filter(|_| tenant.generation() == marks.generation)?.pages.pop()?;
-            self.tip = Some((marks.ingested, Stamp::decode(&page.bytes)?));
-        }
-        self.tip.map(|(_, stamp)| stamp)
-    }
-
-    /// Marks in which the snapshot is durable, and every commit of `marks` that may have been confirmed.
-    async fn save_confirmed_commits(&mut self, marks: Marks) -> Result<Marks, Error> {
-        if last_commit(marks.ingested.lsn) <= marks.durable.lsn {
-            return Ok(marks);
-        }
-        let stamp = self.tip_stamp(marks).await;
-        let confirmed = stamp.map_or(marks.ingested.lsn, |stamp| stamp.confirmed_early);
-        self.save_through(confirmed.max(self.snapshot.lsn()), marks).await
     }
 
     /// Marks in which the log of `marks` is durable through `lsn` or to its end. If it was lost, they are

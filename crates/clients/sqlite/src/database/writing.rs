@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Database, durable};
 use crate::draft::Draft;
 use crate::failure::Failure;
-use crate::layout::{HEADER_PAGE, attachment_id};
+use crate::layout::HEADER_PAGE;
 use crate::pen::{Fate, Pen, random};
 
 /// A writer waits in the queue until one other has held the lock for this long. It is then busy, and
@@ -74,15 +74,11 @@ impl Database {
 
     /// Takes the write lock unless it is held, provided that the snapshot is still the newest.
     pub async fn lock(&mut self) -> Result<(), Failure> {
-        if self.lock.is_held() && self.pen.is_some() {
-            Ok(())
-        } else {
-            self.renew_lock().await.map(drop)
-        }
+        if self.lock.is_held() && self.pen.is_some() { Ok(()) } else { self.renew_lock().await }
     }
 
     /// Makes sure of the write lock, and that the snapshot is still the newest.
-    pub async fn renew_lock(&mut self) -> Result<Marks, Failure> {
+    pub async fn renew_lock(&mut self) -> Result<(), Failure> {
         if self.is_past {
             return Err(Failure::ReadOnly);
         }
@@ -92,9 +88,8 @@ impl Database {
                 && let Some(marks) = self.leave_own_log(marks).await?
             {
                 self.pick_up_pen(marks).await?;
-                return Ok(marks);
             }
-            Ok(marks)
+            Ok(())
         };
         let outcome = renew.await;
         if let Err(failure) = &outcome {
@@ -121,7 +116,7 @@ impl Database {
         if !draft.has_changes() {
             return Ok(false);
         }
-        self.renew_lock().await.map(|_| true)
+        self.renew_lock().await.map(|()| true)
     }
 
     pub async fn release_lock(&mut self) {
@@ -131,16 +126,7 @@ impl Database {
     /// Ends a write transaction that changed no byte. On a newer snapshot it might have changed
     /// some, so it too fails if it was overtaken.
     pub async fn commit_nothing(&mut self) -> Result<(), Failure> {
-        let marks = self.renew_lock().await?;
-        let present = attachment_id(self.link.tenant.name(), marks.generation);
-        if self.tip_stamp(marks).await.is_none_or(|stamp| stamp.attachment != present) {
-            // An earlier version may have confirmed a commit that an earlier owner then lost. Its resend
-            // would undo this transaction, so an entry takes its place. A full tenant accepts none.
-            match self.append(Draft::default()).await {
-                Err(Failure::Cluster(error)) if error.code == ErrorCode::Full => {}
-                outcome => return outcome,
-            }
-        }
+        self.renew_lock().await?;
         self.lock.release().await;
         Ok(())
     }
