@@ -44,6 +44,7 @@ and a *kept page* is a cached one.
 - [Chains of records are bounded](bounded-chains.md)
 - [When to flush](flush-policy.md)
 - [Compaction merges in tiers, and thins old images](compaction.md)
+- [New layers are audited before their commit](auditing-new-layers.md)
 - [Images are made on demand](images-on-demand.md), and [why they came late](late-images.md)
 - [Recovering from an overload](recovering-from-overload.md)
 - [The processor's cost of writing](cost-of-writing.md)

@@ -177,6 +177,13 @@ groups:
           summary: "{{ $labels.instance }} has found wrong pages in its memory"
           description: "Its hardware is faulty, or this is a bug. Others may have gone unnoticed. Drain the server, and keep its log."
 
+      - alert: TidewellOutputWasRefused
+        expr: increase(tidewell_refused_outputs_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A flush or a compaction on {{ $labels.instance }} did not account for its input"
+          description: "It was not committed. This is a bug, or the hardware is faulty. Drain the server, and keep its log."
+
       - alert: TidewellIndexesFillItsMemory
         expr: tidewell_index_memory_bytes > 0.75 * tidewell_index_limit_bytes
         for: 5m

@@ -22,6 +22,8 @@ The first fix for [the memory of small merges](small-merges-passed-the-memory-bu
 An early end is now the error `Halt::Paused`, so a merge succeeds only if it has written every page. The merge of an inline run also no
 longer gives way to the queue, whose memory it does not hold.
 
+Since then, [an audit](../auditing-new-layers.md) refuses any output that lacks a page, whatever the cause.
+
 ## The tests
 
 `a_slow_merge_of_inline_layers_loses_no_page_while_another_job_waits_for_its_turn` and

@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 pub use self::parse::check_record;
 use self::parse::{BATCH_BYTES, BATCH_RECORDS, Batches, Survey, joined, parse_batches, survey};
+use crate::audit::Tally;
 use crate::memtable::Memtable;
 use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
@@ -70,8 +71,16 @@ pub async fn append(
             wait -= Box::pin(throttle(attachment, decision, log_bytes, wait)).await?.min(wait);
         }
     }
-    let Survey { reached, need, pages, last_dropped, has_only_drops, mut only_batch, batches } =
-        survey(&attachment.context, previous, &entries).await?;
+    let Survey {
+        reached,
+        need,
+        tally,
+        pages,
+        last_dropped,
+        has_only_drops,
+        mut only_batch,
+        batches,
+    } = survey(&attachment.context, previous, &entries).await?;
     check_end(reached, end_digest, highest)?;
     check_continues(attachment, previous, ingested)?;
     if entries.is_empty() {
@@ -85,6 +94,7 @@ pub async fn append(
         has_only_drops,
         unix_ms: None,
         log_bytes,
+        tally,
     };
     if !limits_of(attachment).is_unlimited() {
         let deadline = Instant::now() + wait;
@@ -130,7 +140,7 @@ pub async fn append(
         layer.add_times(&times, attachment.context.store.unix_ms());
         drop(memory);
         let overdue = inline_image::cut_within_one_slice(attachment, &layer, long_chains);
-        let progress = finish_insert(attachment, reached, undurable);
+        let progress = finish_insert(attachment, reached, tally, undurable);
         if !overdue.is_empty() {
             drop(turn);
             Box::pin(overdue.make(attachment, &layer)).await;
@@ -146,7 +156,7 @@ pub async fn append(
         drop((entries, memory));
         inline_image::cut_in_slices(&attachment, &layer, long_chains).await;
         attachment.check_live()?;
-        Ok(finish_insert(&attachment, reached, undurable))
+        Ok(finish_insert(&attachment, reached, tally, undurable))
     });
     joined(insertion.await)?
 }
@@ -241,9 +251,15 @@ async fn insert_in_slices(
 }
 
 /// Shows readers the records that have been inserted, whose log is charged as `undurable`.
-fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge) -> Progress {
+fn finish_insert(
+    attachment: &Arc<Attachment>,
+    reached: Mark,
+    tally: Tally,
+    undurable: Charge,
+) -> Progress {
     let (mut log, log_bytes) = (attachment.writer.log.lock(), undurable.bytes());
     let stretch = log.open.as_mut().expect("a layer is not frozen during an insertion");
+    stretch.tally += tally;
     stretch.undurable[0].absorb(undurable);
     stretch.undurable[1].add(log_bytes);
     stretch.add_bookkeeping(MARK_BYTES);
@@ -301,6 +317,7 @@ fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Active
         ActiveMemtable {
             layer,
             opened_at: Instant::now(),
+            tally: Tally::default(),
             undurable: [context.undurable.charge(0), attachment.writer.undurable.charge(0)],
             bookkeeping: attachment.charge_bookkeeping(MEMTABLE_BYTES),
         }

@@ -4,8 +4,10 @@
 //! A [`Host`] holds the attached [`Tenant`]s. An append goes through [`ingest`] into an
 //! [`memtable`] layer, which [`write::flush`] makes into a stratum of layers, uploads and commits, and which
 //! [`compact`] later merges and covers with images. A [`read`] looks at one immutable [`state::view`] of
-//! all that. [`heat`] tells the next owner what to fetch first.
+//! all that. [`audit`] refuses a stratum that lacks any of its input. [`heat`] tells the next owner what to
+//! fetch first.
 
+mod audit;
 mod changed_pages;
 mod compact;
 mod gc;
@@ -25,6 +27,8 @@ mod times;
 mod usage;
 mod write;
 
+#[cfg(feature = "testing")]
+pub use audit::planted::{Loss, plant};
 pub use host::{AttachFailure, Host, Usage};
 pub use read::prefetch::{ExpectedRead, PAGES_AT_ONCE, READS_AT_ONCE};
 pub use read::{Contribution, Trace};

@@ -17,7 +17,7 @@ mod writer;
 pub use block::{Block, Version, Versions};
 pub use name::{Layer, LayerId, LayerPlace, Namespace, ObjectName, PageMask, PageRuns, index_key};
 pub use stratum::{Stratum, StratumKind, Tile, TimeRange};
-pub use table::{Chain, Footer, Table};
+pub use table::{Chain, Footer, Run, Table};
 pub use times::{LEAST_TIME_WINDOW_BYTES, TimeBlock, TimeWindow};
 pub use verify::{checksum, verify, walk, walk_times};
 pub use writer::{Finished, LayerWriter};

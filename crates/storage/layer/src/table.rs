@@ -26,7 +26,8 @@ use std::ops::{Range, RangeInclusive};
 use tidewell_types::{Cursor, Lsn, Malformed, PageNo, put_varint};
 
 use self::offsets::{Offsets, OffsetsBuilder};
-use self::runs::{Run, Runs, RunsBuilder};
+pub use self::runs::Run;
+use self::runs::{Runs, RunsBuilder};
 use crate::{LayerId, frame};
 
 const MAGIC: &[u8; 8] = b"TIDELAYR";
@@ -97,6 +98,11 @@ impl Table {
         } else {
             self.runs.block(runs.start)..self.runs.block(runs.end - 1) + 1
         }
+    }
+
+    /// The runs of `pages`, in order.
+    pub fn runs_of(&self, pages: RangeInclusive<PageNo>) -> impl Iterator<Item = Run> {
+        self.runs.of_pages(*pages.start(), *pages.end()).map(|run| self.runs.get(run))
     }
 
     /// The pages that it has versions of, in order.

@@ -3,12 +3,14 @@
 //!
 //! A read at the tip does not depend on the depth, so that limit only protects the index and cold reads.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewell_layer::StratumKind;
 
 use super::plan::{Demand, Strata, above_damage};
+use crate::audit::TableCopies;
 use crate::state::attachment::Attachment;
 use crate::state::depth_limits::{SLOWING_DEPTH, STOPPING_DEPTH};
 
@@ -87,11 +89,19 @@ pub struct JobProgress<'a> {
     /// By how much its commit will lower the depth.
     deltas: usize,
     read_bytes: AtomicU64,
+    /// Of the layers that it has opened, and not yet audited.
+    pub table_copies: Arc<TableCopies>,
 }
 
 impl<'a> JobProgress<'a> {
     pub fn new(attachment: &'a Attachment, input_bytes: u64, deltas: usize) -> Self {
-        JobProgress { attachment, input_bytes, deltas, read_bytes: 0.into() }
+        JobProgress {
+            attachment,
+            input_bytes,
+            deltas,
+            read_bytes: 0.into(),
+            table_copies: Arc::default(),
+        }
     }
 
     pub fn note_read(&self, bytes: u64) {

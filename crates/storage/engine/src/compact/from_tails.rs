@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use super::image::{ImageWriter, PageImage, spans_of};
 use super::plan::BYTES_PER_READ;
 use super::scan::{Scan, ScanInput};
-use super::turn::{Turn, Unreadable};
+use super::turn::{Halt, Turn, Unreadable};
 use crate::memtable::Memtable;
 use crate::shared::context::Context;
 use crate::state::view::View;
@@ -99,7 +99,7 @@ impl FromTails<'_> {
         &self,
         writer: &mut ImageWriter<'_, '_>,
         from: PageNo,
-    ) -> Result<Option<PageNo>, Unreadable> {
+    ) -> Result<Option<PageNo>, Halt> {
         for (whole, old_layer) in spans_of(self.old).into_iter().filter(|it| *it.0.end() >= from) {
             let first = from.max(*whole.start());
             let span = first..=*whole.end();
@@ -128,7 +128,7 @@ impl FromTails<'_> {
         writer: &mut ImageWriter<'_, '_>,
         span: RangeInclusive<PageNo>,
         old_layer: Option<&Arc<Layer>>,
-    ) -> Result<Option<PageNo>, Unreadable> {
+    ) -> Result<Option<PageNo>, Halt> {
         let turn = self.turn;
         let redo = &*turn.attachment.context.redo;
         let (old_pages, mut scan) = self.open_old(old_layer, &span).await?;
@@ -171,7 +171,8 @@ impl FromTails<'_> {
                 image = Box::pin(self.read(page, self.tails.end())).await?;
             }
             turn.note_read(bytes_per_page);
-            writer.add(page, image).await;
+            let taken = image.taken_above_base();
+            writer.add(page, image, taken).await?;
         }
         Ok(None)
     }
@@ -198,6 +199,7 @@ impl FromTails<'_> {
         let table =
             turn.load(layer, || turn.attachment.context.cache.table_for_scan(layer)).await?;
         let pages = Vec::from_iter(table.pages().filter(|page| span.contains(page)));
+        turn.table_copies.offer(layer, &table);
         drop(table);
         let missing =
             self.estimate_missing(pages.iter().copied(), |anchor| anchor == self.start()).await;

@@ -13,9 +13,9 @@ use tokio::sync::Semaphore;
 use super::from_tails::{CONCURRENT_READS, FromTails};
 use super::readahead::Readahead;
 use super::scan::{Scan, ScanInput, layers_from};
-use super::turn::{Turn, Unreadable};
+use super::turn::{Halt, Turn, Unreadable};
+use crate::audit::{Claim, Taken, planted};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
-use crate::state::attachment::Attachment;
 use crate::tails::Tails;
 use crate::write::run_writer::RunWriter;
 
@@ -33,10 +33,10 @@ pub async fn write_images(
     deltas: &[Stratum],
     tails: Option<&Tails>,
     from: PageNo,
-) -> Result<Option<PageNo>, Unreadable> {
+) -> Result<Option<PageNo>, Halt> {
     let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
-    let mut writer = ImageWriter { output, attachment: turn.attachment, lsn, work: 0 };
+    let mut writer = ImageWriter { output, turn, lsn, work: 0 };
     let bases = turn.attachment.reader.view.load().page_cache.clone();
     if let Some((tails, bases)) = tails.zip(bases) {
         let reads = Semaphore::new(CONCURRENT_READS);
@@ -88,7 +88,8 @@ pub async fn write_images(
                     image.apply(redo, version).map_err(|why| Unreadable::corrupt(layer, why))?;
                 }
             }
-            writer.add(page, image).await;
+            let taken = Taken::All { versions: image.versions };
+            writer.add(page, image, taken).await?;
         }
     }
     Ok(None)
@@ -103,13 +104,18 @@ pub struct PageImage {
     packed: Vec<u8>,
     /// The page, if records have followed that base.
     contents: Option<Box<Page>>,
-    records: usize,
+    /// How many versions have been applied.
+    versions: u64,
+    /// The position of the last base, and how many records have followed it.
+    base_at: Lsn,
+    records: u32,
 }
 
 impl From<CachedBase<'_>> for PageImage {
     fn from(base: CachedBase) -> PageImage {
         PageImage {
             changed_at: base.changed_at,
+            base_at: base.changed_at,
             packed: base.packed.to_vec(),
             ..PageImage::default()
         }
@@ -118,8 +124,15 @@ impl From<CachedBase<'_>> for PageImage {
 
 impl PageImage {
     pub fn apply(&mut self, redo: &dyn Redo, version: Version) -> Result<(), Malformed> {
+        if planted::loses_record(version.page, version.lsn) {
+            return Ok(());
+        }
         self.changed_at = version.lsn;
-        self.records += 1;
+        self.versions += 1;
+        (self.base_at, self.records) = match version.record.is_base(redo) {
+            true => (version.lsn, 0),
+            false => (self.base_at, self.records.saturating_add(1)),
+        };
         match (version.record, &mut self.contents) {
             (Record::PackedBase(packed), _) => {
                 packed.clone_into(&mut self.packed);
@@ -135,6 +148,11 @@ impl PageImage {
                 record.apply(redo, contents)
             }
         }
+    }
+
+    /// What it has taken, if it has left out the versions below some base.
+    pub fn taken_above_base(&self) -> Taken {
+        Taken::Above { base: self.base_at, records: self.records }
     }
 
     /// The page as a packed base, unless it is all zeros.
@@ -158,33 +176,37 @@ impl PageImage {
 /// Adds pages to the new stratum, and puts them in the place of their cached bases.
 pub struct ImageWriter<'a, 'b> {
     pub output: &'a mut RunWriter<'b>,
-    attachment: &'a Attachment,
+    turn: &'a Turn<'a>,
     lsn: Lsn,
     /// Since it last gave way, in records.
     work: usize,
 }
 
 impl ImageWriter<'_, '_> {
-    pub async fn add(&mut self, page: PageNo, image: PageImage) {
+    pub async fn add(&mut self, page: PageNo, image: PageImage, taken: Taken) -> Result<(), Halt> {
+        let context = &self.turn.attachment.context;
         // Pages may pack so well that the output alone would never end a turn.
-        self.work += PAGE_WORK + image.records;
+        self.work += PAGE_WORK + image.versions as usize;
         if self.work >= RECORDS_PER_SLICE {
             self.work = 0;
-            self.attachment.context.give_way().await;
+            context.give_way().await;
         }
+        self.output.audit_if_due(self.turn, page).await?;
         let changed_at = image.changed_at;
-        let Some(packed) = image.into_packed(&*self.attachment.context.redo) else {
-            return;
-        };
-        self.cache(page, CachedBase { packed: &packed, changed_at, proven_through: self.lsn });
-        self.output.reach(page).await;
-        self.output.add(Version { page, lsn: self.lsn, record: Record::PackedBase(&packed) });
+        let packed = image.into_packed(&*context.redo);
+        if let Some(packed) = &packed {
+            self.cache(page, CachedBase { packed, changed_at, proven_through: self.lsn });
+            self.output.reach(page).await;
+        }
+        let claim = Claim { page, taken, newest: changed_at, is_stored: packed.is_some() };
+        self.output.add_image(claim, self.lsn, &packed.unwrap_or_default());
         self.output.drain().await;
+        Ok(())
     }
 
     /// Late reads may still need the page as it was before a change that has not been retired.
     fn cache(&self, page: PageNo, base: CachedBase) {
-        let view = self.attachment.reader.view.load();
+        let view = self.turn.attachment.reader.view.load();
         if let Some((bases, tails)) = view.page_cache.as_ref().zip(view.tails.as_ref())
             && base.changed_at <= tails.end()
         {

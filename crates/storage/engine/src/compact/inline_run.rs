@@ -23,6 +23,7 @@ use super::merge;
 use super::plan::LEAST_INPUTS;
 use super::requester::Requester;
 use super::turn::{Halt, Turn};
+use crate::audit::Audit;
 use crate::state::attachment::Attachment;
 use crate::state::view::{View, is_inline};
 use crate::write::run_writer::{Destination, RunWriter, Written};
@@ -145,8 +146,8 @@ async fn wait_until_overtaken(attachment: &Attachment, inputs: usize) {
     }
 }
 
-/// Returns when the output has been uploaded. `None` if a read or an upload has failed, or the merge
-/// needs more memory than it can have here.
+/// Returns when the output has been uploaded. `None` if a read, an upload or the audit has failed, or
+/// the merge needs more memory than it can have here.
 async fn write_merged(attachment: &Attachment, inputs: &[Stratum]) -> Option<Written> {
     let input_bytes: u64 = inputs.iter().map(Stratum::bytes).sum();
     let mut memory_bytes = 3 * input_bytes + inputs.len() as u64 * OVERHEAD_BYTES_PER_LAYER;
@@ -157,6 +158,9 @@ async fn write_merged(attachment: &Attachment, inputs: &[Stratum]) -> Option<Wri
         attachment.wake.sweeper.notify_one();
         memory_bytes = share_bytes.min(4 * memory_bytes);
         written = write_within(attachment, inputs, memory_bytes).await;
+    }
+    if let Err(Halt::Unaccounted(why)) = &written {
+        why.report(attachment, "inline merge");
     }
     written.ok().filter(|written| written.uploaded.iter().all(Result::is_ok))
 }
@@ -171,11 +175,13 @@ async fn write_within(
     let view = View::of_saved(attachment.reader.view.load().index.clone());
     let progress = JobProgress::new(attachment, input_bytes, 0);
     let turn = Turn::begin(attachment, Requester::InlineRun, memory_bytes, &progress);
-    let mut output = RunWriter::new(attachment, Destination::DiskAndStore, input_bytes);
+    let audit = Audit::of_strata(inputs);
+    let mut output = RunWriter::new(attachment, Destination::DiskAndStore, input_bytes, audit);
     output.hold_at_most(turn.buffers.output_bytes, turn.buffers.uploads);
     let deltas = Vec::from_iter(inputs);
     merge::write_merged(&turn, &mut output, &view, &deltas, PageNo(0)).await?;
-    Ok(output.finish(inputs[0].start(), inputs[inputs.len() - 1].end()).await)
+    output.audit_below(&turn, None).await?;
+    Ok(output.finish(inputs[0].start(), inputs[inputs.len() - 1].end()).await?)
 }
 
 #[cfg(test)]

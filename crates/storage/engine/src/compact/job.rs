@@ -25,6 +25,7 @@ use super::requester::Requester;
 use super::scheduler::JobPermit;
 use super::turn::{Halt, REVIEW_PERIOD, Turn, Unreadable};
 use super::{RETRY_AFTER, image, merge, refusal};
+use crate::audit::{Audit, Unaccounted};
 use crate::shared::context::LATE_WEIGHT;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
@@ -149,7 +150,12 @@ pub async fn run<'a>(
         plan,
         view,
         progress: &progress,
-        output: RunWriter::new(attachment, destination, expected_bytes),
+        output: RunWriter::new(
+            attachment,
+            destination,
+            expected_bytes,
+            Audit::of_strata(plan.inputs()),
+        ),
         wanted_bytes: Buffers::wanted_bytes(plan.input_bytes()),
         next_page: PageNo(0),
         began: Instant::now(),
@@ -163,6 +169,9 @@ pub async fn run<'a>(
     let failure = match select(pin!(job.write()), superseded).await {
         Either::Left((Ok(()), _)) => None,
         Either::Left((Err(Halt::Unreadable(failure)), _)) => Some(failure),
+        Either::Left((Err(Halt::Unaccounted(why)), _)) => {
+            return Err(refuse(attachment, plan, &why));
+        }
         _ => {
             attachment.wake.sweeper.notify_one();
             return Ok(());
@@ -170,9 +179,24 @@ pub async fn run<'a>(
     };
     let Some(failure) = failure else {
         let written = Box::pin(job.output.finish(start, last.end())).await;
+        let written = written.map_err(|why| refuse(attachment, plan, &why))?;
         return Box::pin(commit(attachment, plan, Some(written), is_past)).await;
     };
     Err(Box::pin(job.give_up(failure)).await)
+}
+
+/// Notes that the output of `plan` has failed its audit. The same job would most likely fail again, so its
+/// inputs are left alone for a while, as if they were damaged.
+fn refuse(attachment: &Attachment, plan: &Plan, why: &Unaccounted) -> Error {
+    let is_merge = matches!(plan, Plan::Merge(_));
+    why.report(attachment, if is_merge { "merge" } else { "images" });
+    attachment.wake.sweeper.notify_one();
+    plan.inputs().last().inspect(|top| attachment.damage.note(top, attachment.context.jitter()));
+    if !is_merge {
+        // The job has put its pages into the cache, and may have been misled by what was there.
+        attachment.reader.view.rcu(|view| view.without_cached_pages());
+    }
+    Error::corrupt(format!("a compaction's output was refused, and nothing has changed: {why}"))
 }
 
 impl<'a> Job<'a> {
@@ -220,7 +244,7 @@ impl<'a> Job<'a> {
                 Some(Ok(()) | Err(Halt::Paused(_))) => RETRY_AFTER,
                 Some(Err(Halt::Unreadable(failure))) => self.pause_after(failure)?,
                 Some(Err(Halt::Outgrown)) => continue,
-                Some(Err(halt @ Halt::TooManyRuns)) => return Err(halt),
+                Some(Err(halt @ (Halt::TooManyRuns | Halt::Unaccounted(_)))) => return Err(halt),
                 None => {
                     let tenant = &self.attachment.namespace.tenant;
                     tracing::warn!(%tenant, "a compaction has stalled, and gives way to others");
@@ -258,9 +282,14 @@ impl<'a> Job<'a> {
             if matches!(outcome, Err(Halt::Outgrown)) || turn.is_outgrown_by(output) {
                 self.wanted_bytes = FULL_JOB_BYTES;
             }
-            if matches!(outcome, Ok(()) | Err(Halt::Paused(_))) {
-                output.upload_all().await;
-            }
+            let next = match outcome {
+                Ok(()) => None,
+                Err(Halt::Paused(next)) => Some(next),
+                Err(_) => return outcome,
+            };
+            output.audit_below(turn, next).await?;
+            turn.table_copies.keep_from(None);
+            output.upload_all().await;
             outcome
         });
         tokio::select! {

@@ -13,13 +13,14 @@ use super::beneath::Beneath;
 use super::page_history::{self, MAX_PAGE_HISTORY_BYTES, MAX_PAGE_RUNS};
 use super::scan::{Scan, layers_from};
 use super::turn::{Halt, Turn, Unreadable};
+use crate::audit::Origin;
 use crate::memtable::LONG_CHAIN;
 use crate::state::view::View;
 use crate::times::TimeList;
 use crate::write::run_writer::RunWriter;
 
 /// A little longer than ingest allows, so that a chain is not cut just before its next base.
-const MAX_CHAIN: u32 = LONG_CHAIN as u32 + 8;
+pub const MAX_CHAIN: u32 = LONG_CHAIN as u32 + 8;
 /// How many inputs load the start of their time list at once.
 const CONCURRENT_TIME_LISTS: usize = 16;
 
@@ -46,6 +47,7 @@ pub async fn write_merged(
         if page > from && turn.ends_before(output, page) {
             return Err(Halt::Paused(page));
         }
+        output.audit_if_due(turn, page).await?;
         output.reach(page).await;
         turn.note_page();
         merge_page(turn, deltas, &mut beneath, page, &mut scan, output).await?;
@@ -115,7 +117,7 @@ async fn merge_page(
             if may_cut {
                 let base = redo.base_of(&contents);
                 let record = Record::Plain(&base);
-                output.add(Version { page, lsn, record });
+                output.add(Version { page, lsn, record }, Origin::Cut);
                 (chain, below) = (chain.cleared(), None);
                 chain.push(record);
             }
@@ -152,7 +154,7 @@ async fn merge_page(
                 .map_err(|why| Unreadable::corrupt(layer, why))?;
             due = Some((version.lsn, contents));
         }
-        output.add(version);
+        output.add(version, Origin::Input);
         if output.is_turn_over() && turn.is_outgrown_by(output) {
             return Err(Halt::Outgrown);
         }

@@ -24,7 +24,7 @@ mod refusal;
 mod requester;
 mod scan;
 pub mod scheduler;
-mod turn;
+pub mod turn;
 pub mod uncut;
 
 use std::future::pending;
@@ -38,6 +38,7 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 
 use self::beside::Beside;
 use self::job::FirstTurn;
+pub use self::merge::MAX_CHAIN;
 pub use self::plan::{Demand, TopSizes};
 use self::plan::{Plan, plan_around, plan_thorough};
 use self::requester::Requester;

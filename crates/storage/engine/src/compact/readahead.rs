@@ -13,6 +13,7 @@ use tidewell_resources::PROCESS_MEMORY;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::turn::Turn;
+use crate::audit::TableCopies;
 
 /// A larger layer takes longer to transfer than to ask for.
 const SMALL_LAYER_BYTES: u64 = 1 << 20;
@@ -64,7 +65,8 @@ impl Readahead {
     }
 
     fn begin(&mut self, turn: &Turn<'_>, layer: &Arc<Layer>, bytes: u64) {
-        let load = load(turn.attachment.context.cache.clone(), layer.clone(), bytes);
+        let (cache, copies) = (turn.attachment.context.cache.clone(), turn.table_copies.clone());
+        let load = load(cache, copies, layer.clone(), bytes);
         self.loads.push_back(AbortOnDropHandle::new(tokio::spawn(load)));
     }
 
@@ -76,10 +78,16 @@ impl Readahead {
 }
 
 /// Loads the table, and the blocks up to the one with which they have `bytes`.
-async fn load(cache: Arc<LayerCache>, layer: Arc<Layer>, bytes: u64) -> Option<LoadedLayer> {
+async fn load(
+    cache: Arc<LayerCache>,
+    copies: Arc<TableCopies>,
+    layer: Arc<Layer>,
+    bytes: u64,
+) -> Option<LoadedLayer> {
     PROCESS_MEMORY.wait_for_room().await;
     let (table, _) = cache.table_and_times_for_scan(&layer).await.ok()?;
     layer.page_runs.learn_from(&table);
+    copies.offer(&layer, &table);
     let excerpt = TableExcerpt::new(&table, 0..table.blocks());
     let is_full = |&end: &u32| {
         let span = excerpt.span(0..end);

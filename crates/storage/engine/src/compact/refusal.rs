@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use tidewell_layer::Stratum;
 use tidewell_store::Priority;
-use tidewell_types::PageNo;
 use tokio::time::timeout;
 
 use crate::state::attachment::Attachment;
-use crate::write::run_writer::{Destination, RunWriter};
+use crate::write::run_writer::upload_empty_layer;
 
 const PROBE_LIMIT: Duration = Duration::from_secs(60);
 /// The most deltas that are written off in the hope that jobs above them can read from the disk.
@@ -37,11 +36,7 @@ fn can_go_on_from_the_disk(attachment: &Attachment) -> bool {
         && view.index.map().iter().next_back().is_some_and(is_local)
 }
 
-/// No index ever names that layer, so the next sweep removes it.
 async fn is_a_new_layer_given(attachment: &Attachment, like: &Stratum) -> bool {
-    let mut output = RunWriter::new(attachment, Destination::Store, 0);
-    output.reach(PageNo(0)).await;
-    let written = output.finish(like.start(), like.end()).await;
-    let layer = &written.stratum.tiles()[0].layer;
+    let layer = &upload_empty_layer(attachment, like.start(), like.end()).await;
     attachment.context.store.read(layer, 0..layer.bytes, Priority::Background).await.is_ok()
 }

@@ -274,6 +274,7 @@ impl<'a> Input<'a> {
     /// Opens `layer` at its first wanted block from `next` on. The excerpt takes a quarter of a window.
     fn take_excerpt(&mut self, layer: Arc<Layer>, table: &Arc<CachedIndex>, next: u32) {
         layer.page_runs.learn_from(table);
+        self.turn.table_copies.offer(&layer, table);
         let (wanted, blocks) = (table.blocks_of(self.from..=PageNo(u64::MAX)), table.blocks());
         let next = if wanted.is_empty() { blocks } else { wanted.start.max(next) };
         let most = ((self.window_bytes / 4 / OFFSET_BYTES) as u32).max(blocks / MOST_EXCERPTS + 1);

@@ -7,8 +7,8 @@
 //! A turn cannot end within a page, whose history may take minutes to read. One such turn at a time may
 //! keep another job waiting, in the scheduler's place for a slow job. Any other is cut short too.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewell_cache::Error;
@@ -21,6 +21,7 @@ use super::buffers::{Buffers, FULL_JOB_BYTES};
 use super::depth::{JobProgress, is_urgent};
 use super::requester::Requester;
 use super::scheduler::JobPermit;
+use crate::audit::{TableCopies, Unaccounted};
 use crate::state::attachment::Attachment;
 use crate::write::run_writer::RunWriter;
 
@@ -67,6 +68,13 @@ pub enum Halt {
     Outgrown,
     /// One page has too many runs for a table. The planner now knows that, and will not repeat the plan.
     TooManyRuns,
+    Unaccounted(Unaccounted),
+}
+
+impl From<Unaccounted> for Halt {
+    fn from(why: Unaccounted) -> Halt {
+        Halt::Unaccounted(why)
+    }
 }
 
 impl From<Unreadable> for Halt {
@@ -80,6 +88,8 @@ pub struct Turn<'a> {
     pub buffers: Buffers,
     /// The block that each input has decoded. It can be hundreds of times as large as the input.
     pub decoded: Meter,
+    /// They belong to the job, since a turn that fails leaves its pages for the next to audit.
+    pub table_copies: &'a Arc<TableCopies>,
     requester: Requester,
     memory_bytes: u64,
     /// `None` if its memory covers its buffers, however much it writes.
@@ -112,6 +122,7 @@ impl<'a> Turn<'a> {
             output_allowance: is_small
                 .then(|| Buffers::output_allowance(memory_bytes, job.input_bytes)),
             decoded: Meter::default(),
+            table_copies: &job.table_copies,
             requester,
             memory_bytes,
             began: Instant::now(),

@@ -13,6 +13,7 @@ use tidewell_types::{Bookmark, Change, Error, LogRecord, LogScanner, Mark, PageN
 use tokio::runtime::Handle;
 use tokio::task::{JoinError, yield_now};
 
+use crate::audit::Tally;
 use crate::memtable::{PageCounter, ParsedBatch, WriterTimes, most_bytes_for_record};
 use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
@@ -31,6 +32,8 @@ const MOST_PACKING_THREADS: usize = 4;
 pub struct Survey {
     pub reached: Mark,
     pub need: Need,
+    /// Its changes, apart from drops.
+    pub tally: Tally,
     /// About how many pages a large append changes.
     pub pages: usize,
     /// The highest page that it drops.
@@ -49,10 +52,15 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
     let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
     let (log_bytes, mut records, mut memory_bytes) = (entries.len() as u64, 0, 0);
     let (mut last_dropped, mut has_only_drops) = (None, true);
+    let mut tally = Tally::default();
     let mut check = |change: LogRecord| {
         records += 1;
         memory_bytes += most_bytes_for_record(change.record.len());
-        check_record(redo, change, &mut last_dropped).map(|is_drop| has_only_drops &= is_drop)
+        if !check_record(redo, change, &mut last_dropped)? {
+            has_only_drops = false;
+            tally.add(change.page, change.lsn);
+        }
+        Ok(())
     };
     PROCESS_MEMORY.wait_for_room().await;
     let mut counter = None;
@@ -71,6 +79,7 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
             return Ok(Survey {
                 reached: scanner.mark(),
                 need,
+                tally,
                 pages: 0,
                 last_dropped,
                 has_only_drops,
@@ -98,6 +107,7 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
     Ok(Survey {
         reached: scanner.mark(),
         need,
+        tally,
         pages,
         last_dropped,
         has_only_drops,

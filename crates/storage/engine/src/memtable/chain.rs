@@ -9,6 +9,7 @@ use tidewell_types::{Lsn, Page, PageNo, Redo};
 
 use super::segment::Segment;
 use super::{LONG_CHAIN, Memtable, Slot, VersionList};
+use crate::audit::Origin;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 
 /// A longer chain is not collected or applied in one step. There is such a chain only while its
@@ -245,16 +246,20 @@ impl Memtable {
         run.slots().collect()
     }
 
-    /// Shows `visit` each version in the newest segment of `list`, and whether that version is a base.
+    /// Shows `visit` each version in the newest segment of `list`, whether it is a base, and its origin.
     #[inline]
     pub fn visit_segment(
         &self,
         page: PageNo,
         list: VersionList,
-        mut visit: impl FnMut(Version, bool),
+        mut visit: impl FnMut(Version, bool, Origin),
     ) {
-        for slot in list.newest(self.start).into_iter().flat_map(Segment::slots) {
-            slot.with(|record| visit(Version { page, lsn: slot.lsn, record }, slot.is_base()));
+        let Some(segment) = list.newest(self.start) else { return };
+        let mut origin = if segment.begins_with_cut() { Origin::Cut } else { Origin::Input };
+        for slot in segment.slots() {
+            let (lsn, is_base) = (slot.lsn, slot.is_base());
+            slot.with(|record| visit(Version { page, lsn, record }, is_base, origin));
+            origin = Origin::Input;
         }
     }
 

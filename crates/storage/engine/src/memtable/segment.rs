@@ -43,6 +43,8 @@ const ADDRESS_MASK: u64 = (1 << ADDRESS_BITS) - WORD_BYTES as u64;
 
 /// A label is the length of a short record, or else this flag and the kind of a long one.
 const IS_LONG: u16 = 1 << 14;
+/// The flag of a long record that is a cut, and was not in the log.
+const IS_CUT: u16 = 1 << 2;
 /// The flag of a label whose position is 2³² or more above the memtable's start.
 const IS_FAR: u16 = 1 << 15;
 const ITEM_HEAD_BYTES: usize = 6;
@@ -211,6 +213,11 @@ impl<'a> Segment<'a> {
         self.long.is_some() && Kind::from_bits(self.first_item().0).is_base()
     }
 
+    #[inline]
+    pub fn begins_with_cut(self) -> bool {
+        self.long.is_some() && self.first_item().0 & IS_CUT != 0
+    }
+
     /// Its versions, oldest first.
     #[inline]
     pub fn slots(self) -> impl Iterator<Item = Slot<'a>> {
@@ -307,7 +314,7 @@ impl Tip {
         if !self.list().newest(start).is_some_and(|newest| newest.is_open_cut(lsn)) {
             let position = lsn.0 - start.0;
             self.begin_segment(arena, Some(0), item_head_bytes(position));
-            self.push_item(IS_LONG | Kind::PackedBase as u16, position, &[]);
+            self.push_item(IS_LONG | IS_CUT | Kind::PackedBase as u16, position, &[]);
         }
     }
 

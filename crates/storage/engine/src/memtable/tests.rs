@@ -88,7 +88,7 @@ fn a_reader_beside_the_writer_finds_exactly_the_chain_that_was_published() {
     for (page, history) in std::iter::from_fn(|| sorted.next_batch()).flatten() {
         let mut lsns = Vec::new();
         for list in segments_of(history).into_iter().rev() {
-            layer.visit_segment(page, list, |version, _| lsns.push(version.lsn.0));
+            layer.visit_segment(page, list, |version, _, _| lsns.push(version.lsn.0));
         }
         assert_eq!(lsns, by_page[&page]);
     }

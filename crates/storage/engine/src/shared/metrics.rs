@@ -36,6 +36,8 @@ pub struct Metrics {
     pub verified_cached_pages: Counter,
     pub wrong_cached_pages: Counter,
     pub compacted_bytes: Counter,
+    pub refused_outputs: Counter,
+    pub audit_reads: Counter,
 }
 
 impl Metrics {
@@ -96,6 +98,12 @@ impl Metrics {
                 &self.wrong_cached_pages,
             ),
             ("compacted_bytes", "Bytes of layers made by compactions", &self.compacted_bytes),
+            (
+                "refused_outputs",
+                "Flushes and compactions whose output did not account for their input",
+                &self.refused_outputs,
+            ),
+            ("audit_reads", "Reads of blocks that checks of outputs needed", &self.audit_reads),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -11,6 +11,7 @@ use tidewell_resources::Charge;
 use tidewell_types::{Error, Lsn, Mark};
 use tokio::time::Instant;
 
+use crate::audit::Tally;
 use crate::memtable::{CarryOver, Memtable};
 use crate::state::drop_run::DropRun;
 use crate::state::pending_append::{PendingAppend, QueuePlace};
@@ -31,6 +32,8 @@ pub const MARK_BYTES: u64 = 3 * size_of::<Mark>() as u64;
 pub struct ActiveMemtable {
     pub layer: Arc<Memtable>,
     pub opened_at: Instant,
+    /// What the appends to it had when they were checked, and so what its flush must write.
+    pub tally: Tally,
     /// Its bytes of log, counted as undurable for the server and for the tenant.
     pub undurable: [Charge; 2],
     /// Its bookkeeping, likewise.

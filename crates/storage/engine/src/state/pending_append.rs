@@ -13,6 +13,8 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::audit::Tally;
+
 /// An entry in parts keeps other appends out for this long after each request of its writer.
 const HOLDS_LOG_FOR: Duration = Duration::from_secs(10);
 
@@ -30,6 +32,8 @@ pub struct CheckedPart {
     /// The time that its writer has given it, which matters likewise.
     pub unix_ms: Option<u64>,
     pub log_bytes: u64,
+    /// Its changes, apart from drops.
+    pub tally: Tally,
 }
 
 /// The layers of one part, as a stratum that has no other changes.

@@ -19,6 +19,7 @@ use tidewell_resources::PROCESS_MEMORY;
 use tidewell_types::{Error, Lsn, PageNo};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::audit::{Audit, Tally, Unaccounted};
 use crate::compact::uncut;
 use crate::memtable::Memtable;
 use crate::state::attachment::Attachment;
@@ -181,14 +182,18 @@ async fn flush(
     stretch: ActiveMemtable,
     end: Lsn,
 ) -> Result<(), Error> {
-    let (ActiveMemtable { layer, undurable, mut bookkeeping, .. }, context) =
+    let (ActiveMemtable { layer, tally, undurable, mut bookkeeping, .. }, context) =
         (stretch, &attachment.context);
     let cuts = Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)));
     // A cut that is made from here on may come too late for the stratum.
     let is_uncut = cuts.await.is_err();
     let Written { stratum, waiting, copies, .. } = {
         let _turn = context.flush_turns.acquire().await;
-        Box::pin(write(&attachment, &layer, end)).await
+        Box::pin(write(&attachment, &layer, tally, end)).await.map_err(|why| {
+            // The memtable may be what is wrong, and the writer still has its log.
+            why.report(&attachment, "flush");
+            attachment.abandon(&why)
+        })?
     };
     let further_layers = waiting.len().saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
@@ -244,11 +249,17 @@ async fn queue_for_commit(
     Ok(())
 }
 
-async fn write(attachment: &Attachment, layer: &Arc<Memtable>, end: Lsn) -> Written {
+async fn write(
+    attachment: &Attachment,
+    layer: &Arc<Memtable>,
+    expected: Tally,
+    end: Lsn,
+) -> Result<Written, Unaccounted> {
     PROCESS_MEMORY.wait_for_room().await;
     let mut memory = FlushMemory::new(&attachment.context, layer);
     let mut sorted = layer.pages().await;
-    let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
+    let audit = Audit::of_log(expected);
+    let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes(), audit);
     attachment.reader.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;
     for runs in layer.times() {
@@ -267,7 +278,9 @@ async fn write(attachment: &Attachment, layer: &Arc<Memtable>, end: Lsn) -> Writ
                     later.prefetch();
                     next.prefetch_long();
                 }
-                output.add_from(layer, page, segment);
+                layer.visit_segment(page, segment, |version, is_base, origin| {
+                    output.add_known(version, is_base, origin);
+                });
                 if output.is_turn_over() {
                     memory.wait_for_room().await;
                     output.drain().await;

@@ -1,6 +1,7 @@
 //! Writes a stratum: versions go in, in order, and layers of about the target size come out.
 //!
-//! It holds one extent and one table in memory, however large the stratum.
+//! It holds one extent and one table in memory, however large the stratum. Everything that it writes
+//! passes its [`Audit`], and it gives no stratum that fails that.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,11 +12,12 @@ use tidewell_cache::{EXTENT_BYTES, Provisional, Staged, Staging};
 use tidewell_index::{Upload, UploadError, Uploaded};
 use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, TimeRange, Version};
 use tidewell_resources::{Charge, PROCESS_MEMORY};
-use tidewell_types::{Lsn, PageNo, TimeRun};
+use tidewell_types::{Lsn, PageNo, Record, TimeRun};
 use tokio::task::coop::unconstrained;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::memtable::{Memtable, VersionList};
+use crate::audit::{Audit, Claim, Origin, Tally, Unaccounted, planted};
+use crate::compact::turn::{Halt, Turn};
 use crate::state::attachment::Attachment;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
@@ -65,6 +67,7 @@ impl Current {
 
 pub struct RunWriter<'a> {
     attachment: &'a Attachment,
+    audit: Box<Audit<'a>>,
     destination: Destination,
     layer_bytes: u64,
     expected_bytes: u64,
@@ -93,9 +96,15 @@ pub struct RunWriter<'a> {
 }
 
 impl<'a> RunWriter<'a> {
-    pub fn new(attachment: &'a Attachment, destination: Destination, expected_bytes: u64) -> Self {
+    pub fn new(
+        attachment: &'a Attachment,
+        destination: Destination,
+        expected_bytes: u64,
+        audit: Audit<'a>,
+    ) -> Self {
         RunWriter {
             attachment,
+            audit: Box::new(audit),
             destination,
             layer_bytes: attachment.layer_bytes(),
             expected_bytes,
@@ -140,6 +149,7 @@ impl<'a> RunWriter<'a> {
         }
         self.current.get_or_insert_with(|| {
             self.begun.push(page);
+            self.audit.note_tile(page);
             let Attachment { context, namespace, .. } = self.attachment;
             let object = self.attachment.writer.names.next();
             let pinned = self.destination == Destination::Pinned;
@@ -173,8 +183,44 @@ impl<'a> RunWriter<'a> {
     }
 
     /// Adds a version of the page that was reached last. [`RunWriter::drain`] should follow soon.
-    pub fn add(&mut self, version: Version) {
-        let is_base = version.record.is_base(&*self.attachment.context.redo);
+    pub fn add(&mut self, version: Version, origin: Origin) {
+        self.add_known(version, version.record.is_base(&*self.attachment.context.redo), origin);
+    }
+
+    /// The same, for a caller that knows whether the version is a base.
+    #[inline]
+    pub fn add_known(&mut self, version: Version, is_base: bool, origin: Origin) {
+        let Version { page, lsn, .. } = version;
+        if planted::loses_page(page) || planted::loses_record(page, lsn) {
+            return;
+        }
+        self.audit.note_version(page, lsn, origin);
+        self.write(version, is_base);
+    }
+
+    /// Adds a page as of `lsn`, which has been reached if it [is stored](Claim::is_stored).
+    pub fn add_image(&mut self, claim: Claim, lsn: Lsn, packed: &[u8]) {
+        if planted::loses_page(claim.page) {
+            return;
+        }
+        self.audit.note_image(claim, lsn);
+        if claim.is_stored {
+            self.write(Version { page: claim.page, lsn, record: Record::PackedBase(packed) }, true);
+        }
+    }
+
+    /// A job that reads strata calls this before each page, to bound the memory of its audit.
+    pub async fn audit_if_due(&mut self, turn: &Turn<'_>, next: PageNo) -> Result<(), Halt> {
+        if self.audit.is_due() { self.audit_below(turn, Some(next)).await } else { Ok(()) }
+    }
+
+    /// Compares the pages below `next` with the input strata. Such a job must end with `None`, for all.
+    pub async fn audit_below(&mut self, turn: &Turn<'_>, next: Option<PageNo>) -> Result<(), Halt> {
+        Box::pin(self.audit.compare_below(turn, &self.tiles, next)).await
+    }
+
+    #[inline]
+    fn write(&mut self, version: Version, is_base: bool) {
         self.current.as_mut().expect("its page was reached").writer.add(version, is_base);
         self.bytes_this_turn += version.record.stored().len();
     }
@@ -185,15 +231,6 @@ impl<'a> RunWriter<'a> {
         let Some(cut) = cut else { return false };
         self.cuts.get_or_insert_with(|| cut.meter().charge(0)).absorb(cut);
         true
-    }
-
-    /// Adds the newest segment of `list`, which has versions of that page in a memtable.
-    pub fn add_from(&mut self, memtable: &Memtable, page: PageNo, list: VersionList) {
-        let writer = &mut self.current.as_mut().expect("its page was reached").writer;
-        memtable.visit_segment(page, list, |version, is_base| {
-            writer.add(version, is_base);
-            self.bytes_this_turn += version.record.stored().len();
-        });
     }
 
     /// Whether [`RunWriter::drain`] has anything to do.
@@ -229,6 +266,7 @@ impl<'a> RunWriter<'a> {
     /// Covers the pages from `first_page` on with a layer that exists already.
     pub async fn share(&mut self, first_page: PageNo, layer: &Arc<Layer>) {
         self.end_layer().await;
+        self.audit.note_tile(first_page);
         self.tiles.push(Tile { first_page, layer: layer.clone() });
     }
 
@@ -273,23 +311,25 @@ impl<'a> RunWriter<'a> {
     /// After [`RunWriter::stop`], forgets the layers from `page` on, so that they can be written again.
     pub fn rewind(&mut self, page: PageNo) {
         let kept = self.begun.partition_point(|&first_page| first_page < page);
+        self.audit.rewind(page);
         self.begun.truncate(kept);
         self.uploaded.truncate(kept);
         self.copies.truncate(kept);
         self.tiles.retain(|tile| tile.first_page < page);
     }
 
-    pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
+    pub async fn finish(mut self, start: Lsn, end: Lsn) -> Result<Written, Unaccounted> {
         self.upload_all().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
+        self.audit.finish(&stratum, &self.begun)?;
         let stratum = stratum.with_times(self.times).with_dropped_pages(self.dropped_pages);
-        Written {
+        Ok(Written {
             stratum,
             uploaded: self.uploaded,
             waiting: self.waiting,
             copies: self.copies,
             cuts: self.cuts,
-        }
+        })
     }
 
     async fn end_layer(&mut self) {
@@ -342,4 +382,13 @@ impl<'a> RunWriter<'a> {
             });
         }
     }
+}
+
+/// Tries the store with a layer that no index will name, and that the next sweep removes.
+pub async fn upload_empty_layer(attachment: &Attachment, start: Lsn, end: Lsn) -> Arc<Layer> {
+    let audit = Audit::of_log(Tally::default());
+    let mut output = RunWriter::new(attachment, Destination::Store, 0, audit);
+    output.reach(PageNo(0)).await;
+    let written = output.finish(start, end).await.expect("it has no input");
+    written.stratum.tiles()[0].layer.clone()
 }

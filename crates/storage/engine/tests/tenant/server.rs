@@ -70,6 +70,8 @@ pub struct Setup {
     pub faults: Faults,
     /// Whether compactions start without being asked for.
     pub compacts: bool,
+    /// Otherwise the test fails if the audit has refused the output of any job.
+    pub may_refuse_outputs: bool,
     /// Stands between the cache and its directory.
     pub wrap_files: fn(Arc<dyn FileSystem>) -> Arc<dyn FileSystem>,
 }
@@ -91,6 +93,7 @@ impl Setup {
             part_bytes: 8 << 20,
             faults: Faults::default(),
             compacts: true,
+            may_refuse_outputs: false,
             wrap_files: |files| files,
         }
     }
@@ -372,5 +375,8 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         self.crash();
+        if !self.setup.may_refuse_outputs && !std::thread::panicking() {
+            assert_eq!(self.metric("refused_outputs_total"), 0, "a sound job was refused");
+        }
     }
 }

@@ -72,6 +72,7 @@ fn reads_merges_and_images_stop_at_the_end_of_a_stratum() {
             }
             checked.check_history().await;
             checked.compact().await;
+            assert!(server.metric("audit_reads_total") > 0, "no table shows where a run ends");
             server.wipe();
             checked.reattach(&server).await;
             checked.check_history().await;

@@ -24,9 +24,13 @@ const HEADER_WORDS: usize = 4;
 /// Consecutive versions of one page in one block.
 #[derive(Clone, Copy, Debug)]
 pub struct Run {
+    /// The page.
     pub page: PageNo,
+    /// The position of its first version.
     pub first_lsn: Lsn,
+    /// How many versions it has.
     pub records: u16,
+    /// Whether the first of them is a base. No other is.
     pub is_base: bool,
     /// Whether it is the first run of its block.
     pub opens_block: bool,
@@ -109,6 +113,18 @@ impl Runs {
 
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.directory) + size_of_val(&*self.words)
+    }
+
+    #[inline]
+    pub fn get(&self, run: usize) -> Run {
+        let (group, at) = (self.group(run / GROUP_SIZE), run % GROUP_SIZE);
+        Run {
+            page: group.page(at),
+            first_lsn: group.first_lsn(at),
+            records: group.records(at..at + 1) as u16,
+            is_base: group.words[1] >> at & 1 == 1,
+            opens_block: group.words[2] >> at & 1 == 1,
+        }
     }
 
     pub fn page(&self, run: usize) -> PageNo {

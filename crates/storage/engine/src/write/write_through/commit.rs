@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::abandoned::remove_uploads;
+use super::upload::refuse;
+use crate::audit::Tally;
 use crate::compact::uncut;
 use crate::state::attachment::Attachment;
 use crate::state::log::Log;
@@ -34,6 +36,12 @@ pub async fn collect_and_commit(
 ) -> Result<(), Error> {
     let ready = async {
         let (whole, uploaded) = collect(&attachment, uploads).await?;
+        let taken: Tally = {
+            let log = attachment.writer.log.lock();
+            let own = log.written_through.as_ref().filter(|_| !ended.is_cancelled())?;
+            own.parts.iter().map(|part| part.tally).sum()
+        };
+        taken.compare(whole.tally).map_err(|why| refuse(&attachment, &why)).ok()?;
         while !attachment.reader.view.load().recent.is_empty() {
             sleep(POLL).await;
         }
@@ -47,7 +55,7 @@ pub async fn collect_and_commit(
         log.written_through.take_if(|own| !ended.is_cancelled() && own.committing().is_none());
         log.written_through.as_ref().map(|own| own.received_ms)
     };
-    let Some((Whole { last, log_bytes }, all)) = ready.filter(|_| !ended.is_cancelled()) else {
+    let Some((Whole { last, log_bytes, .. }, all)) = ready.filter(|_| !ended.is_cancelled()) else {
         Box::pin(remove_uploads(&attachment)).await;
         return Ok(());
     };
@@ -82,6 +90,8 @@ pub async fn collect_and_commit(
 struct Whole {
     last: CheckedPart,
     log_bytes: u64,
+    /// The changes in the layers that have been joined.
+    tally: Tally,
 }
 
 /// Gives `None` if an upload is given up, or the writer falls silent.
@@ -92,7 +102,7 @@ async fn collect(
     let (mut last, upload) = uploads.recv().await?;
     let mut all = upload.await.ok()??;
     let (mut tiles, mut log_bytes) = (all.stratum.tiles().to_vec(), last.log_bytes);
-    let mut dropped_pages = all.stratum.dropped_pages();
+    let (mut dropped_pages, mut tally) = (all.stratum.dropped_pages(), last.tally);
     while !last.part.is_last {
         let (part, upload) = tokio::select! {
             biased;
@@ -105,6 +115,7 @@ async fn collect(
             first_page: tile.first_page.max(part.pages[0]),
             layer: tile.layer.clone(),
         }));
+        tally += part.tally;
         dropped_pages += stratum.dropped_pages();
         all.index_memory.absorb(index_memory);
         all.uploaded.extend(uploaded);
@@ -113,7 +124,7 @@ async fn collect(
     }
     all.stratum = all.stratum.with_tiles(tiles).expect("parts ascend by page");
     all.stratum = all.stratum.with_dropped_pages(dropped_pages);
-    Some((Whole { last, log_bytes }, all))
+    Some((Whole { last, log_bytes, tally }, all))
 }
 
 /// How long the writer may take to send another part of that size.

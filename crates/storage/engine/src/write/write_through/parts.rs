@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::sorted_log::BYTES_PER_SLICE;
 use super::{Offer, offer};
+use crate::audit::Tally;
 use crate::ingest::{check_end, check_record, hold};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::pending_append::CheckedPart;
@@ -70,8 +71,12 @@ async fn check(
     let (mut position, mut pages) = (None, [PageNo(u64::MAX), PageNo(0)]);
     let (mut turn_records, mut turn_bytes) = (0, 0);
     let (mut last_dropped, mut has_only_drops) = (None, true);
+    let mut tally = Tally::default();
     while let Some(change @ LogRecord { lsn, page, record }) = scanner.try_next()? {
-        has_only_drops &= check_record(redo, change, &mut last_dropped)?;
+        if !check_record(redo, change, &mut last_dropped)? {
+            has_only_drops = false;
+            tally.add(page, lsn);
+        }
         if *position.get_or_insert(lsn) != lsn {
             position = None;
             break;
@@ -87,5 +92,5 @@ async fn check(
     pages[1] = pages[1].max(last_dropped.unwrap_or(PageNo(0)));
     let (end, unix_ms) = (scanner.mark(), scanner.unix_ms());
     let log_bytes = entry.len() as u64;
-    Ok(CheckedPart { part, end, pages, last_dropped, has_only_drops, unix_ms, log_bytes })
+    Ok(CheckedPart { part, end, pages, last_dropped, has_only_drops, unix_ms, log_bytes, tally })
 }

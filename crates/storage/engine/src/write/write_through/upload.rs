@@ -16,11 +16,12 @@ use tokio::time::{Instant, sleep};
 use super::drops::Expansion;
 use super::sorted_log::{BYTES_PER_SLICE, SortedLog};
 use super::stored_pages::StoredPages;
+use crate::audit::{Audit, Origin, Unaccounted};
 use crate::memtable::LONG_CHAIN;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
 use crate::state::pending_append::{CheckedPart, UploadedPart};
-use crate::write::run_writer::{Destination, RunWriter, Written};
+use crate::write::run_writer::{Destination, RunWriter, Written, upload_empty_layer};
 
 /// An upload that has made no progress for this long is given up, if another tenant waits for its memory.
 const STALLED_AFTER: Duration = Duration::from_secs(60);
@@ -66,7 +67,11 @@ pub async fn upload(
             )
             .await
             {
-                Ok(written) => written,
+                Ok((Ok(written), has_long_chain)) => (written, has_long_chain),
+                Ok((Err(why), _)) => {
+                    refuse(&attachment, &why);
+                    return None;
+                }
                 Err(error) => {
                     _ = failure.set(attachment.explain(error).await);
                     return None;
@@ -113,6 +118,12 @@ pub async fn upload(
     }
 }
 
+/// Ends the attachment, as after a flush that is refused. All the log before the append is durable.
+pub fn refuse(attachment: &Attachment, why: &Unaccounted) {
+    why.report(attachment, "write-through");
+    attachment.abandon(why);
+}
+
 /// Keeps the tenant out of the queue for memory until the store has taken an empty layer of it, which
 /// a sweep removes. A writer that insists would otherwise be in the way for a minute at every turn.
 fn stand_aside(attachment: &Arc<Attachment>, start: Lsn, end: Lsn) {
@@ -120,9 +131,7 @@ fn stand_aside(attachment: &Arc<Attachment>, start: Lsn, end: Lsn) {
         return;
     }
     drop(attachment.spawn(|attachment| async move {
-        let mut output = RunWriter::new(&attachment, Destination::Store, 0);
-        output.reach(PageNo(0)).await;
-        output.finish(start, end).await;
+        upload_empty_layer(&attachment, start, end).await;
         attachment.writer.log.lock().has_stalled_upload = false;
         attachment.wake.sweeper.notify_one();
         Ok(())
@@ -138,10 +147,11 @@ async fn write(
     part: &CheckedPart,
     layers: &AtomicUsize,
     has_advanced: &AtomicBool,
-) -> Result<(Written, bool), tidewell_cache::Error> {
+) -> Result<(Result<Written, Unaccounted>, bool), tidewell_cache::Error> {
     let (context, mut packed) = (&attachment.context, Vec::new());
+    let audit = Audit::of_log(part.tally);
     let mut output =
-        RunWriter::new(attachment, Destination::Store, part.log_bytes).for_part(layers);
+        RunWriter::new(attachment, Destination::Store, part.log_bytes, audit).for_part(layers);
     output.reach(PageNo(0)).await;
     // A stratum's times are in its first layer.
     for runs in sorted.times().take_while(|_| part.part.number == 0) {
@@ -179,7 +189,8 @@ async fn write(
         } else {
             Record::Plain(record)
         };
-        output.add(Version { page, lsn, record });
+        let origin = if is_dropped { Origin::Drop } else { Origin::Input };
+        output.add(Version { page, lsn, record }, origin);
         output.drain().await;
     }
     Ok((output.finish(start, part.end.lsn).await, has_long_chain))
