@@ -44,6 +44,7 @@ and a *kept page* is a cached one.
 - [Chains of records are bounded](bounded-chains.md)
 - [When to flush](flush-policy.md)
 - [Compaction merges in tiers, and thins old images](compaction.md)
+- [New layers are audited before their commit](auditing-new-layers.md)
 - [Images are made on demand](images-on-demand.md), and [why they came late](late-images.md)
 - [Recovering from an overload](recovering-from-overload.md)
 - [The processor's cost of writing](cost-of-writing.md)
@@ -107,6 +108,10 @@ and a *kept page* is a cached one.
   [a refusal means that nothing changed](refusals.md)
 - [A list says when it is incomplete](incomplete-lists.md)
 - [Zones, sizes and 100 servers](zones-and-scale.md)
+
+## PostgreSQL
+
+- [Unmodified PostgreSQL runs on a file system in a tenant](postgres.md)
 
 ## SQLite
 

@@ -101,7 +101,19 @@ impl PageTable {
         page: PageNo,
         from: Cursor,
         through: Lsn,
-        visit: impl FnMut(Version),
+        mut visit: impl FnMut(Version),
+    ) -> Result<Walk, Damaged> {
+        self.walk_and_count(page, from, through, 0.0, |version, _| visit(version))
+    }
+
+    /// The same, but it also tells `visit` whether a version is a materialized page, which the WAL lacks.
+    #[inline]
+    pub fn walk_log(
+        &self,
+        page: PageNo,
+        from: Cursor,
+        through: Lsn,
+        visit: impl FnMut(Version, bool),
     ) -> Result<Walk, Damaged> {
         self.walk_and_count(page, from, through, 0.0, visit)
     }
@@ -112,9 +124,9 @@ impl PageTable {
         &self,
         page: PageNo,
         lsn: Lsn,
-        visit: impl FnMut(Version),
+        mut visit: impl FnMut(Version),
     ) -> Result<Walk, Damaged> {
-        self.walk_and_count(page, Cursor::Base, lsn, 1.0, visit)
+        self.walk_and_count(page, Cursor::Base, lsn, 1.0, |version, _| visit(version))
     }
 
     #[inline]
@@ -124,7 +136,7 @@ impl PageTable {
         from: Cursor,
         through: Lsn,
         reads: f32,
-        visit: impl FnMut(Version),
+        visit: impl FnMut(Version, bool),
     ) -> Result<Walk, Damaged> {
         let mut leaves = self.lock(page);
         let Some(entry) = entry_in(&mut leaves, &self.owner, page) else {

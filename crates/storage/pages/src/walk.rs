@@ -64,14 +64,14 @@ impl Entry {
         span.base_for(from).is_none().then_some(span.start)
     }
 
-    /// One step of [`PageTable::walk`](crate::PageTable::walk).
+    /// One step of [`PageTable::walk_log`](crate::PageTable::walk_log).
     #[inline]
     pub fn walk(
         &self,
         page: PageNo,
         from: Cursor,
         through: Lsn,
-        mut visit: impl FnMut(Version),
+        mut visit: impl FnMut(Version, bool),
     ) -> Result<Walk, Damaged> {
         if matches!(from, Cursor::After(lsn) if lsn >= through.min(self.changed_at)) {
             return Ok(Walk::Done);
@@ -105,17 +105,14 @@ impl Entry {
             };
             if is_base_wanted {
                 let Some(base) = span.base_for(from) else { return Ok(Walk::Lacks(span.start)) };
-                visit(Version {
-                    page,
-                    lsn: span.start,
-                    record: Record::PackedBase(base.packed()?),
-                });
+                let (lsn, record) = (span.start, Record::PackedBase(base.packed()?));
+                visit(Version { page, lsn, record }, span.origin == Origin::Materialized);
                 shown_bytes += base.memory_bytes();
             }
             reached = span.start.max(after.unwrap_or_default());
             for (lsn, record) in span.records()?.take_while(|&(lsn, _)| lsn <= through) {
                 if is_new(lsn) {
-                    visit(Version { page, lsn, record: Record::Plain(record) });
+                    visit(Version { page, lsn, record: Record::Plain(record) }, false);
                     reached = lsn;
                 }
             }

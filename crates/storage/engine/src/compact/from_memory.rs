@@ -18,7 +18,7 @@ use super::image::{ImageWriter, PageImage, spans_of};
 use super::plan::BYTES_PER_READ;
 use super::requester::Requester;
 use super::scan::{Scan, ScanInput};
-use super::turn::{Turn, Unreadable};
+use super::turn::{Halt, Turn, Unreadable};
 use crate::read::prefetch::PAGES_AT_ONCE;
 use crate::shared::context::Context;
 
@@ -100,7 +100,7 @@ impl<'a> FromMemory<'a> {
         &self,
         writer: &mut ImageWriter<'_, '_>,
         from: PageNo,
-    ) -> Result<Stopped, Unreadable> {
+    ) -> Result<Stopped, Halt> {
         for (whole, old_layer) in spans_of(self.old).into_iter().filter(|it| *it.0.end() >= from) {
             let first = from.max(*whole.start());
             let span = first..=*whole.end();
@@ -147,7 +147,7 @@ impl<'a> FromMemory<'a> {
         span: RangeInclusive<PageNo>,
         old_layer: Option<&Arc<Layer>>,
         changed: Vec<PageNo>,
-    ) -> Result<Option<PageNo>, Unreadable> {
+    ) -> Result<Option<PageNo>, Halt> {
         let (turn, redo) = (self.turn, &*self.turn.attachment.context.redo);
         let old_pages = self.pages_of(old_layer, &span).await?;
         let pages = Vec::from_iter(old_pages.into_iter().merge(changed).dedup());
@@ -194,7 +194,8 @@ impl<'a> FromMemory<'a> {
             };
             let image = self.build(page, beginning, scanned).await?;
             turn.note_read(bytes_per_page);
-            writer.add(page, image).await;
+            let taken = image.taken_above_base();
+            writer.add(page, image, taken).await?;
         }
         Ok(None)
     }
@@ -245,6 +246,7 @@ impl<'a> FromMemory<'a> {
         let Some(layer) = layer else { return Ok(Vec::new()) };
         let cache = &self.turn.attachment.context.cache;
         let table = self.turn.load(layer, || cache.table_for_scan(layer)).await?;
+        self.turn.table_copies.offer(layer, &table);
         Ok(Vec::from_iter(table.pages_in(span.clone())))
     }
 

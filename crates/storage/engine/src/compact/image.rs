@@ -12,7 +12,8 @@ use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo, pac
 use super::from_memory::{FromMemory, Stopped};
 use super::readahead::Readahead;
 use super::scan::{Scan, ScanInput, layers_from};
-use super::turn::{Turn, Unreadable};
+use super::turn::{Halt, Turn, Unreadable};
+use crate::audit::{Claim, Taken, planted};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::Attachment;
 use crate::write::run_writer::RunWriter;
@@ -29,10 +30,10 @@ pub async fn write_images(
     base: Option<&Stratum>,
     deltas: &[Stratum],
     mut from: PageNo,
-) -> Result<Option<PageNo>, Unreadable> {
+) -> Result<Option<PageNo>, Halt> {
     let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
-    let mut writer = ImageWriter { output, attachment: turn.attachment, lsn, work: 0 };
+    let mut writer = ImageWriter { output, turn, lsn, work: 0 };
     if let Some(memory) = FromMemory::begin(turn, base, deltas).await {
         turn.attachment.context.metrics.images_from_tails.inc_by((from == PageNo(0)).into());
         match memory.write(&mut writer, from).await? {
@@ -83,7 +84,8 @@ pub async fn write_images(
                     image.apply(redo, version).map_err(|why| Unreadable::corrupt(layer, why))?;
                 }
             }
-            writer.add(page, image).await;
+            let taken = Taken::All { versions: image.versions };
+            writer.add(page, image, taken).await?;
         }
     }
     Ok(None)
@@ -98,13 +100,24 @@ pub struct PageImage {
     packed: Vec<u8>,
     /// The page, if records have followed that base.
     contents: Option<Box<Page>>,
-    records: usize,
+    /// How many versions have been applied.
+    versions: u64,
+    /// The position of the last base, and how many records have followed it.
+    base_at: Lsn,
+    records: u32,
 }
 
 impl PageImage {
     pub fn apply(&mut self, redo: &dyn Redo, version: Version) -> Result<(), Malformed> {
+        if planted::loses_record(version.page, version.lsn) {
+            return Ok(());
+        }
         self.changed_at = version.lsn;
-        self.records += 1;
+        self.versions += 1;
+        (self.base_at, self.records) = match version.record.is_base(redo) {
+            true => (version.lsn, 0),
+            false => (self.base_at, self.records.saturating_add(1)),
+        };
         match (version.record, &mut self.contents) {
             (Record::PackedBase(packed), _) => {
                 packed.clone_into(&mut self.packed);
@@ -120,6 +133,11 @@ impl PageImage {
                 record.apply(redo, contents)
             }
         }
+    }
+
+    /// What it has taken, if it has left out the versions below some base.
+    pub fn taken_above_base(&self) -> Taken {
+        Taken::Above { base: self.base_at, records: self.records }
     }
 
     /// The page as a packed base, unless it is all zeros.
@@ -143,38 +161,42 @@ impl PageImage {
 /// Adds pages to the new stratum, and puts them in the place of their cached bases.
 pub struct ImageWriter<'a, 'b> {
     pub output: &'a mut RunWriter<'b>,
-    attachment: &'a Attachment,
+    turn: &'a Turn<'a>,
     lsn: Lsn,
     /// Since it last gave way, in records.
     work: usize,
 }
 
 impl ImageWriter<'_, '_> {
-    pub async fn add(&mut self, page: PageNo, image: PageImage) {
+    pub async fn add(&mut self, page: PageNo, image: PageImage, taken: Taken) -> Result<(), Halt> {
+        let context = &self.turn.attachment.context;
         // Pages may pack so well that the output alone would never end a turn.
-        self.work += PAGE_WORK + image.records;
+        self.work += PAGE_WORK + image.versions as usize;
         if self.work >= RECORDS_PER_SLICE {
             self.work = 0;
-            self.attachment.context.give_way().await;
+            context.give_way().await;
         }
-        let is_new = image.contents.is_some();
-        let Some(packed) = image.into_packed(&*self.attachment.context.redo) else {
-            return;
-        };
-        if is_new {
-            self.cache(page, &packed);
+        self.output.audit_if_due(self.turn, page).await?;
+        let (changed_at, is_new) = (image.changed_at, image.contents.is_some());
+        let packed = image.into_packed(&*context.redo);
+        if let Some(packed) = &packed {
+            if is_new {
+                self.cache(page, packed);
+            }
+            self.output.reach(page).await;
         }
-        self.output.reach(page).await;
-        self.output.add(Version { page, lsn: self.lsn, record: Record::PackedBase(&packed) });
+        let claim = Claim { page, taken, newest: changed_at, is_stored: packed.is_some() };
+        self.output.add_image(claim, self.lsn, &packed.unwrap_or_default());
         self.output.drain().await;
+        Ok(())
     }
 
     fn cache(&self, page: PageNo, packed: &[u8]) {
-        let Attachment { context, reader, .. } = self.attachment;
+        let Attachment { context, reader, .. } = self.turn.attachment;
         if reader.pages.lacks(page, Cursor::Base, self.lsn).is_none() {
             let base = context.page_pool.copy_base(packed);
             if reader.pages.put_base(page, self.lsn, BaseKind::Image, base).is_err() {
-                self.attachment.abandon_as_damaged();
+                self.turn.attachment.abandon_as_damaged();
             }
         }
     }

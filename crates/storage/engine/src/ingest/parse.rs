@@ -14,6 +14,7 @@ use tidewell_types::{Bookmark, Change, Error, LogRecord, LogScanner, Mark, PageN
 use tokio::runtime::Handle;
 use tokio::task::{JoinError, yield_now};
 
+use crate::audit::Tally;
 use crate::memtable::WriterTimes;
 use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
@@ -32,6 +33,8 @@ const MOST_PACKING_THREADS: usize = 4;
 pub struct Survey {
     pub reached: Mark,
     pub need: Need,
+    /// Its changes, apart from drops.
+    pub tally: Tally,
     /// The highest page that it drops.
     pub last_dropped: Option<PageNo>,
     pub has_only_drops: bool,
@@ -48,9 +51,14 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
     let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
     let (log_bytes, mut footprint) = (entries.len() as u64, Footprint::default());
     let (mut last_dropped, mut has_only_drops) = (None, true);
+    let mut tally = Tally::default();
     let mut check = |change: LogRecord| {
         footprint.add(change.page, change.record.len());
-        check_record(redo, change, &mut last_dropped).map(|is_drop| has_only_drops &= is_drop)
+        if !check_record(redo, change, &mut last_dropped)? {
+            has_only_drops = false;
+            tally.add(change.page, change.lsn);
+        }
+        Ok(())
     };
     PROCESS_MEMORY.wait_for_room().await;
     let (mut time_bytes, mut batches) = (0, Batches::new());
@@ -65,7 +73,15 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
             let need =
                 Need { log_bytes, memory_bytes: footprint.bytes + time_bytes, is_large: false };
             let (reached, only_batch) = (scanner.mark(), Some((batch, times)));
-            return Ok(Survey { reached, need, last_dropped, has_only_drops, only_batch, batches });
+            return Ok(Survey {
+                reached,
+                need,
+                tally,
+                last_dropped,
+                has_only_drops,
+                only_batch,
+                batches,
+            });
         }
     }
     while scanner.bytes_left() > 0 {
@@ -79,7 +95,7 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
     let need =
         Need { log_bytes, memory_bytes: footprint.bytes + time_bytes + log_bytes, is_large: true };
     let (reached, only_batch) = (scanner.mark(), None);
-    Ok(Survey { reached, need, last_dropped, has_only_drops, only_batch, batches })
+    Ok(Survey { reached, need, tally, last_dropped, has_only_drops, only_batch, batches })
 }
 
 /// Adds a record of `entries` to a batch. A base is packed now, and any other is copied only once it is inserted.

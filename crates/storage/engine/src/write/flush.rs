@@ -14,11 +14,13 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_cache::Staged;
 use tidewell_index::{Edit, Upload, UploadError, Uploaded};
+use tidewell_layer::Version;
 use tidewell_pages::{Cursor, Damaged, Walk, prefetch_pages};
 use tidewell_resources::PROCESS_MEMORY;
-use tidewell_types::{Error, Lsn, PageNo};
+use tidewell_types::{Error, Lsn, PageNo, Record};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::audit::{Audit, Origin, Tally};
 use crate::compact::uncut;
 use crate::memtable::Memtable;
 use crate::state::attachment::Attachment;
@@ -154,15 +156,14 @@ async fn flush(
     stretch: ActiveMemtable,
     end: Lsn,
 ) -> Result<(), Error> {
-    let (ActiveMemtable { layer, undurable, mut bookkeeping, .. }, context) =
+    let (ActiveMemtable { layer, tally, undurable, mut bookkeeping, .. }, context) =
         (stretch, &attachment.context);
     let cuts = Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)));
     // A cut that is made from here on may come too late for the stratum.
     let is_uncut = cuts.await.is_err();
     let Written { stratum, waiting, copies, .. } = {
         let _turn = context.flush_turns.acquire().await;
-        let written = Box::pin(write(&attachment, &layer, end)).await;
-        written.map_err(|Damaged| attachment.abandon_as_damaged())?
+        Box::pin(write(&attachment, &layer, tally, end)).await?
     };
     let further_layers = waiting.len().saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
@@ -222,12 +223,14 @@ async fn queue_for_commit(
 async fn write(
     attachment: &Attachment,
     layer: &Arc<Memtable>,
+    expected: Tally,
     end: Lsn,
-) -> Result<Written, Damaged> {
+) -> Result<Written, Error> {
     PROCESS_MEMORY.wait_for_room().await;
     let (mut memory, table) =
         (FlushMemory::new(&attachment.context, layer), &attachment.reader.pages);
-    let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
+    let audit = Audit::of_log(expected);
+    let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes(), audit);
     output.reach(PageNo(0)).await;
     for runs in layer.times() {
         output.add_times(&runs).await;
@@ -236,18 +239,31 @@ async fn write(
         prefetch_pages(pages.clone().map(|page| (table, page, end)));
         for page in pages {
             output.reach(page).await;
+            // The table lacks nothing that is not flushed. If it did, the audit would tell.
             let mut step = Walk::More(Cursor::After(layer.start()));
             while let Walk::More(from) = step {
-                step = table.walk(page, from, end, |version| output.add(version))?;
+                let add = |version: Version, is_materialized| {
+                    let origin = if is_materialized { Origin::Cut } else { Origin::Input };
+                    output.add_known(
+                        version,
+                        matches!(version.record, Record::PackedBase(_)),
+                        origin,
+                    );
+                };
+                let walked = table.walk_log(page, from, end, add);
+                step = walked.map_err(|Damaged| attachment.abandon_as_damaged())?;
                 if output.is_turn_over() {
                     memory.wait_for_room().await;
                     output.drain().await;
                 }
             }
-            assert_eq!(step, Walk::Done, "the page table keeps all that is not flushed");
         }
     }
-    Ok(output.finish(layer.start(), end).await)
+    output.finish(layer.start(), end).await.map_err(|why| {
+        // The page table may be what is wrong, and the writer still has its log.
+        why.report(attachment, "flush");
+        attachment.abandon(&why)
+    })
 }
 
 /// Without these bytes the durable position can never move again, so failing ends the attachment.

@@ -5,7 +5,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::checked::Checked;
 use crate::long_jobs::delay_requests;
-use crate::server::{SECOND, Server, Setup, is_layer_read, simulate};
+use crate::server::{SECOND, Server, Setup, is_layer_read, settle, simulate};
 
 const HOT: u64 = 7;
 const MOST_RECORDS: u64 = 128;
