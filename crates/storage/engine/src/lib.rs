@@ -1,8 +1,8 @@
 //! The tenants of one server: their logs in memory, their reads, and the work that turns log into
 //! layers. Nothing here knows of sockets, or of where a layer's bytes are.
 //!
-//! A [`Host`] holds the attached [`Tenant`]s. An append goes through [`ingest`] into an
-//! [`memtable`] layer, which [`write::flush`] makes into a stratum of layers, uploads and commits, and which
+//! A [`Host`] holds the attached [`Tenant`]s. An append goes through [`ingest`] into the
+//! tenant's [page table](tidewell_pages), and counts towards a [`memtable`], which [`write::flush`] makes into a stratum of layers, uploads and commits, and which
 //! [`compact`] later merges and covers with images. A [`read`] looks at one immutable [`state::view`] of
 //! all that. [`audit`] refuses a stratum that lacks any of its input. [`heat`] tells the next owner what to
 //! fetch first.
