@@ -335,7 +335,8 @@ async fn so_it_does_within_a_transaction_that_began_with_a_query() {
 
 #[tokio::test]
 async fn so_it_does_while_the_schema_is_writable() {
-    let writable = "PRAGMA writable_schema=ON;";
+    // Newer shells would otherwise ignore the pragma.
+    let writable = ".dbconfig defensive off\nPRAGMA writable_schema=ON;";
     let uses_it = format!("{writable} {ROWS} DELETE FROM sqlite_schema WHERE 0;");
     assert_survivors_read_the_stored_schema_version(&[writable, &uses_it]).await;
 }
