@@ -184,6 +184,11 @@ impl<'a> Audit<'a> {
         matches!(&self.input, Input::Strata(strata) if strata.is_full())
     }
 
+    /// The memory that those pages take.
+    pub fn held_bytes(&self) -> u64 {
+        if let Input::Strata(strata) = &self.input { strata.held_bytes() } else { 0 }
+    }
+
     /// Compares the pages below `next`, or else all the rest, with the input strata. `tiles` are those
     /// of the output so far. It may be cancelled and repeated.
     pub async fn compare_below(

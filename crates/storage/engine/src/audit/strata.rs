@@ -21,9 +21,9 @@ use super::claim::{Claim, Evidence, Taken};
 use crate::compact::turn::{Halt, Turn, Unreadable};
 use crate::shared::time_slice::TimeSlice;
 
-/// So many claims and their evidence take 1 MiB.
+/// So many claims take 640 KiB, and under 2 MiB while they are compared.
 const MOST_CLAIMS: usize = 1 << 14;
-/// Blocks are read at most so many at a time, which is 1 MiB too.
+/// Blocks are read at most so many at a time, which is 1 MiB.
 const WINDOW_BLOCKS: u32 = 128;
 
 pub struct StrataAudit<'a> {
@@ -63,6 +63,10 @@ impl<'a> StrataAudit<'a> {
 
     pub fn is_full(&self) -> bool {
         self.claims.len() >= MOST_CLAIMS
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        size_of_val(&self.claims[..]) as u64
     }
 
     pub fn rewind(&mut self, page: PageNo) {

@@ -278,11 +278,11 @@ impl<'a> RunWriter<'a> {
         self.current.as_ref().map_or(0, |current| current.writer.runs())
     }
 
-    /// The memory that its current layer and its unfinished uploads take.
+    /// The memory that its current layer, its unfinished uploads and its audit take.
     pub fn held_bytes(&self) -> u64 {
         let current = self.current.iter().map(|it| it.writer.held_bytes() + it.upload.held_bytes());
         let unfinished = self.finishing.iter().filter(|(upload, _)| !upload.is_finished());
-        current.chain(unfinished.map(|&(_, bytes)| bytes)).sum()
+        current.chain(unfinished.map(|&(_, bytes)| bytes)).sum::<u64>() + self.audit.held_bytes()
     }
 
     /// Whether stopping before `page` would leave no small layer. A tenant that has chosen huge
