@@ -50,6 +50,35 @@ tests of servers without a cache failed, because their jobs made a second reques
 held their turns for too long. A job now leaves copies of up to 1 MiB of the tables that it opens. The audit
 still lists the inputs by itself, and loads whatever has no copy.
 
+## What it costs
+
+These are nanoseconds for each record of about 100 bytes, on one core of an Ice Lake VM at 2.8 GHz, in three runs
+each. The engine was built at `opt-level=3`, and its bucket was in memory. Six deltas had 100,000 records each, of
+pages that were drawn evenly. The first three rows were timed in a loop of their own, and not by the difference of
+whole jobs, which the noise would hide. The comparisons were timed inside their jobs.
+
+| Step | The audit | The whole step, with it |
+|---|--:|--:|
+| Tallying an append | 2.6 | 119 to 149 |
+| Tallying a flush | 2.9 to 3.0 | 92 to 158 |
+| Counting in a merge | 2.7 | 298 to 407 |
+| Comparing a merge of 40,000 pages | 12.7 to 13.0 | 298 to 308 |
+| Comparing images of those from layers | 13.2 to 13.5 | 370 to 416 |
+| Comparing images of those from memory | 13.1 to 13.4 | 361 to 362 |
+| Comparing a merge of 4,000 pages | 1.6 to 1.7 | 392 to 407 |
+| Comparing images of those from memory | 1.7 to 1.8 | 137 to 143 |
+
+So 500 MB/s of such log costs 0.03 cores to ingest and flush. A comparison takes about 35 ns for each run of a table,
+however many records that has. None of these jobs read a block for its audit. Nor did a real server that took
+1.1 GB of log for ten tenants, with 59 flushes and 66 compactions, of which 9 made images from memory.
+
+A job's claims count against its memory, and take up to 640 KiB. Its copies of tables and the evidence during a
+comparison are not counted, and take up to 1 MiB each, or a little more.
+
+Images from memory used to need nothing of their deltas, and now need their tables. A flush leaves its table in the
+cache. Once that has been evicted, it takes a read of the disk or the store, and so a lost delta can now stop such a job.
+The first job across a branch point reads the blocks of the stratum that was cut again, and at worst those of all its deltas.
+
 ## After a refusal
 
 A refused flush ends the attachment, since the memtable may be what is wrong, and the writer still has its log.
