@@ -59,3 +59,13 @@ that cannot be read. The manual says to remove that binary.
   does so only from a directory that has used that bucket.
 
 Old markers are left in the bucket. They have one byte each, and are the evidence for a damaged name.
+
+## What version 0.3.0 removed
+
+All programs of a cluster now have one version, so the upgrade no longer writes the marker and the object that
+kept old servers out, waits 2.1 s for their leases, or converts what they wrote after a conversion. That saves
+three PUTs for each name. The freeze stays, since it keeps the root's bytes. So does the copy of label 1, which
+guards against an old backup, and not against an old program.
+
+We also tried to ignore the recorded floors that have no origin, since they may be another cluster's. A root
+whose rollback only such a record shows was then served. A false alarm is the lesser harm, so they still count.

@@ -388,7 +388,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A late migration moved the next tenant of the name](a-late-migration-moved-the-next-tenant.md)
 - [A late migration undid one that had left the tenant in place](a-late-move-undid-a-move-in-place.md)
 - [A later backup brings its younger tenants into a restored cluster](a-later-backup-brings-tenants-into-a-restored-cluster.md)
-- [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md)
+- [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md) (partly open)
 - [A leader with a wrong clock denied an undelete](a-wrong-clock-denied-an-undelete.md)
 - [A leader without records called off a move that was under way](lost-records-call-off-a-move-under-way.md)
 - [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md) (partly open)
@@ -531,7 +531,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [The controller ignored the cluster that a deletion named](the-controller-ignored-the-named-cluster.md)
 - [The extension logged through a SQLite that had been unloaded](sqlite-logged-through-an-unloaded-library.md)
 - [The extension overwrites an authorizer's context](sqlite-overwrites-an-authorizers-context.md) (partly open)
-- [The first version purged a converted tenant](the-first-version-purged-a-converted-tenant.md) (partly open)
+- [The first version purged a converted tenant](the-first-version-purged-a-converted-tenant.md) (the rest needs an old program)
 - [The library showed a replica the WAL that a replaced owner took](the-library-showed-a-replaced-owners-wal.md)
 - [The list of branches omitted those of a silent server](the-list-of-branches-omitted-a-silent-server.md)
 - [The lists omitted a tenant that was being restored](the-lists-omitted-a-tenant-under-restore.md)
@@ -643,14 +643,14 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [An append overtook an entry in parts that had failed](an-append-overtook-a-failed-entry-in-parts.md)
 - [An unwritten branch kept the whole server's compaction late](an-unwritten-branch-kept-compaction-late.md)
 - [A forced deletion is slow if many indexes are damaged](force-reads-every-damaged-index.md) (open)
-- [The lists failed while a controller of an earlier version led](lists-failed-under-an-earlier-leader.md) (open)
+- [The lists failed while a controller of an earlier version led](lists-failed-under-an-earlier-leader.md) (it needs an old program)
 - [The Python client broke four rules of the protocol](python-broke-four-rules.md)
 - [The Python client returned another caller's page](python-returned-another-callers-page.md)
 - [The Python client's creation undid a later deletion](pythons-creation-undid-a-deletion.md)
 - [The drain of a dead server never ended](the-drain-of-a-dead-server-never-ended.md)
 - [The first of two writers that shared a flush got `conflict`](a-shared-flush-was-a-conflict.md) (partly open)
 - [The removal of lost servers never ended if a deletion waited on each](removal-of-lost-servers-never-ended.md)
-- [The upgrade believed another cluster's records](the-upgrade-believed-another-clusters-records.md) (partly open)
+- [The upgrade believed another cluster's records](the-upgrade-believed-another-clusters-records.md)
 - [The upgrade missed a rollback that only a server knew of](the-upgrade-missed-a-rollback-in-a-servers-note.md)
 - [Two commands believed a garbled download](two-commands-believed-a-garbled-download.md)
 - [Usage omitted deletions](usage-omitted-deletions.md) (partly open)

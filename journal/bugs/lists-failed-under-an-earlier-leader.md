@@ -19,4 +19,5 @@ All three commands then worked under both versions. It has had no wider checks.
 
 ## The test
 
-`a_leader_that_ignores_partial_still_gives_its_list` (`tidewell-client`, `scripted`) is expected to fail.
+`a_leader_that_ignores_partial_still_gives_its_list` showed it. It was removed in 0.3.0, whose
+upgrade steps say to stop every earlier controller first.

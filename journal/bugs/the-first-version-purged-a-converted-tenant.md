@@ -27,11 +27,7 @@ every layer to a prefix that it does not know, and the conversion promises to co
 takes three acts of an operator: to put the root back, to start the old cluster, and to order it. Revoking
 the old binary's keys prevents it.
 
-## The test
+## Why the fix was removed
 
-`the_object_that_stops_the_first_versions_forced_deletion_outlasts_a_sweep`, in the index's
-`tests/upgrade/roots.rs`. It checks the object, and does not run the old binary.
-
-## What it cost
-
-One PUT of one byte for each converted name.
+The object cost a PUT for each name, and stopped only one of the ways in which that binary deletes. Version
+0.3.0 has no code against old programs, and its upgrade steps say to remove them.

@@ -2,12 +2,12 @@
 //!
 //! An old owner commits, and deletes what it drops. Another old server attaches or creates the name.
 //! Two runs of the upgrade race, and either may stall for ever, which covers a crash and a second try.
-//! Either an old leader is alive and renews old leases for ever, or a stale backup puts any earlier
-//! root back. If the name is then marked as damaged, an operator may put any root back once more, and
-//! a later run repairs the name with index 2.
+//! Once the old servers have stopped for good, a stale backup may put any earlier root back. If the name
+//! is then marked as damaged, an operator may put any root back once more, and a later run repairs the
+//! name with index 2.
 //!
-//! Left out are origins, floors, chunks, the label, and the lock that keeps an old leader out. An old
-//! attach or check reads the root and the floor markers in one step.
+//! Left out are origins, floors, chunks, the label and leases. An old attach reads
+//! the root and the floor markers in one step.
 
 use std::collections::BTreeSet;
 
@@ -28,10 +28,6 @@ pub enum Flaw {
     NoNameKey,
     /// Old servers take the name key for damage, and so may delete the tenant by force.
     NameKeyLooksDamaged,
-    /// The marker that stops old servers is not written.
-    NoStopMarker,
-    /// Old leases are not waited for.
-    NoWait,
     /// The floor markers are not checked.
     NoCheck,
     /// They are checked before the freeze, and not afterwards.
@@ -45,8 +41,6 @@ pub enum Flaw {
 pub struct Upgrade {
     /// Whether the name has a tenant. If not, the new version creates it.
     pub has_tenant: bool,
-    /// Whether an old leader is alive. If not, roots are put back.
-    pub has_old_leader: bool,
     /// The step to break.
     pub flaw: Option<Flaw>,
 }
@@ -89,7 +83,6 @@ enum OldStep {
 struct OldServer {
     step: OldStep,
     root: Root,
-    has_lease: bool,
 }
 
 /// A run's next step.
@@ -98,8 +91,6 @@ enum RunStep {
     #[default]
     Read,
     Freeze(Key),
-    Stop(Root),
-    Wait(Root),
     Check(Root),
     Create(Index),
     Done,
@@ -126,7 +117,6 @@ pub struct World {
     roots_put_back: u8,
     markers: BTreeSet<Place>,
     seals: BTreeSet<Place>,
-    has_stop_marker: bool,
     head: Option<Index>,
     old_servers: [OldServer; 2],
     runs: [Run; 2],
@@ -160,12 +150,10 @@ impl World {
 /// Who takes the next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// This one of the earlier roots is put back.
+    /// The old servers stop, and this one of the earlier roots is put back.
     PutBack(usize),
     /// This old server takes its next step.
     OldServer(usize),
-    /// This old server renews its lease by reading the store.
-    Renew(usize),
     /// This run of the upgrade takes its next step.
     Run(usize),
 }
@@ -177,11 +165,10 @@ impl Upgrade {
 
     /// Takes an old server's step and returns the one after it, or `None` if it cannot go on now.
     fn step_old_server(&self, world: &mut World, at: usize) -> Option<OldStep> {
-        let OldServer { step, mut root, has_lease } = world.old_servers[at].clone();
+        let OldServer { step, mut root } = world.old_servers[at].clone();
         let generation = at as u8 + 1;
         let is_frozen = matches!(world.key, Key::Frozen(_));
         let next = match step {
-            OldStep::Read | OldStep::ListAgain if world.has_stop_marker => return None,
             OldStep::Read if is_frozen && self.has(Flaw::NameKeyLooksDamaged) => {
                 world.deleted_layers.extend(world.key.root().commits);
                 world.write_key(Key::Root(Root { place: (generation, 0), commits: Vec::new() }));
@@ -203,15 +190,12 @@ impl Upgrade {
                 world.seals.extend((!world.markers.contains(&seal)).then_some(seal));
                 OldStep::ListAgain
             }
-            OldStep::ListAgain if world.explains_markers(&root) => {
-                world.old_servers[at].has_lease = true;
-                OldStep::Mark
-            }
+            OldStep::ListAgain if world.explains_markers(&root) => OldStep::Mark,
             OldStep::Mark if !world.seals.contains(&root.place) => {
                 world.markers.insert(root.place);
                 OldStep::Report
             }
-            OldStep::Report if has_lease => {
+            OldStep::Report => {
                 world.reported_commits.extend(&root.commits);
                 world.deleted_layers.extend(root.commits.iter().rev().skip(1));
                 OldStep::Commit
@@ -237,7 +221,7 @@ impl Upgrade {
             RunStep::Read => {
                 world.runs[at].is_repair = world.head == Some(Index::Damaged);
                 match &world.key {
-                    Key::Frozen(root) => RunStep::Stop(root.clone()),
+                    Key::Frozen(root) => RunStep::Check(root.clone()),
                     key if self.has(Flaw::EarlyCheck) && !world.explains_markers(&key.root()) => {
                         return None;
                     }
@@ -245,16 +229,6 @@ impl Upgrade {
                 }
             }
             RunStep::Freeze(found) => self.freeze(world, &found),
-            RunStep::Stop(root) => {
-                world.has_stop_marker = !self.has(Flaw::NoStopMarker);
-                RunStep::Wait(root)
-            }
-            RunStep::Wait(root) => {
-                if !self.has_old_leader && !self.has(Flaw::NoWait) {
-                    world.old_servers.iter_mut().for_each(|server| server.has_lease = false);
-                }
-                RunStep::Check(root)
-            }
             RunStep::Check(root) => {
                 let is_sound = world.explains_markers(&root)
                     || matches!(self.flaw, Some(Flaw::NoCheck | Flaw::EarlyCheck))
@@ -283,7 +257,7 @@ impl Upgrade {
         }
         match is_creation {
             true => RunStep::Create(Index::Sound(Root::default())),
-            false => RunStep::Stop(found.root()),
+            false => RunStep::Check(found.root()),
         }
     }
 }
@@ -299,18 +273,18 @@ impl Model for Upgrade {
             world.key = Key::Root(root.clone());
             world.markers.insert(root.place);
             world.reported_commits.insert(root.place);
-            world.old_servers[0] = OldServer { step: OldStep::Commit, root, has_lease: true };
+            world.old_servers[0] = OldServer { step: OldStep::Commit, root };
         }
         vec![world]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         let most_put_back = if world.head == Some(Index::Damaged) { 2 } else { 1 };
-        if !self.has_old_leader && world.roots_put_back < most_put_back {
+        if world.roots_put_back < most_put_back {
             actions.extend((0..world.earlier_roots.len()).map(Action::PutBack));
         }
         for at in 0..2 {
-            actions.extend([Action::OldServer(at), Action::Renew(at), Action::Run(at)]);
+            actions.extend([Action::OldServer(at), Action::Run(at)]);
         }
     }
 
@@ -321,16 +295,10 @@ impl Model for Upgrade {
                 let root = world.earlier_roots.iter().nth(at)?.clone();
                 world.write_key(Key::Root(root));
                 world.roots_put_back += 1;
+                world.old_servers.iter_mut().for_each(|server| server.step = OldStep::Done);
             }
             Action::OldServer(at) => {
                 world.old_servers[at].step = self.step_old_server(&mut world, at)?;
-            }
-            Action::Renew(at) => {
-                let server = &mut world.old_servers[at];
-                server.has_lease |= matches!(server.step, OldStep::Commit | OldStep::Report)
-                    && world.key == Key::Root(server.root.clone())
-                    && !world.has_stop_marker
-                    && world.markers.iter().all(|marker| marker.0 <= server.root.place.0);
             }
             Action::Run(at) => world.runs[at].step = self.step_run(&mut world, at)?,
         }
@@ -346,8 +314,6 @@ impl Model for Upgrade {
                 Some(Index::Sound(Root { commits, .. })) => {
                     world.reported_commits.iter().all(|commit| commits.contains(commit))
                         && commits.last().is_none_or(|layer| !world.deleted_layers.contains(layer))
-                        && (model.has_old_leader
-                            || world.old_servers.iter().all(|it| !it.has_lease))
                 }
             }
         })]

@@ -89,15 +89,8 @@ pub fn parse_object(key: &str) -> Option<ObjectName> {
         generation: generation.parse().ok()?,
         counter: counter.parse().ok()?,
     };
-    let is_stop_object =
-        name.generation.0 == u64::MAX && key == stop_object(&name.namespace.tenant);
-    (name.to_string() == plain && !is_stop_object).then_some(name)
-}
-
-/// A key that the first version takes for a layer of the highest possible generation. It then refuses
-/// to delete the name by force.
-pub(crate) fn stop_object(tenant: &TenantName) -> String {
-    format!("{OBJECTS}{tenant}/{0}/{0}-0", u64::MAX)
+    // Earlier upgrades left a byte under the highest generation, which is no layer.
+    (name.to_string() == plain && name.generation.0 < u64::MAX).then_some(name)
 }
 
 /// What the keys of the borrowers of all namespaces of a name start with.

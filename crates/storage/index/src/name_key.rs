@@ -1,7 +1,6 @@
 //! The name key, `indexes/TENANT`, which is written before a name's first index and never deleted.
 //!
-//! One listing of these keys gives every name. Versions that kept a root under this key take the
-//! name key for a root of a later format, and so leave the name alone.
+//! One listing of these keys gives every name.
 
 use std::collections::BTreeSet;
 

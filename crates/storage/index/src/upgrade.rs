@@ -1,19 +1,14 @@
 //! Converts a bucket in which each name had one mutable root to numbered indexes.
 //!
 //! This module holds the only reader of those roots and of their floor markers. It copies no layer
-//! and no chunk, and deletes nothing. Each name goes through four steps:
+//! and no chunk, and deletes nothing. Each name goes through two steps:
 //!
-//! 1. *Freeze* the root: replace it by a name key that holds its bytes. The old owner's next commit
-//!    fails, and no old server can attach the name.
-//! 2. Write the highest possible floor marker, which keeps old servers out if a backup puts the root back.
-//! 3. Wait until any old serving lease has run out.
-//! 4. Test the root for a rollback, and create index 1 from it.
+//! 1. *Freeze* the root: replace it by a name key that holds its bytes.
+//! 2. Test the root for a rollback, and create index 1 from it.
 //!
 //! Every step can be repeated, so a run may be killed at any point. The label is written last, and
-//! no new server starts without it. Old servers may still be running, but the caller must make sure
-//! that no old controller leads, because a leader renews leases without the store.
+//! no new server starts without it. The old version must have stopped.
 
-mod earlier_run;
 mod frozen_root;
 mod markers;
 mod old_note;
@@ -21,19 +16,16 @@ mod old_root;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_store::{Condition, Failure, Operation, Payload, ReadError, Request, Store, Tries};
 use tidewell_types::{Generation, IndexState, Malformed, Nonce, TenantName};
-use tokio::time::sleep;
 
-pub(crate) use self::earlier_run::was_converted;
-use self::earlier_run::{ChangedBy, Step, find_changes};
-use self::frozen_root::{Frozen, freeze};
+use self::frozen_root::{Frozen, freeze, read_old_root};
+pub(crate) use self::markers::was_converted;
 use self::markers::{
-    FLOORS, Marker, are_of_another_bucket, list_markers, restore_markers, write_stop_marker,
+    FLOORS, Marker, are_of_another_bucket, list_markers, mark_as_converted, restore_markers,
 };
 pub use self::old_note::OldNote;
 use self::old_root::OldRoot;
@@ -47,18 +39,12 @@ use crate::label::{
 use crate::name_key::list_names;
 use crate::stored::Indexes;
 
-/// The old versions' serving lease of 2 s, with a margin for clocks that run at different rates.
-const OLD_LEASE_WAIT: Duration = Duration::from_millis(2100);
-/// Each name spends most of its time in that wait, so it takes thousands to keep the store busy.
-const NAMES_IN_FLIGHT: usize = 4096;
+/// Enough to keep all connections to the store busy.
+const NAMES_IN_FLIGHT: usize = 1024;
 
 const BEHIND_A_MARKER: Malformed = Malformed("a floor marker shows that it has been rolled back");
 const BEHIND_AN_OBJECT: Malformed =
     Malformed("an object of a later generation shows that it has been rolled back");
-const DIVERGED: Malformed = Malformed(
-    "both versions have changed it since it was converted; its head now holds the old version's \
-     history, and index:newest names the new version's",
-);
 
 /// What one run of the upgrade did.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -200,7 +186,7 @@ async fn upgrade_name(
     has_index: bool,
     floors: &[Vec<u64>],
 ) -> Result<Outcome, LabelError> {
-    let (previous, has_diverged) = match Box::pin(root_to_follow(indexes, has_index)).await? {
+    let previous = match Box::pin(root_to_follow(indexes, has_index)).await? {
         ControlFlow::Continue(found) => found,
         ControlFlow::Break(outcome) => return Ok(outcome),
     };
@@ -209,29 +195,17 @@ async fn upgrade_name(
         Frozen::NeverHadRoot => return Ok(Outcome::UpToDate),
         Frozen::LaterFormat => return Ok(Outcome::Damaged(Malformed::LATER_FORMAT)),
     };
-    Step::Begun.record(indexes).await?;
-    write_stop_marker(indexes).await?;
     restore_markers(indexes, floors).await?;
-    if let (true, Ok(old)) = (has_diverged, &old) {
-        // No root explains this marker, so a later run does not choose a history either.
-        let generation = old.root.header.generation.max(previous.header.generation);
-        restore_markers(indexes, &[vec![generation.0.saturating_add(1), 0]]).await?;
-    }
-    sleep(OLD_LEASE_WAIT).await;
-
     let (markers, newest_object) =
         tokio::try_join!(biased; list_markers(indexes), indexes.newest_object())?;
     let evidence = Evidence { markers, newest_object };
     let (root, outcome) = convert(&previous.header, old, &evidence, Nonce(indexes.store.nonce()));
-    if previous.header.number < indexes.first_number()
-        || has_diverged
-        || improves_on(&root, &previous)
-    {
+    if previous.header.number < indexes.first_number() || improves_on(&root, &previous) {
         // If the key is taken, an earlier attempt or another run has created the index.
         put(indexes, &root.header.key(), root.encode(), Condition::Absent).await?;
     }
-    Step::Done.record(indexes).await?;
-    Ok(if has_diverged { Outcome::Damaged(DIVERGED) } else { outcome })
+    mark_as_converted(indexes).await?;
+    Ok(outcome)
 }
 
 /// Whether `root` repairs a damaged name, or at least gives a forced restore other layers to go by.
@@ -240,18 +214,17 @@ fn improves_on(root: &Root, damaged: &Root) -> bool {
     root.header.state != IndexState::Damaged || has_other_layers && root.header.durable().lsn.0 > 0
 }
 
-/// The index that the converted root is to follow, and whether both versions have changed the name.
-/// It breaks if the name is not to be converted.
+/// The index that the converted root is to follow. It breaks if the name is not to be converted.
 ///
 /// A name that an upgrade has marked as damaged, and that nobody has attached since, is judged again.
 /// So an operator can still put a root back: the right one, or an older one to restore by force.
 async fn root_to_follow(
     indexes: Indexes<'_>,
     has_index: bool,
-) -> Result<ControlFlow<Outcome, (Root, bool)>, LabelError> {
+) -> Result<ControlFlow<Outcome, Root>, LabelError> {
     use ControlFlow::{Break, Continue};
     if !has_index && !was_converted(indexes).await? {
-        return Ok(Continue((indexes.unused(), false)));
+        return Ok(Continue(indexes.unused()));
     }
     let head = match indexes.read_head(None).await?.map(|head| head.root) {
         None if Box::pin(is_unused(indexes)).await? => return Ok(Break(Outcome::UpToDate)),
@@ -260,13 +233,11 @@ async fn root_to_follow(
         Some(Ok(head)) => head,
     };
     if head.header.is_released && head.header.state == IndexState::Damaged {
-        return Ok(Continue((head, false)));
+        return Ok(Continue(head));
     }
-    match find_changes(indexes, &head.header).await? {
-        Some(ChangedBy::Old) => return Ok(Continue((head, false))),
-        Some(ChangedBy::Both) => return Ok(Continue((head, true))),
-        Some(ChangedBy::NewAtMost) => Step::Done.record(indexes).await?,
-        None => {}
+    // An earlier run may have been killed just after it had created the index.
+    if read_old_root(indexes).await?.is_some() {
+        mark_as_converted(indexes).await?;
     }
     Ok(Break(Outcome::UpToDate))
 }

@@ -9,10 +9,8 @@ use crate::visit_all;
 fn nothing_is_lost_and_a_damaged_name_can_be_repaired() {
     let mut is_repaired = false;
     for has_tenant in [true, false] {
-        for has_old_leader in [true, false] {
-            let model = Upgrade { has_tenant, has_old_leader, flaw: None };
-            visit_all(&model, |_, world| is_repaired |= world.is_repaired());
-        }
+        let model = Upgrade { has_tenant, flaw: None };
+        visit_all(&model, |_, world| is_repaired |= world.is_repaired());
     }
     assert!(is_repaired);
 }
@@ -26,17 +24,12 @@ fn every_flaw_is_caught() {
         DeletesTheRoot,
         NoNameKey,
         NameKeyLooksDamaged,
-        NoStopMarker,
-        NoWait,
         NoCheck,
         EarlyCheck,
         UncheckedRepair,
     ] {
-        let search = |has_old_leader| {
-            let model = Upgrade { has_tenant: flaw != NoNameKey, has_old_leader, flaw: Some(flaw) };
-            model.checker().spawn_bfs().join().discoveries().into_values().next()
-        };
-        let path = search(true).or_else(|| search(false));
+        let model = Upgrade { has_tenant: flaw != NoNameKey, flaw: Some(flaw) };
+        let path = model.checker().spawn_bfs().join().discoveries().into_values().next();
         let path = path.unwrap_or_else(|| panic!("{flaw:?} was not caught"));
         println!("{flaw:?}: {:?}", path.into_actions());
     }

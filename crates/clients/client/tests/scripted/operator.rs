@@ -296,14 +296,3 @@ async fn a_change_is_not_made_in_another_cluster_that_has_taken_the_address() {
     controller.client(ClientOptions::default()).undo_restore(&name("t")).await.unwrap();
     assert_eq!(attempts.load(SeqCst), 3, "the other cluster has made the change");
 }
-
-/// An open bug: see `journal/bugs/lists-failed-under-an-earlier-leader.md`.
-#[tokio::test]
-#[should_panic(expected = "unexpected answer")]
-async fn a_leader_that_ignores_partial_still_gives_its_list() {
-    let routes = || vec![route("t", "127.0.0.1:1", 1)];
-    let paths = Router::new().route("/v1/tenants", get(async move || Json(routes())));
-    let controller = Controller::start(paths).await;
-    let listing = controller.client(ClientOptions::default()).partial_tenants().await.unwrap();
-    assert_eq!((listing.listed, listing.gaps.check_none()), (routes(), Ok(())));
-}

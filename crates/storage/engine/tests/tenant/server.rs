@@ -349,13 +349,7 @@ impl Server {
             assert_eq!(self.needless_indexes(&tenant), [""; 0], "indexes have leaked");
         }
         assert_eq!(self.bucket.dangling(), [""; 0], "an index named a missing object");
-        // The upgrade keeps old versions out of a name with a marker and an object, and both must stay.
-        let stop_object = |key: &String| {
-            let name = key.strip_prefix("floors/")?.strip_suffix(&format!("/{}-0", u64::MAX))?;
-            Some(format!("objects/{name}/{0}/{0}-0", u64::MAX))
-        };
-        let stop_objects = Vec::from_iter(self.bucket.keys().iter().filter_map(stop_object));
-        assert_eq!(self.bucket.orphans(), stop_objects, "objects have leaked");
+        assert_eq!(self.bucket.orphans(), [""; 0], "objects have leaked");
     }
 
     /// The tenant's indexes that are neither attach indexes nor the newest two, and hold no layer of it.

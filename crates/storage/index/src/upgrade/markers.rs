@@ -2,26 +2,25 @@
 //!
 //! After each write of a root, its owner wrote the key `floors/TENANT/GENERATION-SEQUENCE`. A marker
 //! from which the root does not descend therefore proves that an older root has been put back.
+//! Further keys say whether a name has been converted.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_store::{Condition, Operation, ReadError, Store, Tries};
+use tidewell_store::{Condition, Failure, Operation, ReadError, Store, Tries};
 use tidewell_types::{Generation, IndexState, TenantName};
 
-use super::earlier_run::exists;
 use super::old_root::OldRoot;
 use super::put;
-use crate::keys;
-use crate::label::LabelError;
+use crate::label::{LABELS, LabelError, has_keys};
 use crate::stored::Indexes;
 
 pub(super) const FLOORS: &str = "floors/";
 pub(super) const READS_IN_FLIGHT: usize = 128;
 /// A longer object under such a key is a *seal*, which only kept a marker from being written.
 const BODY: Bytes = Bytes::from_static(b"\n");
-/// No root explains this marker and no attach can go above it, so old servers refuse the name.
+/// Earlier upgrades wrote this marker for each name. It says nothing of the root.
 const STOP: Marker = Marker { generation: Generation(u64::MAX), sequence: 0 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,16 +53,6 @@ impl Marker {
             Marker { generation: generation.parse().ok()?, sequence: sequence.parse().ok()? };
         (marker.key(tenant) == key).then_some(marker)
     }
-}
-
-pub(super) fn stop_marker_key(tenant: &TenantName) -> String {
-    STOP.key(tenant)
-}
-
-pub(super) async fn write_stop_marker(indexes: Indexes<'_>) -> Result<(), LabelError> {
-    // The first version knows no markers.
-    put(indexes, &keys::stop_object(indexes.tenant), BODY, Condition::None).await?;
-    put(indexes, &STOP.key(indexes.tenant), BODY, Condition::None).await.map(drop)
 }
 
 /// Writes the markers of recorded floors, so that they outlive the old records.
@@ -99,6 +88,33 @@ pub(super) async fn are_of_another_bucket(
         .map(|&(tenant, origin)| has_origin(Indexes { store, tenant, tries: Tries::Many }, origin));
     let has_any = checks.buffered(READS_IN_FLIGHT).try_any(std::future::ready).await?;
     Ok(!origins.is_empty() && !has_any)
+}
+
+fn conversion_key(tenant: &TenantName, step: &str) -> String {
+    format!("conversions/{tenant}/{step}")
+}
+
+/// Records that the name has had an index.
+pub(super) async fn mark_as_converted(indexes: Indexes<'_>) -> Result<(), LabelError> {
+    put(indexes, &conversion_key(indexes.tenant, "done"), BODY, Condition::Absent).await.map(drop)
+}
+
+/// Whether an upgrade has given the name an index, so that its old root is out of date.
+pub(crate) async fn was_converted(indexes: Indexes<'_>) -> Result<bool, ReadError> {
+    let Indexes { store, tenant, .. } = indexes;
+    // The first upgrades recorded no steps, and labelled the bucket once every name had its index.
+    Ok(exists(indexes, &conversion_key(tenant, "done")).await?
+        || exists(indexes, &STOP.key(tenant)).await?
+            && !exists(indexes, &conversion_key(tenant, "begun")).await?
+            && has_keys(store, LABELS).await?)
+}
+
+pub(super) async fn exists(indexes: Indexes<'_>, key: &str) -> Result<bool, ReadError> {
+    match indexes.store.get(indexes.request(Operation::Get, key, 0), 0).await {
+        Ok(_) => Ok(true),
+        Err(Failure::Missing) => Ok(false),
+        Err(why) => Err(ReadError::unavailable(key, why)),
+    }
 }
 
 pub(super) async fn has_origin(indexes: Indexes<'_>, origin: u64) -> Result<bool, ReadError> {

@@ -7,9 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_store::{ReadError, Store, Tries};
 use tidewell_types::{IndexState, Nonce, Receipt, TenantName};
 
-use super::earlier_run::exists;
 use super::frozen_root::read_old_root;
-use super::markers::{FLOORS, Marker, READS_IN_FLIGHT, has_origin};
+use super::markers::{FLOORS, Marker, READS_IN_FLIGHT, exists, has_origin};
 use crate::label::{Fields, LabelError, read_label, read_old_label};
 use crate::stored::Indexes;
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde_json::json;
 use tidewell_index::testing::{Faults, TestBucket, create_tenant, take_over};
@@ -12,12 +11,9 @@ use tidewell_index::{
 };
 use tidewell_layer::checksum;
 use tidewell_types::{Generation, IndexState, TenantName, TenantSettings};
-use tokio::time::Instant;
 
 use crate::URL;
 use crate::fixture::Fixture;
-
-const STOP_OBJECT: &str = "18446744073709551615/18446744073709551615-0";
 
 async fn run(bucket: &Arc<TestBucket>) -> Result<Upgraded, LabelError> {
     upgrade(&bucket.store(), URL, None, |_, _| {}).await
@@ -69,8 +65,7 @@ async fn every_old_root_becomes_a_released_first_index_with_the_same_contents() 
         assert!(keys_before.iter().all(|key| bucket.object(key).is_some()));
         assert!(keys_before.iter().any(|key| key.ends_with(keys::CHUNK_SUFFIX)));
         let log = bucket.take_log();
-        let mut objects = log.iter().filter(|it| it.is_write() && it.key.starts_with("objects/"));
-        assert!(objects.all(|it| it.key.ends_with(STOP_OBJECT) && it.bytes == 1));
+        assert!(!log.iter().any(|it| it.is_write() && it.key.starts_with("objects/")));
 
         let store = bucket.store();
         for (kind, state) in [
@@ -168,26 +163,6 @@ async fn a_root_that_an_old_server_replaces_just_before_the_freeze_is_read_again
     };
     tokio::join!(biased; run(&bucket), commit).0.unwrap();
     read_index(&bucket.store(), &name("empty")).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_name_is_judged_and_released_only_after_old_leases_have_run_out() {
-    let bucket = Fixture::load("floor-markers").bucket(0);
-    let stop_marker = bucket.hold_replies(|it| it.key == "floors/moved/18446744073709551615-0");
-    let index = bucket.hold(|it| it.is_write() && it.key.starts_with("index/moved/"));
-    let old_owner = async {
-        stop_marker.caught(1).await;
-        stop_marker.release();
-        let stopped = Instant::now();
-        // This is the marker of a commit whose root a backup had replaced before the freeze.
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        bucket.plant("floors/moved/5-999", "\n");
-        index.caught(1).await;
-        assert!(stopped.elapsed() >= Duration::from_millis(2100));
-        index.release();
-    };
-    let upgraded = tokio::join!(biased; run(&bucket), old_owner).0.unwrap();
-    assert!(upgraded.report.damaged.contains_key(&name("moved")));
 }
 
 #[tokio::test(start_paused = true)]
@@ -333,10 +308,10 @@ async fn a_root_that_keeps_arriving_garbled_is_not_replaced_by_what_arrived() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_object_that_stops_the_first_versions_forced_deletion_outlasts_a_sweep() {
+async fn the_object_that_earlier_upgrades_left_is_no_sign_of_a_rollback() {
     let bucket = Fixture::load("plain-roots").bucket(0);
+    bucket.plant(&format!("objects/empty/{0}/{0}-0", u64::MAX), "\n");
+    bucket.plant(&format!("floors/empty/{}-0", u64::MAX), "\n");
     run(&bucket).await.unwrap();
-    let owner = take_over(&bucket.store(), &name("empty"), Generation(50)).await.unwrap();
-    owner.sweeper().purge().await.unwrap();
-    assert!(bucket.object(&format!("objects/empty/{STOP_OBJECT}")).is_some());
+    take_over(&bucket.store(), &name("empty"), Generation(50)).await.unwrap();
 }
