@@ -218,3 +218,19 @@ async fn a_cluster_that_was_restored_without_an_id_in_its_keys_opens_and_gets_on
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_in_several_parts_gets_the_id_too_and_an_abandoned_one_is_swept() {
+    let bucket = adopted(&Site::new(1, 1).await.live, 2, 0).await;
+    let (store, floor) = open(&bucket).await;
+    let owner = Owner::attach(store.clone(), floor + 1).await;
+    let body = Bytes::from(vec![7; 2 * bucket.options().part_bytes + 100]);
+    let uploaded = crate::transfer::upload(&store, owner.committer.names().next(), &body).await;
+    let (key, id) = (uploaded.unwrap().layer().key(), read_label(&store, LIVE).await.unwrap().id);
+    assert!(bucket.object(&format!("{key}.{id}")) == Some(body));
+
+    store.bucket().begin_upload(&key).await.unwrap();
+    let successor = Owner::attach(store, floor + 2).await;
+    assert_eq!(successor.committer.sweeper().sweep().await.unwrap().uploads, 1);
+    assert!(!bucket.keys().iter().any(|it| it.starts_with(&key)));
+}
