@@ -153,16 +153,21 @@ impl Entry {
     }
 
     /// Puts `earlier` beneath the oldest span, whose start must not be below `earlier.changed_at`.
-    pub fn prepend(&mut self, arena: &Arena, mut earlier: Entry) -> Result<(), Damaged> {
-        let oldest = self.span(0);
+    /// It returns false if that span's records would spill into a new one, since a walk that is
+    /// [within](crate::Cursor::Within) their LSN would then show them twice.
+    pub fn prepend(&mut self, arena: &Arena, mut earlier: Entry) -> Result<bool, Damaged> {
+        let (oldest, spans) = (self.span(0), earlier.len());
         oldest.records()?.for_each(|(lsn, record)| _ = earlier.push_record(arena, lsn, record));
+        if earlier.len() > spans {
+            return Ok(false);
+        }
         if self.base_beneath(self.len() - 1) == 0 {
             self.chain = self.chain.max(earlier.chain);
         }
         *self.span_mut(0) = earlier.newest;
         let beneath = earlier.older.into_iter().flat_map(|older| older.into_iter());
         beneath.rev().for_each(|span| self.insert(0, span));
-        Ok(())
+        Ok(true)
     }
 
     #[cold]

@@ -143,7 +143,11 @@ impl PageTable {
             return Ok(walk_absent(self.floor(), from, through));
         };
         entry.heat += reads;
-        entry.walk(page, from, through, visit)
+        match from {
+            // Its records may have been evicted since the last step, and loaded into other spans.
+            Cursor::Within(lsn, _) if lsn <= self.flushed() => Ok(Walk::Lacks(lsn)),
+            _ => entry.walk(page, from, through, visit),
+        }
     }
 
     /// What a walk of `page` from a base would [lack](Walk::Lacks), unless that base is in memory.

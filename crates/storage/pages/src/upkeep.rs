@@ -145,22 +145,20 @@ impl PageTable {
     /// began. A page that a reader has cached stays as it is.
     pub fn load(&self, page: PageNo, floor: Lsn, loaded: LoadedTail) -> Result<(), Damaged> {
         let mut leaves = self.lock(page);
-        match entry_in(&mut leaves, &self.owner, page) {
-            None => {
-                if !self.add_from_layers(&mut leaves, page, floor, loaded.entry) {
-                    return Ok(());
-                }
-            }
+        let is_taken = match entry_in(&mut leaves, &self.owner, page) {
+            None => self.add_from_layers(&mut leaves, page, floor, loaded.entry),
             Some(entry)
                 if entry.span(0).base.is_none()
                     && entry.span(0).start > loaded.entry.span(0).start
                     && (loaded.entry.changed_at..=floor).contains(&entry.span(0).start) =>
             {
-                entry.prepend(&self.pool.arena, loaded.entry)?;
+                entry.prepend(&self.pool.arena, loaded.entry)?
             }
-            _ => return Ok(()),
+            _ => false,
+        };
+        if is_taken {
+            self.count_tails(loaded.bytes as u64);
         }
-        self.count_tails(loaded.bytes as u64);
         Ok(())
     }
 

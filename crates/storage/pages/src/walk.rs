@@ -20,7 +20,7 @@ pub enum Cursor {
     /// At the WAL above this LSN, which includes the pages that have been materialized there.
     After(Lsn),
     /// At the span with this rank among those that start at this LSN. One entry of the WAL can fill
-    /// many spans.
+    /// many spans. A rank holds only until its LSN has been flushed.
     Within(Lsn, usize),
 }
 
