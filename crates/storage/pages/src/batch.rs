@@ -8,17 +8,14 @@ use std::ops::Range;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::entry::Entry;
-use crate::leaf::LeafNo;
-use crate::page_set::{BYTES_PER_LEAF, PageSet};
-use crate::pool::{LEAF_BYTES, PagePool, entry_in};
+use crate::page_set::PageSet;
+use crate::pool::{PagePool, entry_in};
 use crate::prefetch::prefetch;
 use crate::span::{Base, HEADER_BYTES, Span};
 use crate::table::PageTable;
 
 /// The memory that this many records will need is prefetched together.
 const RECORDS_AT_ONCE: usize = 32;
-/// The room that a tail begins with.
-const LEAST_TAIL_BYTES: usize = 256;
 
 /// Versions that are ready to be inserted. Its records stay in the WAL that they were found in.
 #[derive(Default)]
@@ -41,27 +38,6 @@ pub struct Inserted {
     pub tail_bytes: u64,
     /// Where chains have grown long, each page's in order.
     pub long_chains: Vec<(PageNo, Lsn)>,
-}
-
-/// Bounds the memory that inserting some records will take.
-#[derive(Default)]
-pub struct Footprint {
-    /// The bound.
-    pub bytes: u64,
-    previous: Option<PageNo>,
-}
-
-impl Footprint {
-    /// Counts the next record. Its page may need an entry, a tail and a leaf, unless the record before has made those.
-    #[inline]
-    pub fn add(&mut self, page: PageNo, record_bytes: usize) {
-        let previous = self.previous.replace(page);
-        let page_bytes =
-            if previous == Some(page) { 0 } else { size_of::<Entry>() + LEAST_TAIL_BYTES };
-        let is_near = previous.map(LeafNo::of) == Some(LeafNo::of(page));
-        let leaf_bytes = if is_near { 0 } else { LEAF_BYTES + BYTES_PER_LEAF };
-        self.bytes += (HEADER_BYTES + record_bytes + page_bytes + leaf_bytes) as u64;
-    }
 }
 
 impl Batch {

@@ -114,9 +114,11 @@ impl PagePool {
         }
     }
 
+    /// Skips the empty buckets, since a pool with few pages needs many revolutions to evict them.
     fn advance(&self, hand: &mut Hand, reads: u64) {
-        hand.bucket = (hand.bucket + 1) % self.buckets.len();
-        hand.barren_buckets += 1;
+        let next = self.next_occupied(hand.bucket + 1).unwrap_or(self.buckets.len());
+        hand.barren_buckets += next - hand.bucket;
+        hand.bucket = next % self.buckets.len();
         if hand.bucket == 0 {
             let new_reads = reads.saturating_sub(std::mem::replace(&mut hand.reads, reads));
             let turnovers = new_reads as f32 * BYTES_PER_READ / self.used_bytes().max(1) as f32;

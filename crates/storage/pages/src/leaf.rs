@@ -12,7 +12,7 @@ use crate::table::Owner;
 
 const LEAF_PAGES: u64 = u64::BITS as u64;
 /// The array grows by this many entries at a time, once it has as many.
-const GROWTH: usize = 8;
+pub const GROWTH: usize = 8;
 
 /// The number of a leaf within its tenant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

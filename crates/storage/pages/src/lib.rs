@@ -19,6 +19,7 @@
 mod batch;
 mod clock;
 mod entry;
+mod footprint;
 #[cfg(all(test, feature = "loom"))]
 mod interleavings;
 mod leaf;
@@ -33,8 +34,9 @@ mod tests;
 mod upkeep;
 mod walk;
 
-pub use batch::{Batch, Footprint, Inserted};
+pub use batch::{Batch, Inserted};
 pub use entry::LONG_CHAIN;
+pub use footprint::Footprint;
 pub use leaf::LeafNo;
 pub use page_set::PageSet;
 pub use pool::PagePool;

@@ -36,6 +36,8 @@ pub type Leaves = SmallVec<[Leaf; 1]>;
 /// See the module's description.
 pub struct PagePool {
     pub(crate) buckets: Box<[Bucket]>,
+    /// A bit for each bucket that has a leaf, which changes under that bucket's lock.
+    occupied: Box<[AtomicU64]>,
     hasher: FixedState,
     pub(crate) arena: Arena,
     /// The memory of all leaves and entries.
@@ -58,6 +60,7 @@ impl PagePool {
         let buckets = (memory_bytes / MEMORY_BYTES_PER_BUCKET).max(1);
         Arc::new(PagePool {
             buckets: (0..buckets).map(|_| Bucket(Mutex::new(Leaves::new()))).collect(),
+            occupied: (0..buckets.div_ceil(64)).map(|_| 0.into()).collect(),
             hasher: FixedState::with_seed(seed),
             arena: Arena::new(chunks),
             leaf_bytes: 0.into(),
@@ -79,6 +82,16 @@ impl PagePool {
     /// That memory, and the holes in it.
     pub fn taken_bytes(&self) -> u64 {
         self.arena.taken_bytes() + self.leaf_bytes.load(Relaxed)
+    }
+
+    /// The memory that holds nothing.
+    pub fn hole_bytes(&self) -> u64 {
+        self.arena.taken_bytes().saturating_sub(self.arena.used_bytes())
+    }
+
+    /// Whether [eviction](PagePool::evict) will close some of the holes.
+    pub fn is_fragmented(&self) -> bool {
+        self.arena.is_fragmented()
     }
 
     /// The size of the records that it keeps although they have been flushed.
@@ -123,8 +136,28 @@ impl PagePool {
 
     #[inline]
     pub(crate) fn bucket(&self, owner: u64, leaf: LeafNo) -> &Bucket {
+        &self.buckets[self.bucket_number(owner, leaf)]
+    }
+
+    #[inline]
+    fn bucket_number(&self, owner: u64, leaf: LeafNo) -> usize {
         let hash = self.hasher.hash_one((owner, leaf.0));
-        &self.buckets[((u128::from(hash) * self.buckets.len() as u128) >> u64::BITS) as usize]
+        ((u128::from(hash) * self.buckets.len() as u128) >> u64::BITS) as usize
+    }
+
+    /// Notes that the bucket of `leaf` has got its first leaf, or has lost its last.
+    fn flip_occupied(&self, leaf: &Leaf) {
+        let bucket = self.bucket_number(leaf.owner.id, leaf.number);
+        self.occupied[bucket / 64].fetch_xor(1 << (bucket % 64), Relaxed);
+    }
+
+    /// The first bucket from `first` on that has a leaf.
+    pub(crate) fn next_occupied(&self, first: usize) -> Option<usize> {
+        (first / 64..self.occupied.len()).find_map(|word| {
+            let bits =
+                self.occupied[word].load(Relaxed) & u64::MAX << first.saturating_sub(64 * word);
+            (bits != 0).then(|| 64 * word + bits.trailing_zeros() as usize)
+        })
     }
 
     /// Gives an entry to a page that has none, in the `leaves` of its bucket.
@@ -140,6 +173,9 @@ impl PagePool {
         let position = position_in(leaves, owner, number).unwrap_or_else(|| {
             owner.leaves.lock().insert(number);
             leaves.push(Leaf::new(owner.clone(), number));
+            if let [only] = &leaves[..] {
+                self.flip_occupied(only);
+            }
             added_bytes = LEAF_BYTES;
             leaves.len() - 1
         });
@@ -171,6 +207,9 @@ impl PagePool {
         let mut freed_bytes = bytes_before - leaf.memory_bytes();
         if leaf.present == 0 {
             leaf.owner.leaves.lock().remove(&leaf.number);
+            if let [only] = &leaves[..] {
+                self.flip_occupied(only);
+            }
             leaves.remove(position);
             if leaves.len() <= leaves.capacity() / 2 {
                 leaves.shrink_to_fit();

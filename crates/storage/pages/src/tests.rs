@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use fastrand::Rng;
 use tidewell_resources::ChunkPool;
@@ -179,6 +181,15 @@ impl Rig {
         Lsn(highest.0 - self.random.u64(..=farthest))
     }
 
+    fn maybe_reload(&mut self) {
+        if self.random.u8(..8) == 0 {
+            let (page, flushed) = (self.any_page(), self.any_lsn(self.table.flushed()));
+            self.table.forget(LeafNo::of(page), flushed).unwrap();
+            let images = self.any_lsn(self.table.floor());
+            self.load(images, |_| ());
+        }
+    }
+
     fn do_any_upkeep(&mut self) {
         let (page, flushed) = (self.any_page(), self.any_lsn(self.table.flushed()));
         let ingested = self.any_lsn(self.tip);
@@ -214,6 +225,127 @@ fn noise(page: u64) -> (PageNo, Change<Vec<u8>>) {
     (PageNo(page), Change::Image { data })
 }
 
+/// So many records of 3,000 bytes, each of which leaves a trace.
+fn shifts(page: u64, count: u8) -> Vec<(PageNo, Change<Vec<u8>>)> {
+    let shift = |at| Change::Shift { offset: 0, data: vec![at; 3000] };
+    Vec::from_iter((1..=count).map(|at| (PageNo(page), shift(at))))
+}
+
+/// How many versions a walk above `after` shows when `meanwhile` acts after its first step, or what it lacks.
+fn walk_around(rig: &mut Rig, after: Lsn, meanwhile: fn(&mut Rig)) -> Result<usize, Lsn> {
+    let (mut shown, mut from, mut meanwhile) = (0, Cursor::After(after), Some(meanwhile));
+    loop {
+        match rig.table.walk(PageNo(1), from, rig.tip, |_| shown += 1).unwrap() {
+            Walk::More(next) => from = next,
+            Walk::Lacks(lsn) => return Err(lsn),
+            Walk::Done => return Ok(shown),
+        }
+        meanwhile.take().inspect(|act| act(rig));
+    }
+}
+
+#[test]
+fn a_flush_writes_each_record_of_a_large_entry_once_although_tails_are_loaded_beneath_it() {
+    let mut rig = Rig::new(1);
+    rig.append(10, &shifts(1, 3));
+    rig.flush();
+    rig.table.forget(LeafNo::of(PageNo(1)), rig.tip).unwrap();
+    rig.append(10, &shifts(1, 20));
+    assert_eq!(walk_around(&mut rig, Lsn(10), |rig| rig.load(Lsn(0), |_| ())), Ok(20));
+}
+
+#[test]
+fn a_walk_does_not_go_on_within_an_entry_whose_records_were_evicted_and_loaded_meanwhile() {
+    let mut rig = Rig::new(1);
+    rig.append(10, &shifts(1, 8));
+    rig.append(10, &shifts(1, 4));
+    rig.flush();
+    let reload = |rig: &mut Rig| {
+        rig.table.forget(LeafNo::of(PageNo(1)), rig.tip).unwrap();
+        let mut loaded = LoadedTail::above(Lsn(10));
+        for (lsn, record) in rig.versions(PageNo(1), rig.tip) {
+            loaded.push(&rig.pool, *lsn, record);
+        }
+        rig.table.load(PageNo(1), rig.table.begin_load(), loaded).unwrap();
+    };
+    let shown = walk_around(&mut rig, Lsn(0), reload);
+    assert!(matches!(shown, Ok(12) | Err(Lsn(20))), "{shown:?}");
+}
+
+#[test]
+fn an_append_takes_no_more_than_its_footprint_and_not_much_less() {
+    const RECORDS: u64 = 4000;
+    for (pages, stride) in [(1, 1), (30, 1), (600, 1), (600, 7), (600, 1 << 20), (1 << 40, 1)] {
+        for length in [1, 60, 300, 3000, 8000, PAGE_BYTES] {
+            let (mut rig, mut record) = (Rig::new(1), Vec::new());
+            match length {
+                PAGE_BYTES => noise(0).1.encode(&mut record),
+                _ => Change::Patch { offset: 0, data: vec![1; length] }.encode(&mut record),
+            }
+            let (mut batch, wal_bytes) = (Batch::default(), RECORDS as usize * (8 + record.len()));
+            let mut footprint = Footprint::for_wal(wal_bytes, 1);
+            for lsn in (1..=RECORDS).map(Lsn) {
+                let page = PageNo(rig.random.u64(..pages) * stride);
+                footprint.add(page, record.len());
+                match length {
+                    PAGE_BYTES => batch.push_base(page, lsn, &rig.pool, &record),
+                    _ => batch.push_record(page, lsn, &record, &record),
+                }
+            }
+            let taken = rig.table.insert(batch, &record, (&mut rig.changed, Lsn(0))).memory_bytes;
+            let (reserved, case) = (footprint.bytes(), (pages, stride, length));
+            assert!(taken >= rig.pool.used_bytes(), "{case:?}");
+            let fair = taken..=2 * taken + 200_000;
+            assert!(fair.contains(&reserved), "{reserved} for {taken} with {case:?}");
+        }
+    }
+}
+
+#[test]
+fn a_reader_beside_the_writer_and_the_clock_hand_finds_every_published_record_once() {
+    const END: u64 = 50_000;
+    let mut rig = Rig::new(1);
+    let (table, published) = (PageTable::new(&rig.pool, Lsn(0)), AtomicU64::new(0));
+    let is_running = || published.load(Acquire) < END;
+    let read = || {
+        while is_running() {
+            let through = published.load(Acquire);
+            let (mut reached, mut step) = (0, Walk::More(Cursor::After(Lsn(0))));
+            while let Walk::More(from) = step {
+                let check = |it: tidewell_layer::Version| {
+                    reached += 1;
+                    assert_eq!(it.lsn.0, reached);
+                    assert_eq!(it.record.stored(), reached.to_le_bytes());
+                };
+                step = table.walk(PageNo(1), from, Lsn(through), check).unwrap();
+                if let Walk::Lacks(lsn) = step {
+                    assert!(lsn <= table.flushed());
+                    (reached, step) = (lsn.0, Walk::More(Cursor::After(lsn)));
+                }
+            }
+            assert_eq!(reached, through);
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(read);
+        scope.spawn(|| {
+            while is_running() {
+                rig.pool.evict(0, 0);
+            }
+        });
+        for lsn in (1..=END).map(Lsn) {
+            let (mut batch, record) = (Batch::default(), lsn.0.to_le_bytes());
+            batch.push_record(PageNo(1), lsn, &record, &record);
+            let inserted = table.insert(batch, &record, (&mut rig.changed, table.flushed()));
+            table.count_tails(inserted.tail_bytes);
+            published.store(lsn.0, Release);
+            if lsn.0 % 5000 < 100 {
+                table.note_flushed(lsn);
+            }
+        }
+    });
+}
+
 #[test]
 fn every_read_and_flush_is_exact_whatever_upkeep_comes_between_its_steps() {
     for seed in 0..150 {
@@ -234,6 +366,7 @@ fn every_read_and_flush_is_exact_whatever_upkeep_comes_between_its_steps() {
             }
             let (page, lsn) = (rig.any_page(), rig.any_lsn(rig.tip));
             rig.check_read(page, lsn, Rig::do_any_upkeep);
+            rig.check_read(page, lsn, Rig::maybe_reload);
         }
         rig.flush();
         rig.for_each_leaf(|leaf| rig.table.forget(leaf, rig.tip).unwrap());

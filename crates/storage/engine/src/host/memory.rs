@@ -37,7 +37,10 @@ impl Host {
         // When memtables were last chosen for a flush, and how much log had been ingested by then.
         let mut chosen = (Instant::now(), 0);
         loop {
-            let fit = self.memory_split.lock().divide(&self.context);
+            let (fit, [_, disk_reads, _]) = {
+                let mut split = self.memory_split.lock();
+                (split.divide(&self.context), split.reads)
+            };
             self.context.memory_was_divided.notify_one();
             self.context.limit_write_behind();
             let is_late = self.context.cache.is_compaction_late();
@@ -55,8 +58,7 @@ impl Host {
             if self.context.undurable.bytes() > log_target {
                 self.freeze_largest(log_target, |open| open.undurable[0].bytes());
             }
-            let seen =
-                Some((self.context.log_memory_bytes(), self.context.metrics.reads.by_source()[1]));
+            let seen = Some((self.context.log_memory_bytes(), disk_reads));
             if fit.is_shrinking {
                 sleep(BALANCE_PERIOD / 20).await;
                 continue;

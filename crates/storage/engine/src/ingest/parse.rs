@@ -49,7 +49,8 @@ pub type Batches = SmallVec<[(Bookmark, usize); 1]>;
 /// Checks every record.
 pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
     let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
-    let (log_bytes, mut footprint) = (entries.len() as u64, Footprint::default());
+    let log_bytes = entries.len() as u64;
+    let mut footprint = Footprint::for_wal(entries.len(), context.config.seed);
     let (mut last_dropped, mut has_only_drops) = (None, true);
     let mut tally = Tally::default();
     let mut check = |change: LogRecord| {
@@ -71,7 +72,7 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
         batches.push((start, entries.len() - scanner.bytes_left()));
         if scanner.bytes_left() == 0 {
             let need =
-                Need { log_bytes, memory_bytes: footprint.bytes + time_bytes, is_large: false };
+                Need { log_bytes, memory_bytes: footprint.bytes() + time_bytes, is_large: false };
             let (reached, only_batch) = (scanner.mark(), Some((batch, times)));
             return Ok(Survey {
                 reached,
@@ -92,8 +93,11 @@ pub async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result
         batches.push((start, bytes_before - scanner.bytes_left()));
     }
     // The entries are kept until they are inserted, even if their caller has gone.
-    let need =
-        Need { log_bytes, memory_bytes: footprint.bytes + time_bytes + log_bytes, is_large: true };
+    let need = Need {
+        log_bytes,
+        memory_bytes: footprint.bytes() + time_bytes + log_bytes,
+        is_large: true,
+    };
     let (reached, only_batch) = (scanner.mark(), None);
     Ok(Survey { reached, need, tally, last_dropped, has_only_drops, only_batch, batches })
 }

@@ -23,7 +23,7 @@ const FLOOR_SHARE: u64 = 32;
 pub const TAIL_SHARE: u64 = 4;
 /// Blocks, which reads of history need, keep this share of the cache however many pages there are.
 const BLOCK_SHARE: u64 = 16;
-/// Holes in the page tables' memory count against them up to this share. Any more are about to be closed.
+/// While holes in the page tables' memory are being closed, they count against them up to this share.
 const HOLE_SHARE: u64 = 16;
 /// The cache shrinks by at most this much before memory goes back to the system. That takes about 3 ms.
 const LARGEST_STEP_BYTES: u64 = 4 << 20;
@@ -53,6 +53,8 @@ pub struct MemorySplit {
     other_bytes: u64,
     /// Of all that is neither in the cache nor in the page tables.
     need: RecentPeak,
+    /// The pages that had been read from memory, the disk and the store at the last division.
+    pub reads: [u64; 3],
 }
 
 /// The most that has been needed lately: see [`NEED_WINDOW`].
@@ -80,7 +82,7 @@ impl MemorySplit {
     pub fn new(config: &Config) -> MemorySplit {
         let (aim_bytes, window_began) = (config.shared_memory_bytes, Instant::now());
         let need = RecentPeak { earlier_bytes: 0, window_bytes: 0, window_began };
-        MemorySplit { aim_bytes, other_bytes: 0, need }
+        MemorySplit { aim_bytes, other_bytes: 0, need, reads: [0; 3] }
     }
 
     /// Notes that the process takes `resident_bytes`, and should take at most `aim_bytes`.
@@ -114,10 +116,14 @@ impl MemorySplit {
         let step = for_blocks.max(blocks.saturating_sub(LARGEST_STEP_BYTES));
         // A read that lacks a table loads hundreds of times the bytes that it needs, so tables come first.
         cache.set_cache_limits(limit / 4 * 3, step);
-        let holes = pool.taken_bytes().saturating_sub(pool.used_bytes()).min(limit / HOLE_SHARE);
+        let (used_before, usual_holes) = (pool.used_bytes(), limit / HOLE_SHARE);
+        let holes =
+            pool.hole_bytes().min(if pool.is_fragmented() { usual_holes } else { u64::MAX });
         let for_pages = limit.saturating_sub(cache.cache_taken_bytes() + holes);
-        let reads = context.metrics.reads.by_source().iter().sum();
-        let has_more = pool.evict(pooled_log + for_pages, reads)
+        self.reads = context.metrics.reads.by_source();
+        // In a small pool, what is evicted may only leave holes that are too few to be closed.
+        let has_more = pool.evict(pooled_log + for_pages, self.reads.iter().sum())
+            | (pool.hole_bytes() > holes.max(usual_holes) && pool.used_bytes() < used_before)
             | (step > for_blocks && cache.cache_taken_bytes() < taken);
 
         context.metrics.shed_tails.inc_by(pool.take_shed_tails());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use futures::poll;
+use tidewell_engine::Config;
 use tidewell_index::testing::Faults;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 use tokio::time::{advance, sleep};
@@ -16,7 +17,7 @@ use crate::server::{HOUR, SECOND, Server, Setup, is_layer_read, is_layer_write, 
 
 const MB: u64 = 1 << 20;
 /// An append of this many records, each of a page far from the others, takes 4 MB as a memtable.
-const RECORDS: u64 = 13_000;
+const RECORDS: u64 = 10_000;
 
 /// Never flushes by age within a test.
 fn patient() -> Setup {
@@ -56,18 +57,33 @@ async fn peak_log_memory(server: &Server, work: impl Future) -> u64 {
 }
 
 #[test]
-fn tiny_records_take_about_fifty_bytes_each_however_they_are_spread_over_pages() {
-    for records_a_page in [1, 2, 4, 8, 256, RECORDS] {
+fn tiny_records_take_about_fifty_bytes_each_unless_their_pages_have_very_few() {
+    const RECORDS: u64 = 77_000;
+    let most_bytes = [(1, 450), (2, 225), (4, 115), (8, 60), (16, 55), (256, 55), (RECORDS, 55)];
+    for (records_a_page, most_bytes) in most_bytes {
         simulate(async {
             let server = Server::new(patient());
             let mut checked = Checked::create(&server, "a").await;
             checked.append(tiny_patches(RECORDS, RECORDS / records_a_page)).await;
             let cut_bytes = server.metric("inline_images_total") * 8192;
-            let bytes = server.host.usage().log_memory_bytes.saturating_sub(cut_bytes);
-            assert!(bytes <= 55 * RECORDS, "{bytes} bytes with {records_a_page} records a page");
+            let bytes = server.host.usage().log_memory_bytes.saturating_sub(cut_bytes) / RECORDS;
+            assert!(bytes <= most_bytes, "{bytes} bytes with {records_a_page} records a page");
             checked.try_check(PageNo(0), checked.tip()).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_small_server_takes_a_large_append_to_random_pages_of_a_dense_tenant_into_memory() {
+    simulate(async {
+        let config = Config::for_memory(500_000_000, 2, 1);
+        let server = Server::new(Setup { config, ..patient() });
+        let mut checked = Checked::create(&server, "a").await;
+        let _outage = server.bucket.hold(is_layer_write);
+        let pages = Vec::from_iter((0..250_000).map(|_| checked.random.u64(..20_000)));
+        let entries = checked.deltas(pages);
+        checked.try_append(entries, Duration::ZERO).await.unwrap();
+    });
 }
 
 #[test]
