@@ -4,9 +4,11 @@
 //! tells. The result becomes durable, so no base is used that a reader has computed. Whatever the table
 //! lacks of a page is read from the job's input layers.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tidewell_cache::TableExcerpt;
@@ -165,9 +167,15 @@ impl<'a> FromMemory<'a> {
         }
         let ahead =
             (turn.buffers.windows_bytes as usize / PAGE_BYTES / 2).clamp(1, CONCURRENT_READS);
-        let reads = stream::iter(missing.clone()).map(|(page, lsn)| self.read(page, lsn));
-        let (mut reads, mut missing) =
-            (reads.buffered(ahead).boxed(), missing.into_iter().peekable());
+        let reads = stream::iter(missing.clone()).map(|(page, lsn)| self.begin_at(page, lsn));
+        let (mut reads, mut lost) = (reads.buffered(ahead).boxed(), BTreeMap::new());
+        let is_missing = |page| missing.binary_search_by_key(&page, |it| it.0).is_ok();
+        // The table may lose more bases while the span is written.
+        let has_scan = scan.is_some();
+        let lost_at = |page| {
+            let lsn = self.lacks(page).filter(|&lsn| !has_scan || lsn > self.start)?;
+            (!is_missing(page)).then_some((page, lsn))
+        };
         let share_bytes = turn.input_bytes() / self.old.map_or(1, |it| it.tiles().len()) as u64;
         let bytes_per_page = share_bytes as usize / pages.len().max(1);
         for (at, &page) in pages.iter().enumerate() {
@@ -186,11 +194,15 @@ impl<'a> FromMemory<'a> {
             {
                 scanned.apply(redo, version).map_err(|why| Unreadable::corrupt(layer, why))?;
             }
-            let beginning = match missing.next_if(|&(other, _)| other == page) {
-                Some((_, lsn)) => {
-                    (reads.next().await.expect("each has a read")?, Cursor::After(lsn))
-                }
-                None => (PageImage::default(), Cursor::ProvenBase),
+            if !lost.contains_key(&page) && lost_at(page).is_some() {
+                let coming = pages[at..].iter().take(ahead).filter(|it| !lost.contains_key(*it));
+                let coming = coming.filter_map(|&page| lost_at(page));
+                let reads = Vec::from_iter(coming.map(|(page, lsn)| self.begin_at(page, lsn)));
+                lost.extend(try_join_all(reads).await?);
+            }
+            let beginning = match is_missing(page) {
+                true => reads.next().await.expect("each has a read")?.1,
+                false => lost.remove(&page).unwrap_or((PageImage::default(), Cursor::ProvenBase)),
             };
             let image = self.build(page, beginning, scanned).await?;
             turn.note_read(bytes_per_page);
@@ -198,6 +210,15 @@ impl<'a> FromMemory<'a> {
             writer.add(page, image, taken).await?;
         }
         Ok(None)
+    }
+
+    /// Reads `page` as of `lsn`, for [`Self::build`] to go on from.
+    async fn begin_at(
+        &self,
+        page: PageNo,
+        lsn: Lsn,
+    ) -> Result<(PageNo, (PageImage, Cursor)), Unreadable> {
+        Ok((page, (self.read(page, lsn).await?, Cursor::After(lsn))))
     }
 
     /// Adds to `image` what the table has from `from` on. `old` is the page in the old images, if known.

@@ -97,31 +97,39 @@ fn a_merge_that_began_first_does_not_postpone_images() {
 }
 
 #[test]
-fn bases_that_are_replaced_during_an_image_job_are_not_read_one_at_a_time() {
-    simulate(async {
-        let server = Server::new(Setup { part_bytes: 1 << 20, ..diskless() }.layers_of(64 << 20));
-        let mut checked = warm(&server, 3000).await;
-        for _ in 0..6 {
-            pile_up(&mut checked, 1, 300).await;
-        }
-        settle().await;
-        let end = checked.tip();
-        let upload = server.hold_next_upload();
-        server.host.pause_compaction(false);
-        upload.caught(1).await;
-        server.host.pause_compaction(true);
-        checked.fill(2000..3000).await;
-        checked.flush().await;
-        settle().await;
-        delay_requests(&server, 100);
-        drop(upload);
-        sleep(20 * SECOND).await;
-        assert!(server.metric("image_base_reads_total") >= 1000);
-        assert!(checked.tenant.index().map().iter().any(|it| (it.start(), it.end()) == (end, end)));
-        delay_requests(&server, 0);
-        checked.tenant.evict().await;
-        checked.check_at(end).await;
-    });
+fn bases_that_are_replaced_or_evicted_during_an_image_job_are_not_read_one_at_a_time() {
+    for evicts in [false, true] {
+        simulate(async {
+            let setup = Setup { part_bytes: 1 << 20, ..diskless() };
+            let server = Server::new(setup.layers_of(64 << 20));
+            let mut checked = warm(&server, 3000).await;
+            for _ in 0..6 {
+                pile_up(&mut checked, 1, 300).await;
+            }
+            settle().await;
+            let end = checked.tip();
+            let upload = server.hold_next_upload();
+            server.host.pause_compaction(false);
+            upload.caught(1).await;
+            server.host.pause_compaction(true);
+            checked.fill(2000..3000).await;
+            checked.flush().await;
+            settle().await;
+            if evicts {
+                checked.tenant.evict().await;
+            }
+            delay_requests(&server, 100);
+            drop(upload);
+            sleep(20 * SECOND).await;
+            let reads = server.metric("image_base_reads_total");
+            assert!(if evicts { reads >= 1000 } else { reads == 0 }, "{reads}");
+            let index = checked.tenant.index();
+            assert!(index.map().iter().any(|it| (it.start(), it.end()) == (end, end)));
+            delay_requests(&server, 0);
+            checked.tenant.evict().await;
+            checked.check_at(end).await;
+        });
+    }
 }
 
 /// Late cuts, abandoned merges, probes of the store and jobs above damage all meet here.
