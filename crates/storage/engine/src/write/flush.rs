@@ -16,7 +16,7 @@ use tidewell_cache::Staged;
 use tidewell_index::{Edit, Upload, UploadError, Uploaded};
 use tidewell_layer::Version;
 use tidewell_pages::{Cursor, Damaged, Walk, prefetch_pages};
-use tidewell_resources::PROCESS_MEMORY;
+use tidewell_resources::{Charge, PROCESS_MEMORY};
 use tidewell_types::{Error, Lsn, PageNo, Record};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -47,11 +47,14 @@ pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
         let end = log.ingested.lsn;
         stretch.layer.freeze(end);
         log.is_flush_queued = false;
+        // Appends must not be admitted to the memory that its commit is about to need.
+        let mut for_commit = attachment.context.bookkeeping.charge(0);
         if is_small(attachment, &stretch) {
             log.small_flush_end = end;
+            for_commit.add(INLINE_COMMIT_BYTES);
         }
         stretch.add_bookkeeping(FLUSH_BYTES);
-        drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
+        drop(attachment.spawn(|attachment| flush(attachment, stretch, end, for_commit)));
     }
 }
 
@@ -155,6 +158,7 @@ async fn flush(
     attachment: Arc<Attachment>,
     stretch: ActiveMemtable,
     end: Lsn,
+    for_commit: Charge,
 ) -> Result<(), Error> {
     let (ActiveMemtable { layer, tally, undurable, mut bookkeeping, .. }, context) =
         (stretch, &attachment.context);
@@ -185,6 +189,7 @@ async fn flush(
         copies,
         charges: undurable.into_iter().chain(bookkeeping).collect(),
     };
+    drop(for_commit);
     queue_for_commit(&attachment, ready, waiting).await?;
     commit_ready(&attachment).await
 }
