@@ -37,6 +37,7 @@ use crate::write::backpressure::{WritePressure, decide};
 use crate::write::flush;
 use crate::write::inline_image;
 use crate::write::retire;
+use crate::write::verify::check_answer;
 
 /// A read waits this long for the disk and the store, unless its caller allows longer. Its fetches
 /// go on after that, so a retry joins them or finds their bytes.
@@ -242,7 +243,7 @@ impl Tenant {
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let (slice, mut missing) = (TimeSlice::of_request(), SmallVec::new());
         let tried = self.read_cached_pages(&view, lsn, (pages, is_packed), 0, &mut missing, &slice);
-        if missing.is_empty() && tried == pages.len() {
+        if missing.is_empty() && tried == pages.len() && !attachment.context.config.verifies_reads {
             return Ok(None);
         }
         let records = slice.records();
@@ -284,8 +285,16 @@ impl Tenant {
             let reads = pages.map(|(_, it)| self.read_missing(&view, lsn, it.0, it.1, slice));
             try_join_all(Vec::from_iter(reads)).await.map(drop)
         };
-        self.wait_for_storage(slice, wait.max(STORAGE_WAIT.saturating_sub(queued)), pin!(read))
-            .await
+        let limit = wait.max(STORAGE_WAIT.saturating_sub(queued));
+        self.wait_for_storage(slice, limit, pin!(read)).await?;
+        if self.0.context.config.verifies_reads {
+            for (at, (page, out, _)) in pages.iter().enumerate() {
+                let answer = (&**out, is_packed.get(at) == Some(&true));
+                let mut check = Box::pin(check_answer(&self.0, &view, (*page, lsn), answer, slice));
+                Box::pin(self.wait_for_storage(slice, limit, check.as_mut())).await?;
+            }
+        }
+        Ok(())
     }
 
     fn prefetch_first(&self, lsn: Lsn, pages: &[(PageNo, &mut Page, bool)]) {

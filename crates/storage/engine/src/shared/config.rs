@@ -58,6 +58,9 @@ pub struct Config {
     pub concurrent_attaches: usize,
     /// How fast it downloads the hot data of the tenants that it stands by for. 0 turns standbys off.
     pub standby_bytes_per_second: u64,
+    /// Compares every answer at a flushed position with the layers, and gives the tenant up if they
+    /// differ. Each read then costs as much as a cold one, so this is for tests.
+    pub verifies_reads: bool,
     /// Seeds the jitter of timers.
     pub seed: u64,
     /// The clocks by which it notices that its machine was suspended.
@@ -98,6 +101,7 @@ impl Config {
             compaction_delay: Duration::from_secs(5),
             concurrent_attaches: 512,
             standby_bytes_per_second: 150_000_000,
+            verifies_reads: false,
             seed,
             clocks: Clocks::NEVER_SUSPENDED,
         }

@@ -23,22 +23,26 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
-use tidewell_pages::{BaseKind, Cursor};
+use tidewell_pages::{BaseKind, Cursor, LONG_CHAIN, Walk};
 use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::compact::depth::COSTLY_DEPTH;
 use crate::memtable::Memtable;
 use crate::read::{PageRead, ReadError};
 use crate::shared::config::Config;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::depth_limits::MAX_CHAIN;
+use crate::state::reader::Reader;
 use crate::state::view::View;
 use crate::write::verify::{cached_page, check_cached_page};
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
 const CONCURRENT_OVERDUE_CUTS: usize = 64;
+/// A tenant that keeps up has fewer layers than this above its images.
+const MOST_LAYERS: usize = 32;
 /// How often cuts that are waiting look whether their memtable has been flushed without them.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// An append waits this long for its overdue cuts, which is enough for two requests to the store.
@@ -214,6 +218,9 @@ async fn cut(
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
+    if is_cold && is_left_to_a_merge(attachment, layer, page, lsn) {
+        return;
+    }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
     let view = attachment.reader.view.load_full();
     // The horizon of a view that has moved on from the layer may be above `lsn`.
@@ -224,7 +231,7 @@ async fn cut(
     let mut contents = Box::new([0; PAGE_BYTES]);
     let read = PageRead::new(&attachment.reader, (page, lsn), &mut contents, slice);
     match Box::pin(read.run(&view, Cursor::ProvenBase)).await {
-        Ok(_) => cached.inspect(|it| check_cached_page(attachment, (page, lsn), it, &contents)),
+        Ok(_) => cached.map(|it| check_cached_page(attachment, (page, lsn), &it, &contents)),
         Err(ReadError::Damaged) => return drop(attachment.abandon_as_damaged()),
         Err(_) => return,
     };
@@ -240,6 +247,20 @@ async fn cut(
         context.metrics.inline_images.inc();
         context.metrics.cold_cuts.inc_by(is_cold.into());
     }
+}
+
+/// Whether the page trickles through so many layers that the merge which is due will cut it for far less.
+///
+/// A page keeps the length of its chain when it loses its tail. Its cut then reads a block of each layer
+/// on the threads that compaction needs, so every flush would make cuts dearer and compaction slower.
+fn is_left_to_a_merge(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn) -> bool {
+    let Reader { context, pages, view, .. } = &attachment.reader;
+    let Some(lacked) = pages.lacks(page, Cursor::ProvenBase, lsn) else { return false };
+    let layers = if context.cache.is_compaction_late() { COSTLY_DEPTH } else { MOST_LAYERS };
+    let (view, mut records) = (view.load(), 0);
+    pages.walk(page, Cursor::After(layer.start()), lsn, |_| records += 1) == Ok(Walk::Done)
+        && records * layers < LONG_CHAIN.into()
+        && view.sources(page, lacked.max(view.newest_image)).nth(layers).is_some()
 }
 
 /// Nothing has reserved memory for cuts, and they go on after their appends have been answered.

@@ -9,7 +9,7 @@ use crate::long_jobs::{keys, pile_up, reads_of};
 use crate::server::{SECOND, Server, Setup, is_layer_write, settle, simulate};
 
 #[test]
-fn shedding_does_not_spread_to_every_tenant_while_slow_reads_keep_what_was_shed() {
+fn no_more_tails_are_shed_than_memory_demands_although_slow_reads_began_before() {
     simulate(async {
         let server = Server::new(Setup::manual().without_inline_layers());
         let mut slow_reads = Vec::new();
@@ -25,10 +25,13 @@ fn shedding_does_not_spread_to_every_tenant_while_slow_reads_keep_what_was_shed(
         }
         // The memory that the log has lately needed would lower the limit too.
         sleep(600 * SECOND).await;
-        server.host.fit_process(0, server.host.usage().tail_bytes / 10 * 18);
+        let all_bytes = server.host.usage().tail_bytes;
+        server.host.fit_process(0, all_bytes);
         sleep(60 * SECOND).await;
-        let shed = server.metric("shed_tails_total");
-        assert!((1..=4).contains(&shed), "{shed}");
+        let (shed, kept_bytes) =
+            (server.metric("shed_tails_total"), server.host.usage().tail_bytes);
+        assert!((1..=4 * PAGES).contains(&shed), "{shed}");
+        assert!((all_bytes / 2..all_bytes).contains(&kept_bytes), "{kept_bytes} of {all_bytes}");
     });
 }
 
@@ -163,15 +166,18 @@ async fn cold_cuts(is_late: bool, last_records: usize) -> u64 {
         checked.append(records(3)).await;
         patch_every_page(&mut checked).await;
     }
+    // As in a burst, the page always has a record that is not flushed, so it keeps its count.
+    checked.append(records(1)).await;
     let job = server.bucket.hold(is_layer_write);
     server.host.pause_compaction(false);
     job.caught(1).await;
+    sleep(SECOND).await;
     if is_late {
         checked.check_at(checked.tip()).await;
     }
     sleep(3 * SECOND).await;
     assert_eq!(server.cache.is_compaction_late(), is_late);
-    checked.append(records(last_records)).await;
+    checked.append(records(last_records - 1)).await;
     sleep(3 * SECOND).await;
     checked.check_at(checked.tip()).await;
     server.metric("cold_cuts_total")
@@ -195,27 +201,25 @@ fn readers_do_not_give_way_to_compaction_that_cannot_work() {
     });
 }
 
-/// The memory for log after 10 s in which reads of one page trail the tip by 3 s.
-async fn log_bytes_beside(prompt_reads: usize) -> u64 {
+/// The memory for log after 10 s in which reads of one page trail the tip by so many seconds.
+async fn log_bytes_beside(lag_seconds: usize) -> u64 {
     let setup = Setup::manual().with(|config| config.memtable_memory_bytes = 64 << 20);
     let server = Server::new(setup);
     let mut checked = imaged(&server, "a").await;
-    let mut tips = vec![checked.tip(); 30];
+    let mut tips = vec![checked.tip(); 10 * lag_seconds];
     for step in 0..100 {
         if step % 3 == 0 {
             pile_up(&mut checked, 1, PAGES / 2).await;
         }
         tips.push(checked.tip());
-        for lsn in std::iter::repeat_n(checked.tip(), prompt_reads).chain([tips[step]]) {
-            checked.try_check(PageNo(0), lsn).await.unwrap();
-        }
+        checked.try_check(PageNo(0), tips[step]).await.unwrap();
         sleep(SECOND / 10).await;
     }
     server.host.usage().log_memory_bytes
 }
 
 #[test]
-fn memtables_are_kept_for_a_lagging_reader_but_not_for_stragglers() {
-    let [lagging, straggling] = [0, 20].map(|reads| simulate(log_bytes_beside(reads)));
-    assert!(2 * straggling < lagging, "{straggling} against {lagging}");
+fn memtables_are_kept_for_a_lagging_reader_but_not_for_one_that_is_far_behind() {
+    let [lagging, far_behind] = [3, 6].map(|seconds| simulate(log_bytes_beside(seconds)));
+    assert!(2 * far_behind < lagging, "{far_behind} against {lagging}");
 }

@@ -225,7 +225,11 @@ fn every_read_agrees(setup: Setup) {
         Config { cases, failure_persistence: None, max_shrink_time: 30_000, ..Config::default() };
     let history = (any::<u64>(), prop::collection::vec(step(), 1..160));
     let outcome = TestRunner::new(config).run(&history, |(seed, steps)| {
-        simulate(live(setup.clone().with(|config| config.seed = seed), steps));
+        // Verifying warms the caches, so half of the histories go without it.
+        let vary = |config: &mut tidewell_engine::Config| {
+            (config.seed, config.verifies_reads) = (seed, seed % 2 == 0)
+        };
+        simulate(live(setup.clone().with(vary), steps));
         Ok(())
     });
     outcome.unwrap_or_else(|failure| panic!("{failure}"));

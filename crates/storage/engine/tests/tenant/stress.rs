@@ -157,7 +157,11 @@ fn run(pages: u64, setup: &Setup) {
     let rounds = std::env::var("TIDEWELL_STRESS_ROUNDS").map_or(1, |it| it.parse().unwrap());
     for seed in 0..rounds {
         println!("seed {seed}");
-        run_with_preemption(READERS + 2, stress(pages, setup.clone(), seed));
+        // Verifying slows the readers, who then meet fewer races.
+        for verifies_reads in [false, true] {
+            let setup = setup.clone().with(|config| config.verifies_reads = verifies_reads);
+            run_with_preemption(READERS + 2, stress(pages, setup, seed));
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tidewell_types::{Change, PageNo};
 
-use crate::checked::{Checked, read};
+use crate::checked::{Checked, WAIT, read};
 use crate::compaction::depth;
 use crate::server::{Server, Setup, settle, simulate};
 
@@ -10,7 +10,7 @@ const PAGES: u64 = 100;
 
 /// Caches every page anew, and `wrong` while redo gives wrong results. The layers stay right.
 async fn cache_one_wrong_page(server: &Server, checked: &mut Checked, wrong: PageNo) {
-    // A read caches a base as it is stored, unless so much follows that it packs the page anew.
+    // A read caches a base as it is stored, unless records follow it in the layers.
     let long_patch = |page| vec![(page, Change::Patch { offset: 0, data: vec![1; 1100] })];
     checked.append(checked.model.pages().into_iter().map(long_patch).collect()).await;
     checked.flush().await;
@@ -68,6 +68,31 @@ fn one_wrong_cached_page_does_not_reach_the_cut_of_its_chain() {
             assert_eq!(counts.map(|name| server.metric(name)), [1, 1]);
             checked.check_at(checked.tip()).await;
             check_what_is_durable(server, checked).await;
+        });
+    }
+}
+
+#[test]
+fn a_server_that_verifies_its_reads_refuses_a_wrong_cached_page_whether_packed_or_not() {
+    for (is_wrong, packs) in [(false, false), (false, true), (true, false), (true, true)] {
+        simulate(async {
+            let server = Server::new(Setup::manual().with(|config| config.verifies_reads = true));
+            let mut checked = Checked::create(&server, "a").await;
+            checked.touch([0]).await;
+            checked.flush().await;
+            checked.tenant.evict().await;
+            let (tenant, tip) = (&checked.tenant, checked.tip());
+            server.redo.miscalculate(is_wrong);
+            tenant.trace(tip, PageNo(0), &mut [0; _], WAIT).await.unwrap();
+            server.redo.miscalculate(false);
+            assert!(tenant.has_cached(tip, &[PageNo(0)]));
+
+            let (pages, mut flags) =
+                (&mut [(PageNo(0), &mut [0; _], false)], vec![false; packs.into()]);
+            let rest = tenant.begin_read(tip, pages, &mut flags).unwrap().unwrap();
+            let outcome = tenant.finish_read(rest, pages, &mut flags, WAIT).await;
+            assert_eq!((outcome.is_err(), flags.contains(&true)), (is_wrong, packs));
+            assert_eq!(server.metric("verified_cached_pages_total"), 1);
         });
     }
 }
