@@ -102,20 +102,19 @@ fn a_tenant_whose_tails_are_too_large_to_load_gets_images_once_it_is_read() {
 }
 
 #[test]
-fn a_long_tail_is_folded_into_its_cached_base_only_if_that_is_being_read() {
+fn a_cached_page_whose_tail_grows_over_many_flushes_stays_cheap_to_read_without_images() {
     simulate(async {
         let server = Server::new(deep());
         let mut checked = imaged(&server, "a").await;
-        for _ in 0..8 {
-            checked.try_check(PageNo(1), checked.tip()).await.unwrap();
-        }
-        checked.touch([1, 2].repeat(60)).await;
-        checked.flush().await;
-        settle().await;
-        for (page, is_folded) in [(1, true), (2, false)] {
+        for flush in 1..=10 {
+            checked.touch([1; 60]).await;
+            checked.flush().await;
+            settle().await;
+            assert!(checked.tenant.has_cached(checked.tip(), &[PageNo(1)]));
             let calls = server.redo.calls();
-            checked.try_check(PageNo(page), checked.tip()).await.unwrap();
-            assert_eq!(server.redo.calls() - calls < 60, is_folded);
+            checked.try_check(PageNo(1), checked.tip()).await.unwrap();
+            assert!(server.redo.calls() - calls <= 1 + 60 * flush % 112);
         }
+        assert_eq!((depth(&checked), server.metric("cold_cuts_total")), (10, 0));
     });
 }

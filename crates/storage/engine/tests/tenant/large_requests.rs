@@ -177,6 +177,7 @@ fn a_chain_that_was_saved_uncut_is_read_exactly_and_in_short_turns() {
         assert_eq!(server.metric("inline_images_total"), 0);
         bases.release();
         settle().await;
+        checked.tenant.evict().await;
         in_short_turns(&server, check_ends_and_middle(&checked)).await;
     });
 }
@@ -187,13 +188,14 @@ fn a_page_that_is_kept_below_an_uncut_chain_is_not_left_behind_when_its_layer_re
         let server = server();
         let mut checked = Checked::create(&server, "a").await;
         checked.fill([0]).await;
-        let filled = checked.tip();
+        checked.touch([0]).await;
         checked.flush().await;
         settle().await;
         checked.tenant.evict().await;
-        checked.check_at(filled).await;
+        checked.check_at(checked.tip()).await;
+        assert!(checked.tenant.has_cached(checked.tip(), &[PageNo(0)]));
         server.cache.evict(&checked.tenant.layers()[0].layer).await;
-        // A chain this long is not cut from the cached page, and the store withholds its base.
+        // No cut is made from a page that a reader has computed, and the store withholds the base.
         let bases = server.bucket.hold(is_layer_read);
         checked.append(additions(RECORDS, 1, RECORDS as usize)).await;
         let life = async {

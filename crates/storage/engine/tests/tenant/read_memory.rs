@@ -259,6 +259,8 @@ fn the_time_that_a_read_spends_computing_is_not_blamed_on_storage() {
         checked.flush().await;
         bases.release();
         settle().await;
+        // The cut has come too late for the layer, but not for the cache.
+        checked.tenant.evict().await;
 
         // Each time slice takes a second, as on a processor that has far too much to do.
         let mut reading = pin!(checked.try_check(PageNo(0), checked.tip()));

@@ -1,6 +1,6 @@
 //! A read that takes long does not keep memtables whose memory other tenants' appends need.
 
-use tidewell_types::{Error, ErrorCode, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -89,15 +89,14 @@ fn a_cut_that_waits_for_the_store_holds_up_no_other_tenant_and_is_made_afterward
     });
 }
 
-/// The first read is of durable log, so it needs nothing of the newer view.
+/// The first read is of durable log, and the others of log that is flushed while they wait.
 #[test]
-fn a_slow_read_that_begins_again_is_refused_only_if_the_horizon_has_passed_its_undurable_log() {
+fn slow_reads_are_exact_and_keep_no_log_although_the_horizon_passes_them() {
     simulate(async {
         let server = small_server();
         let mut slow = cold_tenant(&server).await;
         let (store, durable) = (server.bucket.hold(is_layer_read), slow.reader());
         let mut reads = vec![begin_read(&durable, false).await];
-        // These reads keep so many memtables that they must begin again.
         for _ in 0..16 {
             slow.fill(100..100 + PAGES / 6).await;
             reads.push(begin_read(&slow, false).await);
@@ -106,10 +105,12 @@ fn a_slow_read_that_begins_again_is_refused_only_if_the_horizon_has_passed_its_u
         slow.touch([0]).await;
         slow.tenant.raise_horizon(slow.tip(), WAIT).await.unwrap();
         sleep(2 * SECOND).await;
+        assert!(!reads.iter().any(JoinHandle::is_finished));
+        assert_eq!(server.host.usage().log_memory_bytes, 0);
         store.release();
-        let (saved, unsaved) = (reads.remove(0), reads.remove(0));
-        saved.await.unwrap().unwrap();
-        assert_eq!(unsaved.await.unwrap().unwrap_err().code, ErrorCode::BelowHorizon);
+        for read in reads {
+            read.await.unwrap().unwrap();
+        }
     });
 }
 

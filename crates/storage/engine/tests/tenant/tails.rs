@@ -385,15 +385,13 @@ fn images_from_tails_read_the_bases_that_are_not_cached() {
 #[test]
 fn a_page_that_a_reader_has_miscalculated_does_not_reach_images_from_tails() {
     simulate(async {
-        let mut tenant = Missing::new().await;
-        tenant.checked.check_at(tenant.checked.tip()).await;
-        // This page has no base, so its reader caches the finished page.
-        let wrong = PageNo(UNCHANGED.end);
-        tenant.checked.touch([wrong.0]).await;
+        let mut tenant = inheriting().await;
+        // This page comes from several layers, so its reader caches the finished page.
+        let wrong = PageNo(5);
         tenant.server.redo.miscalculate(true);
         read(&tenant.checked.tenant, &[wrong], tenant.checked.tip()).await.unwrap();
         tenant.server.redo.miscalculate(false);
-        // These make the retirement pack it anew.
+        assert_eq!(loads_after_reading(&tenant, 40..64).await, 1);
         tenant.checked.append(vec![vec![(wrong, Change::Add { offset: 800, value: 1 })]; 60]).await;
         add_large_deltas(&mut tenant).await;
         let tip = tenant.checked.tip();
@@ -409,17 +407,20 @@ fn a_page_that_a_reader_has_miscalculated_does_not_reach_images_from_tails() {
 
 #[test]
 fn a_stale_base_that_a_slow_read_has_cached_reaches_no_answer_cut_or_image() {
-    for later_records in [1, 120] {
+    for (later_records, is_replaced) in [(1, false), (1, true), (120, false), (120, true)] {
         simulate(async {
             let mut tenant = Missing::new().await;
             let (handle, before) = (tenant.checked.tenant.clone(), tenant.checked.tip());
             let mut slow = Box::pin(read(&handle, &[PageNo(0)], before));
             assert!(poll!(&mut slow).is_pending());
             read(&handle, &Vec::from_iter((1..UNCHANGED.end).map(PageNo)), before).await.unwrap();
-            tenant.checked.fill([0]).await;
+            if is_replaced {
+                tenant.checked.fill([0]).await;
+            }
             add_large_deltas(&mut tenant).await;
-            slow.await.unwrap();
-            assert!(handle.has_cached(before, &[PageNo(0)]), "no stale base was cached");
+            assert!(slow.await.unwrap()[0] == tenant.checked.model.page(PageNo(0), before));
+            // The table takes an old base only if it still has all the records above that.
+            assert_eq!(handle.has_cached(before, &[PageNo(0)]), !is_replaced);
 
             tenant.checked.touch(vec![0; later_records]).await;
             tenant.add_delta().await;

@@ -201,7 +201,7 @@ fn pages_are_cached_again_after_an_eviction_in_the_middle_of_a_retirement() {
 
 /// A page with no neighbour costs the most, and without compaction no image frees its tail.
 #[test]
-fn the_tails_of_scattered_pages_stay_within_their_share_of_memory() {
+fn the_tails_of_scattered_pages_stay_within_the_memory_and_leave_room_for_a_page_that_is_read() {
     const MEMORY_BYTES: u64 = 8 << 20;
     simulate(async {
         let server = Server::new(Setup::manual());
@@ -213,9 +213,11 @@ fn the_tails_of_scattered_pages_stay_within_their_share_of_memory() {
             checked.try_check(PageNo(0), checked.tip()).await.unwrap();
             checked.flush().await;
             settle().await;
-            most_bytes = most_bytes.max(server.host.usage().tail_bytes);
+            let usage = server.host.usage();
+            most_bytes = most_bytes.max(usage.cache_memory_bytes + usage.hole_bytes);
+            assert!(checked.tenant.has_cached(checked.tip(), &[PageNo(0)]));
         }
-        assert!((MEMORY_BYTES / 4..MEMORY_BYTES * 5 / 8).contains(&most_bytes), "{most_bytes}");
+        assert!((MEMORY_BYTES / 2..=MEMORY_BYTES).contains(&most_bytes), "{most_bytes}");
         assert!(server.metric("shed_tails_total") > 0);
     });
 }
