@@ -12,9 +12,9 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tidewell_cache::TableExcerpt;
-use tidewell_layer::{Layer, Stratum};
+use tidewell_layer::{Layer, Stratum, Version};
 use tidewell_pages::{Cursor, PageTable, Walk, prefetch_pages};
-use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Record};
 
 use super::image::{ImageWriter, PageImage, spans_of};
 use super::plan::BYTES_PER_READ;
@@ -230,12 +230,16 @@ impl<'a> FromMemory<'a> {
     ) -> Result<PageImage, Unreadable> {
         let context = &self.turn.attachment.context;
         loop {
-            let mut is_sound = true;
-            let apply = |version: tidewell_layer::Version| {
+            let (mut is_sound, mut is_beneath) = (true, false);
+            let apply = |version: Version| {
+                is_beneath |=
+                    version.lsn <= self.start && matches!(version.record, Record::Plain(_));
                 is_sound &= image.apply(&*context.redo, version).is_ok()
             };
             let lacked =
                 match self.table.walk(page, from, self.end, apply).ok().filter(|_| is_sound) {
+                    // The audit cannot count records that the old images have covered.
+                    Some(_) if is_beneath => self.start,
                     Some(Walk::Done) => return Ok(image),
                     Some(Walk::More(next)) => {
                         from = next;
