@@ -147,11 +147,11 @@ async fn callers_that_wait_for_log_and_flood_the_queue_leave_room_for_a_modest_c
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a read of memory was refused")]
 async fn a_local_read_is_answered_although_its_callers_other_reads_wait_for_the_store() {
     let mut scene = Scene::in_an_outage().await;
     scene.flood(SAVED);
     assert!(scene.offer(INGESTED), "a read of memory was refused");
+    assert!(scene.offer_in_a_burst(INGESTED), "a queued read of memory was refused");
 }
 
 #[tokio::test(start_paused = true)]
