@@ -18,7 +18,8 @@ and a *kept page* is a cached one.
 4. [Indexes are numbered and only ever created](numbered-indexes.md), which fences former owners and
    exposes rollbacks.
 5. [Short leases and revocations](leases-and-revocations.md) keep a replaced owner from answering.
-6. [Tails stay in memory](bases-and-tails.md), so reads do not wait for compaction.
+6. [Tails stay in memory](bases-and-tails.md), so reads do not wait for compaction. They lie in
+   [one structure for each page](page-table.md), which is also the memtable and the cache.
 7. [Holding the soak](holding-the-soak.md) measures the engine's changes together, and shows how it
    collapses.
 
