@@ -336,13 +336,6 @@ pub(crate) fn assemble(
         &threads.memory,
     );
     host.keep_publishing_heat();
-    if let Some(reservations) = threads.reservations.clone() {
-        let host = host.clone();
-        threads.memory.spawn(reservations.maintain(move || host.is_background_behind()));
-    }
-    if let Some(cores) = threads.submitter_cores.clone() {
-        threads.memory.spawn(cores.maintain(threads.ingest.clone()));
-    }
     host.register_metrics(&mut metrics);
     let keys = environment.keys.clone();
     let admission = Admission::new(keys, config.arriving_bytes(), environment.waiting_bytes);

@@ -1,14 +1,13 @@
 //! The division of the processor: which cores each thread runs on, and with what weight.
 //!
-//! Left to itself, the kernel wakes a thread on a core that another is using. So each read thread
-//! has a core of its own. The other cores, three in eight, belong to the log: each has one thread for
-//! ingest, beside the background work that flushes and compacts. However many reads arrive, they
-//! cannot take those cores, so an overload of reads cannot make the log pile up.
+//! Left to itself, the kernel wakes a thread on a core that another is using, and may leave it waiting
+//! there until the next tick. So the cores are divided once, and no thread ever leaves its pool:
 //!
-//! Background work also runs on the read threads' cores, at a lower weight, so the kernel lends it
-//! whatever they leave idle. It has a thread for every core. The more flushes are waiting, the more of
-//! those threads run, until they have a third of each read thread's core even when reads want it all.
-//! While flushes keep up, the cores of busy read threads are [reserved](super::reservation) for them.
+//! - Half of the cores have one read thread each, and nothing else.
+//! - On a large server, the threads that submit reads of the disk have a core, since every miss waits for them.
+//! - The rest belong to the log. Ingest has a thread on most of them, and upkeep takes what it leaves.
+//!
+//! An overload of reads therefore cannot make the log pile up, and a backlog of upkeep cannot delay a hit.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -17,14 +16,16 @@ use std::time::Duration;
 use rustix::process::getpriority_process;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// Ingest comes first, since every read of a tenant whose log is late must wait.
+/// Where threads share a core, ingest comes first, since every read of a tenant whose log is late must wait.
 const READER_NICENESS: i32 = 3;
-/// Any lower a priority, and flushes that borrow a busy core get too little of it.
+/// Any lower a priority, and flushes get too little of a core that ingest is using.
 const BACKGROUND_NICENESS: i32 = 6;
 /// A thread that asks for shorter turns than another takes the core from it as soon as it wakes.
 const SHORT_TURN: Duration = Duration::from_micros(100);
 /// So the threads that carry out reads of the disk preempt ingest, and ingest preempts the background.
 const INGEST_TURN: Duration = Duration::from_millis(1);
+/// The submitters have one in about this many cores. A server with under half as many has none for them.
+const CORES_PER_SUBMITTER: usize = 16;
 
 /// How one thread is to be scheduled.
 #[derive(Clone, Debug)]
@@ -44,8 +45,7 @@ pub struct AffinityPlan {
     pub memory: ThreadAffinity,
     /// For a thread that makes blocking calls.
     pub disk: ThreadAffinity,
-    /// Whether each read thread has a core of its own.
-    pub is_tied: bool,
+    pub submitter: ThreadAffinity,
 }
 
 impl AffinityPlan {
@@ -66,18 +66,24 @@ impl AffinityPlan {
             priority: priority + niceness,
             turn,
         };
-        let for_log = if is_tied { 3 * usable / 8 } else { usable.div_ceil(4) };
-        let readers = if is_tied { usable - for_log } else { (3 * usable).div_ceil(4) };
-        let (own, rest) = cores.split_at(readers.min(cores.len()));
-        let log_cores = cores.rchunks(1).take(for_log);
+        let readers = if is_tied { usable.div_ceil(2) } else { (3 * usable).div_ceil(4) };
+        let (for_reads, rest) = cores.split_at(readers.min(cores.len()));
+        let submitters = (usable + CORES_PER_SUBMITTER / 2) / CORES_PER_SUBMITTER;
+        let (for_submitters, for_log) = rest.split_at(submitters.min(rest.len()));
+        let ingest = if is_tied { 3 * usable / 8 } else { usable.div_ceil(4) };
+        let background = if is_tied { for_log.len() } else { usable };
+        let reader = |own| affinity(own, READER_NICENESS, SHORT_TURN);
         AffinityPlan {
-            readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
-            http: vec![affinity(own, READER_NICENESS, SHORT_TURN); usable.div_ceil(4)],
-            ingest: log_cores.map(|own| affinity(own, 0, INGEST_TURN)).collect(),
-            background: vec![affinity(cores, BACKGROUND_NICENESS, Duration::ZERO); usable.max(2)],
-            memory: affinity(rest, 0, Duration::ZERO),
-            disk: affinity(cores, READER_NICENESS, SHORT_TURN),
-            is_tied,
+            readers: for_reads.chunks(1).map(reader).collect(),
+            http: vec![reader(for_reads); usable.div_ceil(4)],
+            ingest: cores.rchunks(1).take(ingest).map(|it| affinity(it, 0, INGEST_TURN)).collect(),
+            background: vec![
+                affinity(for_log, BACKGROUND_NICENESS, Duration::ZERO);
+                background.max(2)
+            ],
+            memory: affinity(for_log, 0, Duration::ZERO),
+            disk: reader(for_log),
+            submitter: reader(if submitters > 0 { for_submitters } else { for_log }),
         }
     }
 }
@@ -109,23 +115,42 @@ impl ThreadAffinity {
 mod tests {
     use super::*;
 
+    fn cores_of(threads: &[ThreadAffinity]) -> Vec<Vec<usize>> {
+        threads.iter().map(|thread| thread.cores.clone()).collect()
+    }
+
     #[test]
-    fn readers_and_the_log_have_cores_of_their_own_only_where_the_server_has() {
-        let of = |threads: &[ThreadAffinity]| {
-            threads.iter().map(|thread| thread.cores.clone()).collect::<Vec<_>>()
-        };
-        let tied = AffinityPlan::on(&[2, 3, 6, 7], 4, true, 0);
-        assert_eq!(
-            (of(&tied.readers), of(&tied.ingest)),
-            (vec![vec![2], vec![3], vec![6]], vec![vec![7]])
-        );
-        let large = AffinityPlan::on(&Vec::from_iter(0..8), 8, true, 0);
-        assert_eq!(of(&large.ingest), [[7], [6], [5]]);
+    fn a_small_server_gives_half_of_its_cores_to_reads() {
+        let plan = AffinityPlan::on(&[2, 3, 6, 7], 4, true, 0);
+        assert_eq!(cores_of(&plan.readers), [[2], [3]]);
+        assert_eq!(cores_of(&plan.ingest), [[7]]);
+        assert_eq!(cores_of(&plan.background), [[6, 7], [6, 7]]);
+        assert_eq!(plan.submitter.cores, [6, 7]);
+    }
+
+    #[test]
+    fn reads_and_the_log_share_no_core_and_leave_none_unused() {
+        for count in 4..=128 {
+            let plan = AffinityPlan::on(&Vec::from_iter(0..count), count, true, 0);
+            let log = &plan.background[0].cores;
+            let mut all = [cores_of(&plan.readers).concat(), log.clone()].concat();
+            if count >= 8 {
+                all.extend(&plan.submitter.cores);
+            }
+            all.sort_unstable();
+            assert_eq!(all, Vec::from_iter(0..count));
+            let others = plan.ingest.iter().chain([&plan.memory, &plan.disk]);
+            assert!(others.flat_map(|it| &it.cores).all(|core| log.contains(core)), "{count}");
+        }
+    }
+
+    #[test]
+    fn no_thread_is_tied_where_the_cores_are_few_or_shared() {
         for (cores, owns_them) in [(&[2, 3, 6, 7][..], false), (&[2, 3], true), (&[2], true)] {
-            let AffinityPlan { readers, ingest, .. } =
+            let AffinityPlan { readers, ingest, background, .. } =
                 AffinityPlan::on(cores, cores.len(), owns_them, 0);
             assert!(!readers.is_empty() && !ingest.is_empty());
-            assert!(readers.iter().chain(&ingest).all(|thread| thread.cores == cores));
+            assert!(readers.iter().chain(&ingest).chain(&background).all(|it| it.cores == cores));
         }
     }
 }

@@ -6,9 +6,6 @@
 //! thread nearly to itself. This is the only way in which reads move between threads.
 //!
 //! Nothing leaves a thread that is not busy, because waking more threads costs more processor time.
-//!
-//! A *spare* thread takes connections only from saturated ones, and gives them back when there is room.
-//! Its core is otherwise [reserved](super::reservation) for submitting reads of the disk.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -16,17 +13,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::runtime::duty_cycle::DutyCycle;
-
 /// The time constant of the moving averages.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
 /// A thread is busy if its connections' turns take this share of its time. Waking up and polling
 /// for events come on top of that.
 const BUSY: f32 = 0.5;
-/// A thread that is this busy may pass connections to a spare one...
-const SATURATED: f32 = 0.93;
-/// ...which passes them on to any thread that will be less busy than this with them.
-const ROOMY: f32 = 0.85;
 /// A move must lower the greater of the two loads by this share, or chance would keep them moving.
 const LEAST_GAIN: f32 = 0.1;
 /// A thread compares itself with the others no more often than this.
@@ -59,22 +50,11 @@ impl BusyShare {
 #[repr(align(128))]
 pub struct ThreadLoad {
     state: Mutex<(BusyShare, Instant)>,
-    pub is_spare: bool,
-    pub duty_cycle: DutyCycle,
 }
 
 impl ThreadLoad {
-    pub fn new(now: Instant, is_spare: bool) -> ThreadLoad {
-        ThreadLoad {
-            state: Mutex::new((BusyShare::idle(now), now)),
-            is_spare,
-            duty_cycle: DutyCycle::default(),
-        }
-    }
-
-    /// The share of a core that its connections have used lately.
-    pub fn share(&self, now: Instant) -> f32 {
-        self.state.lock().0.at(now)
+    pub fn new(now: Instant) -> ThreadLoad {
+        ThreadLoad { state: Mutex::new((BusyShare::idle(now), now)) }
     }
 
     /// Counts one `turn` of a connection on this thread. If the connection should move, this returns
@@ -90,7 +70,7 @@ impl ThreadLoad {
         let own = {
             let (busy, compared_at) = &mut *self.state.lock();
             busy.add(now, share);
-            if (busy.share < BUSY && !self.is_spare) || now < *compared_at + COMPARISON_PERIOD {
+            if busy.share < BUSY || now < *compared_at + COMPARISON_PERIOD {
                 return None;
             }
             *compared_at = now;
@@ -99,10 +79,9 @@ impl ThreadLoad {
         // Another thread may be descheduled while it holds its lock, and is then no place to go.
         let share_of =
             |(at, load): (_, &'a Self)| Some((load.state.try_lock()?.0.at(now), at, load));
-        let others = all().enumerate().filter(|(_, load)| !load.is_spare || own >= SATURATED);
-        let (idlest, at, other) = others.filter_map(share_of).min_by(|a, b| a.0.total_cmp(&b.0))?;
-        let limit = (own * (1.0 - LEAST_GAIN)).max(if self.is_spare { ROOMY } else { 0.0 });
-        if idlest + connection.share >= limit {
+        let others = all().enumerate().filter_map(share_of);
+        let (idlest, at, other) = others.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        if idlest + connection.share >= own * (1.0 - LEAST_GAIN) {
             return None;
         }
         other.state.try_lock()?.0.add(now, connection.share);
@@ -117,13 +96,13 @@ mod tests {
 
     const TURN: Duration = Duration::from_micros(15);
 
-    /// Runs connections with these rates on four threads and a spare one for three seconds, dealt out in turn.
+    /// Runs connections with these rates on four threads for three seconds, dealt out in turn.
     /// Returns the threads' rates at the end, and how many moves there were in the last second.
-    fn settle(rates: &[u32], dealt_to: usize) -> ([u32; 5], u32) {
+    fn settle(rates: &[u32]) -> ([u32; 4], u32) {
         let (began, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
-        let loads = [0, 1, 2, 3, 4].map(|at| ThreadLoad::new(began, at == 4));
+        let loads = [began; 4].map(ThreadLoad::new);
         let mut connections =
-            Vec::from_iter((0..rates.len()).map(|at| (at % dealt_to, BusyShare::idle(began))));
+            Vec::from_iter((0..rates.len()).map(|at| (at % loads.len(), BusyShare::idle(began))));
         let (mut moves, total) = (0, rates.iter().sum::<u32>());
         let ends = Vec::from_iter(
             rates.iter().scan(0, |sum, rate| Some(*sum + rate).inspect(|&it| *sum = it)),
@@ -137,7 +116,7 @@ mod tests {
                 (*thread, moves) = (other, moves + u32::from(request > 2 * total));
             }
         }
-        let mut threads = [0; 5];
+        let mut threads = [0; 4];
         connections.iter().zip(rates).for_each(|((thread, _), rate)| threads[*thread] += rate);
         (threads, moves)
     }
@@ -146,20 +125,13 @@ mod tests {
     fn small_connections_leave_the_thread_of_a_large_one_and_then_stay_put() {
         let mut rates = vec![100; 1000];
         (rates[0], rates[4]) = (45_000, 20_000);
-        let (threads, moves) = settle(&rates, 4);
+        let (threads, moves) = settle(&rates);
         assert!(threads.iter().all(|&rate| rate < 48_000), "{threads:?}");
         assert!(moves < 30, "{moves}");
     }
 
     #[test]
     fn nothing_moves_while_no_thread_is_busy() {
-        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000], 4), ([20_000, 10, 10, 10, 0], 0));
-    }
-
-    #[test]
-    fn a_spare_thread_has_connections_only_while_the_others_have_no_room() {
-        assert_eq!(settle(&[2_000; 100], 5).0[4], 0);
-        let (threads, _) = settle(&[2_900; 100], 4);
-        assert!(threads.iter().all(|&rate| rate < 65_000), "{threads:?}");
+        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000]), ([20_000, 10, 10, 10], 0));
     }
 }

@@ -2,11 +2,7 @@
 
 pub mod affinity;
 pub mod balancer;
-pub mod core_shortage;
-pub mod duty_cycle;
 pub mod heap_trimmer;
 pub mod memory_limit;
 pub mod reclaimer;
-pub mod reservation;
-pub mod submitter_cores;
 pub mod threads;

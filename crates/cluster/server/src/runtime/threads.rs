@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use rustix::thread::{Pid, gettid};
 use tidewell_cache::{DiskSubmitters, serve_disk_reads};
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -17,13 +16,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
 use crate::runtime::balancer::{BusyShare, ThreadLoad};
-use crate::runtime::reservation::CoreReservations;
-use crate::runtime::submitter_cores::SubmitterCores;
 
 /// Changes that hang can keep 16 of them, and reads must go on beside those.
 const SHARED_DISK_THREADS: usize = 48;
-/// One in about this many read threads is spare, and leaves its core to a submitter.
-const READERS_PER_SPARE: usize = 10;
 
 /// Where to run things.
 #[derive(Clone)]
@@ -41,10 +36,6 @@ pub struct Threads {
     pub memory: Handle,
     /// Its blocking threads make the calls to the disk for `ingest`, `http` and `background`.
     pub disk: Handle,
-    /// Unless the threads may all run anywhere.
-    pub(crate) reservations: Option<CoreReservations>,
-    /// Takes the place of those on a small server.
-    pub(crate) submitter_cores: Option<SubmitterCores>,
 }
 
 /// A thread that answers reads.
@@ -59,7 +50,8 @@ pub(crate) struct ReadThread {
 }
 
 impl ReadThread {
-    fn on(runtime: Handle, load: Arc<ThreadLoad>) -> ReadThread {
+    fn on(runtime: Handle) -> ReadThread {
+        let load = Arc::new(ThreadLoad::new(Instant::now()));
         ReadThread { runtime, connections: Meter::default(), backlogged: Arc::default(), load }
     }
 }
@@ -76,50 +68,23 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, http, ingest, background, memory, disk, is_tied } =
+        let AffinityPlan { readers, http, ingest, background, memory, disk, submitter } =
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
-        let workers = Arc::<parking_lot::Mutex<Vec<Pid>>>::default();
-        let started = workers.clone();
-        let note_worker = move || started.lock().push(gettid());
         let running = Running {
             readers: stop.clone().drop_guard(),
-            memory: pool("memory", vec![memory], disk.clone(), || ())?,
-            http: pool("http", http, disk.clone(), || ())?,
-            ingest: pool("ingest", ingest, disk.clone(), || ())?,
-            background: pool("background", background, disk.clone(), note_worker)?,
+            memory: pool("memory", vec![memory], disk.clone())?,
+            http: pool("http", http, disk.clone())?,
+            ingest: pool("ingest", ingest, disk.clone())?,
+            background: pool("background", background, disk.clone())?,
             disk: disk_pool(disk.clone(), SHARED_DISK_THREADS).build()?,
         };
-        let cores = Vec::from_iter(readers.iter().map(|own| own.cores[0]));
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let affinity = disk.clone();
-        let submitters = DiskSubmitters::start(readers.len(), move || affinity.apply())?;
-        let spares = (readers.len() + READERS_PER_SPARE / 2) / READERS_PER_SPARE;
-        let first_spare = readers.len() - if is_tied { spares } else { 0 };
-        let readers = readers.enumerate().map(|(at, own)| {
-            let load = Arc::new(ThreadLoad::new(Instant::now(), at >= first_spare));
-            let runtime = reader(own, disk.clone(), submitters.clone(), &load, &stop)?;
-            Ok(ReadThread::on(runtime, load))
-        });
-        let readers: Vec<_> = readers.collect::<io::Result<_>>()?;
-        let loads = readers.iter().map(|thread| thread.load.clone());
-        let submitter_cores = (is_tied && spares == 0).then(|| SubmitterCores {
-            readers: cores.iter().copied().zip(loads.clone()).collect(),
-            submitters: submitters.threads().collect(),
-            all: disk.cores.clone(),
-        });
-        // On a smaller server, reservations crowd the log and the other read threads onto too few cores.
-        let reservations = (is_tied && spares > 0).then(|| CoreReservations {
-            readers: cores.iter().copied().zip(loads).collect(),
-            submitters: submitters.threads().take(spares).collect(),
-            workers,
-            all: disk.cores.clone(),
-        });
+        let submitters = DiskSubmitters::start(readers.len(), move || submitter.apply())?;
+        let readers = readers.map(|own| reader(own, disk.clone(), submitters.clone(), &stop));
         let threads = Threads {
-            readers,
-            reservations,
-            submitter_cores,
+            readers: readers.collect::<io::Result<_>>()?,
             memory: running.memory.handle().clone(),
             disk: running.disk.handle().clone(),
             http: running.http.handle().clone(),
@@ -131,12 +96,8 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let load = Arc::new(ThreadLoad::new(Instant::now(), false));
-        let readers = vec![ReadThread::on(runtime.clone(), load)];
         Threads {
-            readers,
-            reservations: None,
-            submitter_cores: None,
+            readers: vec![ReadThread::on(runtime.clone())],
             disk: runtime.clone(),
             http: runtime.clone(),
             memory: runtime.clone(),
@@ -147,8 +108,7 @@ impl Threads {
 
     /// The read thread with the fewest connections.
     pub(crate) fn least_connected(&self) -> &ReadThread {
-        let regular = self.readers.iter().filter(|thread| !thread.load.is_spare);
-        let least = regular.min_by_key(|thread| thread.connections.bytes());
+        let least = self.readers.iter().min_by_key(|thread| thread.connections.bytes());
         least.expect("there is at least one")
     }
 
@@ -195,14 +155,9 @@ fn reader(
     own: ThreadAffinity,
     disk: ThreadAffinity,
     submitters: DiskSubmitters,
-    load: &Arc<ThreadLoad>,
     stop: &CancellationToken,
-) -> io::Result<Handle> {
-    let (parking, unparking) = (load.clone(), load.clone());
-    let runtime = disk_pool(disk, 16)
-        .on_thread_park(move || parking.duty_cycle.before_waiting())
-        .on_thread_unpark(move || unparking.duty_cycle.after_waiting())
-        .build()?;
+) -> io::Result<ReadThread> {
+    let runtime = disk_pool(disk, 16).build()?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {
         if let Err(error) = serve_disk_reads(submitters).await {
@@ -214,22 +169,17 @@ fn reader(
         runtime.block_on(stop.cancelled());
     };
     thread::Builder::new().name("reader".into()).spawn(run)?;
-    Ok(handle)
+    Ok(ReadThread::on(handle))
 }
 
 /// The runtime starts its workers first. Later threads make blocking calls, such as lookups of names,
 /// and get the affinity `disk`.
-fn pool(
-    name: &str,
-    workers: Vec<ThreadAffinity>,
-    disk: ThreadAffinity,
-    on_worker_start: impl Fn() + Send + Sync + 'static,
-) -> io::Result<Runtime> {
+fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::Result<Runtime> {
     let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
     builder.worker_threads(workers.len()).thread_name(name);
     builder.on_thread_start(move || {
         let worker = workers.get(started.fetch_add(1, Relaxed));
-        worker.inspect(|_| on_worker_start()).unwrap_or(&disk).apply();
+        worker.unwrap_or(&disk).apply();
     });
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()

@@ -14,8 +14,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread::{self, Thread};
 
-use rustix::thread::{Pid, gettid};
-
 /// This many rings take a submitter about 0.1 ms. The next one may have to wait longer for a core.
 const SHORT_QUEUE: usize = 6;
 
@@ -28,7 +26,6 @@ struct Submitter {
     queue: mpsc::Sender<Arc<RingHandle>>,
     /// Includes the ring that is being submitted.
     queue_length: Arc<AtomicUsize>,
-    thread: Pid,
     /// Dropped after `queue`, so that the thread then finds that closed.
     waker: ThreadWaker,
 }
@@ -63,11 +60,6 @@ impl DiskSubmitters {
         all.collect::<io::Result<_>>().map(DiskSubmitters)
     }
 
-    /// The kernel's ids of the threads, busiest first.
-    pub fn threads(&self) -> impl Iterator<Item = Pid> {
-        self.0.iter().map(|submitter| submitter.thread)
-    }
-
     pub(crate) fn doorbell(self, descriptor: OwnedFd) -> Doorbell {
         let ring = Arc::new(RingHandle { descriptor, is_queued: false.into() });
         Doorbell { submitters: self, ring }
@@ -82,12 +74,10 @@ impl DiskSubmitters {
 impl Submitter {
     fn start(on_start: impl FnOnce() + Send + 'static) -> io::Result<Submitter> {
         let (queue, rings) = mpsc::channel::<Arc<RingHandle>>();
-        let (started, has_started) = mpsc::channel();
         let queue_length = Arc::<AtomicUsize>::default();
         let length = queue_length.clone();
         let handle = thread::Builder::new().name("submitter".into()).spawn(move || {
             on_start();
-            let _ = started.send(gettid());
             // A receiver that blocked would make all senders take a lock, and hold it while they wake this thread.
             loop {
                 match rings.try_recv() {
@@ -100,8 +90,7 @@ impl Submitter {
                 }
             }
         })?;
-        let thread = has_started.recv().map_err(io::Error::other)?;
-        Ok(Submitter { queue, queue_length, thread, waker: ThreadWaker(handle.thread().clone()) })
+        Ok(Submitter { queue, queue_length, waker: ThreadWaker(handle.thread().clone()) })
     }
 }
 

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::iter::repeat_n;
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -27,15 +28,19 @@ struct Scene {
     /// On the disk and open, with nothing of it in memory.
     layer: Arc<Layer>,
     ring: JoinHandle<io::Result<()>>,
-    submitter: DiskSubmitters,
+    /// The submitter's folder under `/proc`.
+    submitter: PathBuf,
     busy_pool: Option<mpsc::Sender<()>>,
 }
 
 fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
-    let submitter = DiskSubmitters::start(1, || ()).unwrap();
+    let (started, has_started) = mpsc::channel();
+    let note_thread = move || started.send(std::fs::read_link("/proc/thread-self")).unwrap();
+    let submitters = DiskSubmitters::start(1, note_thread).unwrap();
+    let submitter = has_started.recv().unwrap().unwrap();
     let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
     runtime.unwrap().block_on(async {
-        let ring = tokio::spawn(serve_disk_reads(submitter.clone()));
+        let ring = tokio::spawn(serve_disk_reads(submitters));
         let rig = Rig::with(|it| it.cache_bytes = 0);
         let layer = rig.local(1, SMALL).await;
         // The first reads come from memory, until the file is written, and the next one opens it.
@@ -182,8 +187,7 @@ fn the_submitter_carries_out_the_reads_of_a_ring() {
         counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
     };
     on_a_ring(async |scene| {
-        let submitter =
-            format!("self/task/{}", scene.submitter.threads().next().unwrap().as_raw_nonzero());
+        let submitter = scene.submitter.display().to_string();
         let before = ["thread-self", &submitter].map(bytes_from_devices);
         scene.assert_read_from_disk(SMALL).await;
         let after = ["thread-self", &submitter].map(bytes_from_devices);

@@ -104,11 +104,6 @@ impl Host {
         }
     }
 
-    /// Whether flushes or compaction need more of the processor than they have been getting.
-    pub fn is_background_behind(&self) -> bool {
-        self.context.flushes_are_behind() || self.context.cache.is_compaction_late()
-    }
-
     /// Whether the local disk has stopped answering.
     pub fn is_disk_stalled(&self) -> bool {
         self.context.cache.is_disk_stalled()
