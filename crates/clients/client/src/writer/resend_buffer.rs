@@ -251,9 +251,9 @@ impl ResendBuffer {
     pub fn append_after(&mut self, previous: Mark) -> Option<(Operation, Mark)> {
         self.seal();
         let sent = self.segments_through(previous).ok()?;
-        let start = self.foreign_end().filter(|_| sent == 0).unwrap_or(previous);
+        let start = if sent == 0 { self.foreign_end().unwrap_or(previous) } else { previous };
         let retried = self.unanswered_end.filter(|&end| end > previous.lsn);
-        let next_acknowledged = self.acknowledged.partition_point(|&end| end <= start.lsn);
+        let next_acknowledged = count_leading(&self.acknowledged, |&end| end <= start.lsn);
         let first_remembered = self.acknowledged.len().saturating_sub(REMEMBERED_APPENDS);
         let remembered = self.acknowledged.get(next_acknowledged.max(first_remembered)).copied();
         let last = retried.into_iter().chain(remembered).min();
@@ -273,7 +273,7 @@ impl ResendBuffer {
         });
         let mut count = fitting.clone().count().max(1);
         let reached = self.segments[sent + count - 1].end.lsn;
-        let within = self.acknowledged.partition_point(|&end| end <= reached);
+        let within = count_leading(&self.acknowledged, |&end| end <= reached);
         if (1..self.acknowledged.len()).contains(&within)
             && let end = self.acknowledged[within - 1]
             && end > previous.lsn
@@ -299,7 +299,8 @@ impl ResendBuffer {
         if self.open.is_empty() {
             return;
         }
-        let entries = if self.open.capacity() > KEPT_BUFFER_BYTES {
+        let is_exact = self.open.len() == self.open.capacity();
+        let entries = if is_exact || self.open.capacity() > KEPT_BUFFER_BYTES {
             std::mem::take(&mut self.open).into_boxed_slice().into()
         } else {
             Bytes::copy_from_slice(&self.open)
@@ -415,7 +416,7 @@ impl ResendBuffer {
             self.check_not_overtaken()?;
         }
         let is_missing = self.ingested_segments == 0 && !self.is_overtaken();
-        if let Some(end) = self.foreign_end().filter(|_| is_missing) {
+        if is_missing && let Some(end) = self.foreign_end() {
             if marks.ingested.lsn > self.foreign_resent {
                 (self.foreign_resent, self.answers_without_foreign_log) = (marks.ingested.lsn, 0);
             }
@@ -448,18 +449,23 @@ impl ResendBuffer {
 
     /// How many segments lead up to a mark.
     fn segments_through(&self, mark: Mark) -> Result<usize, Error> {
-        if mark == self.durable || self.foreign_end().is_some_and(|end| mark.lsn < end.lsn) {
+        if mark == self.durable {
             return Ok(0);
         }
-        // Nearly every mark is that of the newest append, which is found without a search.
-        let count = match self.segments.back() {
-            Some(last) if last.end == mark => self.segments.len(),
-            _ => self.segments.partition_point(|segment| segment.end.lsn <= mark.lsn),
-        };
-        if count == 0 || self.segments[count - 1].end != mark {
-            return Err(second_writer(mark));
+        match count_leading(&self.segments, |segment| segment.end.lsn <= mark.lsn) {
+            0 if self.foreign_end().is_some() => Ok(0),
+            count @ 1.. if self.segments[count - 1].end == mark => Ok(count),
+            _ => Err(second_writer(mark)),
         }
-        Ok(count)
+    }
+}
+
+/// [`VecDeque::partition_point`] for a point that is nearly always at the newest append or the one
+/// before it. Each step of a search through thousands of older ones would miss the processor's cache.
+fn count_leading<T>(sorted: &VecDeque<T>, is_leading: impl Fn(&T) -> bool) -> usize {
+    match sorted.iter().rev().take(2).position(&is_leading) {
+        Some(trailing) => sorted.len() - trailing,
+        None => sorted.partition_point(is_leading),
     }
 }
 
