@@ -4,9 +4,11 @@
 //! second. Real computes have a core each for that, and a reading thread has not: run in order of
 //! waking, the retries once delayed new queries by a minute. So only a few of them run between two
 //! looks at the clock, and they take what time the thread has to spare.
+//!
+//! The read that was woken last goes first. A server's return wakes the whole backlog at once, and the
+//! answers to its first reads would otherwise wait, with their pages, until the last had been sent.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Poll, Waker};
@@ -21,7 +23,7 @@ const RETRIES_A_TURN: usize = 16;
 /// Reads that are ready to go on after a setback. There is at most one element for each open read.
 #[derive(Default)]
 pub(super) struct Backlog {
-    waiting: RefCell<VecDeque<Waker>>,
+    waiting: RefCell<Vec<Waker>>,
     has_grown: Notify,
 }
 
@@ -35,7 +37,7 @@ impl Backlog {
                 return read.as_mut().poll(context);
             }
             free_polls = 1;
-            self.waiting.borrow_mut().push_back(context.waker().clone());
+            self.waiting.borrow_mut().push(context.waker().clone());
             self.has_grown.notify_one();
             Poll::Pending
         })
@@ -46,7 +48,7 @@ impl Backlog {
         loop {
             self.has_grown.notified().await;
             while !self.waiting.borrow().is_empty() {
-                let next = || self.waiting.borrow_mut().pop_front();
+                let next = || self.waiting.borrow_mut().pop();
                 std::iter::from_fn(next).take(RETRIES_A_TURN).for_each(Waker::wake);
                 yield_now().await;
             }
