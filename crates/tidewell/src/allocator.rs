@@ -73,6 +73,11 @@ pub fn fit_to(memory_mb: u32) {
     if memory_mb < HUGE_PAGES_FROM_MB {
         do_without_huge_pages();
     }
+    keep_freed_memory();
+}
+
+/// Stops the allocator from giving memory back by itself.
+pub fn keep_freed_memory() {
     // The first is for the arenas that do not exist yet.
     let arenas = control::<u32>(c"arenas.narenas", None);
     let existing = (0..arenas).map(|arena| format!("arena.{arena}.dirty_decay_ms"));

@@ -8,10 +8,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewell_bench::workload::Workload;
-use tidewell_bench::{Given, Limits, Options, Own, Prefix, Reach, Target};
+use tidewell_bench::{
+    Criterion, Given, Limits, Options, Own, Prefix, Reach, Results, Search, Target,
+};
 
 use crate::credentials::Access;
-use crate::output;
+use crate::{allocator, output};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -33,6 +35,9 @@ pub struct Args {
     /// Spread the reads over this many connections a server, up to one for each tenant
     #[arg(long, value_name = "N")]
     connections: Option<NonZeroUsize>,
+    /// Make the reads on this many threads, if the tool is late with its own choice
+    #[arg(long, value_name = "N", conflicts_with = "url")]
+    read_threads: Option<NonZeroUsize>,
     // This gains a measurement of what such a client costs, and no speed. It is off because the
     // shipped Rust client asks for packed pages: a plain answer takes 8,214 bytes, and a packed one
     // 4,570 to 5,630. Turn it on to size a cluster for other clients. See journal/packed-pages.md.
@@ -42,6 +47,9 @@ pub struct Args {
     /// Multiply every rate of reads and of log by this; thresholds stay as they are
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = positive)]
     scale: f64,
+    /// Repeat the run, from --scale on, to find the highest scale at which the server meets this goal
+    #[arg(long, value_name = "GOAL", conflicts_with_all = ["url", "diagnostics"])]
+    search: Option<Goal>,
     /// Keep the servers' files under this directory, on the disk to be tested
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -78,6 +86,14 @@ pub struct Args {
     keep_tenants: bool,
     #[command(flatten)]
     access: Access,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Goal {
+    /// No read fails, and the p99 of reads and of the WAL's lag is at most a second
+    KeepUp,
+    /// The same, and every bound in the workload's table `max` is met
+    Bounds,
 }
 
 #[derive(clap::Subcommand)]
@@ -134,6 +150,7 @@ pub fn run(args: Args) -> Result<()> {
             data_dir: args.data_dir,
             store_dir: args.store_dir,
             secure: args.secure,
+            read_threads: args.read_threads.map(NonZeroUsize::get),
         }),
     };
     let options = Options {
@@ -144,12 +161,56 @@ pub fn run(args: Args) -> Result<()> {
         packed_pages: !args.plain_pages,
         diagnostics_dir: args.diagnostics,
     };
+    // Memory that is given back interrupts every reading thread, and returns as small pages.
+    allocator::keep_freed_memory();
+    let keep = |results: &Results| {
+        save_json(args.json.as_deref(), &results.report.to_json())?;
+        save(args.html.as_deref(), &results.html)
+    };
+    if let Some(goal) = args.search {
+        return search(&workload, options, goal, keep);
+    }
     let results = tidewell_bench::run(workload, &options)?;
-    save_json(args.json.as_deref(), &results.report.to_json())?;
-    save(args.html.as_deref(), &results.html)?;
+    keep(&results)?;
     // A closed output must not turn a failed workload into a success.
     let printed = output::write(results.table.as_bytes());
     ensure!(results.report.passed(), "the workload failed");
+    printed
+}
+
+/// Prints every run, and `keep`s the highest that has held. A wrong answer ends the search.
+fn search(
+    workload: &Workload,
+    mut options: Options,
+    goal: Goal,
+    keep: impl Fn(&Results) -> Result<()>,
+) -> Result<()> {
+    let criterion = match goal {
+        Goal::KeepUp => Criterion::KeepUp,
+        Goal::Bounds => Criterion::Bounds(workload.max.keys().cloned().collect()),
+    };
+    let (mut search, mut has_held) = (Search::new(options.scale, criterion), false);
+    let mut run_all = || {
+        while let Some(scale) = search.next_scale() {
+            options.scale = scale;
+            let results = tidewell_bench::run(workload.clone(), &options)?;
+            if search.record(scale, &results.report) {
+                has_held = true;
+                keep(&results)?;
+            }
+            let broken = results.report.broken_gates().join(", ");
+            let printed = output::write(format!("{}\n", results.table).as_bytes());
+            ensure!(broken.is_empty(), "the run at a scale of {scale} failed: {broken}");
+            printed?;
+            // The next run checks that the machine has room for it.
+            (allocator::HEAP.trim)();
+        }
+        Ok(())
+    };
+    let ended = run_all();
+    let printed = output::write(search.summary().as_bytes());
+    ended?;
+    ensure!(has_held, "no scale held");
     printed
 }
 

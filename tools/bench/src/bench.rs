@@ -71,7 +71,7 @@ pub fn run(mut workload: Workload, options: &Options) -> Result<Results, Error> 
 }
 
 fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Results, Error> {
-    let cores = Cores::of_this_machine(&workload);
+    let cores = Cores::of_this_machine(&workload, own.read_threads).map_err(Error::System)?;
     let plan = Plan::new(workload);
     let data_parent = own.data_dir.clone().unwrap_or_else(default_data_parent);
     let store_parent = find_room(&plan, &data_parent, own.store_dir.as_deref())?;
@@ -187,9 +187,9 @@ fn launch_options(
 
 async fn deal(run: &Arc<Run>, cores: &Cores, options: &Options) -> Result<Readers, Error> {
     run.progress.stage("starting", 1);
-    let (run, cpus, connections) = (run.clone(), cores.readers.clone(), options.connections);
+    let (run, cores, connections) = (run.clone(), cores.clone(), options.connections);
     let packed_pages = options.packed_pages;
-    blocking(move || Readers::deal(&run.plan, &cpus, connections, packed_pages)).await
+    blocking(move || Readers::deal(&run.plan, &cores, connections, packed_pages)).await
 }
 
 async fn perform(
@@ -202,6 +202,7 @@ async fn perform(
     let (run, mut report) = (stage.run.clone(), Report::default());
     report.set("run.seed", run.plan.workload.seed as f64);
     report.set("run.scale", options.scale);
+    report.set("run.read_threads", cores.readers.len() as f64);
     report.set("run.pinned", cores.pinned().into());
 
     let driven = async {

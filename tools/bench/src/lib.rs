@@ -3,6 +3,7 @@
 //! `docs/workloads.md` describes the workloads and the report, and `journal/benchmark-tool.md` why
 //! the tool is built as it is. Each module depends only on those after it:
 //!
+//! - `search` chooses the scales of several runs;
 //! - `bench` makes one run on a `target`, and `limits` measures the bare machine;
 //! - `drive` sends the load and plays the events, and writes down what happens as a `record`;
 //! - `model` checks the recorded answers, and `report` sums them;
@@ -21,6 +22,7 @@ mod progress;
 mod reach;
 mod record;
 mod report;
+mod search;
 mod target;
 pub mod workload;
 
@@ -29,4 +31,5 @@ pub use error::Error;
 pub use limits::Limits;
 pub use reach::Reach;
 pub use report::Report;
+pub use search::{Criterion, Search};
 pub use target::{Given, Own, Prefix, Target};

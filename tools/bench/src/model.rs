@@ -87,7 +87,7 @@ struct Replay<'a> {
     places: Vec<Option<u32>>,
     /// Each page, and its fingerprint if that was taken since it last changed.
     pages: Vec<([u8; PAGE_BYTES], Option<u64>)>,
-    payload: Vec<u8>,
+    payload: [u8; PAGE_BYTES],
 }
 
 impl<'a> Replay<'a> {
@@ -100,7 +100,7 @@ impl<'a> Replay<'a> {
             });
         }
         let pages = vec![([0; PAGE_BYTES], None); count as usize];
-        Replay { log, lsn: Lsn(0), records_applied: 0, places, pages, payload: Vec::new() }
+        Replay { log, lsn: Lsn(0), records_applied: 0, places, pages, payload: [0; _] }
     }
 
     fn advance_to(&mut self, lsn: Lsn) {
@@ -112,10 +112,8 @@ impl<'a> Replay<'a> {
             let record = self.log.record(number);
             let Some(place) = self.places[record.page as usize] else { continue };
             let (page, fingerprint) = &mut self.pages[place as usize];
-            let kind = record.kind;
-            self.payload.clear();
-            let offset = self.log.payload(record, &mut self.payload);
-            apply(page, kind, offset.into(), &self.payload);
+            let (offset, payload) = self.log.payload(&record, &mut self.payload);
+            apply(page, record.kind, offset.into(), payload);
             *fingerprint = None;
         }
         (self.lsn, self.records_applied) = (lsn, records);

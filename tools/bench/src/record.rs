@@ -129,32 +129,37 @@ impl Sheet {
 
 /// Each time that one of a tenant's marks was reported higher than ever before.
 #[derive(Clone, Debug, Default)]
-pub struct Rises(Vec<(f64, Lsn)>);
+pub struct Rises {
+    all: Vec<(f64, Lsn)>,
+    /// The last of them, whose own memory is cold by the next report.
+    highest: Lsn,
+}
 
 impl Rises {
     pub fn note(&mut self, time: f64, lsn: Lsn) {
-        if lsn > self.highest() {
-            self.0.push((time, lsn));
+        if lsn > self.highest {
+            self.highest = lsn;
+            self.all.push((time, lsn));
         }
     }
 
     pub fn highest(&self) -> Lsn {
-        self.0.last().map_or(Lsn(0), |&(_, lsn)| lsn)
+        self.highest
     }
 
     /// The highest that had been reported by `time`.
     pub fn at(&self, time: f64) -> Lsn {
-        let earlier = self.0.partition_point(|&(when, _)| when <= time);
-        self.0[..earlier].last().map_or(Lsn(0), |&(_, lsn)| lsn)
+        let earlier = self.all.partition_point(|&(when, _)| when <= time);
+        self.all[..earlier].last().map_or(Lsn(0), |&(_, lsn)| lsn)
     }
 
     /// When the mark first passed `lsn`.
     pub fn passed(&self, lsn: Lsn) -> Option<f64> {
-        self.0.get(self.0.partition_point(|&(_, mark)| mark <= lsn)).map(|&(time, _)| time)
+        self.all.get(self.all.partition_point(|&(_, mark)| mark <= lsn)).map(|&(time, _)| time)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (f64, Lsn)> {
-        self.0.iter().copied()
+        self.all.iter().copied()
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Own {
     pub store_dir: Option<PathBuf>,
     /// Whether it demands tokens and speaks TLS, with keys that are thrown away afterwards.
     pub secure: bool,
+    /// How many threads make the reads, up to one for each client. `None`: as few as keep up.
+    pub read_threads: Option<usize>,
 }
 
 /// How a run shares a cluster that it did not start.

@@ -106,6 +106,17 @@ fn options_and_missed_thresholds_show_in_the_report() {
 }
 
 #[test]
+fn a_search_ends_at_the_highest_scale_that_meets_the_bounds_and_keeps_its_report() {
+    let phase = "phase = [{ name = 'p', seconds = 0.2, reads = { a = 1000 } }]";
+    let mut bench = Bench::new(&format!("{SMALL}{phase}\nmax = {{ 'run.scale' = 1.3 }}"));
+    bench.command.args(["--search", "bounds"]);
+    let finished = bench.run();
+    assert!(finished.succeeded && finished.said.contains("1.5 missed: 0 failed"));
+    assert!(finished.said.contains("The highest scale that held is 1.28."));
+    assert_eq!(finished.figure("run.scale"), 1.28);
+}
+
+#[test]
 fn rows_are_checked_and_their_traffic_is_counted() {
     let workload = "
         cluster = { cores = 1, disk_mb = 200, memory_mb = 400, timeout_ms = 60000 }

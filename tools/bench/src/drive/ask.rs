@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
 use tidewell_client::{Batch, Position, ReadError, Tenant};
 use tidewell_types::{ErrorCode, Generation, Lsn, PageNo};
 
@@ -25,7 +26,11 @@ pub(super) struct Question<'a> {
 }
 
 /// A read for each page, and when they ended.
-pub(super) async fn ask(run: &Run, handle: &Tenant, question: Question<'_>) -> (Vec<Read>, f64) {
+pub(super) async fn ask(
+    run: &Run,
+    handle: &Tenant,
+    question: Question<'_>,
+) -> (SmallVec<[Read; 2]>, f64) {
     let Question { tenant, lsn, pages, is_future, ref time } = question;
     let known = &run.known[tenant];
     let must_refuse = is_future || lsn.0 < known.horizon_confirmed.get();
@@ -33,7 +38,8 @@ pub(super) async fn ask(run: &Run, handle: &Tenant, question: Question<'_>) -> (
     let ended = now();
 
     let read = Read { wait_us: micros(ended - time.start), retries, ..Read::default() };
-    let mut reads: Vec<_> = pages.iter().map(|page| Read { page: page.0 as u32, ..read }).collect();
+    let mut reads: SmallVec<[_; 2]> =
+        pages.iter().map(|page| Read { page: page.0 as u32, ..read }).collect();
     match result {
         Ok(batch) => {
             for (place, (read, page)) in reads.iter_mut().zip(batch.pages).enumerate() {
@@ -70,7 +76,7 @@ async fn attempts(
 ) -> (Result<Batch, ReadError>, u32) {
     let (known, mut retries) = (&run.known[tenant], 0);
     loop {
-        let is_acknowledged = lsn.0 <= known.acknowledged.get();
+        let may_differ = run.has_split && lsn.0 > known.log.acknowledged.get();
         let generation = Generation(known.generation.get());
         let until = if is_future { time.end.min(now() + FUTURE_WAIT_S) } else { time.end };
         let result =
@@ -79,9 +85,7 @@ async fn attempts(
             // A compute reads only what was acknowledged. This tool reads what is due, so its read
             // may still be waiting at a split's old owner when the tool itself sends that the
             // different records. Asking again in the new generation is what a compute would do.
-            Ok(batch) => {
-                (!is_acknowledged && generation.0 < known.split_generation.get(), batch.retries)
-            }
+            Ok(batch) => (may_differ && generation.0 < known.split_generation.get(), batch.retries),
             Err(failed) => {
                 let may_pass = failed.error.code.is_retryable() && !has_waited(failed);
                 (until < time.end && may_pass, failed.retries)
@@ -109,6 +113,6 @@ pub(super) async fn ask_aside(
     let group = run.plan.tenants[tenant].group as u32;
     let mut sheet = Sheet::default();
     sheet.push(Query { at_s, lsn, tenant: tenant as u32, group, ..Query::default() }, pages);
-    sheet.reads = ask(run, handle, question).await.0;
+    sheet.reads = ask(run, handle, question).await.0.into_vec();
     sheet
 }

@@ -73,7 +73,7 @@ async fn read_back(stage: &Arc<Stage>, reads: Vec<(usize, Lsn, Vec<u32>)>) -> Re
 
 fn choose_reads(stage: &Stage) -> Vec<(usize, Lsn, Vec<u32>)> {
     let (plan, known) = (&stage.run.plan, &stage.run.known);
-    let durable = |tenant: usize| known[tenant].receipts.lock().durable.highest();
+    let durable = |tenant: usize| known[tenant].log.receipts.lock().durable.highest();
     let last_entry = |tenant: usize| {
         let log = &plan.tenants[tenant].log;
         let records = log.records_of(log.entries_through(durable(tenant)).saturating_sub(1));

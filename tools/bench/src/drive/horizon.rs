@@ -16,7 +16,7 @@ pub(super) async fn advance(stage: &Stage, tenant: usize, at_s: f64) -> Result<(
     let retained = (plan.data_of(tenant).retain_mb * MB) as u64;
     let wanted = plan.tip(tenant, at_s).0.saturating_sub(retained);
     // A server refuses a horizon above what it holds.
-    let horizon = wanted.min(known.acknowledged.get()).max(LOWEST);
+    let horizon = wanted.min(known.log.acknowledged.get()).max(LOWEST);
     if retained == 0 || horizon <= known.horizon_confirmed.get() {
         return Ok(());
     }

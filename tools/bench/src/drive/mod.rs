@@ -22,6 +22,7 @@ mod split;
 mod stage;
 mod store;
 mod timer;
+mod workers;
 mod writers;
 
 pub use audit::audit;

@@ -1,5 +1,6 @@
 //! Runs the phases: starts the clock, and gathers what readers, writers and events recorded.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -15,7 +16,7 @@ use super::run::{Run, instant_of, run_all};
 use super::sampler::Sampler;
 use super::setup::{Prepared, hold_compaction};
 use super::stage::Stage;
-use super::writers::Writer;
+use super::writers::{Writer, follow_schedule};
 use super::{events, horizon};
 use crate::Error;
 use crate::record::now;
@@ -50,7 +51,11 @@ pub async fn run_phases(
     let retaining = (0..plan.tenants.len()).filter(|&tenant| plan.data_of(tenant).retain_mb > 0.0);
     let mut horizons: JoinSet<_> =
         retaining.map(|tenant| horizon::follow_tip(stage.clone(), tenant)).collect();
-    let writers = prepared.writers.drain(..).map(|writer| write(stage.clone(), writer));
+    let mut writers = BTreeMap::<_, Vec<_>>::new();
+    for writer in prepared.writers.drain(..) {
+        writers.entry(stage.assigned[writer.tenant]).or_default().push(writer);
+    }
+    let writers = writers.into_values().map(|of_shard| write(stage.clone(), of_shard));
     let events = (0..plan.workload.events.len()).map(|event| events::play(stage.clone(), event));
     let compaction = async {
         run.sleep_until(-LEAD_S / 10.0).await;
@@ -70,7 +75,7 @@ pub async fn run_phases(
     let settled = async { while horizons.join_next().await.is_some() {} };
     _ = timeout_at(instant_of(run.time_of(run.cutoff_s())), settled).await;
 
-    let failed = writers.iter().filter_map(|writer| writer.client.trouble());
+    let failed = writers.iter().flatten().filter_map(|writer| writer.client.trouble());
     let failed: Vec<_> = failed.filter(|error| !error.code.is_retryable()).collect();
     failed.iter().for_each(|error| run.progress.note("a writer failed", error));
     report.set("run.writers_failed", failed.len() as f64);
@@ -103,20 +108,21 @@ fn start_clock(run: &Run, start_at: Option<SystemTime>, report: &mut Report) -> 
     Ok(*run.origin.get_or_init(|| now() + lead_s))
 }
 
-/// The writer lives on afterwards, to hear of durability and to resend after a crash.
-async fn write(stage: Arc<Stage>, mut writer: Writer) -> Result<Writer, Error> {
-    let (shard, run) = (stage.shard_of(writer.tenant), &stage.run);
+/// Runs the writers of one shard. They live on afterwards, to hear of durability and to resend after
+/// a crash.
+async fn write(stage: Arc<Stage>, mut writers: Vec<Writer>) -> Result<Vec<Writer>, Error> {
+    let (shard, run) = (stage.shard_of(writers[0].tenant), stage.run.clone());
     let cutoff = instant_of(run.time_of(run.cutoff_s()));
     let work = async move {
-        // Log that was never acknowledged shows in the report, and a failure in the writer itself.
-        _ = timeout_at(cutoff, writer.follow_schedule()).await;
-        writer
+        // Log that was never acknowledged shows in the report.
+        _ = timeout_at(cutoff, follow_schedule(&run, &mut writers)).await;
+        writers
     };
     shard.run(work).await
 }
 
 async fn display(run: Arc<Run>, ended_reads: Arc<AtomicU64>) {
-    let acknowledged = || run.known.iter().map(|known| known.acknowledged.get()).sum::<u64>();
+    let acknowledged = || run.known.iter().map(|known| known.log.acknowledged.get()).sum::<u64>();
     let mut before = acknowledged();
     for (phase, time) in run.plan.workload.phases.iter().zip(&run.plan.phases) {
         run.sleep_until(time.start).await;

@@ -1,6 +1,6 @@
 //! The threads that make the timed reads.
 //!
-//! Each has a runtime and a client of its own, and its queries written out beforehand, so while the
+//! Each has a runtime and some clients of its own, and its queries written out beforehand, so while the
 //! phases run it takes no shared lock, draws no page and grows no list.
 
 use std::cell::{Cell, RefCell};
@@ -17,6 +17,7 @@ use futures::future::try_join_all;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use tidewell_client::{Client, ClientOptions, ReadConnections, Tenant};
+use tidewell_resources::prefetch_memory;
 use tidewell_types::{Lsn, PageNo};
 use tokio::sync::{oneshot, watch};
 use tokio::task::{spawn_local, yield_now};
@@ -26,8 +27,9 @@ use super::backlog::Backlog;
 use super::run::{Run, instant_of};
 use super::shards::spread;
 use super::timer::Timer;
+use super::workers::IdleWorkers;
 use crate::Error;
-use crate::machine::pin_thread;
+use crate::machine::{Cores, pin_thread};
 use crate::plan::Plan;
 use crate::plan::arrivals::{Arrivals, position};
 use crate::reach::Reach;
@@ -50,7 +52,8 @@ pub struct Readers {
 struct Share {
     sheet: Sheet,
     cpus: Vec<usize>,
-    connections: ReadConnections,
+    /// Those of each client. The clients take the queries in turn.
+    connections: Vec<ReadConnections>,
 }
 
 /// Threads that have their connections open.
@@ -62,21 +65,23 @@ pub(super) struct Connected {
 }
 
 impl Readers {
-    /// Deals the queries to a thread for each element of `cpus`, or to fewer if there are to be
-    /// fewer `connections` to a server.
+    /// Deals the queries to the clients and threads of `cores`, or to fewer if there are to be fewer
+    /// `connections` to a server.
     pub fn deal(
         plan: &Plan,
-        cpus: &[Vec<usize>],
+        cores: &Cores,
         connections: Option<usize>,
         packed_pages: bool,
     ) -> Readers {
+        let (cpus, clients) = (&cores.readers, cores.read_clients);
         let mut tenants_on = vec![0; plan.workload.cluster.servers];
         plan.tenants.iter().for_each(|tenant| tenants_on[tenant.first_server] += 1);
         let one_each =
             plan.workload.cluster.tls_clients || connections >= tenants_on.into_iter().max();
         let connections =
-            connections.unwrap_or(cpus.len().max(CONNECTIONS_A_CORE * plan.workload.cluster.cores));
-        let (threads, arrivals) = (cpus.len().min(connections), Arrivals::new(plan));
+            connections.unwrap_or(clients.max(CONNECTIONS_A_CORE * plan.workload.cluster.cores));
+        let clients = clients.min(connections);
+        let (threads, arrivals) = (cpus.len().min(clients), Arrivals::new(plan));
         // A tenant with a connection of its own stays on one thread, which must be able to keep up.
         let thread_of_tenant = one_each.then(|| {
             let mut queries = vec![0; plan.tenants.len()];
@@ -88,19 +93,25 @@ impl Readers {
             arrivals.for_each(|arrival| {
                 let chosen = match &thread_of_tenant {
                     Some(thread_of_tenant) => thread_of_tenant[arrival.tenant],
-                    None => arrival.number as usize % threads,
+                    None => arrival.number as usize % clients % threads,
                 };
                 if chosen == thread {
                     let (tenant, group) = (arrival.tenant as u32, arrival.group as u32);
                     let burst = arrival.burst.map(|event| event as u16);
-                    let query =
-                        Query { at_s: arrival.at_s, tenant, group, burst, ..Query::default() };
+                    let at_s = arrival.at_s;
+                    let lsn = position(plan, arrival.group, arrival.tenant, at_s, Lsn(0));
+                    let query = Query { at_s, lsn, tenant, group, burst, ..Query::default() };
                     sheet.push(query, arrivals.pages(arrival));
                 }
             });
             let connections = match one_each {
-                true => ReadConnections::PerTenant,
-                false => ReadConnections::PerServer((connections - thread).div_ceil(threads)),
+                true => vec![ReadConnections::PerTenant],
+                false => (thread..clients)
+                    .step_by(threads)
+                    .map(|client| {
+                        ReadConnections::PerServer((connections - client).div_ceil(clients))
+                    })
+                    .collect(),
             };
             Share { sheet, cpus: cpus[thread].clone(), connections }
         };
@@ -114,13 +125,16 @@ impl Readers {
             let ((ready, is_ready), (done, is_done)) = (oneshot::channel(), oneshot::channel());
             all_ready.push(is_ready);
             all_done.push(is_done);
-            let options = ClientOptions {
-                read_connections: share.connections,
-                packed_pages: self.packed_pages,
-                seed: run.plan.seed.named("readers").at(number as u64).0,
-                ..ClientOptions::default()
-            };
-            let clients = Clients::new(reach, options, &run.plan, &share.sheet)?;
+            let clients = (0..).zip(&share.connections).map(|(client, &read_connections)| {
+                let options = ClientOptions {
+                    read_connections,
+                    packed_pages: self.packed_pages,
+                    seed: run.plan.seed.named("readers").at(number as u64).at(client).0,
+                    ..ClientOptions::default()
+                };
+                Clients::new(reach, options, &run.plan, &share.sheet)
+            });
+            let clients = clients.collect::<Result<_, _>>()?;
             let line = Line { ready, go: go.subscribe(), ended: ended.clone(), done };
             let run = run.clone();
             let work = move || {
@@ -153,7 +167,7 @@ fn lost(_: oneshot::error::RecvError) -> Error {
     Error::System(io::Error::other("a thread that reads has ended"))
 }
 
-/// The clients of one thread.
+/// One client of a thread, or one for each tenant.
 struct Clients {
     shared: Client,
     /// With `tls_clients`, one for each tenant that the thread reads.
@@ -194,7 +208,7 @@ struct Line {
     done: oneshot::Sender<(Sheet, usize)>,
 }
 
-async fn read_share(run: Arc<Run>, clients: Clients, share: Share, mut line: Line) {
+async fn read_share(run: Arc<Run>, clients: Vec<Clients>, share: Share, mut line: Line) {
     let reader = match Reader::connect(run, &clients, share).await {
         Ok(reader) => Rc::new(reader),
         Err(error) => return drop(line.ready.send(Err(error))),
@@ -203,60 +217,82 @@ async fn read_share(run: Arc<Run>, clients: Clients, share: Share, mut line: Lin
     if line.go.changed().await.is_err() {
         return;
     }
-    let (at_first, other) = (clients.open_connections(), reader.clone());
+    let open_connections = || clients.iter().map(Clients::open_connections).sum::<usize>();
+    let (at_first, other) = (open_connections(), reader.clone());
     spawn_local(reader.clone().publish(line.ended));
     spawn_local(async move { other.backlog.serve().await });
     // As a task it takes turns with the queries, and cannot outrun them.
     if spawn_local(reader.clone().run_queries()).await.is_ok() {
-        _ = line.done.send((reader.sheet.take(), at_first.max(clients.open_connections())));
+        _ = line.done.send((reader.sheet.take(), at_first.max(open_connections())));
     }
 }
 
 struct Reader {
     run: Arc<Run>,
-    handles: Vec<Tenant>,
+    /// For each client, a handle for each tenant.
+    handles: Vec<Vec<Tenant>>,
     sheet: RefCell<Sheet>,
     timer: Timer,
     backlog: Backlog,
+    idle_workers: IdleWorkers,
     spin_s: f64,
     open_queries: Cell<usize>,
     ended_reads: Cell<u64>,
 }
 
-impl Reader {
-    /// Looks up the routes and opens the connections, as a compute that is running has done.
-    async fn connect(run: Arc<Run>, clients: &Clients, share: Share) -> Result<Reader, Error> {
-        let tenants = &run.plan.tenants;
-        let handles = (0..).zip(tenants).map(|(number, it)| clients.of(number).tenant(&it.name));
-        let handles = Vec::from_iter(handles);
-        let mut routes = futures::stream::iter(&handles).map(Tenant::route).buffer_unordered(2048);
-        while routes.next().await.transpose()?.is_some() {}
-        drop(routes);
+/// Looks up the routes and opens the connections, as a compute that is running has done.
+async fn open(
+    plan: &Plan,
+    clients: &Clients,
+    connections: ReadConnections,
+    is_read: &[bool],
+) -> Result<Vec<Tenant>, Error> {
+    let tenants = &plan.tenants;
+    let handles =
+        (0..).zip(tenants).map(|(number, it)| clients.of(number).tenant(&it.unshared_name()));
+    let handles = Vec::from_iter(handles);
+    let mut routes = futures::stream::iter(&handles).map(Tenant::route).buffer_unordered(2048);
+    while routes.next().await.transpose()?.is_some() {}
+    drop(routes);
 
-        let mut is_read = vec![false; tenants.len()];
+    let mut servers = BTreeSet::new();
+    for tenant in (0..tenants.len()).filter(|&tenant| is_read[tenant]) {
+        let connections = match connections {
+            ReadConnections::PerTenant => 1,
+            ReadConnections::PerServer(n) if servers.insert(tenants[tenant].first_server) => n,
+            ReadConnections::PerServer(_) => 0,
+        };
+        for _ in 0..connections {
+            // The empty tenant is in no layer, so this warms nothing. It may have expired.
+            _ = handles[tenant].read_page(Lsn(0), PageNo(0)).await;
+        }
+    }
+    Ok(handles)
+}
+
+impl Reader {
+    async fn connect(run: Arc<Run>, clients: &[Clients], share: Share) -> Result<Reader, Error> {
+        let mut is_read = vec![false; run.plan.tenants.len()];
         share.sheet.queries.iter().for_each(|query| is_read[query.tenant as usize] = true);
-        let mut servers = BTreeSet::new();
-        for tenant in (0..tenants.len()).filter(|&tenant| is_read[tenant]) {
-            let connections = match share.connections {
-                ReadConnections::PerTenant => 1,
-                ReadConnections::PerServer(n) if servers.insert(tenants[tenant].first_server) => n,
-                ReadConnections::PerServer(_) => 0,
-            };
-            for _ in 0..connections {
-                // The empty tenant is in no layer, so this warms nothing. It may have expired.
-                _ = handles[tenant].read_page(Lsn(0), PageNo(0)).await;
-            }
+        let mut handles = Vec::new();
+        for (clients, &connections) in clients.iter().zip(&share.connections) {
+            handles.push(open(&run.plan, clients, connections, &is_read).await?);
         }
         Ok(Reader {
             handles,
             sheet: share.sheet.into(),
             timer: Timer::new().map_err(Error::System)?,
             backlog: Backlog::default(),
+            idle_workers: IdleWorkers::default(),
             spin_s: if share.cpus.is_empty() { 0.0 } else { SPIN_S },
             open_queries: Cell::new(0),
             ended_reads: Cell::new(0),
             run,
         })
+    }
+
+    fn handle(&self, query: usize, tenant: usize) -> &Tenant {
+        &self.handles[query % self.handles.len()][tenant]
     }
 
     async fn publish(self: Rc<Self>, ended: Arc<AtomicU64>) {
@@ -270,19 +306,26 @@ impl Reader {
     async fn run_queries(self: Rc<Self>) {
         let queries = self.sheet.borrow().queries.len();
         for index in 0..queries {
-            let due = self.run.time_of(self.sheet.borrow().queries[index].at_s);
+            let Query { at_s, tenant, .. } = self.sheet.borrow().queries[index];
+            prefetch_memory(self.handle(index, tenant as usize));
+            prefetch_memory(&self.run.known[tenant as usize].generation);
+            let due = self.run.time_of(at_s);
             if now() < due - self.spin_s {
                 self.timer.sleep_until(due - self.spin_s / 2.0).await;
             } else if index % QUERIES_A_TURN == 0 {
                 yield_now().await;
             }
-            while now() < due {
-                yield_now().await;
-            }
-            let late_s = now() - due;
+            let late_s = loop {
+                match now() - due {
+                    ..0.0 => yield_now().await,
+                    late_s => break late_s,
+                }
+            };
             if late_s < self.run.plan.timeout().as_secs_f64() {
                 self.open_queries.update(|open| open + 1);
-                spawn_local(self.clone().query(index, due));
+                if !self.idle_workers.assign(index) {
+                    spawn_local(self.clone().work(index));
+                }
             } else {
                 self.run
                     .progress
@@ -296,17 +339,30 @@ impl Reader {
         }
     }
 
-    async fn query(self: Rc<Self>, index: usize, mut due: f64) {
+    async fn work(self: Rc<Self>, first: usize) {
+        let (inbox, mut next) = (Rc::default(), Some(first));
+        while let Some(index) = next {
+            self.query(index).await;
+            next = self.idle_workers.join(&inbox).await;
+        }
+    }
+
+    async fn query(&self, index: usize) {
         let (run, plan) = (&*self.run, &self.run.plan);
+        let mut due = run.time_of(self.sheet.borrow().queries[index].at_s);
         let Query { tenant, group, reads, lsn, .. } = {
             let query = &mut self.sheet.borrow_mut().queries[index];
             let (group, tenant) = (query.group as usize, query.tenant as usize);
-            let horizon = Lsn(run.known[tenant].horizon_confirmed.get());
-            query.lsn = position(plan, group, tenant, query.at_s, horizon);
+            // Every other position was worked out beforehand.
+            if let Position::History | Position::Expired = plan.workload.groups[group].lsn {
+                let horizon = Lsn(run.known[tenant].horizon_confirmed.get());
+                query.lsn = position(plan, group, tenant, query.at_s, horizon);
+            }
             query.late_us = micros(now() - due);
             query.clone()
         };
         let (tenant, group) = (tenant as usize, &plan.workload.groups[group as usize]);
+        let handle = self.handle(index, tenant);
         let is_future = group.lsn == Position::Future;
         for first in reads.step_by(group.batch as usize) {
             let step = first as usize..(first + group.batch) as usize;
@@ -315,7 +371,7 @@ impl Reader {
                 .collect();
             let time = due..due + plan.workload.cluster.timeout_ms / 1000.0;
             let question = Question { tenant, lsn, pages: &pages, is_future, time };
-            let read = pin!(ask(run, &self.handles[tenant], question));
+            let read = pin!(ask(run, handle, question));
             let (reads, ended) = self.backlog.admit(read).await;
             self.sheet.borrow_mut().reads[step].copy_from_slice(&reads);
             self.ended_reads.update(|count| count + reads.len() as u64);
@@ -330,13 +386,40 @@ mod tests {
     use super::*;
     use crate::workload::Workload;
 
+    fn cores(plan: &Plan, read_clients: usize, threads: usize) -> Cores {
+        let readers = vec![Vec::new(); threads];
+        Cores { readers, read_clients, ..Cores::for_load_alone(&plan.workload) }
+    }
+
+    #[test]
+    fn each_client_has_the_same_queries_and_connections_however_many_share_a_thread() {
+        let workload = "cluster = { cores = 10, disk_mb = 200, memory_mb = 400 }
+            group = [{ name = 'a', tenants = 40, batch = 2 }]
+            phase = [{ name = 'p', seconds = 1, reads = { a = 1000 }, ingest = { a = 1 } }]";
+        let plan = Plan::new(Workload::parse(workload).unwrap());
+        let by_client = |threads| {
+            let mut clients = BTreeSet::new();
+            for share in Readers::deal(&plan, &cores(&plan, 8, threads), None, true).shares {
+                let Share { sheet, connections, .. } = share;
+                for (client, own) in connections.iter().enumerate() {
+                    let queries = sheet.queries.iter().skip(client).step_by(connections.len());
+                    let queries = queries.map(|it| (it.at_s, it.lsn, sheet.reads_of(it)));
+                    clients.insert(format!("{own:?} {:?}", Vec::from_iter(queries)));
+                }
+            }
+            clients
+        };
+        assert_eq!(by_client(8).len(), 8);
+        assert!(by_client(3) == by_client(8) && by_client(1) == by_client(8));
+    }
+
     #[test]
     fn with_a_connection_for_each_tenant_the_busiest_tenants_do_not_share_a_thread() {
         let workload = "cluster = { disk_mb = 200, memory_mb = 400 }
             group = [{ name = 'a', tenants = 40, tenant_skew = 1.1 }, { name = 'b', tenants = 400, tenant_skew = 1 }]
             phase = [{ name = 'p', seconds = 1, reads = { a = 10000, b = 10000 } }]";
         let plan = Plan::new(Workload::parse(workload).unwrap());
-        let readers = Readers::deal(&plan, &vec![Vec::new(); 8], Some(440), true);
+        let readers = Readers::deal(&plan, &cores(&plan, 8, 8), Some(440), true);
         let queries = Vec::from_iter(readers.shares.iter().map(|it| it.sheet.queries.len()));
         // The busiest tenant alone makes 2,800 of the 20,000.
         assert!(queries.iter().all(|&count| count < 3000), "{queries:?}");

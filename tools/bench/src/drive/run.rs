@@ -1,7 +1,7 @@
 //! What all threads of a run share: its plan, its clock, and what is known of each tenant.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use crate::Error;
 use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::record::{Receipts, now};
+use crate::workload::Action;
 
 #[derive(Debug)]
 pub struct Run {
@@ -23,6 +24,8 @@ pub struct Run {
     pub(super) known: Vec<Known>,
     /// When the first phase starts, by the clock of [`now`].
     pub(super) origin: OnceLock<f64>,
+    /// Whether the workload has a split, so that an owner may be sent other records than the true ones.
+    pub(super) has_split: bool,
     /// The most that a writer has overslept since the last sample.
     pub(super) log_late_us: Highest,
 }
@@ -30,11 +33,19 @@ pub struct Run {
 impl Run {
     pub fn new(plan: Plan, progress: Progress) -> Run {
         let known = plan.tenants.iter().map(|_| Known::default()).collect();
-        Run { plan, progress, known, origin: OnceLock::new(), log_late_us: Highest::default() }
+        let has_split = plan.workload.events.iter().any(|event| event.action == Action::Split);
+        Run {
+            plan,
+            progress,
+            known,
+            has_split,
+            origin: OnceLock::new(),
+            log_late_us: Highest::default(),
+        }
     }
 
     pub fn receipts(&self) -> Vec<Receipts> {
-        self.known.iter().map(|known| std::mem::take(&mut *known.receipts.lock())).collect()
+        self.known.iter().map(|known| std::mem::take(&mut *known.log.receipts.lock())).collect()
     }
 
     /// A time of the workload, by the clock of [`now`].
@@ -71,7 +82,14 @@ impl Run {
 
 /// A time of [`now`] as Tokio takes it.
 pub(super) fn instant_of(time: f64) -> Instant {
-    Instant::now() + Duration::from_secs_f64((time - now()).max(0.0))
+    // Both are the monotonic clock, so one reading of each serves for all times.
+    static START: LazyLock<(f64, Instant)> = LazyLock::new(|| {
+        // A thread that is preempted between the two readings would shift every later time.
+        let readings = [(); 3].map(|()| (now(), Instant::now(), now()));
+        let closest = readings.into_iter().min_by(|a, b| (a.2 - a.0).total_cmp(&(b.2 - b.0)));
+        closest.map(|(before, instant, _)| (before, instant)).expect("there are three")
+    });
+    START.1 + Duration::from_secs_f64((time - START.0).max(0.0))
 }
 
 /// Runs each job as a task, at most `at_once` at a time. The first error ends them all.
@@ -127,13 +145,20 @@ impl Highest {
 #[derive(Debug, Default)]
 pub(super) struct Known {
     pub generation: Highest,
-    pub acknowledged: Highest,
     /// A read below it may be refused.
     pub horizon_asked: Highest,
     /// A read below it must be.
     pub horizon_confirmed: Highest,
     /// Generations below it may have been sent a split's different records.
     pub split_generation: Highest,
+    pub log: KnownLog,
+}
+
+/// What changes with each append. It has cache lines of its own, which no reader needs.
+#[derive(Debug, Default)]
+#[repr(align(128))]
+pub(super) struct KnownLog {
+    pub acknowledged: Highest,
     pub receipts: Mutex<Receipts>,
 }
 
@@ -141,8 +166,8 @@ impl Known {
     pub fn note_marks(&self, generation: Generation, ingested: Lsn, durable: Lsn) {
         let time = now();
         self.generation.raise(generation.0);
-        self.acknowledged.raise(ingested.0);
-        let mut receipts = self.receipts.lock();
+        self.log.acknowledged.raise(ingested.0);
+        let mut receipts = self.log.receipts.lock();
         receipts.acknowledged.note(time, ingested);
         receipts.durable.note(time, durable);
     }

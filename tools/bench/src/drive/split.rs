@@ -5,11 +5,10 @@ use std::time::Duration;
 use tidewell_client::Connection;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Operation, Request, Response, Target};
-use tidewell_types::{Generation, Lsn, Mark};
+use tidewell_types::{Generation, LogEntry, Lsn, Mark};
 use tokio::time::{Instant, sleep};
 
 use super::run::Run;
-use super::writers::generate;
 use crate::plan::Log;
 
 /// Enough to run ahead of the true log, where reads at the tip would find them.
@@ -66,7 +65,7 @@ impl<'a> Rival<'a> {
             let first = self.log.entries_through(previous.lsn);
             let end = self.log.entries_through(Lsn(previous.lsn.0 + BYTES_AN_APPEND));
             let mut encoded = Vec::new();
-            for entry in generate(&self.log, first..end, &mut Vec::new()) {
+            for entry in self.log.entries(first..end, &mut Vec::new()) {
                 entry.encode(&mut encoded).expect("every generated entry is valid");
             }
             // Nothing was heard from it if `held` is still empty, and it can only refuse.

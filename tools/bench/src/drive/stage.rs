@@ -32,7 +32,7 @@ pub struct Stage {
     pub(super) handles: Vec<Tenant>,
     shards: Vec<Shard>,
     /// The index in `shards` for each tenant.
-    assigned: Vec<usize>,
+    pub(super) assigned: Vec<usize>,
 }
 
 /// What only whoever started a cluster can do and see.
@@ -86,7 +86,7 @@ impl Stage {
         let shards: Vec<_> = (0..count).map(start).collect::<Result<_, _>>()?;
         let (client, assigned) = (shards[0].client.clone(), assign(plan, count));
         let handles = (plan.tenants.iter().zip(&assigned))
-            .map(|(tenant, &shard)| shards[shard].client.tenant(&tenant.name))
+            .map(|(tenant, &shard)| shards[shard].client.tenant(&tenant.unshared_name()))
             .collect();
         Ok(Stage { run, reach, own, client, handles, shards, assigned })
     }

@@ -1,18 +1,22 @@
 //! Which cores go to the servers, to the threads that read, and to everything else.
 
-use std::fs;
+use std::{fs, io};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use super::loopback::request_cost_s;
 use crate::workload::Workload;
 
-/// What a query and each of its reads cost a reading thread, roughly, in seconds.
-const QUERY_COST_S: f64 = 10e-6;
-const READ_COST_S: f64 = 4e-6;
-/// What a TLS client of its own costs that thread when its tenant fails over.
-const RECONNECTION_COST_S: f64 = 1e-3;
-/// A thread that is busier than this adds its own queue to the waits that it measures.
-const READER_LOAD: f64 = 0.3;
+/// The reads come from one client for each so many queries or reads a second, whichever thread runs
+/// it. A client keeps few of its connections busy, so this decides how many the server has to serve.
+const QUERIES_A_CLIENT: f64 = 30_000.0;
+const READS_A_CLIENT: f64 = 75_000.0;
+/// How many TLS clients of single tenants a thread can reconnect in a second.
+const RECONNECTIONS_A_THREAD: f64 = 1000.0;
+/// How many clients at those rates share a thread, which they keep about 80% busy. It is then late by
+/// 0.1 ms at the p99. Where a request over loopback costs more than this, fewer share it.
+const CLIENTS_A_THREAD: f64 = 3.0;
+const REQUEST_COST_S: f64 = 14e-6;
 const MOST_WRITERS: usize = 8;
 
 /// An empty list of cores means any.
@@ -21,6 +25,8 @@ pub struct Cores {
     pub servers: Vec<Vec<usize>>,
     /// One element for each thread that reads.
     pub readers: Vec<Vec<usize>>,
+    /// How many clients those threads run between them.
+    pub read_clients: usize,
     /// Of the store, the controller and the rest of the tool.
     pub others: Vec<usize>,
     /// How many threads write log.
@@ -28,8 +34,8 @@ pub struct Cores {
 }
 
 impl Cores {
-    /// Shares out the cores that this process may use.
-    pub fn of_this_machine(workload: &Workload) -> Cores {
+    /// Shares out the cores that this process may use. `read_threads` replaces the tool's own choice.
+    pub fn of_this_machine(workload: &Workload, read_threads: Option<usize>) -> io::Result<Cores> {
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let mut cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
         // The threads of one physical core stay together, or the tool would share the server's.
@@ -38,15 +44,28 @@ impl Cores {
             let siblings = fs::read_to_string(path).unwrap_or_default();
             siblings.trim().split([',', '-']).next().and_then(|first| first.parse::<usize>().ok())
         });
-        Cores::share(workload, &cpus)
+        let mut cores = Cores::share(workload, &cpus);
+        let threads = match read_threads {
+            Some(threads) => threads,
+            // A thread that has no core of its own sleeps when it is idle, so it wastes none.
+            None if cores.pinned() && cores.read_clients > 1 => {
+                threads_wanted(workload, cores.read_clients, request_cost_s(&cpus)?)
+            }
+            None => cores.read_clients,
+        };
+        let spare = cores.readers.drain(threads.min(cores.read_clients)..);
+        cores.others.extend(spare.flatten());
+        Ok(cores)
     }
 
     /// For a machine that has only the tool on it, perhaps more than once.
     pub fn for_load_alone(workload: &Workload) -> Cores {
         let cpus = std::thread::available_parallelism().map_or(1, usize::from);
+        let read_clients = read_clients(workload, cpus.div_ceil(2));
         Cores {
             servers: Vec::new(),
-            readers: vec![Vec::new(); readers_wanted(workload).clamp(1, cpus.div_ceil(2))],
+            readers: vec![Vec::new(); read_clients],
+            read_clients,
             others: Vec::new(),
             writers: (cpus / 4).clamp(2, MOST_WRITERS),
         }
@@ -61,45 +80,64 @@ impl Cores {
         !self.others.is_empty()
     }
 
+    /// Gives each client that reads a thread.
     fn share(workload: &Workload, cpus: &[usize]) -> Cores {
         let (servers, each) = (workload.cluster.servers, workload.cluster.cores);
-        let readers = |most: usize| readers_wanted(workload).clamp(1, most.max(1));
         if cpus.len() < Cores::needed(workload) {
             // A server starts several threads for each core that it may use, and a crowd has too many.
             let turn = |server| cpus.iter().copied().cycle().skip(server * each).take(each);
             let share =
                 |server| if servers > cpus.len() { turn(server).collect() } else { Vec::new() };
+            let read_clients = read_clients(workload, cpus.len() / 4);
             return Cores {
                 servers: (0..servers).map(share).collect(),
-                readers: vec![Vec::new(); readers(cpus.len() / 4)],
+                readers: vec![Vec::new(); read_clients],
+                read_clients,
                 others: Vec::new(),
                 writers: (cpus.len() / 4).clamp(2, MOST_WRITERS),
             };
         }
         let (spare, of_servers) = cpus.split_at(cpus.len() - servers * each);
-        let (others, of_readers) = spare.split_at(spare.len() - readers(spare.len() / 2));
+        let read_clients = read_clients(workload, spare.len() / 2);
+        let (others, of_readers) = spare.split_at(spare.len() - read_clients);
         Cores {
             servers: of_servers.chunks(each).map(Vec::from).collect(),
             readers: of_readers.chunks(1).map(Vec::from).collect(),
+            read_clients,
             others: others.into(),
             writers: others.len().clamp(2, MOST_WRITERS),
         }
     }
 }
 
-fn readers_wanted(workload: &Workload) -> usize {
-    let busy_cores = workload.phases.iter().map(|phase| {
+fn read_clients(workload: &Workload, most: usize) -> usize {
+    (clients_wanted(workload).ceil() as usize).clamp(1, most.max(1))
+}
+
+/// How many threads run that many clients. Each polls all the time, and so takes a whole core.
+fn threads_wanted(workload: &Workload, clients: usize, request_cost_s: f64) -> usize {
+    // After a fault, the backlog must go out as fast as the server takes it.
+    if !workload.events.is_empty() || workload.cluster.tls_clients {
+        return clients;
+    }
+    let capacity = CLIENTS_A_THREAD * (REQUEST_COST_S / request_cost_s).min(1.0);
+    let sharing = (capacity * clients as f64 / clients_wanted(workload)) as usize;
+    clients.div_ceil(sharing.max(1))
+}
+
+fn clients_wanted(workload: &Workload) -> f64 {
+    let load = |queries: f64, reads: f64| queries / QUERIES_A_CLIENT + reads / READS_A_CLIENT;
+    let of_phases = workload.phases.iter().map(|phase| {
         let groups = workload.groups.iter().flat_map(|g| Some((g, phase.reads.get(&g.name)?)));
-        groups.map(|(g, rate)| rate * (READ_COST_S + QUERY_COST_S / f64::from(g.batch))).sum()
+        groups.map(|(g, &rate)| load(rate / f64::from(g.batch), rate)).sum()
     });
-    // A burst costs as much as it would if it were spread over a tenth of a second.
+    // A burst counts as it would if it were spread over a tenth of a second.
     let bursts = workload.events.iter().filter(|event| !event.group.is_empty());
-    let bursts = bursts.map(|event| event.count as f64 * 10.0 * (READ_COST_S + QUERY_COST_S));
+    let bursts = bursts.map(|event| 10.0 * load(event.count as f64, event.count as f64));
     // Such clients stand for as many machines, so all must be able to reconnect within a second.
-    let clients = workload.groups.iter().filter(|_| workload.cluster.tls_clients);
-    let reconnections: f64 = clients.map(|group| group.tenants as f64 * RECONNECTION_COST_S).sum();
-    let steady = busy_cores.fold(0.0, f64::max) + bursts.fold(0.0, f64::max);
-    (steady / READER_LOAD + reconnections).ceil() as usize
+    let with_tls = workload.groups.iter().filter(|_| workload.cluster.tls_clients);
+    let reconnections: f64 = with_tls.map(|it| it.tenants as f64 / RECONNECTIONS_A_THREAD).sum();
+    of_phases.fold(0.0, f64::max) + bursts.fold(0.0, f64::max) + reconnections
 }
 
 /// Confines the calling thread to `cpus`, unless that is empty.
@@ -113,6 +151,15 @@ pub fn pin_thread(cpus: &[usize]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_soak_has_eight_clients_whose_threads_depend_on_the_machines_speed() {
+        let soak = include_str!("../../../../bench/workloads/soak.toml");
+        let soak = Workload::parse(soak).unwrap();
+        let cores = Cores::share(&soak, &Vec::from_iter(0..32));
+        assert_eq!((cores.read_clients, cores.writers), (8, 8));
+        assert_eq!([5e-6, 15e-6, 25e-6].map(|cost_s| threads_wanted(&soak, 8, cost_s)), [4, 4, 8]);
+    }
 
     #[test]
     fn no_core_is_given_twice_and_too_few_are_not_pinned() {

@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tidewell_types::{Lsn, PAGE_BYTES};
+use tidewell_resources::prefetch_memory;
+use tidewell_types::{Lsn, PAGE_BYTES, Page};
 
 use super::deck::{Deck, Kind, RECORD_OVERHEAD_BYTES};
 use super::random::{Seed, Zipf};
@@ -185,21 +186,40 @@ impl Log {
         (self.shape.read_order[rank as usize] + self.read_turn) % self.pages()
     }
 
-    /// Appends the record's payload to `out`, and returns its offset in the page.
     #[inline]
-    pub fn payload(&self, Record { kind, mut rng, .. }: Record, out: &mut Vec<u8>) -> u16 {
-        let bytes = self.shape.deck.payload_bytes(kind);
-        match &self.shape.filler {
-            Filler::Rows(rows) => rows.append(bytes, &mut rng, out),
+    pub fn payload_bytes(&self, kind: Kind) -> usize {
+        self.shape.deck.payload_bytes(kind)
+    }
+
+    /// The record's offset in its page, and its payload, which may be made in `buffer`.
+    #[inline]
+    pub fn payload<'a>(&'a self, record: &Record, buffer: &'a mut Page) -> (u16, &'a [u8]) {
+        let (bytes, mut rng) = (self.payload_bytes(record.kind), record.rng.clone());
+        let payload = match &self.shape.filler {
+            Filler::Rows(rows) if bytes < PAGE_BYTES => rows.piece(bytes, &mut rng),
+            Filler::Rows(rows) => {
+                rows.fill_page(buffer, &mut rng);
+                buffer
+            }
             Filler::Noise { zeros } => {
                 let zeros = (bytes as f64 * zeros + 0.5) as usize;
-                let start = out.len();
-                out.resize(start + bytes, 0);
-                let (before, rest) = out[start..].split_at_mut(rng.usize(..=bytes - zeros));
+                let (before, rest) = buffer[..bytes].split_at_mut(rng.usize(..=bytes - zeros));
                 rng.fill(before);
+                rest[..zeros].fill(0);
                 rng.fill(&mut rest[zeros..]);
+                &buffer[..bytes]
             }
+        };
+        (rng.usize(..=PAGE_BYTES - bytes) as u16, payload)
+    }
+
+    /// Begins to bring the memory that [`Log::payload`] will read into the processor's cache.
+    #[inline]
+    pub(super) fn prefetch_payload(&self, record: &Record) {
+        if let Filler::Rows(rows) = &self.shape.filler
+            && let bytes @ ..PAGE_BYTES = self.payload_bytes(record.kind)
+        {
+            prefetch_memory(rows.piece(bytes, &mut record.rng.clone()));
         }
-        rng.usize(..=PAGE_BYTES - bytes) as u16
     }
 }

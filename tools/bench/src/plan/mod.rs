@@ -5,9 +5,10 @@
 
 pub mod arrivals;
 mod deck;
+mod entries;
 mod log;
 #[cfg(test)]
-pub(crate) mod pinned;
+mod pinned;
 mod random;
 mod rows;
 mod schedule;
@@ -16,5 +17,5 @@ mod tests;
 mod window;
 
 pub use deck::Kind;
-pub use log::Log;
+pub use log::{Log, Record};
 pub use schedule::Plan;

@@ -3,7 +3,7 @@
 //! The digests were taken with version 0.2.0. A change that alters one makes another benchmark.
 
 use crc_fast::{CrcAlgorithm, Digest};
-use tidewell_types::Lsn;
+use tidewell_types::{LogEntry, Lsn};
 
 use super::Plan;
 use super::arrivals::{Arrivals, position};
@@ -13,7 +13,7 @@ const SOAK: &str = include_str!("../../../../bench/workloads/soak.toml");
 const ROWS: &str = include_str!("../../../../bench/workloads/real-steady.toml");
 const EVERYTHING: &str = include_str!("../../../../crates/tidewell/tests/bench/everything.toml");
 
-pub(crate) fn plans() -> [Plan; 3] {
+fn plans() -> [Plan; 3] {
     [(SOAK, 0.002), (ROWS, 0.002), (EVERYTHING, 1.0)].map(|(text, scale)| {
         let mut workload = Workload::parse(text).unwrap();
         workload.seed = 7;
@@ -22,7 +22,7 @@ pub(crate) fn plans() -> [Plan; 3] {
     })
 }
 
-pub(crate) fn digest() -> Digest {
+fn digest() -> Digest {
     Digest::new(CrcAlgorithm::Crc64Nvme)
 }
 
@@ -57,4 +57,24 @@ fn a_seed_gives_each_entry_the_same_due_time_as_ever() {
         digest.finalize()
     });
     assert_eq!(digests, [5481577802761700072, 9585852239412318988, 13833806825032697963]);
+}
+
+/// Covers two first images of every third tenant, and all of its later entries, as they are sent.
+#[test]
+fn a_seed_gives_the_same_records_as_ever() {
+    let digests = plans().map(|plan| {
+        let (mut digest, mut encoded) = (digest(), Vec::new());
+        for (tenant, each) in plan.tenants.iter().enumerate().step_by(3) {
+            let first = u64::from(each.log.pages()).saturating_sub(2);
+            let entries = first..plan.entries_due(tenant, plan.end_s());
+            for entry in each.log.entries(entries, &mut Vec::new()) {
+                encoded.clear();
+                entry.encode(&mut encoded).unwrap();
+                assert_eq!(encoded.len(), entry.encoded_bytes());
+                digest.update(&encoded);
+            }
+        }
+        digest.finalize()
+    });
+    assert_eq!(digests, [9733474866781300090, 5700672819015541110, 9035488854668102747]);
 }

@@ -51,19 +51,14 @@ impl Rows {
         rows
     }
 
-    /// Appends `bytes` bytes to `out`: a new page if that is a page's size, or else a piece of one.
+    /// The payload of a record that is shorter than a page.
     #[inline]
-    pub fn append(&self, bytes: usize, rng: &mut Rng, out: &mut Vec<u8>) {
-        if bytes < PAGE_BYTES {
-            return out
-                .extend_from_slice(&self.stock[rng.usize(..=STOCK_BYTES - bytes)..][..bytes]);
-        }
-        out.resize(out.len() + PAGE_BYTES, 0);
-        self.fill_page(out.last_chunk_mut().expect("it has just grown by a page"), rng);
+    pub fn piece(&self, bytes: usize, rng: &mut Rng) -> &[u8] {
+        &self.stock[rng.usize(..=STOCK_BYTES - bytes)..][..bytes]
     }
 
     /// Overwrites `page`, and returns where its free space is.
-    fn fill_page(&self, page: &mut [u8; PAGE_BYTES], rng: &mut Rng) -> std::ops::Range<usize> {
+    pub fn fill_page(&self, page: &mut [u8; PAGE_BYTES], rng: &mut Rng) -> std::ops::Range<usize> {
         let is_open = rng.u32(..PAGES_PER_OPEN_PAGE) == 0;
         let kept_free = if is_open { rng.usize(..PAGE_BYTES / 2) } else { 0 };
         let (number, mut transaction) = (rng.u32(..1 << 24), rng.u32(..1 << 30));
@@ -129,9 +124,9 @@ mod tests {
     const PAGES: usize = 2000;
 
     fn pages(seed: u64) -> Vec<u8> {
-        let (rows, mut pages) = (Rows::new(Seed(seed)), Vec::new());
-        for page in 0..PAGES as u64 {
-            rows.append(PAGE_BYTES, &mut Seed(seed).at(page).rng(), &mut pages);
+        let (rows, mut pages) = (Rows::new(Seed(seed)), vec![0; PAGES * PAGE_BYTES]);
+        for (number, page) in (0..).zip(pages.as_chunks_mut().0) {
+            rows.fill_page(page, &mut Seed(seed).at(number).rng());
         }
         pages
     }

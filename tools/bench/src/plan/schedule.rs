@@ -39,6 +39,13 @@ pub struct Tenant {
     pub log: Log,
 }
 
+impl Tenant {
+    /// Each request clones its tenant's name, and threads that shared one would contend for its count.
+    pub fn unshared_name(&self) -> TenantName {
+        self.name.as_str().parse().expect("it has been parsed before")
+    }
+}
+
 impl Plan {
     pub fn new(workload: Workload) -> Plan {
         Plan::seeded(Seed(workload.seed as u64), workload)

@@ -44,9 +44,9 @@ fn a_position_is_the_size_of_the_records_before_it() {
     let (log, mut bytes, mut kinds) = (&plan.tenants[0].log, 0, [0; 4]);
     for entry in 0..log.setup_entries {
         for number in log.records_of(entry) {
-            let (record, mut payload) = (log.record(number), Vec::new());
+            let (record, mut buffer) = (log.record(number), [1; 8192]);
             kinds[record.kind as usize] += 1;
-            let offset = log.payload(record, &mut payload);
+            let (offset, payload) = log.payload(&record, &mut buffer);
             assert!(usize::from(offset) + payload.len() <= 8192);
             let zeros = payload.split(|&byte| byte != 0).map(<[u8]>::len).max().unwrap();
             assert!((payload.len() / 2..payload.len() / 2 + 5).contains(&zeros));

@@ -42,6 +42,11 @@ impl Report {
         self.failures.is_empty()
     }
 
+    /// The failures that no workload allows, such as a wrong answer.
+    pub fn broken_gates(&self) -> Vec<&str> {
+        self.failures.iter().map(String::as_str).filter(|key| GATES.contains(key)).collect()
+    }
+
     /// The one flat object that `--json` writes.
     pub fn to_json(&self) -> Value {
         let number = |value: f64| match value.fract() {
