@@ -62,7 +62,7 @@ brings back exactly the state which the controller last read, is invisible to it
 
 The simulation gives the detector clocks that never jump, so a seed still replays. Its suspended
 servers therefore stand for machines on which [every clock stops](bugs/a-machine-whose-clocks-all-stop-answers.md),
-which remains open. So does [a lone controller that is replaced while it runs](bugs/two-lone-controllers-both-lead.md).
+which remains open. [A lone controller that is replaced while it runs](bugs/two-lone-controllers-both-lead.md) now stops.
 
 ## What the wait for a receipt costs
 

@@ -394,7 +394,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md) (partly open)
 - [A list of changed pages held every table at once](a-list-of-changed-pages-held-every-table.md)
 - [A list of threads skipped a test's own](a-list-of-threads-skipped-a-tests-own.md)
-- [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md) (open)
+- [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md)
 - [A long lease prolonged an outage of etcd](a-long-lease-prolonged-an-etcd-outage.md)
 - [A merge that had stopped early was committed](a-merge-that-stopped-early-was-committed.md)
 - [A merge took a tenant to 22 times its limit](cuts-multiplied-a-limited-tenant.md)

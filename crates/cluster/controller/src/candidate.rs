@@ -1,11 +1,13 @@
 //! Stands for election again and again, and does a leader's work during each term that it wins.
 //!
-//! Nothing but counters survives from one term to the next. Each begins by loading the records.
+//! Nothing but counters and the claim in the bucket survives from one term to the next.
+//! Each begins by loading the records.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -13,8 +15,9 @@ use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::api::{Api, Registrations, router};
+use crate::claimant::Claimant;
 use crate::config::Policy;
-use crate::front::Role;
+use crate::front::{REPLACED, Role};
 use crate::lease::Lease;
 use crate::ledger::Ledger;
 use crate::lifecycle::Lifecycle;
@@ -38,6 +41,7 @@ pub(crate) struct Candidate {
     pub(crate) policy: Policy,
     pub(crate) servers: Servers,
     pub(crate) succession: Succession,
+    pub(crate) claimant: Mutex<Claimant>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) role: watch::Sender<Role>,
     pub(crate) stopped: CancellationToken,
@@ -65,6 +69,12 @@ impl Candidate {
                     self.role.send_replace(Role::Undecided(why));
                 }
                 Err(failure) => return Err(failure),
+            }
+            // If it exited, its supervisor would start it again, and it would replace its replacement.
+            if self.claimant.lock().is_replaced() {
+                tracing::error!("{REPLACED}");
+                self.role.send_replace(Role::Replaced);
+                self.stopped.cancelled().await;
             }
             self.stopped.run_until_cancelled(sleep(CAMPAIGN_PAUSE)).await;
         }
@@ -145,7 +155,7 @@ impl Candidate {
             let _close = closed.drop_guard_ref();
             tokio::try_join!(
                 reconciler.run(),
-                revoker.keep_cleaning(),
+                revoker.keep_cleaning(&self.claimant),
                 lifecycle.keep_balancing(),
                 keep_probing(&ledger, servers, timing.silence),
                 lifecycle.keep_scanning(),

@@ -7,11 +7,15 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Query, Request, State};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use tidewell_protocol::control::{READ_REVOCATIONS_PATH, ReadRevocations, Revocations};
+use tidewell_protocol::control::{
+    HEARTBEAT_PATH, READ_REVOCATIONS_PATH, REGISTER_PATH, REPLACED_STATUS, ReadRevocations,
+    Revocations,
+};
 use tidewell_protocol::http::ClusterQuery;
 use tidewell_protocol::openapi;
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
@@ -27,6 +31,8 @@ use crate::storage::RevocationReader;
 
 /// How long a request waits for an election to end.
 const PATIENCE: Duration = Duration::from_millis(500);
+pub(crate) const REPLACED: &str = "another controller has begun to lead this cluster, so this one \
+    has stopped; point its servers and clients at the other";
 
 #[derive(Clone)]
 pub(crate) enum Role {
@@ -37,6 +43,8 @@ pub(crate) enum Role {
     Following(String),
     /// No leader is known, for this reason.
     Undecided(String),
+    /// It was the lone controller, and never leads again in this run.
+    Replaced,
 }
 
 #[derive(Clone)]
@@ -67,7 +75,7 @@ async fn openapi_document() -> Response {
 async fn metrics(State(front): State<Front>) -> Result<String, Refusal> {
     let ledger = match &*front.role.borrow() {
         Role::Leading { ledger, .. } => Some(ledger.clone()),
-        Role::Following(_) | Role::Undecided(_) => None,
+        Role::Following(_) | Role::Undecided(_) | Role::Replaced => None,
     };
     Ok(front.metrics.render(ledger.as_deref()).await?)
 }
@@ -77,6 +85,10 @@ async fn revocations(State(front): State<Front>, body: Body) -> Result<Json<Revo
     let ReadRevocations { cluster, known } = parse_body(body, SMALL_BODY_BYTES).await?;
     if cluster != front.cluster {
         return Err(Error::invalid("this controller belongs to another cluster").into());
+    }
+    // Its records lack its successor's revocations.
+    if matches!(*front.role.borrow(), Role::Replaced) {
+        return Err(Error::unavailable(REPLACED).into());
     }
     Ok(Json(front.revocations.read(&known).await.map_err(Error::unavailable)?))
 }
@@ -97,6 +109,11 @@ async fn dispatch(
         Role::Leading { api, .. } => return api.oneshot(request).await.into_response(),
         Role::Following(_) if path == "/readyz" => "ready\n".into_response(),
         Role::Following(leader) => moved_to(format!("{leader}{path}")),
+        Role::Replaced if [HEARTBEAT_PATH, REGISTER_PATH].contains(&&*path) => {
+            (StatusCode::from_u16(REPLACED_STATUS).expect("it is a status"), REPLACED)
+                .into_response()
+        }
+        Role::Replaced => Refusal::from(Error::unavailable(REPLACED)).into_response(),
         Role::Undecided(why) => {
             Refusal::from(Error::unavailable(format!("no controller leads: {why}"))).into_response()
         }

@@ -23,6 +23,7 @@ mod api;
 mod branches;
 mod candidate;
 mod changes;
+mod claimant;
 mod config;
 mod console;
 mod embedded;

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tidewell_types::{Error, Revocation, SERVING_LEASE_WAIT};
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep, timeout};
 
+use crate::claimant::Claimant;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::placement::RELIANCE;
@@ -21,6 +23,8 @@ const POLL: Duration = Duration::from_millis(100);
 const CLEANUP_RETRY: Duration = Duration::from_secs(1);
 /// A write that lands after its removal leaves a key that only a later listing finds.
 const CLEANUP_PERIOD: Duration = Duration::from_secs(3600);
+/// A lone controller lists this often, since the same listing shows whether it has been replaced.
+const CLAIM_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 pub(crate) struct Revoker {
     pub(crate) ledger: Arc<Ledger>,
@@ -93,23 +97,35 @@ impl Revoker {
         }
     }
 
-    /// Removes from the bucket the revocations of earlier terms, and those that are withdrawn.
-    pub(crate) async fn keep_cleaning(&self) -> Result<(), Error> {
-        for turn in 0.. {
-            if self.clean(turn).await.is_ok() {
-                _ = timeout(CLEANUP_PERIOD, self.withdrawn.notified()).await;
+    /// Removes from the bucket the revocations of earlier terms, and those that are withdrawn. It
+    /// also keeps the controller's claim there, and fails once another controller has replaced that.
+    pub(crate) async fn keep_cleaning(&self, claimant: &Mutex<Claimant>) -> Result<(), Error> {
+        let period = if claimant.lock().is_alone { CLAIM_CHECK_PERIOD } else { CLEANUP_PERIOD };
+        let mut turn = 0;
+        loop {
+            let cleaned = self.clean(turn, claimant).await;
+            if claimant.lock().is_replaced() {
+                return Err(Error::unavailable("another controller has replaced this one"));
+            }
+            if cleaned.is_ok() {
+                turn = 0;
+                _ = timeout(period, self.withdrawn.notified()).await;
             } else {
+                turn += 1;
                 sleep(CLEANUP_RETRY).await;
             }
         }
-        Ok(())
     }
 
-    async fn clean(&self, turn: usize) -> Result<(), Error> {
+    async fn clean(&self, turn: usize, claimant: &Mutex<Claimant>) -> Result<(), Error> {
         let run = self.ledger.with(|it| it.roster().errand_run(turn, Instant::now())).await??;
         let mut listed = self.servers.list_revocations(&run).await?;
         // This fails unless the controller still leads, so the listing has none of a successor's.
         self.ledger.with(|placement| listed.retain(|&id| !placement.has_revocation(id))).await?;
+        let claim = claimant.lock().review(&mut listed);
+        if let Some(claim) = claim {
+            self.servers.write_revocation(&run, &claim).await?;
+        }
         if listed.is_empty() {
             return Ok(());
         }

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::candidate::Candidate;
+use crate::claimant::Claimant;
 use crate::config::{Config, Policy};
 use crate::embedded::Embedded;
 use crate::etcd::Etcd;
@@ -144,8 +145,10 @@ pub async fn serve(
     };
     let answering_offers = succession.clone().keep_answering_offers(role.subscribe());
     let _answering_offers = AbortOnDropHandle::new(tokio::spawn(answering_offers));
+    let claimant = Claimant::new(policy.cluster_id, succession.board.is_none(), policy.seed as u32);
     let candidate = Candidate {
         succession,
+        claimant: claimant.into(),
         url,
         policy,
         servers,

@@ -15,6 +15,33 @@ pub const LIST_REVOCATIONS_PATH: &str = "/v1/internal/list-revocations";
 /// On any server: takes an array of [`RevocationId`], deletes those keys, and answers `null`.
 pub const REMOVE_REVOCATIONS_PATH: &str = "/v1/internal/remove-revocations";
 
+/// The HTTP status with which a controller refuses servers once a later [`Claim`] has replaced its own.
+pub const REPLACED_STATUS: u16 = 410;
+
+/// Says in the bucket which controller has begun to lead last. It is stored as a revocation of
+/// nothing, whose id has all of its contents, so one listing of `revoked/` reads every claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// It is above the number of every claim that its controller had found.
+    pub number: u32,
+    /// Tells apart two controllers that have chosen the same number.
+    pub nonce: u32,
+}
+
+impl Claim {
+    /// Its stored form. The id begins with the lower half of the cluster's.
+    pub fn to_revocation(self, cluster: ClusterId) -> Revocation {
+        let id = cluster.0 << 64 | u128::from(self.number) << 32 | u128::from(self.nonce);
+        Revocation { id: RevocationId(id), names: [].into() }
+    }
+
+    /// The claim that has this id, unless the id is a true revocation's or another cluster's.
+    pub fn from_id(id: RevocationId, cluster: ClusterId) -> Option<Claim> {
+        let claim = Claim { number: (id.0 >> 32) as u32, nonce: id.0 as u32 };
+        (claim.to_revocation(cluster).id == id).then_some(claim)
+    }
+}
+
 /// Asks which revocations the records hold (S3).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRevocations {

@@ -11,15 +11,16 @@ use parking_lot::Mutex;
 use serde_json::{Value, from_value, json};
 use tidewell_auth::serving::with_crcs;
 use tidewell_protocol::control::{
-    ATTACH_PATH, CHECK_RESTORE_PATH, COMMIT_PATH, DETACH_PATH, Detach, INSPECT_PATH, Inspect,
-    LIST_REVOCATIONS_PATH, PURGE_PATH, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH, STOP_PATH,
-    WRITE_REVOCATION_PATH,
+    ATTACH_PATH, CHECK_RESTORE_PATH, COMMIT_PATH, Claim, DETACH_PATH, Detach, INSPECT_PATH,
+    Inspect, LIST_REVOCATIONS_PATH, PURGE_PATH, Purge, REMOVE_REVOCATIONS_PATH, SCAN_PATH,
+    STOP_PATH, WRITE_REVOCATION_PATH,
 };
 use tidewell_types::{Revocation, RevocationId, ServerId};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 
 use super::model::Model;
+use super::rig::CLUSTER;
 
 /// What all the servers of a test share.
 #[derive(Default)]
@@ -158,7 +159,11 @@ async fn handle(
     let (reply, answer) = oneshot::channel();
     let body = serde_json::from_str(&body).unwrap_or_default();
     let request = Request { path: uri.path().into(), body, server: server.clone(), reply };
-    if server.scripted.lock().contains(&uri.path()) {
+    // A lone controller stores its claim whenever it likes, and no script is about that.
+    let written = from_value::<Revocation>(request.body.clone());
+    if written.is_ok_and(|it| Claim::from_id(it.id, CLUSTER).is_some()) {
+        request.answer(());
+    } else if server.scripted.lock().contains(&uri.path()) {
         _ = server.test.send(request).await;
     } else {
         request.obey();

@@ -10,9 +10,10 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tidewell_net::HttpError;
 use tidewell_protocol::control::{
-    Admission, Attach, DutyOrder, HEARTBEAT_PERIOD, REGISTER_PATH, Register, Session,
+    Admission, Attach, DutyOrder, HEARTBEAT_PERIOD, REGISTER_PATH, REPLACED_STATUS, Register,
+    Session,
 };
-use tidewell_types::Generation;
+use tidewell_types::{Generation, SERVING_LEASE};
 use tokio::time::{Instant, sleep_until};
 
 use super::controllers::Controllers;
@@ -37,7 +38,7 @@ pub struct ClusterLink {
     address: String,
     /// Its base URL for HTTP.
     url: String,
-    /// When the last heartbeat was sent that has renewed the leases.
+    /// When the last heartbeat was sent that has renewed the leases. Nothing extends them before then.
     pub(super) renewed_from: Mutex<Instant>,
     /// What the last renewal said, for a leader whose records are old or lost.
     pub(super) duty: Mutex<Option<DutyOrder>>,
@@ -50,6 +51,7 @@ enum Trouble {
     None,
     Outage,
     Refusal,
+    Replacement,
 }
 
 impl ClusterLink {
@@ -142,12 +144,23 @@ impl ClusterLink {
     }
 
     /// Logs the first failure of each outage, and its first refusal.
+    ///
+    /// A controller that has been replaced may have renewed owners that its successor had revoked.
+    /// Their leases are left to lapse, so that each must pass a head check (S4).
     pub(super) fn note_failure(&self, error: &HttpError) {
-        let trouble = if error.is_final() { Trouble::Refusal } else { Trouble::Outage };
+        let trouble = match error {
+            HttpError::Status { status, .. } if *status == REPLACED_STATUS => Trouble::Replacement,
+            _ if error.is_final() => Trouble::Refusal,
+            _ => Trouble::Outage,
+        };
         let mut logged = self.logged.lock();
         if trouble > *logged {
             *logged = trouble;
             match trouble {
+                Trouble::Replacement => {
+                    *self.renewed_from.lock() = Instant::now() + SERVING_LEASE;
+                    tracing::error!("{}", NotAdmitted(error.describe()));
+                }
                 Trouble::Refusal => tracing::error!("{}", NotAdmitted(error.describe())),
                 _ => tracing::warn!(error = error.describe(), "the controller is out of reach"),
             }

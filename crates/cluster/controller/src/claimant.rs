@@ -1,0 +1,105 @@
+//! Finds out from the bucket whether another controller has replaced a lone one.
+//!
+//! Two controllers without a common etcd share only the bucket. Each stores a [`Claim`] whose number
+//! is above all that it has listed, and a lone controller stops leading once it lists a higher one.
+//! A dead controller's late write follows a listing from before its death. So it can equal the number
+//! of its successor's claim, and cannot exceed it.
+
+use tidewell_protocol::control::Claim;
+use tidewell_types::{ClusterId, Revocation, RevocationId};
+
+/// What one run of a controller has claimed. It outlasts the run's terms.
+pub(crate) struct Claimant {
+    cluster: ClusterId,
+    /// Controllers on etcd elect their leader there, and claim only to stop a lone predecessor.
+    pub(crate) is_alone: bool,
+    nonce: u32,
+    own: Option<Claim>,
+    is_replaced: bool,
+}
+
+impl Claimant {
+    pub(crate) fn new(cluster: ClusterId, is_alone: bool, nonce: u32) -> Claimant {
+        Claimant { cluster, is_alone, nonce, own: None, is_replaced: false }
+    }
+
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.is_replaced
+    }
+
+    /// Takes in a listing of `revoked/`, and leaves in it only what may be removed. It returns a
+    /// claim that must be stored before that removal, unless the bucket has it already.
+    pub(crate) fn review(&mut self, listed: &mut Vec<RevocationId>) -> Option<Revocation> {
+        let claims =
+            Vec::from_iter(listed.iter().filter_map(|&id| Claim::from_id(id, self.cluster)));
+        let rival = claims.iter().filter(|&&it| Some(it) != self.own).map(|it| it.number).max();
+        let own = match self.own {
+            Some(own) if self.is_alone && rival > Some(own.number) => {
+                self.is_replaced = true;
+                listed.clear();
+                return None;
+            }
+            Some(own) if rival < Some(own.number) => own,
+            None if rival.is_none() && !self.is_alone => return None,
+            _ => Claim { number: rival.unwrap_or(0).saturating_add(1), nonce: self.nonce },
+        };
+        self.own = Some(own);
+        let stored = own.to_revocation(self.cluster);
+        listed.retain(|&id| id != stored.id);
+        (!claims.contains(&own)).then_some(stored)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId(7);
+
+    /// Has the controller list the bucket, and store and remove what it then would.
+    fn check(claimant: &mut Claimant, bucket: &mut Vec<RevocationId>) {
+        let mut removed = bucket.clone();
+        bucket.extend(claimant.review(&mut removed).map(|it| it.id));
+        bucket.retain(|id| !removed.contains(id));
+    }
+
+    #[test]
+    fn a_lone_controller_makes_way_for_one_that_began_later_with_or_without_etcd() {
+        for is_alone in [true, false] {
+            let (mut old, mut new) =
+                (Claimant::new(CLUSTER, true, 9), Claimant::new(CLUSTER, is_alone, 1));
+            let bucket = &mut Vec::new();
+            for _ in 0..3 {
+                check(&mut old, bucket);
+                check(&mut new, bucket);
+            }
+            assert_eq!((old.is_replaced(), new.is_replaced(), bucket.len()), (true, false, 1));
+        }
+    }
+
+    #[test]
+    fn it_goes_on_after_a_late_write_of_its_predecessor_and_beside_another_clusters_claim() {
+        let late = Claimant::new(CLUSTER, true, 9).review(&mut Vec::new()).unwrap();
+        let foreign = Claim { number: 50, nonce: 1 }.to_revocation(ClusterId(8));
+        let (mut living, bucket) = (Claimant::new(CLUSTER, true, 1), &mut Vec::new());
+        for stray in [foreign.id, late.id, late.id, foreign.id] {
+            bucket.push(stray);
+            check(&mut living, bucket);
+            assert_eq!((living.is_replaced(), bucket.len()), (false, 1));
+        }
+    }
+
+    #[test]
+    fn controllers_on_etcd_store_no_claim_of_their_own_accord_and_never_give_way() {
+        let (mut elected, bucket) = (Claimant::new(CLUSTER, false, 1), &mut Vec::new());
+        check(&mut elected, bucket);
+        assert!(bucket.is_empty());
+        for nonce in [2, 3] {
+            let mut lone = Claimant::new(CLUSTER, true, nonce);
+            check(&mut lone, bucket);
+            check(&mut elected, bucket);
+            check(&mut lone, bucket);
+            assert_eq!((lone.is_replaced(), elected.is_replaced()), (true, false));
+        }
+    }
+}
