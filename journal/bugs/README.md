@@ -391,7 +391,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md) (partly open)
 - [A leader with a wrong clock denied an undelete](a-wrong-clock-denied-an-undelete.md)
 - [A leader without records called off a move that was under way](lost-records-call-off-a-move-under-way.md)
-- [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md) (partly open)
+- [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md)
 - [A list of changed pages held every table at once](a-list-of-changed-pages-held-every-table.md)
 - [A list of threads skipped a test's own](a-list-of-threads-skipped-a-tests-own.md)
 - [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md)

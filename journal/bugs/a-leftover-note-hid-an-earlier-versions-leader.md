@@ -13,15 +13,9 @@ waits, which the model `election` already allows.
 
 The test is `a_note_from_a_snapshot_hides_no_leader_of_an_earlier_version`.
 
-## What remains open
+## How it ended
 
-By the code, a running controller still waits only 3 s if a leader of an earlier version both gains and
-loses its key between two of that controller's reads, and the revision does not fall. A restore can make
-that look exactly like a pause of etcd, after which
-[the long wait was a bug](a-long-lease-prolonged-an-etcd-outage.md). It needs both versions at once and
-a setting above 3.
-
-No rule can tell the two cases apart, since the controller's reads are the same in both, and an earlier
-version leaves no other trace. `a_term_of_an_earlier_version_that_a_restore_has_erased_is_waited_out` is
-expected to fail. It feeds the election the very reads after which `a_long_setting_prolongs_an_outage…`
-demands a claim within 3 s.
+One case remained, which no rule could tell from a pause of etcd, after which
+[the long wait was a bug](a-long-lease-prolonged-an-etcd-outage.md): a leader of an earlier version that both
+gained and lost its key between two reads. Since 0.3.0 all programs of a cluster have one version, so no leader
+relies on more than 3 s. The longer wait and its tests are deleted.

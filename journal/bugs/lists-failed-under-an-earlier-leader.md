@@ -14,10 +14,5 @@ They ask for a list that says what it may lack. An earlier leader answers with a
 
 ## The fix
 
-There is none yet. To take a plain array as the whole list, in the library's `lists.rs`, was tried.
-All three commands then worked under both versions. It has had no wider checks.
-
-## The test
-
-`a_leader_that_ignores_partial_still_gives_its_list` showed it. It was removed in 0.3.0, whose
-upgrade steps say to stop every earlier controller first.
+To take a plain array as the whole list, in the library's `lists.rs`, was tried, and all three commands then
+worked under both versions. It was not kept, because since 0.3.0 all programs of a cluster have one version.

@@ -32,6 +32,7 @@ pub const LOG: &str = r#"{"prev_lsn":0,"prev_digest":"0000000000000000","entries
     "offset":8184,"value":1},{"page":0,"kind":"shift","offset":0,"data":"aGk="}]}]}"#;
 pub const REGISTER: &str = r#"{"cluster":"00000000000000000000000000000007","store":"s3://b",
     "server":1,"boot":7,"attempt":1,"address":"a:1","url":"http://a:2","receipts":[],
+    "generation_floor":0,"profile":{"version":"1","capacity":{"cores":1,"memory_mb":500,"disk_mb":100}},
     "holding":[{"tenant":"t","incarnation":1,"generation":2,
     "token_rule":{"id":"00000000000000cc","from_unix_ms":0}}]}"#;
 macro_rules! status {
@@ -47,24 +48,26 @@ macro_rules! status {
 }
 pub const HEARTBEAT: &str = concat!(
     r#"{"server":1,"session":7,"serial":0,"stamp":5,"checked":[["t",2]],
-    "ended":[{"tenant":"t","generation":2,"had_opened":true}],"receipts":[["t",{"generation":1,
+    "ended":[{"tenant":"t","generation":2,"had_opened":true,"was_stopped":false}],
+    "receipts":[["t",{"generation":1,
     "nonce":"00000000000000000000000000000009","attach_number":1,"number":2}]],
     "health":{"status":"#,
     status!(),
     r#",
+    "requests":{"succeeded":[]},"has_expired_certificate":false,
     "store":"lost","has_clients":true,"loads":[["t",[1,2,3]]]}}"#
 );
 const OUTCOME: &str = r#"{"committed":{"receipt":{"generation":1,"attach_number":1,"number":2,
     "nonce":"00000000000000000000000000000009"},"incarnation":1,"version":1,"is_released":false,
     "durable_lsn":5,"retired":[{"index":1,"incarnation":1,"expires_unix_ms":9}],
-    "has_borrowers":false,"token_rule":{"id":"00000000000000cc","from_unix_ms":0}}}"#;
+    "last_incarnation":1,"has_borrowers":false,"token_rule":{"id":"00000000000000cc","from_unix_ms":0}}}"#;
 const REVOCATIONS: &str = r#"{"cluster":"00000000000000000000000000000007",
     "known":["00000000000000000000000000000001"],
     "new":[{"id":"00000000000000000000000000000002","names":{"t":3}}]}"#;
 const STATE: &str = r#"{"code":"conflict","retryable":false,"message":"no","tenant":"t","server":0,
     "incarnation":1,"generation":1,"ingested_lsn":2,"digest":"00000000000000aa","durable_lsn":1,
     "durable_digest":"00000000000000bb","horizon_lsn":0,"undurable_bytes":1,"layers":1,
-    "layer_bytes":1,"settings":{},"version":1,"tenant_id":"00000000000000cc"}"#;
+    "layer_bytes":1,"inherited_lsn":0,"settings":{},"version":1,"tenant_id":"00000000000000cc"}"#;
 
 /// A name, its parser, and an example.
 type Kind = (&'static str, fn(&[u8]) -> bool, &'static str);
@@ -110,14 +113,15 @@ const KINDS: &[Kind] = &[
     (
         "admission",
         parses::<Admission>,
-        r#"{"admitted":{"session":7,"attach":[{"tenant":"t","generation":2,"session":7,
+        r#"{"admitted":{"session":7,"servers":1,"attach":[{"tenant":"t","generation":2,"session":7,
             "purpose":"replace","receipts":[]}]}}"#,
     ),
     (
         "routes",
         parses::<Vec<Located>>,
         r#"[{"undecided":"u"},{"tenant":"t","incarnation":1,"generation":1,"server":0,
-            "address":"a:1","url":"http://a:2","unconfirmed":true}]"#,
+            "address":"a:1","url":"http://a:2",
+            "cluster":"00000000000000000000000000000007","unconfirmed":true}]"#,
     ),
     (
         "layers",
@@ -130,6 +134,8 @@ const KINDS: &[Kind] = &[
         parses::<Vec<ServerInfo>>,
         concat!(
             r#"[{"server":0,"address":"a:1","url":"http://a:2","alive":true,"health":"well",
+            "load_percent":1,"standbys":0,
+            "profile":{"version":"1","capacity":{"cores":1,"memory_mb":500,"disk_mb":100}},
             "duty":"serving","tenants":1,"weight":1,"status":"#,
             status!(),
             "}]"

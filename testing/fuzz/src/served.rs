@@ -177,7 +177,10 @@ fn http_seeds() -> Vec<Vec<u8>> {
         ],
         &[
             ("server POST /v1/internal/publish-heat", subject),
-            ("server POST /v1/internal/hand-over", r#"{"tenant":"t","generation":1}"#),
+            (
+                "server POST /v1/internal/hand-over",
+                r#"{"tenant":"t","generation":1,"is_being_removed":false}"#,
+            ),
             ("server POST /v1/internal/attach", attach),
             ("server POST /v1/internal/detach", r#"{"tenant":"t","generation":2}"#),
             ("server POST /v1/internal/warm", r#"{"tenant":"t","incarnation":1}"#),

@@ -90,7 +90,6 @@ pub struct TenantState {
     /// The lowest position that can be read.
     pub horizon_lsn: Lsn,
     /// The end of the log that this incarnation began with, by a branch, a restore or an undelete.
-    #[serde(default)]
     pub inherited_lsn: Lsn,
     /// The size of the log between `durable_lsn` and `ingested_lsn`.
     pub undurable_bytes: u64,
@@ -445,8 +444,7 @@ pub struct Route {
     /// The owner's base URL for HTTP.
     pub url: String,
     /// The owner's cluster. A client names it, since a server of another may have the address by now.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cluster: Option<ClusterId>,
+    pub cluster: ClusterId,
 }
 
 /// The query by which any request to a server may name the cluster that it is for.
@@ -556,13 +554,10 @@ pub struct ServerInfo {
     /// Their load, in units of one idle tenant.
     pub weight: u64,
     /// That load as a percentage of its capacity, in the resource of which it has the least left.
-    #[serde(default)]
     pub load_percent: u64,
     /// For how many tenants of other servers it is the standby.
-    #[serde(default)]
     pub standbys: u64,
     /// Its zone, capacity and version.
-    #[serde(default)]
     pub profile: ServerProfile,
     /// What its last heartbeat said.
     pub status: ServerStatus,

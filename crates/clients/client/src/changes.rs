@@ -247,7 +247,7 @@ impl Client {
         let mut deadline = Instant::now() + *work_deadline;
         let NameVersion { precondition: mut named, cluster, ticket, .. } =
             self.version_of(name, verb, "", deadline).await?;
-        let cluster = &cluster.map_or_else(String::new, |cluster| format!("&cluster={cluster}"));
+        let cluster = &format!("&cluster={cluster}");
         let ticket = &ticket.map_or_else(String::new, |ticket| format!("&ticket={ticket}"));
         let present =
             || self.version_of(name, verb, cluster, Instant::now() + self.context.deadline);

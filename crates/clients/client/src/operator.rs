@@ -249,7 +249,7 @@ impl Tenant {
         url.query_pairs_mut()
             .append_pair("incarnation", &owner.route.incarnation.to_string())
             .append_pair("generation", &generation.to_string())
-            .extend_pairs(owner.route.cluster.map(|cluster| ("cluster", cluster.to_string())));
+            .append_pair("cluster", &owner.route.cluster.to_string());
         // HTTP has no pings, so only the tenant's move shows that its server has frozen.
         tokio::select! {
             biased;

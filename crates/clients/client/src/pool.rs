@@ -60,7 +60,7 @@ impl Lane {
 }
 
 /// A token group, unless the pool is the client's own, and what the pool carries to which server.
-type PoolKey = (Option<u64>, Option<ClusterId>, String);
+type PoolKey = (Option<u64>, ClusterId, String);
 
 /// Every pool and retry budget of a client and its sessions. Only a change of route takes their locks.
 #[derive(Debug)]
@@ -153,7 +153,7 @@ impl Pools {
 pub(crate) struct Pool {
     network: Network,
     address: String,
-    cluster: Option<ClusterId>,
+    cluster: ClusterId,
     packed_pages: bool,
     slots: Box<[Mutex<Slot>]>,
     is_opened: AtomicBool,
@@ -203,7 +203,8 @@ impl Pool {
     }
 
     fn open(&self, was_silent: bool) -> Connection {
-        let connection = Connection::start(&self.network, &self.address, self.cluster, was_silent);
+        let connection =
+            Connection::start(&self.network, &self.address, Some(self.cluster), was_silent);
         if self.packed_pages {
             connection.accept_packed_pages();
         }

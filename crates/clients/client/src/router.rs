@@ -280,7 +280,7 @@ impl Router {
             let mut answers: BTreeMap<_, _> = located?.into_iter().map(to_answer).collect();
             for name in names {
                 let answer = answers.remove(name).unwrap_or(Answer::Missing);
-                if let Answer::At { route: Route { cluster: Some(cluster), .. }, .. } = answer {
+                if let Answer::At { route: Route { cluster, .. }, .. } = answer {
                     self.controllers.stay_with(cluster);
                 }
                 self.remember(name, &answer, &tenants[name]);

@@ -196,7 +196,7 @@ impl Whereabouts {
         if generation > self.proved_generation() {
             let cluster = self.cluster.lock();
             // A late answer from a former cluster says nothing of this one's generations.
-            if owner.route.cluster.is_none() || owner.route.cluster == *cluster {
+            if Some(owner.route.cluster) == *cluster {
                 self.generation.fetch_max(generation.0, SeqCst);
             }
             drop(cluster);
@@ -305,8 +305,8 @@ impl Whereabouts {
     /// It may also go on raising the generation of a deleted tenant, so incarnations count first.
     /// The numbers of two clusters cannot be compared, so another cluster's route starts afresh.
     fn learn(&self, route: &Route, is_confirmed: bool, pools: &Pools) {
-        let former = route.cluster.and_then(|cluster| self.cluster.lock().replace(cluster));
-        if former.is_some() && former != route.cluster {
+        let former = self.cluster.lock().replace(route.cluster);
+        if former.is_some_and(|former| former != route.cluster) {
             self.owner.store(Some(self.new_owner(route, pools)));
             self.generation.store(0, SeqCst);
             *self.checked_wal.lock() = Default::default();
@@ -405,7 +405,7 @@ pub(crate) mod tests {
     pub fn route_to_nowhere(tenant: &Whereabouts) -> Route {
         Route {
             tenant: tenant.name.clone(),
-            cluster: None,
+            cluster: ClusterId(1),
             incarnation: Incarnation(1),
             generation: Generation(1),
             server: ServerId(0),

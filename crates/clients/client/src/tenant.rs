@@ -248,16 +248,14 @@ impl Tenant {
 
     fn bind(&self, owner: &Owner) -> Result<(), Error> {
         self.binding.incarnation.get_or_init(|| owner.route.incarnation);
-        if let Some(cluster) = owner.route.cluster {
-            self.binding
-                .cluster
-                .get_or_init(|| (cluster, self.context.router.controllers.count_handle()));
-        }
+        let controllers = &self.context.router.controllers;
+        self.binding.cluster.get_or_init(|| (owner.route.cluster, controllers.count_handle()));
         self.check(owner)
     }
 
     fn check(&self, owner: &Owner) -> Result<(), Error> {
-        if let Some((&(bound, _), found)) = self.binding.cluster.get().zip(owner.route.cluster)
+        let found = owner.route.cluster;
+        if let Some(&(bound, _)) = self.binding.cluster.get()
             && bound != found
         {
             return Err(Error::unavailable(format!(

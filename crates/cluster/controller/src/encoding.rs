@@ -2,7 +2,7 @@
 //!
 //! etcd does not notice damage to its database, and a record that is wrong but readable could make
 //! a sound tenant `corrupt`. The checksum covers the record's key and every byte before the field.
-//! Earlier versions wrote no such field, and ignore it.
+//! Earlier versions wrote no such field, and their records are still read.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

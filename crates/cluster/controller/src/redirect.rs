@@ -55,8 +55,9 @@ pub(crate) async fn locate(
             location.extend([pair, "&"]);
         }
     }
-    location.extend(route.cluster.map(|cluster| format!("cluster={cluster}&")));
-    let Route { incarnation, generation: routed, .. } = route;
+    let Route { cluster, incarnation, generation: routed, .. } = route;
     let generation = routed.max(asked.generation.unwrap_or_default());
-    Ok(format!("{location}incarnation={incarnation}&generation={generation}&routed={routed}"))
+    Ok(format!(
+        "{location}cluster={cluster}&incarnation={incarnation}&generation={generation}&routed={routed}"
+    ))
 }

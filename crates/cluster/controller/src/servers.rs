@@ -341,7 +341,7 @@ fn target(route: &Route) -> TargetQuery {
 }
 
 fn cluster_of(route: &Route) -> ClusterQuery {
-    ClusterQuery { cluster: route.cluster }
+    ClusterQuery { cluster: Some(route.cluster) }
 }
 
 #[cfg(test)]

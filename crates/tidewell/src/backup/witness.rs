@@ -87,7 +87,7 @@ impl<'a> ClusterWitness<'a> {
         });
         let mut servers = BTreeMap::<_, Arc<Respondent>>::new();
         let owners = (routes.into_iter().flatten())
-            .filter(|route| route.cluster.is_none_or(|it| it == id))
+            .filter(|route| route.cluster == id)
             .map(|route| (route.tenant, servers.entry(route.server).or_default().clone()))
             .collect();
         Ok(Cluster { client, id, owners, controller: Respondent::default() })
@@ -106,7 +106,7 @@ impl Witness for ClusterWitness<'_> {
         };
         let tenant = client.tenant(name);
         let question = async {
-            if tenant.route().await?.cluster.is_some_and(|it| it != *id) {
+            if tenant.route().await?.cluster != *id {
                 return Err(Error::invalid("--url leads to another cluster than --store"));
             }
             let it = tenant.state().await?;

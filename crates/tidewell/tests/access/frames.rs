@@ -44,7 +44,7 @@ async fn samples(rig: &Rig) -> Vec<Request> {
         (Some(Part { number: 0, after: end.digest, is_last: true }), end.digest.then(&last));
     let token = Request::Token(rig.token(Scope::Write(name("other"))));
     let mut samples =
-        vec![Request::Ping, token, Request::Cluster(shop.route().await.unwrap().cluster.unwrap())];
+        vec![Request::Ping, token, Request::Cluster(shop.route().await.unwrap().cluster)];
     for operation in [
         Operation::Read { lsn: tip.lsn, pages: vec![PageNo(0)] },
         Operation::Watch { durable_above: Lsn(0) },

@@ -60,7 +60,6 @@ pub struct Register {
     /// Its `--store`.
     pub store: String,
     /// The label's: a former cluster may have used the generations up to this one.
-    #[serde(default)]
     pub generation_floor: Generation,
     /// The server.
     pub server: ServerId,
@@ -78,7 +77,6 @@ pub struct Register {
     /// Its base URL for HTTP.
     pub url: String,
     /// Its zone, capacity and version.
-    #[serde(default)]
     pub profile: ServerProfile,
     /// The names in the last [`Renewal::standbys`] that it was sent, which a new leader adopts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -117,7 +115,6 @@ pub enum Admission {
         /// once, and the leader repeats each as a call to learn the outcome.
         attach: Vec<Attach>,
         /// How many servers the cluster has. They share one store, so each paces its attaches by that.
-        #[serde(default)]
         servers: usize,
     },
     /// The server belongs to another cluster. A server that has never been admitted exits.
@@ -174,7 +171,6 @@ pub struct Ended {
     /// Whether it had opened. Only then may the next generation open without a revocation (S6).
     pub had_opened: bool,
     /// Whether a [`Stop`](super::Stop) ended it, so that all of its acknowledged log is durable.
-    #[serde(default)]
     pub was_stopped: bool,
 }
 
@@ -186,12 +182,10 @@ pub struct HealthReport {
     /// What it knows of its way to the store.
     pub store: StoreReach,
     /// How its requests to the store have fared since the report before.
-    #[serde(default, rename = "writes")]
     pub requests: RequestProgress,
     /// Whether any client has asked it about a tenant since the report before.
     pub has_clients: bool,
     /// Whether its certificate is out of date, so that no new client can connect.
-    #[serde(default)]
     pub has_expired_certificate: bool,
     /// Once in each [`LOAD_PERIOD`], the load of each of its tenants that has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]

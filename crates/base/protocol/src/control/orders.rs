@@ -286,7 +286,6 @@ pub struct HandOver {
     /// The attachment's generation.
     pub generation: Generation,
     /// Whether the server is being removed, which usage that it cannot save must not prevent.
-    #[serde(default)]
     pub is_being_removed: bool,
 }
 
@@ -371,7 +370,6 @@ pub struct Head {
     /// The live tenant, or `None` for a tombstone and for a damaged attach index.
     pub incarnation: Option<Incarnation>,
     /// The live tenant, or else the last one that the name is known to have had, or else 0.
-    #[serde(default)]
     pub last_incarnation: Incarnation,
     /// Which tokens are for the live tenant.
     pub token_rule: TokenRule,

@@ -136,8 +136,7 @@ pub struct NameVersion {
     /// Whether a deletion, undelete or restore that has named this is under way.
     pub is_changing: bool,
     /// Whose version it is. A change names this too, since another cluster may have the same version.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cluster: Option<ClusterId>,
+    pub cluster: ClusterId,
     /// With `for_creation`, the ticket that spares the creation a redirect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ticket: Option<u64>,

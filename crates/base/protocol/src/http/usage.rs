@@ -42,7 +42,6 @@ pub struct UsageList {
     /// The tenants whose owners did not answer, and the names that may have a tenant.
     pub unavailable: Vec<TenantName>,
     /// Whether the leader has yet to scan the bucket, which may have tenants that it does not know.
-    #[serde(default)]
     pub unscanned: bool,
     /// The `after` of the next request, unless the list is complete.
     pub next: Option<TenantName>,

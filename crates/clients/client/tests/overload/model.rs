@@ -155,7 +155,7 @@ impl Exchange for Cluster {
         let names = request.body().and_then(reqwest::Body::as_bytes).unwrap();
         let names: Vec<TenantName> = serde_json::from_slice(names).unwrap();
         let route = |tenant| Route {
-            cluster: None,
+            cluster: tidewell_types::ClusterId(1),
             tenant,
             incarnation: Incarnation(1),
             generation: Generation(1),

@@ -53,12 +53,7 @@ fn versions(version: fn(u64) -> u64) -> Router {
     let read = async move || {
         let version = Some(version(reads.fetch_add(1, SeqCst) as u64));
         let precondition = Precondition { version, etag: None };
-        Json(NameVersion {
-            precondition,
-            is_changing: false,
-            cluster: Some(ClusterId(1)),
-            ticket: None,
-        })
+        Json(NameVersion { precondition, is_changing: false, cluster: ClusterId(1), ticket: None })
     };
     Router::new().route("/v1/tenants/t/version", get(read))
 }

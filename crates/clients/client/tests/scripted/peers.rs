@@ -276,7 +276,7 @@ impl Controller {
 
 pub fn route(tenant: &str, address: &str, generation: u64) -> Route {
     Route {
-        cluster: None,
+        cluster: ClusterId(1),
         tenant: name(tenant),
         incarnation: Incarnation(1),
         generation: Generation(generation),

@@ -90,7 +90,7 @@ pub(super) async fn migrate(
 pub(super) async fn version(api: Shared, Named(name): Named, uri: Uri) -> Answer<NameVersion> {
     let Query(NameVersionQuery { for_creation }) =
         Query::try_from_uri(&uri).map_err(Error::invalid)?;
-    let cluster = Some(api.cluster);
+    let cluster = api.cluster;
     let creation = Ticketed::Creation(&name);
     let ticket = Some(api.lifecycle.ledger.without_waiting(|it| it.tickets.present(creation))?);
     let ticket = ticket.filter(|_| for_creation == Some(true));

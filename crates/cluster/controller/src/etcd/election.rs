@@ -128,7 +128,6 @@ impl Election {
         let renewed = self.renewal(lease_id).first(written, vacant, &watch).await?;
         Ok(renewed.map(|sent| {
             let lease = Lease::starting(sent, self.lease_time, suspensions);
-            self.vacancy.note_own_term(lease_id);
             self.begin_term(lease_id, lease.clone());
             lease
         }))

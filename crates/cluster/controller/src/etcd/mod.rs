@@ -68,9 +68,7 @@ impl Etcd {
         let (gateway, prefix) = (Gateway { members, http }, prefix.trim_end_matches('/'));
         let configured_lease = Duration::from_secs(lease_seconds.into());
         let own = configured_lease.min(LONGEST_LEADER_LEASE);
-        let mut election = Election::new(gateway.clone(), prefix, own, LONGEST_LEADER_LEASE);
-        // A leader of an earlier version relies on the whole of its setting.
-        election.vacancy.longest_old_lease = configured_lease.max(LONGEST_LEADER_LEASE);
+        let election = Election::new(gateway.clone(), prefix, own, LONGEST_LEADER_LEASE);
         Ok(Etcd {
             election,
             gateway,

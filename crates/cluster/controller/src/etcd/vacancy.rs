@@ -54,7 +54,7 @@ impl Observation {
         self.note.map(|note| note.lease_id)
     }
 
-    /// A leader of an earlier version writes no note, and may have any lease.
+    /// The note may have been damaged or deleted, and then says nothing of the leader's lease.
     fn has_leader_without_note(&self) -> bool {
         self.holder.is_some() && self.holder != self.noted_term()
     }
@@ -64,10 +64,6 @@ pub(super) struct Vacancy {
     /// Two reads that are this far apart could hide a whole term, and a restore that erased it.
     longest_gap: Duration,
     longest_lease: Duration,
-    /// The same while the leader may be of an earlier version.
-    pub(super) longest_old_lease: Duration,
-    /// The last term that was seen to hold the key, unless its leader was of an earlier version.
-    known_term: Option<i64>,
     is_assumed_clear: bool,
     last: Option<Look>,
 }
@@ -82,23 +78,12 @@ struct Look {
 
 impl Vacancy {
     pub(super) fn new(longest_gap: Duration, longest_lease: Duration) -> Vacancy {
-        Vacancy {
-            longest_gap,
-            longest_lease,
-            longest_old_lease: longest_lease,
-            known_term: None,
-            is_assumed_clear: false,
-            last: None,
-        }
+        Vacancy { longest_gap, longest_lease, is_assumed_clear: false, last: None }
     }
 
     /// Lets the next read that finds no leader's key count as proof.
     pub(super) fn assume_clear(&mut self) {
         self.is_assumed_clear = true;
-    }
-
-    pub(super) fn note_own_term(&mut self, lease_id: i64) {
-        self.known_term = Some(lease_id);
     }
 
     pub(super) fn last_seen(&self) -> Option<Observation> {
@@ -111,20 +96,12 @@ impl Vacancy {
         // A revision falls only if etcd has lost its data.
         let is_set_back = self.last.is_some_and(|last| seen.revision < last.seen.revision);
         let is_unbroken = |last: &Look| read.end - last.asked < self.longest_gap && !is_set_back;
-        // Any other note may come from a snapshot, and hide a later leader of an earlier version.
-        let is_current = !is_set_back
-            && !seen.has_leader_without_note()
-            && self.known_term.is_some_and(|term| seen.noted_term() == Some(term));
-        if seen.holder.is_some() {
-            self.known_term = seen.holder.filter(|_| !seen.has_leader_without_note());
-        }
-        let longest = if is_current { self.longest_lease } else { self.longest_old_lease };
         let clear_at = if std::mem::take(&mut self.is_assumed_clear) && seen.holder.is_none() {
             read.end
         } else {
             let known = self.last.filter(is_unbroken).and_then(|it| it.end_of_term(seen, read.end));
             let begun = self.last.map_or(read.end, |last| last.clear_at);
-            known.unwrap_or(begun.max(read.end + longest))
+            known.unwrap_or(begun.max(read.end + self.longest_lease))
         };
         self.last = Some(Look { asked: read.start, seen, clear_at });
         seen.holder.is_none() && clear_at <= read.end
@@ -204,53 +181,6 @@ mod tests {
     }
 
     #[test]
-    fn a_long_setting_prolongs_an_outage_only_if_the_leader_may_be_of_an_earlier_version() {
-        let old = Observation { holder: Some(9), ..WIPED };
-        for (before, expected) in [(led(1), 43), (old, 70)] {
-            let seconds = Duration::from_secs;
-            let (mut vacancy, start) = (Vacancy::new(seconds(3), seconds(3)), Instant::now());
-            vacancy.longest_old_lease = seconds(30);
-            let mut look =
-                |at, seen| vacancy.observe(start + seconds(at)..start + seconds(at), seen);
-            // What it sees first may come from a snapshot, so its first wait is the long one.
-            assert!(!(0..=30).any(|at| look(at, before)));
-            assert_eq!((40..80).find(|&at| look(at, without_key(before))), Some(expected));
-        }
-    }
-
-    /// A known issue. In second 35 a leader of an earlier version won a term of 30 s, and a restore
-    /// then erased it. These reads are just those of the test above, which demands a claim in second 43.
-    #[test]
-    #[should_panic(expected = "two controllers lead")]
-    fn a_term_of_an_earlier_version_that_a_restore_has_erased_is_waited_out() {
-        let seconds = Duration::from_secs;
-        let (mut vacancy, start) = (Vacancy::new(seconds(3), seconds(3)), Instant::now());
-        vacancy.longest_old_lease = seconds(30);
-        let mut look = |at, seen| vacancy.observe(start + seconds(at)..start + seconds(at), seen);
-        assert!(!(0..=30).any(|at| look(at, led(1))));
-        assert!(!(40..65).any(|at| look(at, without_key(led(1)))), "two controllers lead");
-    }
-
-    #[test]
-    fn a_note_from_a_snapshot_hides_no_leader_of_an_earlier_version() {
-        // The last of the looks is repeated in each second.
-        let first_claim = |looks: &[(u64, Observation)]| {
-            let seconds = Duration::from_secs;
-            let (mut vacancy, start) = (Vacancy::new(seconds(3), seconds(3)), Instant::now());
-            vacancy.longest_old_lease = seconds(30);
-            let (from, last) = looks[looks.len() - 1];
-            let mut looks = looks.iter().copied().chain((from..50).map(|at| (at, last)));
-            let at = |second| start + seconds(second);
-            looks.find(|&(it, seen)| vacancy.observe(at(it)..at(it), seen)).unwrap().0
-        };
-        let gone = without_key(led(4));
-        assert_eq!(first_claim(&[(0, resigned(4))]), 30, "the snapshot has a note");
-        assert_eq!(first_claim(&[(0, led(4)), (1, gone)]), 30, "it has the key too");
-        assert_eq!(first_claim(&[(0, led(4)), (9, gone)]), 30, "a gap shortens no wait");
-        assert_eq!(first_claim(&[(0, led(8)), (9, gone)]), 39, "the revision fell");
-    }
-
-    #[test]
     fn a_controller_that_may_have_missed_a_renewal_waits_for_the_longest_lease() {
         assert_eq!(first_claim(|_| WIPED, 11, WIPED), Some(5), "it has just started");
         assert_eq!(first_claim(|_| resigned(4), 11, WIPED), Some(5), "it may see a snapshot");
@@ -261,7 +191,7 @@ mod tests {
         assert_eq!(first_claim(wiped_again, 11, WIPED), Some(7), "etcd was wiped in the wait");
         let bare = Observation { revision: 11, ..WIPED };
         assert_eq!(first_claim(led, 11, bare), Some(16), "both keys were deleted");
-        let earlier_version = |_| Observation { holder: Some(9), ..WIPED };
-        assert_eq!(first_claim(earlier_version, 11, bare), Some(16), "the leader wrote no note");
+        let unnoted = |_| Observation { holder: Some(9), ..WIPED };
+        assert_eq!(first_claim(unnoted, 11, bare), Some(16), "the leader's note was lost");
     }
 }

@@ -65,7 +65,7 @@ impl Placement {
             server: owner.server,
             address: run.address.clone(),
             url: run.url.clone(),
-            cluster: Some(self.policy.cluster_id),
+            cluster: self.policy.cluster_id,
         })
     }
 

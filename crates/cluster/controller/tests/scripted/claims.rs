@@ -43,7 +43,8 @@ async fn a_create_goes_on_once_a_claim_that_interrupted_it_proves_false() {
     let _overtaken = server.expect(ATTACH_PATH, Some(1)).await;
     server.script(&[]);
     claim(&rig, &server).await;
-    let ended = json!([{"tenant": "a", "generation": 30, "had_opened": true}]);
+    let ended =
+        json!([{"tenant": "a", "generation": 30, "had_opened": true, "was_stopped": false}]);
     rig.heartbeat(&server, json!({"ended": ended})).await;
     assert_eq!(created.await.unwrap().body["incarnation"], 32);
 }

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{ATTACH_PATH, INSPECT_PATH, Outcome, REGISTER_PATH};
+use tidewell_protocol::http::ServerProfile;
 
 use super::rig::{BRIEF, CLUSTER, Rig, TENANT, TIMELESS};
 
@@ -34,7 +35,7 @@ async fn a_request_that_the_owner_sent_back_is_not_sent_there_again_in_that_gene
     assert_eq!(rig.get(sent_back).await.body["code"], "unavailable");
 
     server.script(&[ATTACH_PATH]);
-    let ended = json!([{"tenant": "a", "generation": 1, "had_opened": true}]);
+    let ended = json!([{"tenant": "a", "generation": 1, "had_opened": true, "was_stopped": false}]);
     rig.heartbeat(&server, json!({"ended": ended})).await;
     assert_eq!(rig.get("/v1/tenants/a").await.body["code"], "unavailable");
     server.expect(ATTACH_PATH, Some(2)).await.obey();
@@ -66,6 +67,7 @@ async fn bad_input_gets_a_json_error_and_changes_nothing() {
     let bad_url = json!({
         "cluster": CLUSTER, "store": "", "server": 0, "boot": 2, "attempt": 1, "address": "",
         "url": "nowhere", "holding": [], "receipts": [],
+        "generation_floor": 0, "profile": ServerProfile::default(),
     });
     for (method, path, body, status) in [
         ("PUT", "/v1/tenants/Upper", Value::Null, 400),

@@ -16,6 +16,7 @@ use tidewell_net::Network;
 use tidewell_protocol::control::{
     HEARTBEAT_PATH, HEARTBEAT_PERIOD, READ_REVOCATIONS_PATH, REGISTER_PATH,
 };
+use tidewell_protocol::http::ServerProfile;
 use tidewell_types::{ClusterId, ServerId};
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinHandle;
@@ -254,6 +255,7 @@ impl Rig {
             "cluster": CLUSTER, "store": "s3://bucket", "server": server.id, "boot": boot,
             "attempt": self.counter.fetch_add(1, SeqCst), "address": "wire:1", "url": server.url,
             "holding": holding, "receipts": [],
+            "generation_floor": 0, "profile": ServerProfile::default(),
         });
         let registering = self.start("POST", REGISTER_PATH, registration);
         let run = server.run.clone();

@@ -142,7 +142,7 @@ impl Shared {
                     "generation": head.receipt.generation, "version": head.version,
                     "ingested_lsn": 0, "digest": empty, "durable_lsn": 0, "durable_digest": empty,
                     "horizon_lsn": 0, "undurable_bytes": 0, "layers": 0, "layer_bytes": 0,
-                    "settings": {}, "tenant_id": head.token_rule.id,
+                    "inherited_lsn": 0, "settings": {}, "tenant_id": head.token_rule.id,
                 })
             }
             // Probes, and the steps that prepare a move.

@@ -10,14 +10,14 @@ use tidewell_types::ClusterId;
 use super::*;
 use crate::peers::{Controller, PATIENCE};
 
-fn two_clusters() -> [Option<ClusterId>; 2] {
-    ["1", "2"].map(|digit| Some(digit.repeat(32).parse().unwrap()))
+fn two_clusters() -> [ClusterId; 2] {
+    ["1", "2"].map(|digit| digit.repeat(32).parse().unwrap())
 }
 
 /// Gives the controller's address to a cluster that has at most one tenant.
-fn hand_over(controller: &Controller, cluster: Option<ClusterId>, route: Option<Route>) {
+fn hand_over(controller: &Controller, cluster: ClusterId, route: Option<Route>) {
     controller.directory.send_modify(|directory| {
-        directory.cluster = cluster;
+        directory.cluster = Some(cluster);
         directory.routes =
             route.into_iter().map(|it| (it.tenant.clone(), Route { cluster, ..it })).collect();
     });
@@ -54,7 +54,7 @@ async fn another_cluster_is_believed_only_once_it_has_most_of_the_controllers_ur
     let other = Controller::start(Router::new()).await;
     let [ours, theirs] = two_clusters();
     scene.controller.set(Route { cluster: ours, ..route("t", &scene.server.address, 1) });
-    other.directory.send_modify(|directory| directory.cluster = theirs);
+    other.directory.send_modify(|directory| directory.cluster = Some(theirs));
     let urls = format!("{},{}", scene.controller.url, other.url);
     let client = Client::new(&urls, ClientOptions::default()).unwrap().with_deadline(PATIENCE);
     let tenant = client.tenant(&name("t"));
@@ -73,7 +73,7 @@ async fn another_cluster_is_believed_only_once_it_has_most_of_the_controllers_ur
     scene.server.next_work(marks(2, EMPTY, EMPTY)).await.appends(0, 1);
 
     scene.controller.directory.send_modify(|directory| {
-        directory.cluster = theirs;
+        directory.cluster = Some(theirs);
         directory.routes.clear();
     });
     assert_eq!(client.route(&name("t")).await.unwrap_err().code, ErrorCode::NoSuchTenant);
