@@ -413,7 +413,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A purged tenant's token reached the next tenant of its name](a-token-reached-the-next-tenant.md)
 - [A query failed because the controller was down](sqlite-query-needed-the-controller.md)
 - [A random test expected every drop to succeed](a-random-test-expected-every-drop-to-succeed.md)
-- [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md) (partly open)
+- [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md) (the rest is assumption A)
 - [A redirected change conflicted with itself](a-redirected-change-conflicted-with-itself.md)
 - [A refusal for a garbled `Host` or `Authorization` was believed](a-garbled-host-or-token-was-believed.md)
 - [A refused drop kept the time of its first attempt](a-refused-drop-kept-its-first-time.md)
@@ -437,7 +437,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A server of another cluster answered for a tenant](another-cluster-answered-for-a-tenant.md)
 - [A server or a leader whose certificate has expired is not replaced](an-expired-certificate-goes-unnoticed.md)
 - [A server that had been suspended answered beside its successor](a-sleeping-server-answered.md)
-- [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md) (open)
+- [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md) (assumption G)
 - [A slow disk under etcd left no leader](a-slow-etcd-disk-left-no-leader.md)
 - [A slow leader missed a receipt](a-slow-leader-missed-a-receipt.md)
 - [A slow store prevented moves and deletions](a-slow-store-prevents-moves-and-deletions.md)

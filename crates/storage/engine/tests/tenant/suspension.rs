@@ -67,7 +67,7 @@ fn a_stepped_wall_clock_costs_at_most_one_check_and_hides_no_later_suspension() 
     });
 }
 
-/// A known issue. The successor has a runtime of its own, so no time passes for the old owner.
+/// Assumption G excludes this. The successor has a runtime of its own, so no time passes for the old owner.
 #[test]
 #[should_panic(expected = "a replaced owner answers")]
 fn an_owner_whose_clocks_all_stopped_passes_nothing_once_its_successor_has_opened() {
