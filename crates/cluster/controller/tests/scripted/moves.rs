@@ -17,6 +17,7 @@ async fn a_move_warms_then_flushes_then_attaches_then_detaches_and_the_owner_ser
     let rig = Rig::new(TIMELESS).await;
     let [mut old, mut new] = rig.add_servers().await;
     rig.create(&old).await;
+    let _heartbeats = rig.keep_in_touch(&old);
     old.script(STEPS);
     new.script(STEPS);
     let moving = rig.start("POST", MIGRATE, json!({"server": 1}));

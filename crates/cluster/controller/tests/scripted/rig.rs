@@ -275,10 +275,11 @@ impl Rig {
 
     pub fn keep_in_touch(&self, server: &Server) -> AbortOnDropHandle<()> {
         let request = self.http.post(format!("http://{}{HEARTBEAT_PATH}", self.address));
-        let request = request.json(&plain_heartbeat(server));
+        let mut heartbeat = plain_heartbeat(server);
         AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
-                Reply::to(request.try_clone().unwrap()).await;
+                let reply = Reply::to(request.try_clone().unwrap().json(&heartbeat)).await;
+                heartbeat["stamp"] = reply.body["renewed"]["stamp"].clone();
                 tokio::time::sleep(HEARTBEAT_PERIOD).await;
             }
         }))
