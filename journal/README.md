@@ -138,6 +138,7 @@ and a *kept page* is a cached one.
 - [Checking refusals and leaders](checking-refusals-and-leaders.md)
 - Charging memory [in the engine](charging-at-the-real-size.md) and
   [at the front of a server](charging-at-the-front.md), and [one check for limits](one-check-for-limits.md)
+- [Tenant ids in tokens](tenant-ids.md)
 - [Exact purges](exact-purges.md), [tickets for late requests](tickets.md) and
   [SQLite's authorizer](sqlite-authorizer.md)
 - [What the fixes of lost data and untrue answers cost](cost-of-the-correctness-fixes.md)

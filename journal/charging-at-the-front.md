@@ -34,14 +34,13 @@ Only the chosen options were built. The other figures are calculated.
 A connection keeps two tokens for each right: the newest, and the one that lasts longest. With the
 greatest time of issue and the greatest expiry, a new token to read would revive an old one to write.
 
-What is left:
+A token now [names its tenant's id](tenant-ids.md) where it can. For one that does not, this is left:
 
 - The rule compares the issuer's clock with a server's. A token from within their skew of the
   deletion can be misjudged.
 - A token that is issued after the deletion is for the next tenant. An issuer must stop renewing
   tokens for a tenant that it deletes.
-- Only servers check. An old token can still learn the new tenant's route from the controller, and
-  until it expires it counts as the same caller when shares are divided.
+- Until it expires, it counts as the same caller as the next tenant's tokens without an id.
 - A deletion is dated when its commit begins. A token that is issued during that commit counts as later.
 
 ## Everything whose size a client decides

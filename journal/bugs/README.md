@@ -365,7 +365,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A cursor that was closed early kept a tenant's old snapshot](sqlite-closed-cursor-kept-a-snapshot.md)
 - [A cut between two entries is listed as a commit](a-cut-is-listed-as-a-commit.md)
 - [A damaged record in etcd stopped every controller, or made a sound tenant corrupt](a-damaged-record-stopped-every-controller.md)
-- [A deleted tenant that is restored from a backup can refuse its own token](a-restored-tenant-refuses-its-own-token.md) (partly open)
+- [A deleted tenant that is restored from a backup can refuse its own token](a-restored-tenant-refuses-its-own-token.md)
 - [A deletion or restore behind a migration lost appends](a-deletion-behind-a-migration-loses-appends.md)
 - [A deletion skipped the time to resend](a-deletion-skips-the-time-to-resend.md)
 - [A deletion was made, and its refusal advised deleting the next tenant](a-deletion-was-made-and-refused.md)
@@ -639,7 +639,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md) (open)
 - [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md) (open)
 - [Each attempt at a pin made another pin](a-repeated-pin-made-another.md) (open)
-- [A token opens an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md) (open)
+- [A token opened an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md)
 - [An append overtook an entry in parts that had failed](an-append-overtook-a-failed-entry-in-parts.md)
 - [An unwritten branch kept the whole server's compaction late](an-unwritten-branch-kept-compaction-late.md)
 - [A forced deletion is slow if many indexes are damaged](force-reads-every-damaged-index.md) (open)

@@ -25,8 +25,9 @@ the adoption.
 
 ## What it cost
 
-If two adoptions follow each other within 17 minutes, `first` is ahead of the clock. Until the clock
-reaches it, a new tenant takes only tokens from after its creation.
+If two adoptions followed each other within 17 minutes, `first` was ahead of the clock. Until the clock
+reached it, a new tenant took only tokens from after its creation. A tenant that was restored into such
+a name from a later backup needed new tokens too.
 
-A tenant that is restored into such a name from a later backup needs new tokens too. An independent
-test, by a model, showed both, and its scripts are among the known issues.
+An independent test, by a model, showed both. The label now has the time of the adoption, and a token
+[names its tenant's id](../tenant-ids.md).

@@ -29,8 +29,8 @@ later tenant's tokens into an earlier one.
 
 The index has another optional field. Its flags are now a varint, which leaves all earlier ones as they were.
 
-## What remains
+## Later
 
-After an adoption the token is still refused, and a new one works. The former cluster may have given
-the name to another tenant after its last backup, and nothing in the backup can show that. Taking the
-old token would also take that tenant's later ones, so no fix is planned.
+After an adoption the token was still refused, since the former cluster may have given the name to
+another tenant after its last backup. [Tenant ids](../tenant-ids.md) replaced `origin`, and a token
+that names one is now taken. A token without one is still in doubt, and is refused.

@@ -25,9 +25,6 @@ the ancestry reaches back that far without it, the tenant counts as new.
 
 ## What it cost
 
-A tenant that is deleted, and restored again from another cluster's backup, needs new tokens.
-
-## What remains
-
-An adoption or a forced change of a corrupt name ends the ancestry. For an older backup, only the
-generation is then compared.
+A tenant that was deleted, and restored again from another cluster's backup, needed new tokens. An
+adoption or a forced change of a corrupt name ended the ancestry, and left only the generation to
+compare. [Tenant ids](../tenant-ids.md) have replaced this fix, and have neither fault.

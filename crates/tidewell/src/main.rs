@@ -120,7 +120,7 @@ fn execute(command: Command) -> Result<()> {
         Command::Backup(args) => block_on(backup::run(args)),
         Command::Init(args) => block_on(init::run(args)),
         Command::Endpoint(args) => block_on(endpoint::run(args)),
-        Command::Token(args) => token::run(args),
+        Command::Token(args) => block_on(token::run(args)),
         Command::Server(config) => roles::server(config),
         Command::Controller(config) => block_on(roles::controller(config)),
         Command::Emulator(config) => block_on(roles::emulator(config)),

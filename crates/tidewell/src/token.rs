@@ -1,14 +1,20 @@
-//! `tidewell token`: makes keys, certificates and tokens. None of it needs a running cluster.
+//! `tidewell token`: makes keys, certificates and tokens. None of it needs a running cluster,
+//! but a tenant's token is better for asking one.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use tidewell_auth::{Claims, Keyring, Scope};
-use tidewell_types::TenantName;
+use tidewell_auth::{Claims, Credentials, IssueTime, Keyring, Scope, Signer, trusting};
+use tidewell_client::{Client, ClientOptions};
+use tidewell_types::{ErrorCode, TenantId, TenantName};
 
+use crate::operator::connect::{FOR_A_QUESTION, LONGEST};
 use crate::output::Format;
+
+/// The token that asks for an id must outlast any error of this machine's clock that S3 would accept.
+const LOOKUP_TOKEN_LIFETIME: Duration = Duration::from_mins(15);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,7 +51,64 @@ enum Command {
         /// How long it is valid; it cannot be withdrawn sooner
         #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
         lifetime: Duration,
+        /// The tenant's id, from `tidewell tenant show`; the cluster is then not asked
+        #[arg(long, value_name = "ID", requires = "tenant")]
+        tenant_id: Option<TenantId>,
+        #[command(flatten)]
+        lookup: IdLookup,
     },
+}
+
+#[derive(clap::Args)]
+struct IdLookup {
+    /// The controllers to ask for the tenant's id, with commas between them
+    #[arg(long, env = "TIDEWELL_URL")]
+    url: Option<String>,
+    /// Trust the authorities in this file to certify the cluster [default: DIR/ca.crt]
+    #[arg(long, env = "TIDEWELL_TLS_CA", value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+    /// How long to keep asking [default: 5s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+    /// Do not ask the cluster, even if a URL is given
+    #[arg(long)]
+    offline: bool,
+}
+
+impl IdLookup {
+    /// The id of the tenant that has the name, if there is one and the cluster can be asked.
+    async fn find(&self, keyring: &Keyring, name: &TenantName) -> Option<TenantId> {
+        let url = self.url.as_deref().filter(|_| !self.offline)?;
+        self.ask(url, keyring, name).await.unwrap_or_else(|why| {
+            eprintln!(
+                "warning: the token names no tenant id, since the cluster gave none: {why:#}"
+            );
+            None
+        })
+    }
+
+    /// It signs a token of its own, so a cluster with other keys cannot give it another tenant's id.
+    async fn ask(
+        &self,
+        url: &str,
+        keyring: &Keyring,
+        name: &TenantName,
+    ) -> Result<Option<TenantId>> {
+        let mut claims = Claims::lasting(Scope::Read(name.clone()), LOOKUP_TOKEN_LIFETIME);
+        // Whichever tenant has the name must take it, even if this clock is behind.
+        claims.issued = IssueTime { unix_ms: claims.expiry_unix_seconds * 1000 };
+        let authority = self.tls_ca.clone().or(Some(keyring.authority()).filter(|it| it.exists()));
+        let options = ClientOptions {
+            deadline: self.timeout.unwrap_or(FOR_A_QUESTION).min(LONGEST),
+            network: authority.as_deref().map(trusting).transpose()?.unwrap_or_default(),
+            credentials: Credentials::of(keyring.issue(&claims)?)?,
+            ..ClientOptions::default()
+        };
+        match Client::new(url, options)?.tenant(name).state().await {
+            Err(error) if error.code == ErrorCode::NoSuchTenant => Ok(None),
+            state => Ok(state?.tenant_id),
+        }
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -60,7 +123,7 @@ enum Kind {
     Admin,
 }
 
-pub fn run(Args { command, dir, format }: Args) -> Result<()> {
+pub async fn run(Args { command, dir, format }: Args) -> Result<()> {
     let keyring = Keyring::at(dir);
     match command {
         Command::Keys => {
@@ -72,8 +135,15 @@ pub fn run(Args { command, dir, format }: Args) -> Result<()> {
             let (certificate, key) = (keyring.certificate(&name), keyring.certificate_key(&name));
             list(format, [("tls-cert", certificate), ("tls-key", key)])
         }
-        Command::Issue { scope, tenant, lifetime } => {
-            let claims = Claims::lasting(scope.of(tenant)?, lifetime);
+        Command::Issue { scope, tenant, lifetime, tenant_id, lookup } => {
+            let scope = scope.of(tenant)?;
+            // A missing key is to be the only complaint.
+            Signer::read(&keyring.signing_key())?;
+            let tenant_id = match (tenant_id, scope.tenant()) {
+                (None, Some(name)) => lookup.find(&keyring, name).await,
+                _ => tenant_id,
+            };
+            let claims = Claims { tenant_id, ..Claims::lasting(scope, lifetime) };
             let token = keyring.issue(&claims)?;
             format.print(&json!({ "token": token.expose(), "claims": claims }), token.expose())
         }

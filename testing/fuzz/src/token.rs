@@ -67,7 +67,8 @@ pub fn issue(scope: Scope) -> Token {
     let claims = serde_json::to_vec(&Claims {
         scope,
         expiry_unix_seconds: u64::MAX,
-        issued: IssueTime::ANY_TENANT,
+        tenant_id: None,
+        issued: IssueTime { unix_ms: u64::MAX },
     })
     .unwrap();
     sign(&message(HEADER, &claims), &TRUSTED).parse().unwrap()

@@ -9,11 +9,12 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tidewell_protocol::token::Token;
 use tidewell_protocol::wire::Operation;
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{Error, TenantId, TenantName};
 
-use crate::issue_time::IssueTime;
+use crate::caller_id::CallerId;
 use crate::scope::{Claims, Scope, time_left};
 use crate::signing::Verifier;
+use crate::subject::{IssueTime, Subject};
 
 const MOST_TENANTS: usize = 64 << 10;
 /// A forgery costs as much to verify as dozens of reads, on a thread that others' reads need.
@@ -24,24 +25,63 @@ const FORGERIES_A_SECOND: u32 = 8;
 pub struct Grant {
     /// How much longer its token lasts.
     pub time_left: Duration,
-    /// Must be [checked](IssueTime::check) once the request's tenant has been found.
-    pub issued: IssueTime,
+    /// Must be [checked](Subject::check) once the request's tenant has been found.
+    pub subject: Subject,
 }
 
 impl Grant {
     /// What everybody has from a process without keys.
-    pub const UNLIMITED: Grant = Grant { time_left: Duration::MAX, issued: IssueTime::ANY_TENANT };
+    pub const UNLIMITED: Grant = Grant { time_left: Duration::MAX, subject: Subject::Any };
 }
 
-/// When a token was issued, and the Unix second in which it expires. No token has zeros.
+/// Which tenant a token is for, and the Unix second in which it expires. No token has zeros.
+///
+/// A table has four for each name, so the expiry has 32 bits, which last until the year 2106.
 #[derive(Clone, Copy, Default)]
 struct Term {
-    issued: IssueTime,
-    expiry: u64,
+    /// The tenant's id, or else the Unix millisecond of issue.
+    subject: u64,
+    has_id: bool,
+    expiry: u32,
 }
 
-/// The two tokens that count for one right. They are not merged, or a new token would lend its date
-/// to one that lasts longer and is for an earlier tenant.
+impl Term {
+    fn of(claims: &Claims) -> Term {
+        Term {
+            subject: claims.tenant_id.map_or(claims.issued.unix_ms, |id| id.0),
+            has_id: claims.tenant_id.is_some(),
+            expiry: claims.expiry_unix_seconds.try_into().unwrap_or(u32::MAX),
+        }
+    }
+
+    fn expiry(self) -> u64 {
+        self.expiry.into()
+    }
+
+    fn tenant_id(self) -> Option<TenantId> {
+        self.has_id.then_some(TenantId(self.subject))
+    }
+
+    fn issued(self) -> IssueTime {
+        IssueTime { unix_ms: if self.has_id { 0 } else { self.subject } }
+    }
+
+    /// Whether it is to count in place of `earlier`, which was presented before it. Ids have no
+    /// order, so of two tokens that may be for different tenants, the client means the last.
+    fn supersedes(self, earlier: Term) -> bool {
+        self.tenant_id() != earlier.tenant_id()
+            || (self.subject, self.expiry) > (earlier.subject, earlier.expiry)
+    }
+
+    #[inline]
+    fn grant(self, now: Duration) -> Option<Grant> {
+        let subject = self.tenant_id().map_or(Subject::AsOf(self.issued()), Subject::Id);
+        Some(Grant { time_left: time_left(self.expiry(), now)?, subject })
+    }
+}
+
+/// The two tokens that count for one right. They are not merged, or a new token would lend its
+/// subject to one that lasts longer and is for an earlier tenant.
 #[derive(Clone, Copy, Default)]
 struct Right {
     newest: Term,
@@ -51,21 +91,19 @@ struct Right {
 impl Right {
     fn add(&mut self, term: Term, now: Duration) {
         let Right { newest, longest } = self;
-        if newest.expiry <= now.as_secs()
-            || (term.issued, term.expiry) > (newest.issued, newest.expiry)
-        {
+        if newest.expiry() <= now.as_secs() || term.supersedes(*newest) {
             *newest = term;
         }
-        if (term.expiry, term.issued) > (longest.expiry, longest.issued) {
+        if term.expiry > longest.expiry
+            || term.expiry == longest.expiry && term.supersedes(*longest)
+        {
             *longest = term;
         }
     }
 
     #[inline]
     fn grant(&self, now: Duration) -> Option<Grant> {
-        let grant =
-            |Term { issued, expiry }| Some(Grant { time_left: time_left(expiry, now)?, issued });
-        grant(self.newest).or_else(|| grant(self.longest))
+        self.newest.grant(now).or_else(|| self.longest.grant(now))
     }
 }
 
@@ -76,7 +114,7 @@ struct Rights {
     write: Right,
 }
 
-/// The rights of one connection. They only ever grow, until they expire.
+/// The rights of one connection. A right to a name lasts until its token expires.
 pub struct Grants {
     verifier: Arc<Verifier>,
     admin_expiry: u64,
@@ -135,7 +173,7 @@ impl Grants {
                         self.name_bytes += name_bytes(tenant);
                         Rights::default()
                     });
-                let term = Term { issued: claims.issued, expiry: until };
+                let term = Term::of(&claims);
                 read.add(term, now);
                 if write_until > 0 {
                     write.add(term, now);
@@ -171,7 +209,7 @@ impl Grants {
     /// entries would free none of its memory.
     pub fn forget_expired(&mut self, now: Duration) {
         let length = self.tenants.len();
-        self.tenants.retain(|_, rights| rights.read.longest.expiry > now.as_secs());
+        self.tenants.retain(|_, rights| rights.read.longest.expiry() > now.as_secs());
         if self.tenants.len() < length {
             self.tenants = self.tenants.drain().collect();
             self.name_bytes = self.tenants.keys().map(name_bytes).sum();
@@ -187,11 +225,11 @@ impl Grants {
         };
         let now = (self.verifier.clock)();
         if let Some(time_left) = time_left(self.admin_expiry, now) {
-            return Ok(Grant { time_left, issued: IssueTime::ANY_TENANT });
+            return Ok(Grant { time_left, subject: Subject::Any });
         }
         let right = self.tenants.get(tenant).map(|it| if is_write { &it.write } else { &it.read });
         right.and_then(|right| right.grant(now)).ok_or_else(|| {
-            let expiry = right.map_or(0, |right| right.longest.expiry);
+            let expiry = right.map_or(0, |right| right.longest.expiry());
             lacking(tenant, is_write, expiry.max(self.admin_expiry))
         })
     }
@@ -200,14 +238,14 @@ impl Grants {
     pub fn claims_for(&self, tenant: &TenantName) -> Claims {
         let rights = self.tenants.get(tenant).copied().unwrap_or_default();
         let (read, write) = (rights.read.longest, rights.write.longest);
-        let (scope, Term { issued, expiry }) = if self.is_admin() {
-            (Scope::Admin, Term { issued: IssueTime::ANY_TENANT, expiry: self.admin_expiry })
-        } else if time_left(write.expiry, (self.verifier.clock)()).is_some() {
-            (Scope::Write(tenant.clone()), write)
+        let (scope, term, expiry_unix_seconds) = if self.is_admin() {
+            (Scope::Admin, Term::default(), self.admin_expiry)
+        } else if time_left(write.expiry(), (self.verifier.clock)()).is_some() {
+            (Scope::Write(tenant.clone()), write, write.expiry())
         } else {
-            (Scope::Read(tenant.clone()), read)
+            (Scope::Read(tenant.clone()), read, read.expiry())
         };
-        Claims { scope, expiry_unix_seconds: expiry, issued }
+        Claims { scope, tenant_id: term.tenant_id(), expiry_unix_seconds, issued: term.issued() }
     }
 
     /// Whether it has a valid token for administration.
@@ -215,15 +253,15 @@ impl Grants {
         time_left(self.admin_expiry, (self.verifier.clock)()).is_some()
     }
 
-    /// The scope of a valid token that allows writing, if there is any tenant that it may write to.
-    pub fn writing_scope(&self) -> Option<&Scope> {
+    /// The caller of a valid token that allows writing, if there is any tenant that it may write to.
+    pub fn writer(&self) -> Option<CallerId> {
         let last = self.last_to_write.as_ref()?;
-        time_left(last.expiry_unix_seconds, (self.verifier.clock)()).map(|_| &last.scope)
+        time_left(last.expiry_unix_seconds, (self.verifier.clock)()).map(|_| last.caller())
     }
 
     /// Whether there is any tenant that it may write to.
     pub fn may_write(&self) -> bool {
-        self.writing_scope().is_some()
+        self.writer().is_some()
     }
 }
 

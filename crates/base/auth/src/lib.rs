@@ -8,23 +8,25 @@
 //! | The binary protocol | [`Grants`], one for each connection | `serving::ConnectionLimiter` for connections, `serving::Budget` for frames |
 //! | HTTP | `serving::AuthMiddleware`, which stands before every route | the same, for connections and bodies |
 
+mod caller_id;
 mod credentials;
 mod files;
 mod grants;
-mod issue_time;
 mod keyring;
 mod scope;
 #[cfg(feature = "serving")]
 pub mod serving;
 mod signing;
+mod subject;
 mod trust;
 
+pub use caller_id::CallerId;
 pub use credentials::Credentials;
 pub use files::{KeyError, read_token};
 pub use grants::{Grant, Grants};
-pub use issue_time::IssueTime;
 pub use keyring::Keyring;
 pub use scope::{Claims, Clock, Scope, highest_lsn_for_writer, system_clock};
 pub use signing::{Signer, Verifier};
+pub use subject::{IssueTime, Subject};
 pub use tidewell_protocol::token::Token;
 pub use trust::trusting;

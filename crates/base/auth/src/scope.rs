@@ -6,9 +6,10 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Deserializer, Serialize};
 use tidewell_protocol::token::Token;
-use tidewell_types::{Error, Lsn, TenantName};
+use tidewell_types::{Error, Lsn, TenantId, TenantName};
 
-use crate::issue_time::IssueTime;
+use crate::caller_id::CallerId;
+use crate::subject::{IssueTime, Subject};
 
 /// Tells the time since 1970.
 pub type Clock = fn() -> Duration;
@@ -78,10 +79,13 @@ pub struct Claims {
     /// What it allows.
     #[serde(flatten)]
     pub scope: Scope,
+    /// Which tenant of that name it is for, if its issuer knew.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant_id: Option<TenantId>,
     /// The first second at which it is no longer valid, counted from 1970.
     #[serde(rename = "exp", deserialize_with = "whole_seconds")]
     pub expiry_unix_seconds: u64,
-    /// When it was issued.
+    /// When it was issued, which counts only if it has no `tenant_id`.
     #[serde(rename = "iat", default)]
     pub issued: IssueTime,
 }
@@ -97,6 +101,7 @@ impl Claims {
         let end = system_clock().saturating_add(lifetime);
         Claims {
             scope,
+            tenant_id: None,
             expiry_unix_seconds: end.as_secs().saturating_add(1),
             issued: IssueTime::now(),
         }
@@ -109,9 +114,17 @@ impl Claims {
             .map_err(|_| Error::unauthorized("that is not a token of Tidewell's"))
     }
 
-    /// The time that decides which tenant of a name they are for.
-    pub fn tenant_issued(&self) -> IssueTime {
-        if self.scope == Scope::Admin { IssueTime::ANY_TENANT } else { self.issued }
+    /// Which tenant of a name they are for.
+    pub fn subject(&self) -> Subject {
+        match self.scope {
+            Scope::Admin => Subject::Any,
+            _ => self.tenant_id.map_or(Subject::AsOf(self.issued), Subject::Id),
+        }
+    }
+
+    /// Whose share they spend.
+    pub fn caller(&self) -> CallerId {
+        CallerId { scope: self.scope.clone(), tenant_id: self.scope.tenant().and(self.tenant_id) }
     }
 
     /// How much longer they hold at `now`. Fails if they have expired.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewell_auth::Scope;
 use tidewell_auth::serving::{Budget, Lease};
+use tidewell_auth::{CallerId, Scope};
 use tokio_util::sync::CancellationToken;
 
 /// The budget of a server of up to 3,200 MB.
@@ -12,7 +12,8 @@ const TRIES: usize = 1000;
 
 /// A lease that has grown by so many pieces of this size, unless one was refused.
 fn receive(budget: &Budget, tenant: &str, pieces: usize, piece_mib: u64) -> Option<Lease> {
-    let mut lease = budget.lease(&Scope::Write(tenant.parse().unwrap()), CancellationToken::new());
+    let mut lease = budget
+        .lease(&CallerId::from(Scope::Write(tenant.parse().unwrap())), CancellationToken::new());
     (0..pieces).try_for_each(|_| lease.grow(piece_mib << 20)).ok().map(|()| lease)
 }
 
@@ -87,7 +88,7 @@ async fn a_place_that_is_not_used_is_lost_although_its_caller_sends_smaller_fram
 
 /// Sends one frame after another as a connection would, a second at a time.
 struct Sender {
-    scope: Scope,
+    caller: CallerId,
     frame_bytes: u64,
     /// How much it sends in the first second of a frame, and in each later one.
     pace: [u64; 2],
@@ -104,15 +105,15 @@ struct Frame {
 
 impl Sender {
     fn new(tenant: &str, frame_mib: u64, pace: [u64; 2]) -> Sender {
-        let scope = Scope::Write(tenant.parse().unwrap());
-        Sender { scope, frame_bytes: frame_mib << 20, pace, frame: None, arrived: 0 }
+        let caller = CallerId::from(Scope::Write(tenant.parse().unwrap()));
+        Sender { caller, frame_bytes: frame_mib << 20, pace, frame: None, arrived: 0 }
     }
 
     fn send(&mut self, budget: &Budget) {
         self.frame.take_if(|frame| frame.eviction.is_cancelled());
         let frame = self.frame.get_or_insert_with(|| {
             let eviction = CancellationToken::new();
-            let mut lease = budget.lease(&self.scope, eviction.clone());
+            let mut lease = budget.lease(&self.caller, eviction.clone());
             Frame {
                 is_refused: lease.grow(self.frame_bytes).is_err(),
                 lease,

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewell_auth::{Claims, Grants, IssueTime, Keyring, Scope, Token, Verifier, trusting};
+use tidewell_auth::{
+    Claims, Grants, IssueTime, Keyring, Scope, Subject, Token, Verifier, trusting,
+};
 use tidewell_protocol::wire::Operation;
-use tidewell_types::{ErrorCode, Lsn, Mark, TenantName};
+use tidewell_types::{ErrorCode, Lsn, Mark, TenantId, TenantName};
 
 const READ: Operation = Operation::Read { lsn: Lsn(0), pages: Vec::new() };
 
@@ -34,6 +36,7 @@ impl Keys {
         self.0
             .issue(&Claims {
                 scope,
+                tenant_id: None,
                 expiry_unix_seconds,
                 issued: IssueTime { unix_ms: NOW.get().as_millis() as u64 },
             })
@@ -117,6 +120,7 @@ fn claims_are_as_the_protocol_shows_them_and_doubtful_ones_are_refused() {
         include_str!("../../../../docs/protocol.md").split_once("```json claims").unwrap();
     let claims = Claims {
         scope: Scope::Write(shop()),
+        tenant_id: Some(TenantId(0x9c41_e07b_5d2a_36f8)),
         expiry_unix_seconds: 1_798_761_600,
         issued: IssueTime { unix_ms: 1_798_758_000_250 },
     };
@@ -125,6 +129,7 @@ fn claims_are_as_the_protocol_shows_them_and_doubtful_ones_are_refused() {
         r#"{"scope": "admin"}"#,
         r#"{"scope": "read", "exp": 9}"#,
         r#"{"scope": "admin", "tenant": "shop", "exp": 9}"#,
+        r#"{"scope": "read", "tenant": "shop", "tenant_id": "7", "exp": 9}"#,
         r#"{"scope": "root", "exp": 9}"#,
         r#"{"tenant": "shop", "exp": 9}"#,
     ] {
@@ -160,10 +165,28 @@ fn a_new_token_does_not_lend_its_date_to_an_older_one_that_allows_more_or_lasts_
         NOW.set(Duration::from_secs(5));
         let mut grants = keys.grants();
         tokens.iter().for_each(|token| present(&mut grants, token).unwrap());
-        let issued_ms = |operation| grants.check(&shop(), operation).unwrap().issued.unix_ms;
-        assert_eq!([&READ, &flush].map(issued_ms), [5000, 1000]);
+        let subject = |operation: &Operation| grants.check(&shop(), operation).unwrap().subject;
+        let as_of = |unix_ms| Subject::AsOf(IssueTime { unix_ms });
+        assert_eq!([&READ, &flush].map(subject), [5000, 1000].map(as_of));
         NOW.set(Duration::from_secs(10));
-        assert_eq!(grants.check(&shop(), &READ).unwrap().issued.unix_ms, 1000);
+        assert_eq!(subject(&READ), as_of(1000));
         tokens.reverse();
     }
+}
+
+#[test]
+fn of_two_tenants_tokens_the_last_counts_and_lends_its_id_to_no_other() {
+    let (keys, flush) = (Keys::new(), Operation::Flush { through: Mark::default() });
+    let token = |scope, id, expiry_unix_seconds| {
+        let (tenant_id, issued) = (Some(TenantId(id)), IssueTime::default());
+        keys.0.issue(&Claims { scope, tenant_id, expiry_unix_seconds, issued }).unwrap()
+    };
+    NOW.set(Duration::from_secs(1));
+    let mut grants = keys.grants();
+    present(&mut grants, &token(Scope::Write(shop()), 9, 100)).unwrap();
+    present(&mut grants, &token(Scope::Read(shop()), 2, 10)).unwrap();
+    let subject = |operation: &Operation| grants.check(&shop(), operation).unwrap().subject;
+    assert_eq!([&READ, &flush].map(subject), [2, 9].map(TenantId).map(Subject::Id));
+    NOW.set(Duration::from_secs(10));
+    assert_eq!(subject(&READ), Subject::Id(TenantId(9)));
 }

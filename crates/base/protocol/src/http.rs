@@ -492,6 +492,9 @@ pub struct RoutesQuery {
     /// With one name: the generation of the route that the client has. The answer is held for up
     /// to a second while the route is still that one.
     pub known_generation: Option<Generation>,
+    /// The incarnation that the client means. A tenant with a later one is left out of the answer,
+    /// even if the token is not for that tenant.
+    pub incarnation: Option<Incarnation>,
 }
 
 impl RoutesQuery {

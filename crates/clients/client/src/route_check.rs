@@ -3,11 +3,9 @@
 //! A check waits for the controller unless that is known to be down. The first check that fails
 //! starts a probe in the background, and while the probe runs, no handle of the client waits.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, Generation, Lsn};
@@ -95,7 +93,7 @@ impl Tenant {
         let has_route = self.whereabouts.owner().is_some() || router.can_recall(self.name());
         if !has_route {
             let answer = ask_promptly(router, &self.whereabouts).await;
-            return match ready(answer).and_then(|()| self.answered_owner()).await {
+            return match self.answered_owner(answer).await {
                 Ok((_, true)) => Ok(RouteCheck::Made),
                 Err(error) if !error.code.is_retryable() => Err(error),
                 _ => self.route().await.map(|_| RouteCheck::Made),
@@ -106,7 +104,7 @@ impl Tenant {
             if answer.as_ref().is_err_and(|error| error.code.is_retryable()) {
                 self.context.breaker.trip(router.clone(), self.whereabouts.clone(), Instant::now());
             }
-            match ready(answer).and_then(|()| self.answered_owner()).await {
+            match self.answered_owner(answer).await {
                 Err(error) if error.code.is_retryable() => {}
                 outcome => return outcome.map(|_| RouteCheck::Made),
             }

@@ -22,7 +22,7 @@ use reqwest::Method;
 use tidewell_auth::{Credentials, Token};
 use tidewell_protocol::http::{Located, Route, RouteAnswer, RoutesQuery};
 use tidewell_protocol::peers::Peers;
-use tidewell_types::{ClusterId, Error, ErrorCode, Generation, TenantName};
+use tidewell_types::{ClusterId, Error, ErrorCode, Generation, Incarnation, TenantName};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -200,12 +200,19 @@ impl Router {
         self.ask_about(tenant, None).await
     }
 
-    /// Succeeds only if the controller of that very `cluster` says that the name has no tenant.
-    pub async fn confirm_denial(&self, name: &TenantName, cluster: ClusterId) -> Result<(), Error> {
+    /// Succeeds only if the controller of that very `cluster` says that the name has no tenant, or one
+    /// that has followed `meant`.
+    pub async fn confirm_denial(
+        &self,
+        name: &TenantName,
+        cluster: ClusterId,
+        meant: Incarnation,
+    ) -> Result<(), Error> {
         let _permit = self.shared.searches.acquire().await;
-        let call = Call::new(Method::POST, format!("/v1/routes?cluster={cluster}"))
-            .with_body(&[name])
-            .looking_up_with(self.http.credentials.token(Some(name)));
+        let call =
+            Call::new(Method::POST, format!("/v1/routes?cluster={cluster}&incarnation={meant}"))
+                .with_body(&[name])
+                .looking_up_with(self.http.credentials.token(Some(name)));
         match self.controllers.ask_within::<Vec<Located>>(&call, LOOKUP_TIMEOUT).await?[..] {
             [] => Ok(()),
             _ => Err(Error::unavailable(format!("the controllers disagree whether {name} exists"))),

@@ -214,7 +214,7 @@ impl Tenant {
     pub(crate) async fn check_token(&self, deadline: Instant) -> Result<(), Error> {
         if self.whereabouts.was_token_refused.load(SeqCst)
             && let Ok(Err(error)) = Box::pin(timeout_at(deadline, self.ask_for_owner())).await
-            && error.code == ErrorCode::Unauthorized
+            && matches!(error.code, ErrorCode::Unauthorized | ErrorCode::NoSuchTenant)
         {
             return Err(error);
         }
@@ -223,19 +223,28 @@ impl Tenant {
 
     /// Also says whether the controller has confirmed that owner.
     async fn ask_for_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
-        self.context.router.look_up(&self.whereabouts).await?;
-        self.answered_owner().await
+        self.answered_owner(self.context.router.look_up(&self.whereabouts).await).await
     }
 
-    /// The same, by the lookup that has just been answered.
-    pub(crate) async fn answered_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
-        let outcome = self.whereabouts.lookup_outcome();
-        // A route names its cluster, but a denial does not.
-        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::NoSuchTenant)
-            && let Some((cluster, _)) = self.binding.cluster.get()
+    /// The same, by the `lookup` that has just ended.
+    pub(crate) async fn answered_owner(
+        &self,
+        lookup: Result<(), Error>,
+    ) -> Result<(Arc<Owner>, bool), Error> {
+        let outcome = lookup.and_then(|()| self.whereabouts.lookup_outcome());
+        if let Err(error) = &outcome
+            && let Some(((cluster, _), meant)) =
+                self.binding.cluster.get().zip(self.binding.incarnation.get())
         {
-            let confirm = || self.context.router.confirm_denial(self.name(), *cluster);
-            Box::pin(self.binding.denial.get_or_try_init(confirm)).await?;
+            let confirm = || self.context.router.confirm_denial(self.name(), *cluster, *meant);
+            let denial = || Box::pin(self.binding.denial.get_or_try_init(confirm));
+            match error.code {
+                // A route names its cluster, but a denial does not.
+                ErrorCode::NoSuchTenant => _ = denial().await?,
+                // No new token could help if the name has passed to another tenant.
+                ErrorCode::Unauthorized if denial().await.is_ok() => return Err(self.replaced()),
+                _ => {}
+            }
         }
         let (owner, is_confirmed) = outcome?;
         // An unconfirmed route may be to a tenant that was deleted long ago.

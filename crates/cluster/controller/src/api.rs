@@ -14,9 +14,10 @@ use axum::http::header::LOCATION;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post, put};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
+use tidewell_auth::Grant;
 use tidewell_protocol::control::{
     Admission, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register, STARTING_PATH,
 };
@@ -116,12 +117,13 @@ async fn servers(api: Shared) -> Answer<Vec<ServerInfo>> {
 
 async fn redirect(
     api: Shared,
+    Extension(grant): Extension<Grant>,
     Named(name): Named,
     uri: Uri,
     body: Body,
 ) -> Result<Response, Refusal> {
     discard(body).await;
-    let location = locate(&api.lifecycle, &name, &uri).await?;
+    let location = locate(&api.lifecycle, &name, grant.subject, &uri).await?;
     api.lifecycle.metrics.redirects.inc();
     Ok(moved_to(location))
 }

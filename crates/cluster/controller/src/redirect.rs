@@ -7,6 +7,7 @@
 use axum::extract::Query;
 use axum::http::Uri;
 use serde::Deserialize;
+use tidewell_auth::Subject;
 use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::Instant;
@@ -23,10 +24,11 @@ struct Routing {
 
 const ROUTING_KEYS: [&str; 4] = ["cluster", "incarnation", "generation", "routed"];
 
-/// The URL at the owner for a request to `uri`.
+/// The URL at the owner for a request to `uri`, whose token is for `subject`.
 pub(crate) async fn locate(
     lifecycle: &Lifecycle,
     name: &TenantName,
+    subject: Subject,
     uri: &Uri,
 ) -> Result<String, Error> {
     let Query(asked) = Query::<Routing>::try_from_uri(uri).map_err(Error::invalid)?;
@@ -42,12 +44,15 @@ pub(crate) async fn locate(
             let may_be_for_later = asked.incarnation.is_none_or(|it| it > route.incarnation);
             !(is_read || may_be_for_later) || !unconfirmed
         });
-        Ok(answer.map(|it| it.route).filter(|route| Some(route.generation) != asked.routed))
+        let Some(answer) = answer.filter(|it| Some(it.route.generation) != asked.routed) else {
+            return Ok(None);
+        };
+        if let Some(other) = asked.incarnation.filter(|&asked| asked != answer.route.incarnation) {
+            return Err(Error::no_such_tenant(format!("tenant {name} has no incarnation {other}")));
+        }
+        Ok(placement.may_reveal(&answer, subject)?.then_some(answer.route))
     });
     let route = route.await?;
-    if let Some(other) = asked.incarnation.filter(|&asked| asked != route.incarnation) {
-        return Err(Error::no_such_tenant(format!("tenant {name} has no incarnation {other}")));
-    }
 
     let mut location = format!("{}{}?", route.url, uri.path());
     for pair in uri.query().unwrap_or("").split('&').filter(|pair| !pair.is_empty()) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::registry::Registry;
-use tidewell_auth::IssueTime;
+use tidewell_auth::Subject;
 use tidewell_engine::{Host, Tenant};
 use tidewell_protocol::control::{Attach, Outcome, Session};
 use tidewell_protocol::http::{ServerStatus, ThrottledTenant};
@@ -70,18 +70,18 @@ impl Server {
     /// The tenant that a request names, once its serving lease lets it answer that request. A server
     /// that is starting cannot tell yet, so it waits.
     ///
-    /// `arrived` must be no earlier than the moment at which the request was received. `issued` is
-    /// that of the request's token, which may be for an earlier tenant of the name.
+    /// `arrived` must be no earlier than the moment at which the request was received. `subject` is
+    /// that of the request's token, which may be for another tenant of the name.
     pub async fn find(
         &self,
         name: &TenantName,
         incarnation: Option<Incarnation>,
         generation: Option<Generation>,
-        issued: IssueTime,
+        subject: Subject,
         arrived: Instant,
         wait: Duration,
     ) -> Result<Tenant, Error> {
-        if let Some(tenant) = self.find_attached(name, incarnation, generation, issued, arrived)? {
+        if let Some(tenant) = self.find_attached(name, incarnation, generation, subject, arrived)? {
             return Ok(tenant);
         }
         Box::pin(async {
@@ -92,7 +92,7 @@ impl Server {
             if !self.ignores_lease_of(&tenant) {
                 tenant.wait_for_lease(arrived, left()).await?;
             }
-            open_to(tenant.named_as(incarnation, generation)?, name, issued)
+            open_to(tenant.named_as(incarnation, generation)?, name, subject)
         })
         .await
     }
@@ -103,14 +103,14 @@ impl Server {
         name: &TenantName,
         incarnation: Option<Incarnation>,
         generation: Option<Generation>,
-        issued: IssueTime,
+        subject: Subject,
         arrived: Instant,
     ) -> Result<Option<Tenant>, Error> {
         let tenant = self.host.attached(name).filter(|_| self.registered.initialized());
         // The lease comes first, since a replaced owner's final refusals would be untrue too.
         match tenant {
             Some(tenant) if self.ignores_lease_of(&tenant) || tenant.may_answer(arrived)? => {
-                open_to(tenant.named_as(incarnation, generation)?, name, issued).map(Some)
+                open_to(tenant.named_as(incarnation, generation)?, name, subject).map(Some)
             }
             _ => Ok(None),
         }
@@ -185,8 +185,8 @@ impl Server {
     }
 }
 
-/// Fails if a token that was `issued` then is for an earlier tenant of the name.
+/// Fails if a token's `subject` is another tenant of the name.
 #[inline]
-pub fn open_to(tenant: Tenant, name: &TenantName, issued: IssueTime) -> Result<Tenant, Error> {
-    issued.check(name, tenant.token_rule().from_unix_ms).map(|()| tenant)
+pub fn open_to(tenant: Tenant, name: &TenantName, subject: Subject) -> Result<Tenant, Error> {
+    subject.check(name, tenant.token_rule()).map(|()| tenant)
 }

@@ -12,10 +12,10 @@ use crate::credentials::Access;
 use crate::output::Format;
 
 const DEFAULT_URL: &str = "http://127.0.0.1:7400";
-const FOR_A_QUESTION: Duration = Duration::from_secs(5);
+pub const FOR_A_QUESTION: Duration = Duration::from_secs(5);
 const FOR_WORK: Duration = Duration::from_secs(600);
 /// A deadline must be a time that the clock can hold.
-const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
+pub const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]

@@ -18,5 +18,6 @@ mod readme;
 mod roles;
 mod shell;
 mod terminal;
+mod tokens;
 mod up;
 mod upgrade;

@@ -44,6 +44,7 @@ use super::lanes::{Lane, Lanes};
 use super::pace::{STALL_LIMIT, patience};
 use super::rules::{Need, need};
 use super::server_keys::ServerKeys;
+use crate::caller_id::CallerId;
 use crate::grants::Grant;
 use crate::scope::Scope;
 
@@ -152,10 +153,10 @@ impl AuthMiddleware {
         match self.admit(&request, permit) {
             // No limit on connections would bound the work of strangers who could pipeline requests.
             Ok(None) => closing(self.route(request.map(|_| Body::empty())).await),
-            Ok(Some((scope, grant))) => {
+            Ok(Some((caller, grant))) => {
                 lane.send_replace(Lane::of_path(request.uri().path()));
                 let eviction = permit.lock().eviction();
-                let response = self.route_for(scope, grant, eviction, request).await;
+                let response = self.route_for(caller, grant, eviction, request).await;
                 let may_stay_open = permit.lock().release();
                 if may_stay_open { response } else { closing(response) }
             }
@@ -163,13 +164,13 @@ impl AuthMiddleware {
         }
     }
 
-    /// Claims the permit, and tells the caller's scope and its terms. `None` is a stranger
+    /// Claims the permit, and tells the caller and its terms. `None` is a stranger
     /// who asks for what anybody may have.
     fn admit(
         &self,
         request: &Request,
         permit: &Mutex<ConnectionPermit>,
-    ) -> Result<Option<(Scope, Grant)>, Box<Response>> {
+    ) -> Result<Option<(CallerId, Grant)>, Box<Response>> {
         let need = need(request.method(), request.uri().path());
         // A browser adds no token by itself, so only a process without keys can be misled by one.
         // What needs no token tells nothing, and a link from another site may lead to the console.
@@ -177,24 +178,24 @@ impl AuthMiddleware {
             check_host(request.headers(), &self.keys.allowed_hosts).map_err(forbidden)?;
             check_same_origin(request.headers()).map_err(forbidden)?;
         }
-        let (scope, grant) = match (self.identify(request.headers(), &need), &need) {
+        let (caller, grant) = match (self.identify(request.headers(), &need), &need) {
             (Ok(identity), _) => identity,
             (Err(_), Need::Nothing) => return Ok(None),
             (Err(error), _) => return Err(unauthenticated(error).into()),
         };
         if let Need::Token(needed) = &need {
-            scope.allows(needed).map_err(forbidden)?;
+            caller.scope.allows(needed).map_err(forbidden)?;
         }
         permit
             .lock()
-            .claim(&scope, grant.time_left)
+            .claim(&caller, grant.time_left)
             .map_err(|full| Refusal::from(full).into_response())?;
-        Ok(Some((scope, grant)))
+        Ok(Some((caller, grant)))
     }
 
-    fn identify(&self, headers: &HeaderMap, need: &Need) -> Result<(Scope, Grant), Error> {
+    fn identify(&self, headers: &HeaderMap, need: &Need) -> Result<(CallerId, Grant), Error> {
         let Some(verifier) = &self.keys.verifier else {
-            return Ok((Scope::Admin, Grant::UNLIMITED));
+            return Ok((CallerId::ADMIN, Grant::UNLIMITED));
         };
         let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let bearer = header.and_then(|header| header.split_once(' '));
@@ -206,26 +207,24 @@ impl AuthMiddleware {
             }));
         };
         let claims = verifier.verify(&token.trim().parse()?)?;
-        let grant = Grant {
-            time_left: claims.time_left((verifier.clock)())?,
-            issued: claims.tenant_issued(),
-        };
-        Ok((claims.scope, grant))
+        let grant =
+            Grant { time_left: claims.time_left((verifier.clock)())?, subject: claims.subject() };
+        Ok((claims.caller(), grant))
     }
 
     async fn route_for(
         &self,
-        scope: Scope,
+        caller: CallerId,
         grant: Grant,
         eviction: CancellationToken,
         request: Request,
     ) -> Response {
-        let is_admin = scope == Scope::Admin;
+        let is_admin = caller.scope == Scope::Admin;
         // It outlasts the body, since the handler keeps what it has made of that.
         let lease = (is_admin || self.keeps_large_bodies_of_tenants)
-            .then(|| Arc::new(Mutex::new(self.arriving.lease(&scope, eviction.clone()))));
+            .then(|| Arc::new(Mutex::new(self.arriving.lease(&caller, eviction.clone()))));
         let mut request = request.map(|body| metered(body, lease.clone()));
-        request.extensions_mut().insert(scope.clone());
+        request.extensions_mut().insert(caller.scope.clone());
         request.extensions_mut().insert(grant);
         // From here on the handler may have acted, so only a request that reads can still be refused.
         let only_reads = request.method().is_safe();
@@ -238,7 +237,8 @@ impl AuthMiddleware {
         let response = timeout(grant.time_left, self.route(request)).await.unwrap_or_else(expired);
         match response.body().size_hint().exact() {
             Some(bytes) if bytes > SMALL_BODY_BYTES as u64 && !is_admin => {
-                let charged = charged(response, bytes, self.arriving.lease(&scope, eviction)).await;
+                let charged =
+                    charged(response, bytes, self.arriving.lease(&caller, eviction)).await;
                 charged.unwrap_or_else(cut_short)
             }
             _ => response,

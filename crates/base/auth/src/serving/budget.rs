@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use tidewell_types::Error;
 use tokio_util::sync::CancellationToken;
 
-use crate::scope::Scope;
+use crate::caller_id::CallerId;
 use crate::serving::line::{Line, Passed};
 use crate::serving::pace::Turn;
 
@@ -52,12 +52,12 @@ struct Accounts {
     immodest: u64,
     /// How much of `limit` is withheld, because the process is short of memory.
     cut: u64,
-    scopes: HashMap<Scope, Share>,
+    callers: HashMap<CallerId, Share>,
     serial: u64,
     line: Line,
 }
 
-/// The leases of one scope that have grown, by their serial numbers.
+/// The leases of one caller that have grown, by their serial numbers.
 #[derive(Debug, Default)]
 struct Share {
     bytes: u64,
@@ -74,8 +74,9 @@ struct Held {
 impl Accounts {
     /// How much a lease that has `leased` is granted when it needs `bytes` more. That may be more than
     /// it needs. `own` is what its caller would hold with `bytes`.
-    fn grant(&mut self, scope: &Scope, leased: u64, bytes: u64, own: u64) -> Option<u64> {
-        let is_second = *scope != Scope::Admin && own == bytes && self.immodest <= self.limit / 2;
+    fn grant(&mut self, caller: &CallerId, leased: u64, bytes: u64, own: u64) -> Option<u64> {
+        let is_second =
+            *caller != CallerId::ADMIN && own == bytes && self.immodest <= self.limit / 2;
         if own <= MODEST_BYTES {
             return self.make_room(bytes, own, is_second).then_some(bytes);
         }
@@ -86,13 +87,13 @@ impl Accounts {
                 .then_some(bytes);
         }
         let most = self.limit / 2 - beside;
-        let awaited = self.line.wanted_by(scope).min(most);
+        let awaited = self.line.wanted_by(caller).min(most);
         let wanted = if leased == 0 { size } else { (size + size / 2).clamp(awaited, most) };
         // A smaller frame neither uses its caller's place nor renews it.
         let is_awaited = wanted >= awaited;
         let advance = wanted - leased;
         let fits = self.used + advance + self.limit / 8 + self.cut <= self.limit;
-        let granted = if fits && is_awaited && self.line.is_first(scope) {
+        let granted = if fits && is_awaited && self.line.is_first(caller) {
             Some(advance)
         } else if self.may_pass(bytes) && self.make_room(bytes, own, is_second) {
             Some(bytes)
@@ -100,13 +101,13 @@ impl Accounts {
             (fits && self.line.is_empty()).then_some(advance)
         };
         match granted {
-            Some(granted) if leased + granted >= awaited => self.line.leave(scope),
+            Some(granted) if leased + granted >= awaited => self.line.leave(caller),
             None if is_awaited => {
                 // Capped, or a caller whom modest ones keep out would keep out all the rest.
                 let modest = (self.used - self.immodest).saturating_sub(leased.min(MODEST_BYTES));
-                let is_first = self.line.is_empty() || self.line.is_first(scope);
-                let slow = if is_first { self.displace_slow(scope, advance) } else { 0 };
-                self.line.wait(scope, wanted, modest.min(self.limit / 4), slow);
+                let is_first = self.line.is_empty() || self.line.is_first(caller);
+                let slow = if is_first { self.displace_slow(caller, advance) } else { 0 };
+                self.line.wait(caller, wanted, modest.min(self.limit / 4), slow);
             }
             _ => {}
         }
@@ -115,14 +116,14 @@ impl Accounts {
 
     /// Displaces the leases of large callers whose turns are over, as far as `first` needs that to take
     /// `bytes`. Returns what such leases still hold.
-    fn displace_slow(&mut self, first: &Scope, bytes: u64) -> u64 {
+    fn displace_slow(&mut self, first: &CallerId, bytes: u64) -> u64 {
         let large =
-            self.scopes.iter().filter(|(it, share)| *it != first && share.bytes > MODEST_BYTES);
-        let oldest_first = BTreeMap::from_iter(large.flat_map(|(scope, share)| {
+            self.callers.iter().filter(|(it, share)| *it != first && share.bytes > MODEST_BYTES);
+        let oldest_first = BTreeMap::from_iter(large.flat_map(|(caller, share)| {
             share
                 .leases
                 .iter()
-                .map(move |(&serial, held)| (serial, (scope.clone(), held.bytes, held.turn)))
+                .map(move |(&serial, held)| (serial, (caller.clone(), held.bytes, held.turn)))
         }));
         let large_bytes: u64 = oldest_first.values().map(|(_, bytes, _)| bytes).sum();
         let other_bytes = self.used - self.leaving - large_bytes;
@@ -132,12 +133,12 @@ impl Accounts {
         let (mut room, mut slow_bytes) = (room.saturating_sub(self.cut), 0);
         // A caller that has not kept a place may be slow itself, and two such would cut each other off for ever.
         let mut spares_oldest = !self.line.is_first(first);
-        for (serial, (scope, bytes, turn)) in oldest_first {
+        for (serial, (caller, bytes, turn)) in oldest_first {
             if std::mem::take(&mut spares_oldest) || bytes <= room {
                 room = room.saturating_sub(bytes);
                 slow_bytes += if turn.is_over() { bytes } else { 0 };
             } else if turn.is_over() {
-                self.displace(&scope, serial);
+                self.displace(&caller, serial);
             }
         }
         slow_bytes
@@ -168,30 +169,30 @@ impl Accounts {
         self.used + bytes <= self.limit
     }
 
-    /// Displaces the newest lease of the largest scope, if that holds more than `most_bytes`.
+    /// Displaces the newest lease of the largest caller, if that holds more than `most_bytes`.
     fn displace_above(&mut self, most_bytes: u64) -> bool {
-        let newest = |(scope, share): (&Scope, &Share)| {
-            Some(((share.bytes, *share.leases.last_key_value()?.0), scope.clone()))
+        let newest = |(caller, share): (&CallerId, &Share)| {
+            Some(((share.bytes, *share.leases.last_key_value()?.0), caller.clone()))
         };
-        let above = self.scopes.iter().filter(|(_, share)| share.bytes > most_bytes);
+        let above = self.callers.iter().filter(|(_, share)| share.bytes > most_bytes);
         let largest = above.filter_map(newest).max_by_key(|(rank, _)| *rank);
-        largest.map(|((_, serial), scope)| self.displace(&scope, serial)).is_some()
+        largest.map(|((_, serial), caller)| self.displace(&caller, serial)).is_some()
     }
 
-    fn displace(&mut self, scope: &Scope, serial: u64) {
-        if let Some(Held { bytes, eviction, .. }) = self.remove(scope, serial) {
+    fn displace(&mut self, caller: &CallerId, serial: u64) {
+        if let Some(Held { bytes, eviction, .. }) = self.remove(caller, serial) {
             self.leaving += bytes;
             eviction.cancel();
         }
     }
 
-    /// Takes a lease out of its scope's share, if it is there.
-    fn remove(&mut self, scope: &Scope, serial: u64) -> Option<Held> {
-        let share = self.scopes.get_mut(scope)?;
+    /// Takes a lease out of its caller's share, if it is there.
+    fn remove(&mut self, caller: &CallerId, serial: u64) -> Option<Held> {
+        let share = self.callers.get_mut(caller)?;
         let lease = share.leases.remove(&serial)?;
         share.bytes -= lease.bytes;
         if share.leases.is_empty() {
-            self.scopes.remove(scope);
+            self.callers.remove(caller);
         }
         Some(lease)
     }
@@ -201,7 +202,7 @@ impl Accounts {
 #[derive(Debug)]
 pub struct Lease {
     budget: Budget,
-    scope: Option<Scope>,
+    caller: Option<CallerId>,
     serial: u64,
     eviction: CancellationToken,
     bytes: u64,
@@ -236,11 +237,11 @@ impl Budget {
     }
 
     /// An empty lease. If it is displaced, `eviction` is cancelled, and it must then be dropped.
-    /// With the scope of administration, it is a caller of its own, and is never displaced.
-    pub fn lease(&self, scope: &Scope, eviction: CancellationToken) -> Lease {
+    /// For an administrator, it is a caller of its own, and is never displaced.
+    pub fn lease(&self, caller: &CallerId, eviction: CancellationToken) -> Lease {
         Lease {
             budget: self.clone(),
-            scope: (*scope != Scope::Admin).then(|| scope.clone()),
+            caller: (*caller != CallerId::ADMIN).then(|| caller.clone()),
             serial: 0,
             eviction,
             bytes: 0,
@@ -265,10 +266,10 @@ impl Lease {
             return Ok(());
         }
         let needed = bytes - self.advance_bytes;
-        let share = self.scope.as_ref().and_then(|scope| accounts.scopes.get(scope));
+        let share = self.caller.as_ref().and_then(|caller| accounts.callers.get(caller));
         let own = share.map_or(self.bytes, |share| share.bytes) + needed;
-        let scope = self.scope.as_ref().unwrap_or(&Scope::Admin);
-        let bytes = accounts.grant(scope, self.bytes, needed, own).ok_or_else(refusal)?;
+        let caller = self.caller.as_ref().unwrap_or(&CallerId::ADMIN);
+        let bytes = accounts.grant(caller, self.bytes, needed, own).ok_or_else(refusal)?;
         self.advance_bytes = bytes - needed;
         accounts.used += bytes;
         self.bytes += bytes;
@@ -277,12 +278,12 @@ impl Lease {
             self.immodest_bytes += bytes;
             accounts.line.pass(&mut self.passed, bytes);
         }
-        if let Some(scope) = &self.scope {
+        if let Some(caller) = &self.caller {
             if self.serial == 0 {
                 accounts.serial += 1;
                 self.serial = accounts.serial;
             }
-            let share = accounts.scopes.entry(scope.clone()).or_default();
+            let share = accounts.callers.entry(caller.clone()).or_default();
             share.bytes += bytes;
             let begin = || Held { bytes: 0, eviction: self.eviction.clone(), turn: Turn::begin() };
             share.leases.entry(self.serial).or_insert_with(begin).bytes += bytes;
@@ -293,10 +294,10 @@ impl Lease {
     /// Notes that `bytes` more of its request have come. If that was refused, they are being skipped.
     pub fn note_arrival(&self, bytes: u64) {
         let accounts = &mut *self.budget.0.lock();
-        let scope = self.scope.as_ref().unwrap_or(&Scope::Admin);
+        let caller = self.caller.as_ref().unwrap_or(&CallerId::ADMIN);
         if self.bytes == 0 {
-            accounts.line.note_skipped(scope, bytes);
-        } else if let Some(share) = accounts.scopes.get_mut(scope)
+            accounts.line.note_skipped(caller, bytes);
+        } else if let Some(share) = accounts.callers.get_mut(caller)
             && let Some(held) = share.leases.get_mut(&self.serial)
         {
             held.turn.extend(bytes);
@@ -317,7 +318,8 @@ impl Drop for Lease {
         accounts.used -= self.bytes;
         accounts.immodest -= self.immodest_bytes;
         accounts.line.release(&self.passed);
-        if self.scope.as_ref().is_some_and(|scope| accounts.remove(scope, self.serial).is_none()) {
+        if self.caller.as_ref().is_some_and(|caller| accounts.remove(caller, self.serial).is_none())
+        {
             accounts.leaving -= self.bytes;
         }
     }
@@ -328,7 +330,7 @@ mod tests {
     use super::*;
 
     fn lease_of(budget: &Budget, tenant: &str) -> Lease {
-        budget.lease(&Scope::Write(tenant.parse().unwrap()), CancellationToken::new())
+        budget.lease(&crate::Scope::Write(tenant.parse().unwrap()).into(), CancellationToken::new())
     }
 
     #[test]
@@ -344,7 +346,7 @@ mod tests {
         let floods = [flood("first"), flood("second")];
         assert_eq!(floods.each_ref().map(Vec::len), [50, 25]);
         drop(floods);
-        assert!(budget.used() == 0 && budget.0.lock().scopes.is_empty());
+        assert!(budget.used() == 0 && budget.0.lock().callers.is_empty());
     }
 
     #[test]
@@ -388,8 +390,8 @@ mod tests {
             let leases = flood(&budget, floods, piece_kib << 10);
             assert_eq!(lease_of(&budget, "calm").grow(4 << 20), Ok(()), "{floods} {piece_kib}");
             drop(leases);
-            let Accounts { used, leaving, scopes, .. } = &*budget.0.lock();
-            assert_eq!((*used, *leaving, scopes.len()), (0, 0, 0));
+            let Accounts { used, leaving, callers, .. } = &*budget.0.lock();
+            assert_eq!((*used, *leaving, callers.len()), (0, 0, 0));
         }
     }
 

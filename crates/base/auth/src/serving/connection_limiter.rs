@@ -2,12 +2,12 @@
 //!
 //! Every connection has a *permit*. A connection that has no valid token, or is between two HTTP
 //! requests, can lose its permit to a newcomer; those that never showed a token go first, oldest
-//! first. A permit that is *claimed* with a token is safe until that token expires. Each scope but
+//! first. A permit that is *claimed* with a token is safe until that token expires. Each caller but
 //! administration may claim only as many as it leaves unclaimed, so a tenant's readers cannot shut
 //! out its writer. If no permit can be had, newcomers wait in the kernel's queue.
 //!
-//! Halving alone would let a dozen scopes fill a port. So once seven eighths are claimed, a scope
-//! *displaces* a connection of the largest scope, if that has over twice as many. That is the only way
+//! Halving alone would let a dozen callers fill a port. So once seven eighths are claimed, a caller
+//! *displaces* a connection of the largest caller, if that has over twice as many. That is the only way
 //! to lose a claimed permit.
 //!
 //! Nobody can be preferred in that queue, so a flood must not fill it. While the
@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use super::flood_watch::FloodWatch;
 use super::pace::STALL_LIMIT;
 use super::strangers::{Key, Source, Strangers};
-use crate::scope::Scope;
+use crate::caller_id::CallerId;
 
 /// How long a connection is left alone to shake hands and show a token, or to take its answer.
 const GRACE: Duration = Duration::from_millis(500);
@@ -42,13 +42,13 @@ const HANDSHAKES_OF_A_SOURCE: usize = 4;
 const FURTHER_HANDSHAKE_PERIOD: Duration = Duration::from_millis(2);
 /// The rest ask again this often.
 const HANDSHAKE_POLL: Duration = Duration::from_millis(50);
-/// Each connection has buffers that are charged to no budget, so this bounds those of one scope...
+/// Each connection has buffers that are charged to no budget, so this bounds those of one caller...
 const MOST_OF_A_SCOPE: usize = 512;
 /// ...and half of a port, within this range, those of everybody who has no token...
 const MOST_STRANGERS: (usize, usize) = (512, 2048);
 /// ...and this those of tenants' HTTP connections between two requests.
 const MOST_IDLE: usize = 2048;
-/// A scope with no more than this is displaced only for a newcomer that finds no room at all.
+/// A caller with no more than this is displaced only for a newcomer that finds no room at all.
 const MODEST_CONNECTIONS: usize = 4;
 /// How much longer a favoured connection may be idle. It is well above the period of the probes.
 const FAVOUR: Duration = Duration::from_secs(10);
@@ -69,8 +69,8 @@ struct Shared {
 #[derive(Debug, Default)]
 struct Permits {
     taken: usize,
-    claims: BTreeMap<Key, (Scope, CancellationToken)>,
-    claimed_by: HashMap<Scope, usize>,
+    claims: BTreeMap<Key, (CallerId, CancellationToken)>,
+    claimed_by: HashMap<CallerId, usize>,
     strangers: Strangers,
     idle: BTreeMap<Key, CancellationToken>,
     serial: u64,
@@ -96,7 +96,7 @@ impl Permits {
     /// Whether administration has at most a quarter of `limit`, in use or idle.
     fn are_admins_few(&self, limit: usize) -> bool {
         let favoured = self.idle.range((Instant::now(), u64::MAX)..).count();
-        self.claimed_by.get(&Scope::Admin).unwrap_or(&0) + favoured <= limit / 4
+        self.claimed_by.get(&CallerId::ADMIN).unwrap_or(&0) + favoured <= limit / 4
     }
 
     /// The permit that is the next to be given to a newcomer, and when it may be.
@@ -139,15 +139,15 @@ impl Permits {
         is_due
     }
 
-    /// Evicts a connection of the largest scope but administration, if that has more than `most`.
+    /// Evicts a connection of the largest caller but administration, if that has more than `most`.
     fn displace_above(&mut self, most: usize) -> bool {
-        let tenants = self.claimed_by.iter().filter(|(scope, _)| **scope != Scope::Admin);
+        let tenants = self.claimed_by.iter().filter(|(caller, _)| **caller != CallerId::ADMIN);
         let Some(largest) = tenants.map(|(_, own)| *own).max().filter(|own| *own > most) else {
             return false;
         };
         let is_largest =
-            |scope: &Scope| *scope != Scope::Admin && self.claimed_by[scope] == largest;
-        let newest = self.claims.iter().rev().find(|(_, (scope, _))| is_largest(scope));
+            |caller: &CallerId| *caller != CallerId::ADMIN && self.claimed_by[caller] == largest;
+        let newest = self.claims.iter().rev().find(|(_, (caller, _))| is_largest(caller));
         let Some((&key, (_, eviction))) = newest else { return false };
         eviction.cancel();
         self.remove(key);
@@ -160,10 +160,10 @@ impl Permits {
             self.watch.note_gone();
         }
         self.idle.remove(&key);
-        if let Some((scope, _)) = self.claims.remove(&key)
-            && let Some(own @ 2..) = self.claimed_by.remove(&scope)
+        if let Some((caller, _)) = self.claims.remove(&key)
+            && let Some(own @ 2..) = self.claimed_by.remove(&caller)
         {
-            self.claimed_by.insert(scope, own - 1);
+            self.claimed_by.insert(caller, own - 1);
         }
     }
 }
@@ -261,34 +261,34 @@ impl ConnectionPermit {
         }
     }
 
-    /// Makes the permit safe for `time_left`, at the cost of `scope`, in place of any earlier claim.
-    /// Fails, and changes nothing, if that scope has too many.
-    pub fn claim(&mut self, scope: &Scope, time_left: Duration) -> Result<(), Error> {
+    /// Makes the permit safe for `time_left`, at the cost of `caller`, in place of any earlier claim.
+    /// Fails, and changes nothing, if that caller has too many.
+    pub fn claim(&mut self, caller: &CallerId, time_left: Duration) -> Result<(), Error> {
         let mut permits = self.limiter.0.permits.lock();
         permits.expire_claims();
-        let is_renewal = permits.claims.get(&self.key).is_some_and(|(held, _)| held == scope);
-        let own = permits.claimed_by.get(scope).map_or(1, |own| own + 1);
+        let is_renewal = permits.claims.get(&self.key).is_some_and(|(held, _)| held == caller);
+        let own = permits.claimed_by.get(caller).map_or(1, |own| own + 1);
         let unclaimed = self.limiter.0.limit.saturating_sub(permits.claims.len() + 1);
         let is_crowded = unclaimed < self.limiter.0.limit / 8;
         let has_room = own <= MOST_OF_A_SCOPE.min(unclaimed);
         let spared = if has_room { MODEST_CONNECTIONS.max(2 * own) } else { 2 * own };
-        let is_allowed = *scope == Scope::Admin
+        let is_allowed = *caller == CallerId::ADMIN
             || is_renewal
             || (is_crowded && permits.displace_above(spared))
             || has_room;
         if !is_allowed {
-            return Err(Error::overloaded(format!("there are too many connections for {scope}")));
+            return Err(Error::overloaded(format!("there are too many connections for {caller}")));
         }
         if permits.strangers.remove(self.key).is_some() {
-            permits.watch.note_token(scope, self.key.0.elapsed());
+            permits.watch.note_token(caller, self.key.0.elapsed());
         }
-        if *scope == Scope::Admin {
+        if *caller == CallerId::ADMIN {
             permits.strangers.know(self.source);
         }
         permits.remove(self.key);
         self.key.0 = Instant::now() + time_left.min(LONGEST_CLAIM);
-        permits.claims.insert(self.key, (scope.clone(), self.eviction.clone()));
-        *permits.claimed_by.entry(scope.clone()).or_default() += 1;
+        permits.claims.insert(self.key, (caller.clone(), self.eviction.clone()));
+        *permits.claimed_by.entry(caller.clone()).or_default() += 1;
         self.limiter.0.changed.notify_waiters();
         Ok(())
     }
@@ -296,7 +296,7 @@ impl ConnectionPermit {
     /// Ends a claim, and tells whether the connection may stay open for another request.
     pub(crate) fn release(&mut self) -> bool {
         let (limit, mut permits) = (self.limiter.0.limit, self.limiter.0.permits.lock());
-        let is_admin = matches!(permits.claims.get(&self.key), Some((Scope::Admin, _)));
+        let is_admin = matches!(permits.claims.get(&self.key), Some((CallerId::ADMIN, _)));
         // Counting takes time, and nobody is about to be evicted from a port that is half empty.
         let is_favoured = is_admin && permits.taken > limit / 2 && permits.are_admins_few(limit);
         permits.remove(self.key);

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::scope::Scope;
+use crate::caller_id::CallerId;
 
 /// Places are counted afresh this often. In this time, a flood that gets its grace wastes each twice.
 const PERIOD: Duration = Duration::from_secs(1);
-/// So many connections of a scope in one period are no sign of a flood, and nor are so many wasted places.
+/// So many connections of a caller in one period are no sign of a flood, and nor are so many wasted places.
 const FEW: usize = 16;
 /// With handshakes as quick as this, the smallest port gets through the kernel's queue within a period.
 const QUICK: Duration = Duration::from_millis(25);
@@ -24,8 +24,8 @@ pub(super) struct FloodWatch {
     began: Option<Instant>,
     /// The wasted places of this period, and of the one before it.
     wasted: [usize; 2],
-    /// How many strangers have shown a token of each scope in this period.
-    shown: HashMap<Scope, usize>,
+    /// How many strangers have shown each caller's token in this period.
+    shown: HashMap<CallerId, usize>,
 }
 
 impl FloodWatch {
@@ -41,12 +41,12 @@ impl FloodWatch {
         self.wasted[0] += 1;
     }
 
-    /// Notes that a stranger has shown a token for `scope`, so long `after` it came.
-    pub(super) fn note_token(&mut self, scope: &Scope, after: Duration) {
+    /// Notes that a stranger has shown a token for `caller`, so long `after` it came.
+    pub(super) fn note_token(&mut self, caller: &CallerId, after: Duration) {
         self.advance();
-        let shown = self.shown.entry(scope.clone()).or_default();
+        let shown = self.shown.entry(caller.clone()).or_default();
         *shown += 1;
-        if *shown <= FEW || *scope == Scope::Admin {
+        if *shown <= FEW || *caller == CallerId::ADMIN {
             self.wasted[0] = self.wasted[0].saturating_sub(1);
         } else if after > QUICK {
             self.wasted[0] += 1;

@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use crate::scope::Scope;
+use crate::caller_id::CallerId;
 use crate::serving::pace::Turn;
 
 #[derive(Debug, Default)]
@@ -20,7 +20,7 @@ pub struct Line {
 
 #[derive(Debug)]
 struct Place {
-    scope: Scope,
+    caller: CallerId,
     wanted_bytes: u64,
     /// The most that modest callers, who never wait, held at any of its attempts.
     modest_bytes: u64,
@@ -45,47 +45,56 @@ impl Line {
         self.remove(|place| place.turn.is_over());
     }
 
-    /// What `scope` waits for, or 0.
-    pub fn wanted_by(&self, scope: &Scope) -> u64 {
-        self.places.iter().find(|place| place.scope == *scope).map_or(0, |place| place.wanted_bytes)
+    /// What `caller` waits for, or 0.
+    pub fn wanted_by(&self, caller: &CallerId) -> u64 {
+        self.places
+            .iter()
+            .find(|place| place.caller == *caller)
+            .map_or(0, |place| place.wanted_bytes)
     }
 
     pub fn is_empty(&self) -> bool {
         self.places.is_empty()
     }
 
-    pub fn is_first(&self, scope: &Scope) -> bool {
-        self.places.front().is_some_and(|first| first.scope == *scope)
+    pub fn is_first(&self, caller: &CallerId) -> bool {
+        self.places.front().is_some_and(|first| first.caller == *caller)
     }
 
-    /// Gives `scope` the last place, or renews the one that it has.
-    pub fn wait(&mut self, scope: &Scope, wanted_bytes: u64, modest_bytes: u64, slow_bytes: u64) {
+    /// Gives `caller` the last place, or renews the one that it has.
+    pub fn wait(
+        &mut self,
+        caller: &CallerId,
+        wanted_bytes: u64,
+        modest_bytes: u64,
+        slow_bytes: u64,
+    ) {
         let (turn, unsent_bytes) = (Turn::begin(), wanted_bytes);
         let place = Place {
-            scope: scope.clone(),
+            caller: caller.clone(),
             wanted_bytes,
             modest_bytes,
             slow_bytes,
             turn,
             unsent_bytes,
         };
-        match self.places.iter_mut().find(|place| place.scope == *scope) {
+        match self.places.iter_mut().find(|place| place.caller == *caller) {
             Some(old) => *old = Place { modest_bytes: modest_bytes.max(old.modest_bytes), ..place },
             None => self.places.push_back(place),
         }
     }
 
-    /// Notes that `bytes` more of a frame that `scope` was refused have come.
-    pub fn note_skipped(&mut self, scope: &Scope, bytes: u64) {
-        if let Some(place) = self.places.iter_mut().find(|place| place.scope == *scope) {
+    /// Notes that `bytes` more of a frame that `caller` was refused have come.
+    pub fn note_skipped(&mut self, caller: &CallerId, bytes: u64) {
+        if let Some(place) = self.places.iter_mut().find(|place| place.caller == *caller) {
             let bytes = bytes.min(place.unsent_bytes);
             place.unsent_bytes -= bytes;
             place.turn.extend(bytes);
         }
     }
 
-    pub fn leave(&mut self, scope: &Scope) {
-        self.remove(|place| place.scope == *scope);
+    pub fn leave(&mut self, caller: &CallerId) {
+        self.remove(|place| place.caller == *caller);
     }
 
     /// Whether `bytes` more may pass the first in line, if they must share `room_bytes` with it.

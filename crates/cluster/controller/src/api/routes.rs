@@ -10,8 +10,8 @@ use axum::extract::rejection::QueryRejection;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures::{StreamExt, stream};
-use tidewell_auth::Scope;
 use tidewell_auth::serving::forbidden;
+use tidewell_auth::{Grant, Scope, Subject};
 use tidewell_protocol::http::{Located, RouteAnswer, RoutesQuery};
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, TenantName};
@@ -29,12 +29,17 @@ const MIXED_READ_PATIENCE: Duration = Duration::from_millis(200);
 /// So one large batch cannot fill the queue of reads ahead of other callers.
 const READS_AT_ONCE: usize = 16;
 
-pub(super) async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
+pub(super) async fn route(
+    api: Shared,
+    Extension(grant): Extension<Grant>,
+    Named(name): Named,
+) -> Answer<RouteAnswer> {
     let deadline = Instant::now() + api.lifecycle.timing.hold;
     let route = api.lifecycle.wait_for_tenant(&name, deadline, |placement| {
         placement.note_misses(&BTreeSet::new(), slice::from_ref(&name), Instant::now());
         placement.check_sound(&name)?;
-        Ok(placement.route(&name, Instant::now()))
+        let Some(answer) = placement.route(&name, Instant::now()) else { return Ok(None) };
+        Ok(placement.may_reveal(&answer, grant.subject)?.then_some(answer))
     });
     Ok(Json(route.await?))
 }
@@ -42,6 +47,7 @@ pub(super) async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer
 pub(super) async fn routes(
     api: Shared,
     Extension(scope): Extension<Scope>,
+    Extension(Grant { subject, .. }): Extension<Grant>,
     query: Result<Query<RoutesQuery>, QueryRejection>,
     body: Body,
 ) -> Result<Response, Refusal> {
@@ -70,13 +76,20 @@ pub(super) async fn routes(
         && let Ok(_held) = api.held_lookups.try_acquire()
     {
         let has_news = |placement: &mut Placement| {
-            let is_known = matches!(locate(placement, name.clone()), Located::At(it) if it.route.generation == known);
+            let is_known = matches!(locate(placement, name.clone(), subject), Ok(Located::At(it)) if it.route.generation == known);
             Ok((!is_known).then_some(()))
         };
         _ = ledger.wait_for(name, Instant::now() + RoutesQuery::LONGEST_HOLD, has_news).await;
     }
-    let located = ledger.with(|it| Vec::from_iter(names.into_iter().map(|name| locate(it, name))));
-    Ok(Json(located.await?).into_response())
+    let located = ledger.with(|placement| {
+        if let Some(meant) = query.incarnation {
+            let is_later = |it: RouteAnswer| !it.unconfirmed && it.route.incarnation > meant;
+            names.retain(|name| !placement.route(name, Instant::now()).is_some_and(is_later));
+        }
+        let located = names.into_iter().map(|name| locate(placement, name, subject));
+        located.collect::<Result<Vec<_>, _>>()
+    });
+    Ok(Json(located.await??).into_response())
 }
 
 /// Those of `names` that a read has shown to have no tenant by the deadline.
@@ -92,10 +105,12 @@ async fn confirm_vacant(
     in_time.flat_map(stream::iter).collect().await
 }
 
-fn locate(placement: &Placement, name: TenantName) -> Located {
+fn locate(placement: &Placement, name: TenantName, subject: Subject) -> Result<Located, Error> {
     let corrupt = placement.check_sound(&name).err().map(|damage| damage.message);
-    match placement.route(&name, Instant::now()) {
-        Some(route) if corrupt.is_none() => Located::At(route),
+    Ok(match placement.route(&name, Instant::now()) {
+        Some(route) if corrupt.is_none() && placement.may_reveal(&route, subject)? => {
+            Located::At(route)
+        }
         _ => Located::Undecided { undecided: name, corrupt },
-    }
+    })
 }

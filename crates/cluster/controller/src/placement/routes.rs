@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewell_auth::Subject;
 use tidewell_protocol::control::Obstacle;
 use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_types::{Error, Incarnation, ServerId, TenantName};
@@ -33,6 +34,17 @@ impl Placement {
     /// The route, unless the tenant has no owner that answers.
     pub(crate) fn served_route(&self, name: &TenantName, now: Instant) -> Option<RouteAnswer> {
         self.route_to(name, self.tenant(name)?.serving_owner()?, now)
+    }
+
+    /// Whether a token for `subject` may be given `answer` yet. Fails if it is for another tenant of
+    /// the name. An unconfirmed route may be that of an earlier tenant, so it refuses nobody.
+    pub(crate) fn may_reveal(&self, answer: &RouteAnswer, subject: Subject) -> Result<bool, Error> {
+        let name = &answer.route.tenant;
+        match self.tenant(name).and_then(|it| it.token_rule).map(|it| subject.check(name, it)) {
+            Some(Ok(())) => Ok(true),
+            Some(Err(refusal)) if !answer.unconfirmed => Err(refusal),
+            _ => Ok(subject == Subject::Any),
+        }
     }
 
     /// The route, if this leader has checked the owner and is neither moving nor changing it.

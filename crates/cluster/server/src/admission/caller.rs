@@ -6,6 +6,8 @@
 //! own connections. A request arrives and waits at the expense of the connection's widest right to
 //! its tenant.
 //!
+//! Scopes whose tokens name different ids of a tenant count as different scopes.
+//!
 //! All connections of one scope spend one share of each budget, so opening more gains nothing, and
 //! a tenant's readers cannot spend its writer's share. A connection with a token for
 //! administration, or to a server without keys, may carry the requests of many tenants. It has a
@@ -20,7 +22,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidewell_auth::serving::{Budget, ConnectionPermit, Lease, ServerKeys};
-use tidewell_auth::{Claims, Grant, Grants, Scope, Token, highest_lsn_for_writer, system_clock};
+use tidewell_auth::{
+    CallerId, Claims, Grant, Grants, Scope, Token, highest_lsn_for_writer, system_clock,
+};
 use tidewell_protocol::wire::{Operation, Request};
 use tidewell_types::{Error, Lsn, TenantName};
 use tokio::time::{Instant, Sleep, sleep};
@@ -36,12 +40,12 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Holder {
     /// A scope's requests, and the connections that have shown no other scope.
-    Scope(Scope),
+    Scope(CallerId),
     /// The tables of tokens of the connections that this scope pays for. They last for as long as
     /// the tokens do, so they must not use up the share for answers.
-    Tokens(Scope),
+    Tokens(CallerId),
     /// The buffers of the shared connections that this scope pays for.
-    SharedConnections(Scope),
+    SharedConnections(CallerId),
 }
 
 /// What all callers are checked by and charged to.
@@ -78,7 +82,7 @@ impl Admission {
         self.refused.iter().chain([&self.expired_reads]).map(Counter::get).sum()
     }
 
-    fn share_of(&self, scope: &Scope) -> Arc<Holdings> {
+    fn share_of(&self, scope: &CallerId) -> Arc<Holdings> {
         self.share_for(Holder::Scope(scope.clone()))
     }
 
@@ -105,7 +109,7 @@ enum Shares {
         /// Where the connection's own memory is counted in place of `payer`, if it is shared.
         shared: Option<Arc<Holdings>>,
         /// The shares of the connection's other scopes. One that has nothing waiting may be absent.
-        others: foldhash::HashMap<Scope, Arc<Holdings>>,
+        others: foldhash::HashMap<CallerId, Arc<Holdings>>,
     },
     ByTenant(foldhash::HashMap<TenantName, Holdings>),
 }
@@ -137,13 +141,14 @@ impl Account {
     }
 
     fn charge_to(&mut self, admission: &Admission, claims: Claims) -> Result<(), Error> {
-        self.permit.claim(&claims.scope, claims.time_left(system_clock())?)?;
-        if self.payer.as_ref().is_none_or(|payer| payer.scope != claims.scope) {
+        let caller = claims.caller();
+        self.permit.claim(&caller, claims.time_left(system_clock())?)?;
+        if self.payer.as_ref().is_none_or(|payer| payer.caller() != caller) {
             self.shares = match &claims.scope {
                 Scope::Admin => Shares::ByTenant(Default::default()),
-                scope => Shares::Scope {
-                    payer: admission.share_of(scope),
-                    tokens: admission.share_for(Holder::Tokens(scope.clone())),
+                _ => Shares::Scope {
+                    payer: admission.share_of(&caller),
+                    tokens: admission.share_for(Holder::Tokens(caller)),
                     shared: None,
                     others: Default::default(),
                 },
@@ -175,7 +180,7 @@ impl Account {
                 "this connection's tokens have filled its share of the server's memory for connections",
             ));
         }
-        let is_another = self.payer.as_ref().is_some_and(|payer| payer.scope != claims.scope);
+        let is_another = self.payer.as_ref().is_some_and(|payer| payer.caller() != claims.caller());
         match self.valid_payer() {
             Some(payer)
                 if is_another || payer.expiry_unix_seconds >= claims.expiry_unix_seconds => {}
@@ -192,7 +197,7 @@ impl Account {
         if let (Shares::Scope { shared: shared @ None, .. }, Some(payer)) =
             (&mut self.shares, &self.payer)
         {
-            *shared = Some(admission.share_for(Holder::SharedConnections(payer.scope.clone())));
+            *shared = Some(admission.share_for(Holder::SharedConnections(payer.caller())));
         }
     }
 
@@ -229,7 +234,7 @@ impl Caller {
     pub fn new(admission: &Admission, mut permit: ConnectionPermit) -> Caller {
         let grants = admission.keys.grants();
         if grants.is_none() {
-            _ = permit.claim(&Scope::Admin, Duration::MAX);
+            _ = permit.claim(&CallerId::ADMIN, Duration::MAX);
         }
         let shares = Shares::ByTenant(Default::default());
         Caller {
@@ -357,14 +362,16 @@ impl Caller {
     }
 
     /// Its widest right to `tenant`, unless that is the scope which pays for the connection.
-    fn other_scope_for(&self, tenant: &TenantName) -> Option<Scope> {
-        let payer = &self.account.payer.as_ref()?.scope;
-        if *payer == Scope::Admin || matches!(payer, Scope::Write(own) if own == tenant) {
+    fn other_scope_for(&self, tenant: &TenantName) -> Option<CallerId> {
+        let payer = self.account.payer.as_ref()?;
+        if payer.scope == Scope::Admin || matches!(&payer.scope, Scope::Write(own) if own == tenant)
+        {
             return None;
         }
-        match self.grants.as_ref()?.claims_for(tenant).scope {
-            Scope::Admin => Some(Scope::Write(tenant.clone())),
-            scope => (scope != *payer).then_some(scope),
+        let Claims { scope, tenant_id, .. } = self.grants.as_ref()?.claims_for(tenant);
+        match scope {
+            Scope::Admin => Some(Scope::Write(tenant.clone()).into()),
+            scope => (scope != payer.scope).then_some(CallerId { scope, tenant_id }),
         }
     }
 
@@ -374,16 +381,16 @@ impl Caller {
     /// On a shared connection that is the token for the frame's tenant, so there is no lease until
     /// `start` is long enough to hold a name. The name has no checksum yet, so it refuses nothing.
     pub fn lease(&self, admission: &Admission, start: &[u8]) -> Option<Result<Lease, Error>> {
-        let lease = |scope| admission.arriving.lease(scope, self.account.permit.eviction());
-        let payer = self.account.valid_payer().map(|payer| &payer.scope);
-        let Some(grants) = self.grants.as_ref().filter(|_| payer != Some(&Scope::Admin)) else {
-            return Some(Ok(lease(&Scope::Admin)));
+        let lease = |caller| admission.arriving.lease(&caller, self.account.permit.eviction());
+        let payer = self.account.valid_payer().map(Claims::caller);
+        let Some(grants) = self.grants.as_ref().filter(|_| payer != Some(CallerId::ADMIN)) else {
+            return Some(Ok(lease(CallerId::ADMIN)));
         };
         let tenant = if self.account.is_shared { Request::peek_tenant(start)?.ok() } else { None };
         let named = tenant.and_then(|tenant| self.other_scope_for(&tenant));
-        let mut scopes = named.iter().chain(payer).filter(|scope| matches!(scope, Scope::Write(_)));
+        let writer = named.into_iter().chain(payer).find(|it| matches!(it.scope, Scope::Write(_)));
         let refusal = || Error::unauthorized("a frame this large takes a token for writing");
-        Some(scopes.next().or(grants.writing_scope()).map(lease).ok_or_else(refusal))
+        Some(writer.or_else(|| grants.writer()).map(lease).ok_or_else(refusal))
     }
 }
 

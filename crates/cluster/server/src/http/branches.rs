@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::Uri;
-use tidewell_auth::IssueTime;
+use tidewell_auth::Subject;
 use tidewell_engine::Tenant;
 use tidewell_protocol::control::{Lend, Locate, ORDER_LIMIT, Origin};
 use tidewell_protocol::http::{CommitInfo, CommitsQuery, DEFAULT_COMMITS, MOST_COMMITS};
@@ -47,7 +47,7 @@ async fn with_owned<T, Work: Future<Output = Result<T, Error>>>(
     work: impl FnOnce(Tenant) -> Work,
 ) -> Answer<T> {
     let found = server
-        .find(name, Some(incarnation), None, IssueTime::ANY_TENANT, Instant::now(), OPENING_WAIT)
+        .find(name, Some(incarnation), None, Subject::Any, Instant::now(), OPENING_WAIT)
         .await;
     // `moved` would be a redirect, and only the leader can say that a tenant is gone.
     match work(found.map_err(Error::unavailable)?).await {

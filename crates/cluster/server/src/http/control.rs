@@ -9,7 +9,7 @@ use axum::extract::State;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
-use tidewell_auth::IssueTime;
+use tidewell_auth::Subject;
 use tidewell_protocol::control::{
     Attach, BATCH_LIMIT, Commit, Detach, HandOver, Obstacle, Outcome, PublishHeat, Purge, Stop,
     WARM_LIMIT, Warm,
@@ -99,8 +99,7 @@ pub async fn hand_over(State(server): Shared, body: Body) -> Answer<()> {
 
 pub async fn publish_heat(State(server): Shared, body: Body) -> Answer<()> {
     let PublishHeat { tenant } = receive(&server, body).await?;
-    let found =
-        server.find(&tenant, None, None, IssueTime::ANY_TENANT, Instant::now(), START_LIMIT).await;
+    let found = server.find(&tenant, None, None, Subject::Any, Instant::now(), START_LIMIT).await;
     // `moved` would be a redirect, and there is nowhere to send the controller.
     let tenant = found.map_err(Error::unavailable)?;
     Ok(Json(tenant.publish_heat().await.map_err(Error::unavailable)?))

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewell_auth::{Grant, IssueTime, Scope, highest_lsn_for_writer};
+use tidewell_auth::{Grant, Scope, Subject, highest_lsn_for_writer};
 use tidewell_engine::{Progress, Tenant};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, JsonChangedPages, JsonPart, Lock, LsnAt, LsnAtQuery,
@@ -41,7 +41,7 @@ pub struct Asked {
     pub server: Arc<Server>,
     name: TenantName,
     target: TargetQuery,
-    issued: IssueTime,
+    subject: Subject,
     wait_ms: Option<u32>,
 }
 
@@ -55,8 +55,8 @@ impl FromRequestParts<Arc<Server>> for Asked {
         }
         let Named(name) = Named::from_request_parts(parts, server).await?;
         let (target, Wait { wait_ms }) = (query(&parts.uri)?, query(&parts.uri)?);
-        let issued = parts.extensions.get::<Grant>().map(|it| it.issued).unwrap_or_default();
-        Ok(Asked { server: server.clone(), name, target, issued, wait_ms })
+        let subject = parts.extensions.get::<Grant>().map(|it| it.subject).unwrap_or_default();
+        Ok(Asked { server: server.clone(), name, target, subject, wait_ms })
     }
 }
 
@@ -69,7 +69,7 @@ impl Asked {
         let TargetQuery { incarnation, generation } = self.target;
         let wait = self.wait(DEFAULT_WAIT_MS);
         self.server
-            .find(&self.name, incarnation, generation, self.issued, Instant::now(), wait)
+            .find(&self.name, incarnation, generation, self.subject, Instant::now(), wait)
             .await
     }
 

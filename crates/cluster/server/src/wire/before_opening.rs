@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tidewell_auth::IssueTime;
+use tidewell_auth::Subject;
 use tidewell_engine::Tenant;
 use tidewell_protocol::wire::{Operation, Target};
 use tidewell_types::{Error, Lsn};
@@ -24,7 +24,7 @@ const ATTACH_WAIT: Duration = Duration::from_millis(500);
 pub async fn take_before_opening(
     server: &Server,
     target: &Target,
-    issued: IssueTime,
+    subject: Subject,
     highest_lsn: Lsn,
     operation: &Operation,
 ) -> Option<Error> {
@@ -34,7 +34,7 @@ pub async fn take_before_opening(
     let is_meant = |tenant: &Tenant| !tenant.has_opened() && tenant.generation() == *generation;
     let tenant = found.ok().filter(is_meant)?;
     let tenant = tenant.named_as(Some(*incarnation), Some(*generation)).ok()?;
-    let tenant = open_to(tenant, name, issued).ok()?;
+    let tenant = open_to(tenant, name, subject).ok()?;
     let taken = match operation {
         Operation::Watch { .. } => Ok(()),
         Operation::Append { previous, end_digest, part: None, entries } => {
@@ -60,6 +60,6 @@ pub async fn preload_before_opening(server: &Server, read: &Read) -> Option<()> 
     server.wait_until_registered(left()).await.ok()?;
     let found = server.host.find(&read.target.tenant, None, None, left()).await.ok();
     let tenant = found.filter(|tenant| tenant.incarnation() == read.target.incarnation)?;
-    let tenant = open_to(tenant, &read.target.tenant, read.issued).ok()?;
+    let tenant = open_to(tenant, &read.target.tenant, read.subject).ok()?;
     timeout_at(read.wait_until, tenant.preload_until_opened(read.lsn, &read.pages)).await.ok()
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
-use tidewell_auth::IssueTime;
+use tidewell_auth::Subject;
 use tidewell_engine::{Progress, Tenant, UnfinishedRead};
 use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
 use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
@@ -17,8 +17,8 @@ use crate::wire::buffer::{Answer, Buffer, pack_slot};
 /// A request for pages that has not begun.
 pub struct Read {
     pub target: Target,
-    /// When its token was issued.
-    pub issued: IssueTime,
+    /// Which tenant of the name its token is for.
+    pub subject: Subject,
     pub lsn: Lsn,
     pub pages: Vec<PageNo>,
     /// A moment after it was received, by which its tenant's serving lease judges it.
@@ -48,7 +48,7 @@ impl Read {
             tenant,
             Some(*incarnation),
             Some(*generation),
-            self.issued,
+            self.subject,
             self.arrived,
         )?;
         Ok(tenant.filter(|tenant| tenant.has_ingested(self.lsn)))
@@ -63,14 +63,14 @@ impl Read {
             tenant,
             incarnation,
             generation,
-            self.issued,
+            self.subject,
             self.arrived,
         )? {
             Some(tenant) => tenant,
             None => {
                 Box::pin(preload_before_opening(&server, &self)).await;
                 server
-                    .find(tenant, incarnation, generation, self.issued, self.arrived, left())
+                    .find(tenant, incarnation, generation, self.subject, self.arrived, left())
                     .await?
             }
         };
@@ -134,7 +134,7 @@ impl Read {
 pub async fn answer_log_request(
     server: ServerRef,
     target: Target,
-    issued: IssueTime,
+    subject: Subject,
     wait: Duration,
     highest_lsn: Lsn,
     operation: Operation,
@@ -142,7 +142,7 @@ pub async fn answer_log_request(
     let began = Instant::now();
     if wait.is_zero()
         && let Some(error) =
-            Box::pin(take_before_opening(&server, &target, issued, highest_lsn, &operation)).await
+            Box::pin(take_before_opening(&server, &target, subject, highest_lsn, &operation)).await
     {
         return refusal(error);
     }
@@ -150,13 +150,12 @@ pub async fn answer_log_request(
     if matches!(operation, Operation::Append { .. }) {
         server.host.prefetch_append(&tenant);
     }
-    let tenant = match server
-        .find(&tenant, Some(incarnation), Some(generation), issued, began, wait)
-        .await
-    {
-        Ok(tenant) => tenant,
-        Err(error) => return refusal(error),
-    };
+    let tenant =
+        match server.find(&tenant, Some(incarnation), Some(generation), subject, began, wait).await
+        {
+            Ok(tenant) => tenant,
+            Err(error) => return refusal(error),
+        };
     let wait = wait.saturating_sub(began.elapsed());
     let progress = match operation {
         Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),

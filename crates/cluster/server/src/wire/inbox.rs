@@ -188,7 +188,7 @@ mod tests {
     ) -> (Inbox, CancellationToken) {
         let (mut inbox, eviction) = (Inbox::default(), CancellationToken::new());
         let lease = |_: &[u8]| {
-            Some(Ok(budget.lease(&Scope::Write(tenant.parse().unwrap()), eviction.clone())))
+            Some(Ok(budget.lease(&Scope::Write(tenant.parse().unwrap()).into(), eviction.clone())))
         };
         inbox.received.put_slice(&Header { body_bytes: 64 << 20, ..Header::default() }.encode());
         inbox.next(lease).unwrap();

@@ -237,12 +237,12 @@ impl Requests {
         now: Instant,
     ) -> Result<(), Error> {
         let id = frame.id;
-        let Grant { time_left, issued } =
+        let Grant { time_left, subject } =
             self.caller.check(&self.server.admission, &target.tenant, &operation)?;
         let wait = wait.min(time_left);
         self.server.visits.note();
         let Operation::Read { lsn, pages } = operation else {
-            return self.start_log_request(id, target, issued, wait, operation, lease);
+            return self.start_log_request(id, target, subject, wait, operation, lease);
         };
         // The outbox bounds the answers of small reads, but one large answer overshoots it by far.
         let mut reserved = None;
@@ -260,7 +260,7 @@ impl Requests {
         }
         let read = Read {
             target,
-            issued,
+            subject,
             lsn,
             pages,
             arrived: now,

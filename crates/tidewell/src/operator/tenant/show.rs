@@ -8,6 +8,7 @@ use crate::output::{fields, size};
 pub fn describe(state: &TenantState) -> String {
     let own = fields([
         ("tenant", format!("{} (incarnation {})", state.tenant, state.incarnation)),
+        ("id", state.tenant_id.map_or("none".into(), |id| id.to_string())),
         ("server", format!("{} (generation {})", state.server, state.generation)),
         ("ingested", format!("{} (digest {})", state.ingested_lsn, state.digest)),
         ("durable", format!("{} ({} behind)", state.durable_lsn, size(state.undurable_bytes))),

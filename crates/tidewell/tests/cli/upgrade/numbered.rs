@@ -97,16 +97,24 @@ async fn try_tokens(name: &str) {
     keyring.generate().unwrap();
     let keys = fs::read_to_string(keyring.public_key()).unwrap() + &fixture.expected.token_key;
     fs::write(keyring.public_key(), keys).unwrap();
-    let mut up = Up::start(&Shell::default(), &fixture.data(), "--servers 3 --secure", &[]).await;
+    let (_vault, vault) = fixture.start_emulator("vault", "vault").await;
+    let renamed = vault.0.iter().map(|(name, it)| (format!("TIDEWELL_BACKUP_{name}"), it.clone()));
+    let mut up =
+        Up::start(&Shell(renamed.collect()), &fixture.data(), "--servers 3 --secure", &[]).await;
     up.shell.0.push(("TIDEWELL_TLS_CA".into(), keyring.authority().display().to_string()));
+    let admin = format!("--token-file {}", fixture.data().join("keys/admin.token").display());
     assert!(!fixture.expected.tokens.is_empty());
     for IssuedToken { tenant, token, reads } in &fixture.expected.tokens {
         let line = format!("get {tenant} 0 --timeout 2m --token {token}");
-        if *reads {
-            up.shell.bytes(&line).await;
-        } else {
-            up.shell.fails(&line, "unauthorized").await;
-        }
+        let try_token = async || match reads {
+            true => _ = up.shell.bytes(&line).await,
+            false => _ = up.shell.fails(&line, "unauthorized").await,
+        };
+        try_token().await;
+        // The backup's index has no id either, and must be known for the same tenant's.
+        up.shell.text(&format!("tenant delete {tenant} {admin}")).await;
+        up.shell.text(&format!("tenant restore {tenant} --from s3://vault {admin}")).await;
+        try_token().await;
     }
 }
 

@@ -4,6 +4,7 @@ use futures::FutureExt;
 use tokio::time::timeout;
 
 use super::*;
+use crate::scope::Scope;
 
 const HOME: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
@@ -19,8 +20,8 @@ async fn a_newcomer_takes_the_permit_of_the_oldest_stranger_once_its_grace_is_ov
     let (limiter, start) = (ConnectionLimiter::new(4), Instant::now());
     let [mut claimed, mut idle] = [limiter.acquire(HOME).await, limiter.acquire(HOME).await];
     claimed
-        .claim(&Scope::Admin, Duration::MAX)
-        .and(idle.claim(&Scope::Admin, Duration::MAX))
+        .claim(&CallerId::ADMIN, Duration::MAX)
+        .and(idle.claim(&CallerId::ADMIN, Duration::MAX))
         .unwrap();
     idle.release();
     let evictions =
@@ -34,7 +35,7 @@ async fn a_newcomer_takes_the_permit_of_the_oldest_stranger_once_its_grace_is_ov
 async fn a_newcomer_waits_for_a_claimed_permit_until_its_connection_is_idle() {
     let limiter = ConnectionLimiter::new(1);
     let mut busy = limiter.acquire(HOME).await;
-    busy.claim(&Scope::Admin, Duration::MAX).unwrap();
+    busy.claim(&CallerId::ADMIN, Duration::MAX).unwrap();
     let mut newcomer = Box::pin(limiter.acquire(HOME));
     assert!(timeout(100 * GRACE, &mut newcomer).await.is_err());
     busy.release();
@@ -46,9 +47,9 @@ async fn a_newcomer_waits_for_a_claimed_permit_until_its_connection_is_idle() {
 async fn a_newcomer_takes_a_claimed_permit_once_its_token_has_expired() {
     let (limiter, start) = (ConnectionLimiter::new(2), Instant::now());
     let [mut renewed, mut expired] = [limiter.acquire(HOME).await, limiter.acquire(HOME).await];
-    renewed.claim(&Scope::Admin, 10 * GRACE).unwrap();
-    expired.claim(&Scope::Admin, 20 * GRACE).unwrap();
-    renewed.claim(&Scope::Admin, 100 * GRACE).unwrap();
+    renewed.claim(&CallerId::ADMIN, 10 * GRACE).unwrap();
+    expired.claim(&CallerId::ADMIN, 20 * GRACE).unwrap();
+    renewed.claim(&CallerId::ADMIN, 100 * GRACE).unwrap();
     let evictions = [renewed, expired].map(hold_idle);
     let _newcomer = timeout(30 * GRACE, limiter.acquire(HOME)).await.unwrap();
     assert_eq!(evictions.map(|it| it.is_cancelled()), [false, true]);
@@ -61,7 +62,10 @@ async fn a_tenant_claims_half_of_the_permits_and_leaves_the_rest_to_others() {
     let flood = |name: &str| -> Vec<ConnectionPermit> {
         let take = || {
             let mut permit = limiter.acquire(HOME).now_or_never().unwrap();
-            permit.claim(&Scope::Read(name.parse().unwrap()), Duration::MAX).ok().map(|()| permit)
+            permit
+                .claim(&CallerId::from(Scope::Read(name.parse().unwrap())), Duration::MAX)
+                .ok()
+                .map(|()| permit)
         };
         std::iter::from_fn(take).collect()
     };
@@ -72,20 +76,21 @@ async fn a_tenant_claims_half_of_the_permits_and_leaves_the_rest_to_others() {
 }
 
 /// A connection that has had one request answered, and whether it may stay open.
-async fn ask_once(limiter: &ConnectionLimiter, scope: &Scope) -> (CancellationToken, bool) {
+async fn ask_once(limiter: &ConnectionLimiter, caller: &CallerId) -> (CancellationToken, bool) {
     let mut permit = limiter.acquire(HOME).await;
-    permit.claim(scope, Duration::MAX).unwrap();
+    permit.claim(caller, Duration::MAX).unwrap();
     let may_stay = permit.release();
     (hold_idle(permit), may_stay)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_tenants_idle_connections_do_not_push_out_the_controllers() {
-    let (limiter, shop) = (ConnectionLimiter::new(8), Scope::Read("shop".parse().unwrap()));
+    let (limiter, shop) =
+        (ConnectionLimiter::new(8), CallerId::from(Scope::Read("shop".parse().unwrap())));
     for _ in 0..7 {
         ask_once(&limiter, &shop).await;
     }
-    let (probes, may_stay) = ask_once(&limiter, &Scope::Admin).await;
+    let (probes, may_stay) = ask_once(&limiter, &CallerId::ADMIN).await;
     for _ in 0..20 {
         ask_once(&limiter, &shop).await;
     }
@@ -96,17 +101,18 @@ async fn a_tenants_idle_connections_do_not_push_out_the_controllers() {
 async fn a_tenant_cannot_keep_a_large_port_full_of_idle_connections() {
     let (limiter, mut staying) = (ConnectionLimiter::new(16 << 10), 0);
     for _ in 0..2 * MOST_IDLE {
-        let (_, may_stay) = ask_once(&limiter, &Scope::Read("shop".parse().unwrap())).await;
+        let (_, may_stay) =
+            ask_once(&limiter, &CallerId::from(Scope::Read("shop".parse().unwrap()))).await;
         staying += usize::from(may_stay);
     }
     assert_eq!(staying, MOST_IDLE);
 }
 
-/// Opens connections for `scope` until one is refused. Each lasts until it is evicted.
-async fn claim_all(limiter: &ConnectionLimiter, scope: &Scope, most: usize) -> usize {
+/// Opens connections for `caller` until one is refused. Each lasts until it is evicted.
+async fn claim_all(limiter: &ConnectionLimiter, caller: &CallerId, most: usize) -> usize {
     for claimed in 0..most {
         let mut permit = limiter.acquire(HOME).await;
-        if permit.claim(scope, Duration::MAX).is_err() {
+        if permit.claim(caller, Duration::MAX).is_err() {
             return claimed;
         }
         hold_idle(permit);
@@ -117,7 +123,7 @@ async fn claim_all(limiter: &ConnectionLimiter, scope: &Scope, most: usize) -> u
 #[tokio::test(start_paused = true)]
 async fn a_hundred_floods_leave_room_for_a_tenants_four_connections() {
     let limiter = ConnectionLimiter::new(1907);
-    let writing = |name: String| Scope::Write(name.parse().unwrap());
+    let writing = |name: String| CallerId::from(Scope::Write(name.parse().unwrap()));
     for flood in (0..100).chain(0..100) {
         claim_all(&limiter, &writing(format!("t{flood}")), usize::MAX).await;
     }
@@ -187,13 +193,14 @@ async fn a_flood_from_a_few_machines_replaces_only_its_own_connections() {
 #[tokio::test(start_paused = true)]
 async fn a_flood_from_countless_machines_spares_the_address_that_the_controller_has_called_from() {
     let limiter = ConnectionLimiter::new(128);
-    ask_once(&limiter, &Scope::Admin).await;
+    ask_once(&limiter, &CallerId::ADMIN).await;
     assert!(outlasts_flood(&limiter, |number| Ipv4Addr::from_bits(10 << 24 | number).into()).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn newcomers_that_only_replace_idle_connections_are_not_taken_for_a_flood() {
-    let (limiter, shop) = (ConnectionLimiter::new(8), Scope::Read("shop".parse().unwrap()));
+    let (limiter, shop) =
+        (ConnectionLimiter::new(8), CallerId::from(Scope::Read("shop".parse().unwrap())));
     for _ in 0..100 {
         ask_once(&limiter, &shop).await;
     }
@@ -206,7 +213,7 @@ async fn newcomers_that_only_replace_idle_connections_are_not_taken_for_a_flood(
 
 /// The longest that the kernel's queue takes to drain, if each connection ends just before its grace
 /// does, and shows `token` then.
-async fn time_behind_strangers_that_leave_in_time(token: Option<Scope>) -> Duration {
+async fn time_behind_strangers_that_leave_in_time(token: Option<CallerId>) -> Duration {
     let limiter = ConnectionLimiter::new(128);
     let drain = async || {
         let start = Instant::now();
@@ -214,7 +221,7 @@ async fn time_behind_strangers_that_leave_in_time(token: Option<Scope>) -> Durat
             let (mut permit, token) = (limiter.acquire(HOME).await, token.clone());
             tokio::spawn(permit.eviction().run_until_cancelled_owned(async move {
                 tokio::time::sleep(GRACE / 5 * 4).await;
-                token.map(|scope| permit.claim(&scope, Duration::MAX))
+                token.map(|caller| permit.claim(&caller, Duration::MAX))
             }));
         }
         start.elapsed()
@@ -224,7 +231,7 @@ async fn time_behind_strangers_that_leave_in_time(token: Option<Scope>) -> Durat
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_whose_connections_leave_within_their_grace_keeps_nobody_waiting() {
-    for token in [None, Some(Scope::Read("shop".parse().unwrap()))] {
+    for token in [None, Some(CallerId::from(Scope::Read("shop".parse().unwrap())))] {
         let waited = time_behind_strangers_that_leave_in_time(token.clone()).await;
         assert!(waited < Duration::from_millis(1500), "{waited:?} with {token:?}");
     }
@@ -235,11 +242,11 @@ async fn a_burst_of_slow_handshakes_of_many_tenants_is_not_taken_for_a_flood() {
     let (limiter, mut evictions) = (ConnectionLimiter::new(128), Vec::new());
     for count in 0..4096 {
         let mut permit = limiter.acquire(HOME).await;
-        let scope = Scope::Read(format!("t{}", count / 8).parse().unwrap());
+        let caller = CallerId::from(Scope::Read(format!("t{}", count / 8).parse().unwrap()));
         evictions.push(permit.eviction());
         tokio::spawn(async move {
             tokio::time::sleep(GRACE / 5 * 4).await;
-            permit.claim(&scope, Duration::MAX)
+            permit.claim(&caller, Duration::MAX)
         });
     }
     assert!(!evictions.iter().any(CancellationToken::is_cancelled));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidewell_auth::IssueTime;
+use tidewell_auth::Subject;
 use tidewell_auth::serving::Lease;
 use tidewell_protocol::wire::{Operation, Response, Target};
 use tidewell_types::{ChangedPages, Error, PageNo};
@@ -60,7 +60,7 @@ impl Requests {
         &mut self,
         id: u64,
         target: Target,
-        issued: IssueTime,
+        subject: Subject,
         wait: Duration,
         mut operation: Operation,
         lease: Option<Lease>,
@@ -85,7 +85,7 @@ impl Requests {
         let (server, highest_lsn) = (self.server.clone(), self.caller.highest_lsn(&operation));
         let payer = matches!(operation, Operation::ChangedPages(_))
             .then(|| (server.clone(), self.caller.answer_share(&server.admission, &tenant)));
-        let answer = answer_log_request(server, target, issued, wait, highest_lsn, operation);
+        let answer = answer_log_request(server, target, subject, wait, highest_lsn, operation);
         let mut answer = Box::pin(answer.map(|response| LogAnswer::charge(response, payer)));
         if bytes <= inline_bytes
             && let Some(answer) = answer.as_mut().now_or_never()
