@@ -48,6 +48,12 @@ floor for generations, but only so that a former cluster's clients name no incar
 - **Announcements could go.** They no longer protect the new cluster, but they still tell an interrupted
   run's heads from a server's, in a bucket without eras that has lost its label and its name keys.
 
+## What held
+
+The random walk held in 7 of 7 runs with the trigger left in. It checked 3.2 million pages across 64 adoptions
+of backups, 88 moves and 131 backups that were copied over the bucket. Of the tests in the index's
+`only_copy/eras.rs`, two fail if all clusters share an id, three without the record, and one without the fence.
+
 ## What remains
 
 Two clusters that were each made by `init` have the same keys, so the backup of an unrelated cluster is
