@@ -365,7 +365,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A cursor that was closed early kept a tenant's old snapshot](sqlite-closed-cursor-kept-a-snapshot.md)
 - [A cut between two entries is listed as a commit](a-cut-is-listed-as-a-commit.md)
 - [A damaged record in etcd stopped every controller, or made a sound tenant corrupt](a-damaged-record-stopped-every-controller.md)
-- [A deleted tenant that is restored from a backup can refuse its own token](a-restored-tenant-refuses-its-own-token.md) (partly open)
+- [A deleted tenant that is restored from a backup can refuse its own token](a-restored-tenant-refuses-its-own-token.md)
 - [A deletion or restore behind a migration lost appends](a-deletion-behind-a-migration-loses-appends.md)
 - [A deletion skipped the time to resend](a-deletion-skips-the-time-to-resend.md)
 - [A deletion was made, and its refusal advised deleting the next tenant](a-deletion-was-made-and-refused.md)
@@ -391,10 +391,10 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A leader deleted the records of a cluster with a longer prefix](a-leader-deleted-a-nested-clusters-records.md) (partly open)
 - [A leader with a wrong clock denied an undelete](a-wrong-clock-denied-an-undelete.md)
 - [A leader without records called off a move that was under way](lost-records-call-off-a-move-under-way.md)
-- [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md) (partly open)
+- [A leftover note hid a leader of an earlier version](a-leftover-note-hid-an-earlier-versions-leader.md)
 - [A list of changed pages held every table at once](a-list-of-changed-pages-held-every-table.md)
 - [A list of threads skipped a test's own](a-list-of-threads-skipped-a-tests-own.md)
-- [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md) (open)
+- [A lone controller that is replaced while it runs goes on leading](two-lone-controllers-both-lead.md)
 - [A long lease prolonged an outage of etcd](a-long-lease-prolonged-an-etcd-outage.md)
 - [A merge that had stopped early was committed](a-merge-that-stopped-early-was-committed.md)
 - [A merge took a tenant to 22 times its limit](cuts-multiplied-a-limited-tenant.md)
@@ -413,7 +413,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A purged tenant's token reached the next tenant of its name](a-token-reached-the-next-tenant.md)
 - [A query failed because the controller was down](sqlite-query-needed-the-controller.md)
 - [A random test expected every drop to succeed](a-random-test-expected-every-drop-to-succeed.md)
-- [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md) (partly open)
+- [A receipt died with its owner, and a lost head went unnoticed](a-receipt-died-with-its-owner.md) (the rest is assumption A)
 - [A redirected change conflicted with itself](a-redirected-change-conflicted-with-itself.md)
 - [A refusal for a garbled `Host` or `Authorization` was believed](a-garbled-host-or-token-was-believed.md)
 - [A refused drop kept the time of its first attempt](a-refused-drop-kept-its-first-time.md)
@@ -437,7 +437,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A server of another cluster answered for a tenant](another-cluster-answered-for-a-tenant.md)
 - [A server or a leader whose certificate has expired is not replaced](an-expired-certificate-goes-unnoticed.md)
 - [A server that had been suspended answered beside its successor](a-sleeping-server-answered.md)
-- [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md) (open)
+- [A server whose clocks all stopped answers beside its successor](a-machine-whose-clocks-all-stop-answers.md) (assumption G)
 - [A slow disk under etcd left no leader](a-slow-etcd-disk-left-no-leader.md)
 - [A slow leader missed a receipt](a-slow-leader-missed-a-receipt.md)
 - [A slow store prevented moves and deletions](a-slow-store-prevents-moves-and-deletions.md)
@@ -639,7 +639,7 @@ The bugs that are still open are in [the README](../../testing/known-issues/READ
 - [A move delays reads of the newest WAL](a-move-delays-reads-of-the-newest-wal.md) (open)
 - [A repeated forced restore hides why it failed](a-repeated-forced-restore-hides-its-failure.md) (open)
 - [Each attempt at a pin made another pin](a-repeated-pin-made-another.md) (open)
-- [A token opens an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md) (open)
+- [A token opened an imported tenant after an adoption](a-token-opens-an-import-after-an-adoption.md)
 - [An append overtook an entry in parts that had failed](an-append-overtook-a-failed-entry-in-parts.md)
 - [An unwritten branch kept the whole server's compaction late](an-unwritten-branch-kept-compaction-late.md)
 - [A forced deletion is slow if many indexes are damaged](force-reads-every-damaged-index.md) (open)

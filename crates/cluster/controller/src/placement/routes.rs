@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tidewell_auth::Subject;
 use tidewell_protocol::control::Obstacle;
 use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_types::{Error, Incarnation, ServerId, TenantName};
@@ -35,6 +36,17 @@ impl Placement {
         self.route_to(name, self.tenant(name)?.serving_owner()?, now)
     }
 
+    /// Whether a token for `subject` may be given `answer` yet. Fails if it is for another tenant of
+    /// the name. An unconfirmed route may be that of an earlier tenant, so it refuses nobody.
+    pub(crate) fn may_reveal(&self, answer: &RouteAnswer, subject: Subject) -> Result<bool, Error> {
+        let name = &answer.route.tenant;
+        match self.tenant(name).and_then(|it| it.token_rule).map(|it| subject.check(name, it)) {
+            Some(Ok(())) => Ok(true),
+            Some(Err(refusal)) if !answer.unconfirmed => Err(refusal),
+            _ => Ok(subject == Subject::Any),
+        }
+    }
+
     /// The route, if this leader has checked the owner and is neither moving nor changing it.
     pub(crate) fn settled_route(&self, name: &TenantName) -> Option<Route> {
         let tenant = self.tenant(name)?;
@@ -65,7 +77,7 @@ impl Placement {
             server: owner.server,
             address: run.address.clone(),
             url: run.url.clone(),
-            cluster: Some(self.policy.cluster_id),
+            cluster: self.policy.cluster_id,
         })
     }
 

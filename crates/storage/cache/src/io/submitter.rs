@@ -126,7 +126,7 @@ mod tests {
         let held_up = |()| {
             let (queue, rings) = mpsc::channel();
             let waker = ThreadWaker(thread::current());
-            (Submitter { queue, queue_length: Arc::default(), thread: gettid(), waker }, rings)
+            (Submitter { queue, queue_length: Arc::default(), waker }, rings)
         };
         let (all, queues): (Vec<_>, Vec<_>) = [(); 3].map(held_up).into_iter().unzip();
         let submitters = DiskSubmitters(all.into());
