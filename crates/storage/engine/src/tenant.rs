@@ -290,11 +290,18 @@ impl Tenant {
         if self.0.context.config.verifies_reads {
             for (at, (page, out, _)) in pages.iter().enumerate() {
                 let answer = (&**out, is_packed.get(at) == Some(&true));
-                let mut check = Box::pin(check_answer(&self.0, &view, (*page, lsn), answer, slice));
-                Box::pin(self.wait_for_storage(slice, limit, check.as_mut())).await?;
+                Box::pin(self.verify(lsn, *page, answer)).await?;
             }
         }
         Ok(())
+    }
+
+    /// Fails, and gives the tenant up, if its layers have `page` as of `lsn` and that is not the `answer`
+    /// of a read. The flag beside that tells whether it is packed.
+    pub async fn verify(&self, lsn: Lsn, page: PageNo, answer: (&Page, bool)) -> Result<(), Error> {
+        let (view, slice) = (self.0.reader.view.load_full(), &TimeSlice::of_request());
+        let check = pin!(check_answer(&self.0, &view, (page, lsn), answer, slice));
+        self.wait_for_storage(slice, STORAGE_WAIT, check).await
     }
 
     fn prefetch_first(&self, lsn: Lsn, pages: &[(PageNo, &mut Page, bool)]) {

@@ -55,7 +55,7 @@ pub async fn check_answer(
     slice: &TimeSlice,
 ) -> Result<(), ReadError> {
     let (context, mut built) = (&attachment.context, Box::new([0; PAGE_BYTES]));
-    if lsn > view.flushed()
+    if !(view.horizon..=view.flushed()).contains(&lsn)
         || read_from_layers(context, view, page, lsn, &mut built, slice).await.is_err()
     {
         return Ok(());

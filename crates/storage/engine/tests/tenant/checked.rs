@@ -187,7 +187,7 @@ impl Checked {
     }
 
     /// Reads every page, and the unwritten ones beside it, on both sides of each of its changes,
-    /// at the horizon and at the tip.
+    /// at the horizon and at the tip. What memory answers is read from the layers too.
     pub async fn check_history(&self) {
         let around = |PageNo(page)| [page.wrapping_sub(1), page, page.wrapping_add(1)].map(PageNo);
         let pages: BTreeSet<_> = self.model.pages().into_iter().flat_map(around).collect();
@@ -196,8 +196,14 @@ impl Checked {
             let ends = [self.tenant.progress().horizon, self.tip()];
             let mut expected = self.model.replay(page);
             for lsn in changes.chain(ends).collect::<BTreeSet<_>>() {
-                if let Some(found) = self.read_retained(&[page], lsn).await {
-                    assert!(found[0] == expected(lsn), "page {page} is wrong at {lsn}");
+                let is_cached = self.tenant.has_cached(lsn, &[page]);
+                let Some(found) = self.read_retained(&[page], lsn).await else { continue };
+                assert!(found[0] == expected(lsn), "page {page} is wrong at {lsn}");
+                if is_cached {
+                    let answer = (found[0][..].try_into().unwrap(), false);
+                    let outcome = self.tenant.verify(lsn, page, answer).await;
+                    let is_right = outcome.err().is_none_or(|it| it.code == ErrorCode::Unavailable);
+                    assert!(is_right, "the layers have page {page} wrong at {lsn}");
                 }
             }
         }

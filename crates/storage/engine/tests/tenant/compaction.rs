@@ -230,6 +230,10 @@ fn only_the_tenant_that_outruns_compaction_is_held_back_and_only_until_that_catc
         let server = Server::new(Setup::roomy().layers_of(64 << 10).without_cache().without_disk());
         let mut fast = Checked::create(&server, "fast").await;
         let mut other = Checked::create(&server, "other").await;
+        // Its jobs must not find their input in memory.
+        fast.fill(0..2).await;
+        fast.flush().await;
+        fast.tenant.evict().await;
         let reads = server.bucket.hold(|it| is_layer_read(it) && it.key.contains("/fast/"));
         let refused = loop {
             assert!(depth(&fast) <= 240, "nothing pushes back");

@@ -114,6 +114,7 @@ fn a_fetch_from_before_a_layers_upload_is_never_made_even_if_its_local_copy_is_l
         assert_eq!(refusal(checked.tenant.flush(None, SECOND).await), ErrorCode::Unavailable);
         server.local_files().into_iter().for_each(|file| std::fs::write(file, []).unwrap());
 
+        assert!(!checked.tenant.has_cached(checked.tip(), &[PageNo(0)]));
         let read = || checked.try_check(PageNo(0), checked.tip());
         server.bucket.take_log();
         read().await.unwrap();

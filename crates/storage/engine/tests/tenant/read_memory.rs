@@ -168,6 +168,7 @@ fn a_full_pool_stops_no_read_whose_base_is_local_although_older_layers_are_not()
         local.flush().await;
         sleep(2 * SECOND).await;
         server.cache.set_cache_limits(0, 0);
+        assert!(!local.tenant.has_cached(local.tip(), &[PageNo(0)]));
         let read = timeout(SECOND, local.try_check(PageNo(0), local.tip())).await;
         read.expect("it waited for the pool").unwrap();
         [hogs, store].into_iter().for_each(Hold::release);
@@ -193,7 +194,7 @@ fn cuts_that_wait_for_a_silent_store_stop_no_cut_whose_chain_is_local() {
         sleep(SECOND / 10).await;
         local.touch([0; 20]).await;
         sleep(SECOND / 2).await;
-        assert_eq!(server.metric("inline_images_total"), 1);
+        assert_eq!(["inline_images_total", "cold_cuts_total"].map(|it| server.metric(it)), [1, 1]);
         store.release();
         local.check_at(local.tip()).await;
     });

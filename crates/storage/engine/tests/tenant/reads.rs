@@ -138,8 +138,13 @@ fn every_page_at_every_position_of_random_layer_maps_agrees_with_brute_force() {
                     _ => {}
                 }
             }
-            for lsn in 0..=checked.tip().0 {
-                checked.check_at(Lsn(lsn)).await;
+            // Memory answers the first round, and the layers the second.
+            for _ in 0..2 {
+                for lsn in 0..=checked.tip().0 {
+                    checked.check_at(Lsn(lsn)).await;
+                }
+                checked.flush().await;
+                checked.tenant.evict().await;
             }
         });
     }
