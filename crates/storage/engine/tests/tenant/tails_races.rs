@@ -142,7 +142,11 @@ fn answers_and_the_bucket_are_exact(setup: Setup) {
 fn check_histories(setup: &Setup, loses_tails: bool) {
     let cases = std::env::var("PROPTEST_CASES").map_or(CASES, |cases| cases.parse().unwrap());
     let mut totals = [0; 3];
-    for seed in 0..cases {
+    // The disk's threads vary each history, and loads of tails are rare. So it may take some more.
+    for seed in 0..4 * cases {
+        if seed >= cases && !totals.contains(&0) {
+            break;
+        }
         println!("seed {seed}, after {totals:?}");
         let reached = simulate(live(setup.clone(), seed, loses_tails));
         totals = std::array::from_fn(|at| totals[at] + reached[at]);
