@@ -38,8 +38,9 @@ use crate::workload::Position;
 
 /// On a core of its own, a thread polls instead of sleeping when a query is due this soon.
 const SPIN_S: f64 = 200e-6;
-/// A thread that is behind starts this many queries between two looks at its sockets.
-const QUERIES_A_TURN: usize = 32;
+/// A thread that is behind starts this many queries between two looks at its sockets. A turn that takes
+/// a backlog's answers lasts for milliseconds, and the queries that fell due in it must all start.
+const QUERIES_A_TURN: usize = 1024;
 /// By default. With fewer, a server that gives each connection to one thread has idle cores.
 const CONNECTIONS_A_CORE: usize = 2;
 
@@ -305,6 +306,7 @@ impl Reader {
     /// Starts each query when it is due, whatever became of the others, then waits for them.
     async fn run_queries(self: Rc<Self>) {
         let queries = self.sheet.borrow().queries.len();
+        let mut started_in_turn = 0;
         for index in 0..queries {
             let Query { at_s, tenant, .. } = self.sheet.borrow().queries[index];
             prefetch_memory(self.handle(index, tenant as usize));
@@ -312,15 +314,13 @@ impl Reader {
             let due = self.run.time_of(at_s);
             if now() < due - self.spin_s {
                 self.timer.sleep_until(due - self.spin_s / 2.0).await;
-            } else if index % QUERIES_A_TURN == 0 {
-                yield_now().await;
             }
-            let late_s = loop {
-                match now() - due {
-                    ..0.0 => yield_now().await,
-                    late_s => break late_s,
-                }
-            };
+            let mut late_s = now() - due;
+            while late_s < 0.0 || started_in_turn == QUERIES_A_TURN {
+                yield_now().await;
+                (late_s, started_in_turn) = (now() - due, 0);
+            }
+            started_in_turn += 1;
             if late_s < self.run.plan.timeout().as_secs_f64() {
                 self.open_queries.update(|open| open + 1);
                 if !self.idle_workers.assign(index) {
