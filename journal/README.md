@@ -130,6 +130,7 @@ and a *kept page* is a cached one.
 ## Tools, checks and recorded runs
 
 - [The benchmark tool](benchmark-tool.md), and [pages like a database's](real-pages.md)
+- [A cheaper load tool](cheaper-load-tool.md), which says when it was disturbed
 - [The emulator](emulator.md), [the console](console.md) and
   [launching child processes](launching-child-processes.md)
 - [The simulation](simulation.md), and
