@@ -66,3 +66,8 @@ The first round of crashes hung after it had killed the postmaster. The assumpti
 backends would notice and end. One panicked on the vanished mount while it held the WAL's lock, and two
 others waited for that lock for ever, since only a postmaster ends such waits. The supervisor now
 kills what a postmaster leaves.
+
+A killed command sometimes left its mount. With `auto_unmount`, `fusermount3` opens the mount when its
+parent has gone, and unmounts only on `ENOTCONN`. A request that is under way while the connection closes
+gets `ECONNABORTED` instead, as PostgreSQL's own did, which is the likely cause. A shell that waits on a
+pipe now unmounts without looking, and removes the directory too.

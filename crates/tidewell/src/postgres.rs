@@ -104,7 +104,7 @@ async fn run_primary(args: &Args, client: &Client, options: &Options) -> Result<
     check_fuse()?;
     let label = newest_label(client, &args.tenant).await?;
     let installation = Installation::find(args, label.as_ref()).await?;
-    let supervisor = Supervisor::new(args, &installation)?;
+    let supervisor = Supervisor::new(args, &installation).await?;
     let tenant = open_or_create(client, &args.tenant).await?;
     let here = installation::label_here(&tenant, installation.major_version).await?;
     let files = FileSystem::primary(options).await?;
@@ -126,7 +126,7 @@ async fn run_past(args: &Args, files: FileSystem) -> Result<()> {
     check_fuse()?;
     let installation = Installation::find(args, files.label().as_ref()).await?;
     tracing::info!("opening {} at position {}", args.tenant, files.save().await?);
-    Supervisor::new(args, &installation)?.run(&files, Lineage::Past, None).await
+    Supervisor::new(args, &installation).await?.run(&files, Lineage::Past, None).await
 }
 
 async fn open_past(client: &Client, options: &Options, point: Point) -> Result<FileSystem> {

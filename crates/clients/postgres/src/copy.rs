@@ -49,7 +49,9 @@ impl Source {
                     Role::Local => continue,
                     _ if directory == Path::new("pg_tblspc") => Some("it is a tablespace"),
                     _ if !is_directory && !metadata.is_file() => Some("it is not a regular file"),
-                    Role::Relation if size % BLOCK_BYTES != 0 => Some("it ends inside a page"),
+                    _ if role.has_only_whole_pages() && size % BLOCK_BYTES != 0 => {
+                        Some("it ends inside a page")
+                    }
                     _ => None,
                 };
                 if let Some(why) = refusal {

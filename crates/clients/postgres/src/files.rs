@@ -134,7 +134,8 @@ impl Files {
             Some(begun) => (begun.offset, Cow::Owned([&begun.bytes, data].concat())),
             None => (offset, Cow::Borrowed(data)),
         };
-        let held_bytes = if node.role == Role::Relation { (end % BLOCK_BYTES) as usize } else { 0 };
+        let held_bytes =
+            if node.role.has_only_whole_pages() { (end % BLOCK_BYTES) as usize } else { 0 };
         let (whole, held) = data.split_at(data.len().saturating_sub(held_bytes));
         if !whole.is_empty() {
             self.store(ino, offset, whole)?;
@@ -236,7 +237,7 @@ impl Files {
         node.has_lost_write |= node.fragment.is_some();
         match node.role {
             _ if node.has_lost_write => Err(Errno::IO),
-            Role::Root | Role::Durable => Ok(newest),
+            Role::Root | Role::Durable | Role::Control => Ok(newest),
             Role::Wal => Ok(node.written_lsn.min(newest)),
             Role::Ordered | Role::Relation | Role::Database => Ok(Lsn(0)),
             Role::Scratch | Role::Local => Ok(Lsn(0)),

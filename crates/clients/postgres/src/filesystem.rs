@@ -133,10 +133,14 @@ impl Shared {
                 }
                 Err(failed) => failed.error,
             };
-            let durable_lsn = self.state.lock().files.volume.durable_lsn();
+            let newest_lsn = self.state.lock().files.newest_lsn();
             match error.code {
-                // The pages are the same at a later LSN, unless a write has raced the read.
-                ErrorCode::BelowHorizon if durable_lsn > lsn => lsn = durable_lsn,
+                // The server may have flushed unasked. The pages are the same at a later LSN, unless
+                // a write has raced the read.
+                ErrorCode::BelowHorizon if newest_lsn > lsn => {
+                    self.make_durable(newest_lsn).await.ok()?;
+                    lsn = newest_lsn;
+                }
                 ErrorCode::Unauthorized if Instant::now() + POLL_INTERVAL < deadline => {
                     sleep(POLL_INTERVAL).await;
                 }

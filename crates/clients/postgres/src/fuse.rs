@@ -9,6 +9,7 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
@@ -45,12 +46,16 @@ pub struct Owner {
 
 /// Fails unless this process may use FUSE. Call it before fencing a primary that does work.
 pub fn check_fuse() -> Result<(), Error> {
-    File::options().read(true).write(true).open("/dev/fuse").map(drop).map_err(|why| {
+    File::options().read(true).write(true).open("/dev/fuse").map_err(|why| {
         Error::Local(format!(
             "cannot open /dev/fuse: {why}; load the module `fuse`, and give this user or container \
              access to the device"
         ))
-    })
+    })?;
+    let helper = Command::new("fusermount3").arg("--version").output();
+    helper
+        .map(drop)
+        .map_err(|why| Error::Local(format!("cannot run fusermount3: {why}; install fuse3")))
 }
 
 /// A file system in a directory. Dropping this unmounts it, and saves nothing.
@@ -82,15 +87,13 @@ impl FileSystem {
             MountOption::DefaultPermissions,
             MountOption::NoAtime,
         ];
-        // Only root may serve another user, and `fusermount3` before 3.15 cleans up only such mounts.
-        if rustix::process::geteuid().is_root() {
+        if owner.uid != rustix::process::geteuid().as_raw() {
             config.acl = SessionACL::All;
-            config.mount_options.push(MountOption::AutoUnmount);
         }
         let is_mounted = Arc::new(AtomicBool::new(true));
         let adapter = Adapter { files: self.clone(), owner, is_mounted: is_mounted.clone() };
         let session = fuser::spawn_mount(adapter, directory, &config);
-        let _session = session.map_err(Error::at("run fusermount3 to mount", directory))?;
+        let _session = session.map_err(Error::at("mount", directory))?;
         Ok(Mount { is_mounted, _session })
     }
 }

@@ -15,6 +15,8 @@ pub enum Role {
     Ordered,
     /// The same, and the file is stored in whole pages only.
     Relation,
+    /// `pg_control` is durable, and is stored whole too, since half of it would fail its checksum.
+    Control,
     /// A directory of relations.
     Database,
     /// A stored directory whose entries are local.
@@ -40,10 +42,15 @@ impl Role {
             Role::Database if is_temporary(name) => Role::Local,
             Role::Database if is_directory => Role::Database,
             Role::Database if is_relation(name) => Role::Relation,
+            Role::Database if name == b"pg_control" => Role::Control,
             Role::Database => Role::Durable,
             Role::Scratch => Role::Local,
             inherited => inherited,
         }
+    }
+
+    pub fn has_only_whole_pages(self) -> bool {
+        matches!(self, Role::Relation | Role::Control)
     }
 }
 
@@ -78,7 +85,7 @@ mod tests {
             ("postgresql.auto.conf", Role::Durable),
             ("pg_replslot/standby/state", Role::Durable),
             ("pg_twophase/000002E1", Role::Durable),
-            ("global/pg_control", Role::Durable),
+            ("global/pg_control", Role::Control),
             ("base/5/16384.bak", Role::Durable),
             ("base/5/table", Role::Durable),
             ("extension/16384", Role::Durable),

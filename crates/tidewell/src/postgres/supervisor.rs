@@ -8,14 +8,16 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::ExitStatus;
+use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tempfile::TempDir;
+use tidewell_net::acquire_when_released;
 use tidewell_postgres::{FileSystem, Label, Mount};
-use tokio::process::Child;
+use tokio::net::TcpListener;
+use tokio::process::{Child, Command};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -41,23 +43,30 @@ pub struct Supervisor<'a> {
     data: PathBuf,
     sockets: PathBuf,
     configuration: PathBuf,
+    _janitor: Child,
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(args: &'a Args, installation: &'a Installation) -> Result<Supervisor<'a>> {
-        let (directory, sockets) = installation.private_directory("socket")?;
-        let (data, file) = (directory.path().join("data"), directory.path().join("tidewell.conf"));
+    /// Fails if PostgreSQL refuses a setting.
+    pub async fn new(args: &'a Args, installation: &'a Installation) -> Result<Supervisor<'a>> {
+        let (_directory, sockets) = installation.private_directory("socket")?;
+        let (data, file) =
+            (_directory.path().join("data"), _directory.path().join("tidewell.conf"));
         fs::create_dir(&data)?;
         fs::write(&file, configuration(&data))?;
         fs::set_permissions(&file, fs::Permissions::from_mode(0o644))?;
-        Ok(Supervisor {
+        let _janitor = start_janitor(_directory.path()).context("cannot run sh")?;
+        let supervisor = Supervisor {
             args,
             installation,
-            _directory: directory,
+            _directory,
             data,
             sockets,
             configuration: file,
-        })
+            _janitor,
+        };
+        output_of(supervisor.postgres(&[]).args(["-C", "port"])).await?;
+        Ok(supervisor)
     }
 
     /// Runs until PostgreSQL has stopped and everything is durable. The `label` is stored once
@@ -68,6 +77,7 @@ impl<'a> Supervisor<'a> {
         lineage: Lineage,
         label: Option<Label>,
     ) -> Result<()> {
+        self.wait_for_address().await?;
         let shutdown = shutdown_token()?;
         lineage.isolate(files).await?;
         let mut settings = Vec::new();
@@ -118,8 +128,15 @@ impl<'a> Supervisor<'a> {
         self.args.listen.map_or(DEFAULT_PORT, |address| address.port())
     }
 
-    /// This must be called on the main thread, whose end is what the kernel signals.
-    fn spawn(&self, settings: &[&str]) -> Result<Child> {
+    /// The primary that has just been fenced may still be listening there.
+    async fn wait_for_address(&self) -> Result<()> {
+        let Some(address) = self.args.listen else { return Ok(()) };
+        let is_in_use = |why: &io::Error| why.kind() == io::ErrorKind::AddrInUse;
+        let bound = acquire_when_released(|| TcpListener::bind(address), is_in_use).await;
+        bound.map(drop).with_context(|| format!("cannot listen at {address}"))
+    }
+
+    fn postgres(&self, settings: &[&str]) -> Command {
         let host = self.args.listen.map(|address| address.ip().to_string()).unwrap_or_default();
         let places = [
             format!("config_file={}", self.configuration.display()),
@@ -132,6 +149,12 @@ impl<'a> Supervisor<'a> {
         let all = settings.iter().copied().chain(given.chain(&places).map(String::as_str));
         let mut command = self.installation.command("postgres");
         command.arg("-D").arg(&self.data).args(all.chain(REQUIRED).flat_map(|it| ["-c", it]));
+        command
+    }
+
+    /// This must be called on the main thread, whose end is what the kernel signals.
+    fn spawn(&self, settings: &[&str]) -> Result<Child> {
+        let mut command = self.postgres(settings);
         #[allow(unsafe_code, reason = "only the child can ask to end with its parent")]
         // SAFETY: Between the fork and the exec, this makes one system call and allocates nothing.
         unsafe {
@@ -194,6 +217,15 @@ async fn watch(
     _ = kill_process(pid, STOP_AT_ONCE);
     postmaster.wait().await?;
     failure
+}
+
+/// Starts a process that removes the mount and the directory when its input ends, even if this process
+/// is killed. FUSE's own `auto_unmount` leaves the mount if it looks while the connection is closing.
+fn start_janitor(directory: &Path) -> io::Result<Child> {
+    let script = r#"read -r _; fusermount3 -uz "$1/data"; rmdir "$1/data" && rm -r "$1""#;
+    let mut sh = Command::new("sh");
+    sh.args(["-c", script, "tidewell-janitor"]).arg(directory).process_group(0);
+    sh.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
 }
 
 /// The children of a postmaster that was killed can wait for each other's locks for ever. Each has a

@@ -1,10 +1,12 @@
-//! The mount as other programs see it.
+//! The mount and the server as other programs see it.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, symlink};
 
-use crate::rig::Rig;
+use tidewell_local::Port;
+
+use crate::rig::{Rig, outcome, program};
 use crate::shell::Site;
 
 #[tokio::test]
@@ -47,4 +49,21 @@ async fn files_and_unlogged_tables_outlast_a_stop_and_temporary_ones_never_reach
     assert_eq!(fs::read(directory.join("1")).unwrap(), [b"o", &[0; 49_999][..], b"new"].concat());
     assert_eq!(postgres.sql("TABLE kept").await, "7");
     postgres.stop().await;
+}
+
+#[tokio::test]
+async fn tcp_demands_a_password_and_a_successor_takes_over_the_address() {
+    let rig = Rig::new(Site::new(1).await);
+    let port = Port::reserve(0).unwrap();
+    let server = format!("shop --listen {}", port.address);
+    let first = rig.start(&server).await;
+    first.sql("ALTER ROLE postgres PASSWORD 'secret'").await;
+    let second = rig.start(&server).await;
+    first.ends(Some(1), "another primary").await;
+    for (password, is_accepted) in [("secret", true), ("guess", false)] {
+        let url = format!("postgresql://postgres:{password}@{}", port.address);
+        let answer = outcome(program("psql").args(["-Xc", "SELECT", &url])).await;
+        assert_eq!(answer.is_ok(), is_accepted, "{answer:?}");
+    }
+    second.stop().await;
 }

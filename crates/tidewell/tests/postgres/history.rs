@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use crate::rig::Rig;
-use crate::shell::Site;
+use crate::shell::{Site, eventually};
 
 const TIMELINE: &str = "SELECT left(pg_walfile_name(pg_current_wal_insert_lsn()), 8)::int";
 const SLOTS_AND_ARCHIVING: &str = "SELECT count(*), current_setting('archive_mode'), \
@@ -69,4 +69,25 @@ async fn a_branch_starts_although_its_parent_wrote_only_minimal_wal() {
     let branch = rig.start("preview").await;
     assert_eq!(branch.sql("SELECT count(*) FROM orders").await, "100000");
     branch.stop().await;
+}
+
+#[tokio::test]
+async fn a_raised_horizon_stops_the_past_but_not_the_primary() {
+    let rig = Rig::new(Site::new(1).await);
+    let postgres = rig.start("shop").await;
+    postgres.sql("CREATE TABLE orders AS SELECT generate_series(1, 1000)").await;
+    postgres.stop().await;
+    let (past, postgres) = (rig.start("shop --at now").await, rig.start("shop").await);
+
+    // Nobody syncs this write, so the primary does not hear when it becomes durable.
+    let before = rig.state("shop", "ingested_lsn").await;
+    std::fs::write(postgres.data.join("unsynced"), "x").unwrap();
+    eventually("a cut", async || rig.state("shop", "ingested_lsn").await > before).await;
+    rig.shell().text("tenant flush shop").await;
+    rig.shell().text(&format!("tenant horizon shop {}", rig.durable_lsn("shop").await)).await;
+
+    assert_eq!(postgres.sql("SELECT count(*) FROM orders").await, "1000");
+    past.try_sql("SELECT count(*) FROM orders").await.unwrap_err();
+    past.ends(Some(1), "below_horizon").await;
+    postgres.stop().await;
 }

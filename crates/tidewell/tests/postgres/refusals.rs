@@ -32,6 +32,9 @@ async fn a_tenant_with_other_data_is_left_as_it_is() {
 async fn a_machine_that_cannot_run_the_database_does_not_fence_its_primary() {
     let mut rig = Rig::new(Site::new(1).await);
     let (postgres, bin) = (rig.start("shop").await, rig.scratch.path());
+    rig.shell().fails("postgres shop -c shared_bufers=1GB", "shared_bufers").await;
+    let unsafe_setting = rig.shell().run("postgres shop -c FSYNC=off", b"").await;
+    assert_eq!(unsafe_setting.status.code(), Some(2));
     let elsewhere = format!("postgres shop --bin-dir {}", bin.display());
     rig.shell().fails(&elsewhere, "install PostgreSQL").await;
     for (name, says) in [("postgres", "postgres (PostgreSQL) 99beta1"), ("getconf", "glibc 2.1")] {

@@ -141,6 +141,8 @@ impl Postgres {
         timeout(FOR_EVER, self.collector).await.unwrap().unwrap();
         eventually("the postmaster ends", async || has_ended(self.postmaster)).await;
         eventually("the mount ends", async || !is_mounted(&self.data)).await;
+        eventually("its directory is removed", async || !self.data.parent().unwrap().exists())
+            .await;
         assert_eq!(status.code(), code);
         assert!(self.log.lock().unwrap().contains(words), "the log lacks {words:?}");
     }

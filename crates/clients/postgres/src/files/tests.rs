@@ -377,8 +377,8 @@ fn with_file(directory: &str, name: &str) -> (Tenant, Files, Ino) {
 
 #[test]
 fn a_page_whose_writer_was_killed_halfway_keeps_its_old_content_and_fails_every_sync() {
-    for is_written_again in [false, true] {
-        let (mut tenant, mut files, ino) = with_file("base", "16384");
+    for (name, is_written_again) in [("1262", false), ("1262", true), ("pg_control", false)] {
+        let (mut tenant, mut files, ino) = with_file("global", name);
         files.write(ino, 0, &[1; 2 * BLOCK]).unwrap();
         files.write(ino, 0, &[2; 4096]).unwrap();
         if is_written_again {
@@ -389,7 +389,7 @@ fn a_page_whose_writer_was_killed_halfway_keeps_its_old_content_and_fails_every_
         assert_eq!(tenant.read_whole(&mut tenant.open(tenant.end(), None), ino), [1; 2 * BLOCK]);
         files.tree.forget_all();
         assert_eq!(tenant.read_whole(&mut files, ino), [1; 2 * BLOCK]);
-        assert_eq!(files.lsn_to_sync(ino), Ok(Lsn(0)));
+        assert!(files.lsn_to_sync(ino).is_ok());
     }
 }
 
