@@ -69,6 +69,7 @@ class Site:
             if AS_OWNER:
                 run("chown", "-R", "postgres", data)
         command = [BIN / "postgres", "-D", data, "-k", data, "-h", "", "-c", "full_page_writes=off"]
+        command += [f"--{setting}" for setting in self.settings]
         process = subprocess.Popen(command, stderr=subprocess.DEVNULL, text=True, **AS_OWNER)
         while subprocess.run([BIN / "pg_isready", "-qh", data], check=False).returncode:
             time.sleep(0.05)

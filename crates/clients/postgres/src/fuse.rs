@@ -7,6 +7,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
@@ -18,18 +19,18 @@ use fuser::{
     BackgroundSession, Config, FallocateFlags, FileAttr, FileHandle, FileType, FopenFlags,
     Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode, MountOption, OpenFlags,
     RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
-    ReplyOpen, ReplyWrite, Request, SecurityContext, SessionACL, SetAttr, WriteFlags,
+    ReplyOpen, ReplyWrite, Request, SecurityContext, Session, SessionACL, SetAttr, WriteFlags,
 };
 use futures::FutureExt;
 use rustix::io::Errno;
 
+use crate::busy_poll::BusyPoll;
 use crate::layout::{BLOCK_BYTES, Ino, Record};
+use crate::open::READ_LANES;
 use crate::tree::{Node, Tree};
 use crate::{Error, FileSystem};
 
 const TTL: Duration = Duration::from_secs(24 * 3600);
-/// How many threads take the kernel's requests. None of them waits for the tenant.
-const THREADS: usize = 4;
 /// How many reads the kernel may have in flight. Its default of 12 would queue the backends' misses.
 const MAX_BACKGROUND: u16 = 1024;
 /// A listing's positions 1 and 2 follow `.` and `..`. An entry's is its inode's number plus this.
@@ -80,7 +81,7 @@ impl FileSystem {
     pub fn mount(&self, directory: &Path, owner: Owner) -> Result<Mount, Error> {
         self.shared.state.lock().files.tree.forget_all();
         let mut config = Config::default();
-        config.n_threads = Some(THREADS);
+        config.n_threads = Some(READ_LANES);
         config.mount_options = vec![
             MountOption::FSName(self.shared.tenant.to_string()),
             MountOption::Subtype("tidewell".into()),
@@ -90,9 +91,17 @@ impl FileSystem {
         if owner.uid != rustix::process::geteuid().as_raw() {
             config.acl = SessionACL::All;
         }
-        let is_mounted = Arc::new(AtomicBool::new(true));
-        let adapter = Adapter { files: self.clone(), owner, is_mounted: is_mounted.clone() };
-        let session = fuser::spawn_mount(adapter, directory, &config);
+        let (is_mounted, busy_poll) = (Arc::new(AtomicBool::new(true)), Arc::<BusyPoll>::default());
+        let adapter = Adapter {
+            files: self.clone(),
+            owner,
+            is_mounted: is_mounted.clone(),
+            busy_poll: busy_poll.clone(),
+        };
+        let session = Session::new(adapter, directory, &config).and_then(|session| {
+            _ = busy_poll.device.set(session.as_fd().try_clone_to_owned()?);
+            session.spawn()
+        });
         let _session = session.map_err(Error::at("mount", directory))?;
         Ok(Mount { is_mounted, _session })
     }
@@ -103,6 +112,7 @@ struct Adapter {
     files: FileSystem,
     owner: Owner,
     is_mounted: Arc<AtomicBool>,
+    busy_poll: Arc<BusyPoll>,
 }
 
 fn code(errno: Errno) -> fuser::Errno {
@@ -216,6 +226,7 @@ impl fuser::Filesystem for Adapter {
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         self.send_attributes(ino.0, reply);
+        self.busy_poll.await_request();
     }
 
     fn setattr(
@@ -348,7 +359,10 @@ impl fuser::Filesystem for Adapter {
         reply: ReplyWrite,
     ) {
         let attempt = || self.files()?.try_write(ino, offset, data);
-        let Err(blocked) = attempt() else { return reply.written(data.len() as u32) };
+        let Err(blocked) = attempt() else {
+            reply.written(data.len() as u32);
+            return self.busy_poll.await_request();
+        };
         let (files, data) = (self.files.clone(), data.to_vec());
         self.answer(async move {
             let again = async {

@@ -17,6 +17,7 @@
 //!
 //! Nothing from `layout` to `files` waits or reaches the tenant.
 
+mod busy_poll;
 mod commit;
 mod copy;
 mod error;

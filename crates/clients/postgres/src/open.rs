@@ -24,8 +24,9 @@ use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{Error, FileSystem};
 
-/// How many threads fetch pages.
-pub const READ_LANES: usize = 2;
+/// How many threads fetch pages, and how many take the kernel's requests. Fewer slow concurrent misses,
+/// and more slow a stream of writes.
+pub const READ_LANES: usize = 3;
 /// A write needs two pages at once, and those of concurrent writes must not displace each other.
 const MIN_CACHE_PAGES: usize = 128;
 

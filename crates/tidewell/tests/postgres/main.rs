@@ -4,6 +4,7 @@
 
 mod crashes;
 mod files;
+mod fixture;
 mod history;
 mod refusals;
 mod rig;
