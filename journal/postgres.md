@@ -40,7 +40,8 @@ kernel could cache the page's old bytes between the parts.
 
 **Page numbers have three zones.** With `inode << 24 | block`, every file has a leaf of the server's
 page table to itself, and most of PostgreSQL's files have under four blocks. The zones put the first
-blocks of 32 neighbouring files in one leaf. An extent allocator would be denser still, but needs a
+blocks of 32 neighbouring files in one leaf. The fixture's 1,208 pages lie in 43 leaves of 128, and
+would lie in 308 without zones. An extent allocator would be denser still, but needs a
 block map, a free list, and care about reuse before a drop is durable.
 
 **A file has two lengths in blocks.** The prototype zeroed a truncated file's old blocks when it grew
@@ -59,6 +60,72 @@ would then lose the asynchronous commits, although the writer could have kept th
 
 **No setting is stored.** An export that carried `full_page_writes=off` to a local disk would be
 damaged by its first power cut.
+
+## Speed
+
+[The manual](../docs/postgres.md#speed) has the conditions. Other work kept the machine's remaining
+cores busy, and a figure without a range is from one run.
+
+| | Goal | Result |
+|---|--:|--:|
+| Selects from memory, against local | 1.0 | 1.0 |
+| Selects that all miss | 66,000 on 13 cores | 38,000 to 41,000 on 20 |
+| Asynchronous TPC-B, against local | 0.8 | 0.39 to 0.65 |
+| Durable updates | 1,200 | 1,166 to 1,197 |
+| `pgbench -i`, against local | 2.5 times | 3.9 to 5.0 times |
+| A start at 10 GB, clean and after a crash | 0.5 s and 2 s | 0.2 s and 1.6 s, at only 0.6 GB |
+
+PostgreSQL 18 gave 36,000 misses, 0.53 of local, 1,169 durable updates and 4.4 times.
+
+**The guess was that the bucket or the diffs would limit writes. It was the wake-ups.** The kernel holds
+a file's lock during a write, and after each write it asks for the size again at the next `lseek`. So a
+file takes one round trip at a time, and PostgreSQL 15 makes three for each page that it loads. This is
+the time of one write of 8 KB:
+
+| | Microseconds |
+|---|--:|
+| Four threads that sleep | 77 to 100 |
+| The same, all pinned to the writer's core | 13 |
+| Four threads, of which one polls for 150 µs after a write | 39 to 41 |
+| Two threads, likewise | 27 to 30 |
+| One thread, likewise | 22 to 28 |
+
+The polling alone took the asynchronous TPC-B from 8,500 to 12,700 a second, and `pgbench -i` from 24 to
+17 s. A thread that sleeps is still woken for each request, at the writer's expense, so fewer threads
+suit writes. Misses want more:
+
+| Threads for the kernel, and for fetches | Misses a second | Asynchronous TPC-B |
+|---|--:|--:|
+| 1 and 2 | 23,800 | 15,500 |
+| 2 and 2 | 34,200 | 12,900 |
+| **3 and 3** | 38,500 | 13,200 |
+| 4 and 4 | 39,500 | |
+| 4 and 1 | 26,400 | |
+
+Polling after reads gained nothing. Under the misses half of the cores were idle, since each select
+waits for seven wake-ups in turn.
+
+**`commit_delay` nearly doubles the durable updates,** from 646 a second. PostgreSQL has one sync of its
+WAL in flight, so without a delay its clients form two groups that take turns.
+
+**Frequent checkpoints are cheap.** With `max_wal_size=1GB`, the load took 15.9 s against 16.4, and the
+asynchronous TPC-B gave 11,800 against 12,900. But a start after only 4 s of that load took 2.2 to 2.3 s
+against 1.5 to 1.6, and the gap grows with the time under load. So the supervisor needs no connection of
+its own to ask for checkpoints. The other settings were not measured one by one.
+
+**What is left.** FUSE over `io_uring` answers on the caller's core, which is the 13 µs above. It is off
+by default in the kernel, and `fuser` lacks it. Threads that take the kernel's requests and fetch on one
+event loop would save a miss one wake-up. In a load, the backend now spends over a third of its time on the WAL, whose
+syncs wait for all earlier data to be uploaded. The kernel's write-back cache would remove the round
+trips, but would tear pages, and so bring back full-page writes.
+
+## Checks
+
+The regression and isolation suites pass on 15.18 (217 and 115 tests) and on 18.6 (231 and 122), and so
+does `pg_amcheck` after a crash that follows them.
+
+Ten bugs were planted in the volume, the tree and the files, and the tests caught nine. The tenth used a
+dropped page that was still in memory as the base of a patch, and now has a test of its own.
 
 ## What went wrong
 

@@ -13,8 +13,8 @@ pub const REQUIRED: [&str; 2] = [
     "restart_after_crash=off",
 ];
 
-/// These override `postgresql.conf`, and yield to `ALTER SYSTEM` and to `-c`. `journal/postgres.md`
-/// says what each gains.
+/// These override `postgresql.conf`, and yield to `ALTER SYSTEM` and to `-c`. `docs/postgres.md`
+/// gives the reason for each.
 const DEFAULTS: &str = "\
 full_page_writes = off
 wal_init_zero = off
