@@ -123,12 +123,11 @@ def parse_root(data):
     for _ in range(r.varint()):
         root["durable"] += r.varint()
         root["digest"] = int.from_bytes(r.take(8), "little")
-    (
-        r.varint(),
-        [r.varint() for _ in range(3 * r.varint())],
-        r.take(1),
-        [r.varint() for _ in range(2 * r.varint())],
-    )  # the timeline
+    # The timeline: its measured time, stamps, early times and branch points.
+    r.varint(), [r.varint() for _ in range(3 * r.varint())]
+    has_branch_points = r.take(1)[0] & 2
+    [r.varint() for _ in range(2 * r.varint())]
+    [r.varint() for _ in range(has_branch_points and r.varint())]
     # Usage, limits, succession and origin.
     for _ in range(sum(n for flag, n in {16: 3, 32: 4, 64: 2, 128: 1}.items() if flags & flag)):
         r.varint()
