@@ -3,8 +3,7 @@
 //! Left to itself, the kernel wakes a thread on a core that another is using, and may leave it waiting
 //! there until the next tick. So the cores are divided once, and no thread ever leaves its pool:
 //!
-//! - Half of the cores have one read thread each, and nothing else.
-//! - On a large server, the threads that submit reads of the disk have a core, since every miss waits for them.
+//! - Nine in 16 of the cores have one read thread each, with the thread that submits its reads of the disk.
 //! - The rest belong to the log. Ingest has a thread on most of them, and upkeep takes what it leaves.
 //!
 //! An overload of reads therefore cannot make the log pile up, and a backlog of upkeep cannot delay a hit.
@@ -24,8 +23,6 @@ const BACKGROUND_NICENESS: i32 = 6;
 const SHORT_TURN: Duration = Duration::from_micros(100);
 /// So the threads that carry out reads of the disk preempt ingest, and ingest preempts the background.
 const INGEST_TURN: Duration = Duration::from_millis(1);
-/// The submitters have one in about this many cores. A server with under half as many has none for them.
-const CORES_PER_SUBMITTER: usize = 16;
 
 /// How one thread is to be scheduled.
 #[derive(Clone, Debug)]
@@ -45,7 +42,6 @@ pub struct AffinityPlan {
     pub memory: ThreadAffinity,
     /// For a thread that makes blocking calls.
     pub disk: ThreadAffinity,
-    pub submitter: ThreadAffinity,
 }
 
 impl AffinityPlan {
@@ -66,10 +62,9 @@ impl AffinityPlan {
             priority: priority + niceness,
             turn,
         };
-        let readers = if is_tied { usable.div_ceil(2) } else { (3 * usable).div_ceil(4) };
-        let (for_reads, rest) = cores.split_at(readers.min(cores.len()));
-        let submitters = (usable + CORES_PER_SUBMITTER / 2) / CORES_PER_SUBMITTER;
-        let (for_submitters, for_log) = rest.split_at(submitters.min(rest.len()));
+        let readers =
+            if is_tied { usable - 7 * (usable + 1) / 16 } else { (3 * usable).div_ceil(4) };
+        let (for_reads, for_log) = cores.split_at(readers.min(cores.len()));
         let ingest = if is_tied { 3 * usable / 8 } else { usable.div_ceil(4) };
         let background = if is_tied { for_log.len() } else { usable };
         let reader = |own| affinity(own, READER_NICENESS, SHORT_TURN);
@@ -83,7 +78,6 @@ impl AffinityPlan {
             ],
             memory: affinity(for_log, 0, Duration::ZERO),
             disk: reader(for_log),
-            submitter: reader(if submitters > 0 { for_submitters } else { for_log }),
         }
     }
 }
@@ -125,7 +119,6 @@ mod tests {
         assert_eq!(cores_of(&plan.readers), [[2], [3]]);
         assert_eq!(cores_of(&plan.ingest), [[7]]);
         assert_eq!(cores_of(&plan.background), [[6, 7], [6, 7]]);
-        assert_eq!(plan.submitter.cores, [6, 7]);
     }
 
     #[test]
@@ -134,9 +127,6 @@ mod tests {
             let plan = AffinityPlan::on(&Vec::from_iter(0..count), count, true, 0);
             let log = &plan.background[0].cores;
             let mut all = [cores_of(&plan.readers).concat(), log.clone()].concat();
-            if count >= 8 {
-                all.extend(&plan.submitter.cores);
-            }
             all.sort_unstable();
             assert_eq!(all, Vec::from_iter(0..count));
             let others = plan.ingest.iter().chain([&plan.memory, &plan.disk]);

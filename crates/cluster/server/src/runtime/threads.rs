@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use tidewell_cache::{DiskSubmitters, serve_disk_reads};
+use tidewell_cache::serve_disk_reads;
 use tidewell_resources::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Mutex;
@@ -68,7 +68,7 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, http, ingest, background, memory, disk, submitter } =
+        let AffinityPlan { readers, http, ingest, background, memory, disk } =
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
         let running = Running {
@@ -81,8 +81,7 @@ impl Threads {
         };
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let submitters = DiskSubmitters::start(readers.len(), move || submitter.apply())?;
-        let readers = readers.map(|own| reader(own, disk.clone(), submitters.clone(), &stop));
+        let readers = readers.map(|own| reader(own, disk.clone(), &stop));
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
             memory: running.memory.handle().clone(),
@@ -154,13 +153,12 @@ fn disk_pool(disk: ThreadAffinity, threads: usize) -> Builder {
 fn reader(
     own: ThreadAffinity,
     disk: ThreadAffinity,
-    submitters: DiskSubmitters,
     stop: &CancellationToken,
 ) -> io::Result<ReadThread> {
     let runtime = disk_pool(disk, 16).build()?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async move {
-        if let Err(error) = serve_disk_reads(submitters).await {
+        if let Err(error) = serve_disk_reads().await {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });

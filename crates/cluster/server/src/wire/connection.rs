@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tidewell_auth::serving::{ConnectionLimiter, STALL_LIMIT, patience};
-use tidewell_cache::drive_disk_reads;
+use tidewell_cache::{drive_disk_reads, give_way_to_disk_reads};
 use tidewell_net::{Listener, Stream, WriteTimeout};
 use tidewell_protocol::http::ClusterQuery;
 use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING, Request};
@@ -163,6 +163,7 @@ impl Connection {
     fn poll_timed_turn(&mut self, context: &mut Context) -> Poll<io::Result<Turn>> {
         let began = Instant::now();
         self.requests.caller.sweep_tokens(&self.requests.server.admission, context);
+        give_way_to_disk_reads();
         self.decide_frugality();
         let turn = self.poll_turn(context, began);
         self.charge_buffers();

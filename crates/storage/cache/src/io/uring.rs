@@ -4,7 +4,7 @@
 //! bytes puts the read in its ring, together with any others that it has, and sees it complete among its
 //! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
 //!
-//! The [`DiskSubmitters`] submit the reads. If this thread did, it would sleep inside the
+//! The ring's [`Submitter`] submits the reads. If this thread did, it would sleep inside the
 //! submission whenever the device's queue was full, and with a disk that hangs it would answer nobody.
 //!
 //! A read takes no lock that other threads share. The watchdog hears only of those that are slow.
@@ -35,7 +35,7 @@ use crate::extent::ExtentFile;
 use crate::io::aligned::AlignedBuffer;
 use crate::io::fair_queue::FairQueue;
 use crate::io::queue::DiskQueue;
-use crate::io::submitter::{DiskSubmitters, Doorbell};
+use crate::io::submitter::Submitter;
 
 /// More reads in the device would finish no sooner.
 const DEPTH: usize = 24;
@@ -87,9 +87,9 @@ enum Queued {
 
 struct Ring {
     uring: IoUring,
-    doorbell: Doorbell,
-    /// Whether it has entries that no submitter has been told of.
-    must_ring: bool,
+    submitter: Submitter,
+    /// Whether it has entries that the submitter has not been told of.
+    has_new_entries: bool,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
@@ -120,11 +120,11 @@ impl Drop for Served {
 
 /// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
-pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
+pub async fn serve_disk_reads() -> io::Result<()> {
     // The kernel frees the entries of a submission only at its end, when some may have completed.
     let entries = 2 * (DEPTH + RESERVE) as u32;
     // Since Linux 5.19 a completion need not interrupt a submitter that is busy.
-    let polite = IoUring::builder().setup_coop_taskrun().build(entries);
+    let polite = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(entries);
     let uring = polite.or_else(|_| IoUring::new(entries))?;
     // Linux 5.1 to 5.5 has rings that refuse every read, which would condemn every file.
     let mut probe = Probe::new();
@@ -134,14 +134,14 @@ pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
     }
     // SAFETY: `uring` keeps its descriptor open beyond this borrow.
     let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;
-    let doorbell = submitters.doorbell(descriptor.try_clone()?);
+    let submitter = Submitter::start(descriptor.try_clone()?)?;
     // SAFETY: an `OwnedFd` is the same open descriptor for as long as the `AsyncFd` owns it.
     let completions = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE)? };
     let queued = Arc::new(Notify::new());
     RING.set(Some(Ring {
         uring,
-        doorbell,
-        must_ring: false,
+        submitter,
+        has_new_entries: false,
         queue: FairQueue::default(),
         queued: queued.clone(),
         in_flight: Slab::new(),
@@ -173,6 +173,15 @@ pub async fn serve_disk_reads(submitters: DiskSubmitters) -> io::Result<()> {
 /// makes many reads calls this in each of its turns.
 pub fn drive_disk_reads() {
     RING.with_borrow_mut(|ring| ring.iter_mut().for_each(Ring::turn));
+}
+
+/// Lets this thread's submitter run if it has work. A thread that may stay busy calls this between its turns.
+pub fn give_way_to_disk_reads() {
+    RING.with_borrow_mut(|ring| {
+        if let Some(Ring { submitter, uring, .. }) = ring {
+            submitter.give_way(uring.submission().taskrun());
+        }
+    });
 }
 
 /// Whether this thread has more reads queued than it gives to the disk at once, and some of them are
@@ -240,8 +249,8 @@ impl Ring {
         {
             self.start(queued);
         }
-        if std::mem::take(&mut self.must_ring) {
-            self.doorbell.ring();
+        if std::mem::take(&mut self.has_new_entries) {
+            self.submitter.wake();
         }
     }
 
@@ -278,13 +287,13 @@ impl Ring {
         // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
         // until the completion has been seen. A ring that is dropped before then leaks both.
         unsafe { self.uring.submission().push(&read) }.expect("it is as deep as `in_flight`");
-        self.must_ring = true;
+        self.has_new_entries = true;
     }
 
     /// Tells the watchdog of slow reads. If the disk has stalled, all who wait go round it.
     fn look_for_slow_reads(&mut self) {
         // The kernel leaves entries behind if it is short of memory.
-        self.must_ring = !self.uring.submission().is_empty();
+        self.has_new_entries = !self.uring.submission().is_empty();
         self.hand_out_completed();
         for (_, read) in &mut self.in_flight {
             let watchdog = read.transfer.opener.queue().watchdog();

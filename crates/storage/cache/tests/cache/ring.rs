@@ -6,13 +6,13 @@
 use std::fs::File;
 use std::io;
 use std::iter::repeat_n;
-use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use futures::future::{join_all, maybe_done};
 use futures::poll;
-use tidewell_cache::{DiskSubmitters, has_disk_backlog, serve_disk_reads};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use tidewell_cache::{has_disk_backlog, serve_disk_reads};
 use tidewell_layer::Layer;
 use tokio::runtime::Builder;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
@@ -28,19 +28,13 @@ struct Scene {
     /// On the disk and open, with nothing of it in memory.
     layer: Arc<Layer>,
     ring: JoinHandle<io::Result<()>>,
-    /// The submitter's folder under `/proc`.
-    submitter: PathBuf,
     busy_pool: Option<mpsc::Sender<()>>,
 }
 
 fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
-    let (started, has_started) = mpsc::channel();
-    let note_thread = move || started.send(std::fs::read_link("/proc/thread-self")).unwrap();
-    let submitters = DiskSubmitters::start(1, note_thread).unwrap();
-    let submitter = has_started.recv().unwrap().unwrap();
     let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
     runtime.unwrap().block_on(async {
-        let ring = tokio::spawn(serve_disk_reads(submitters));
+        let ring = tokio::spawn(serve_disk_reads());
         let rig = Rig::with(|it| it.cache_bytes = 0);
         let layer = rig.local(1, SMALL).await;
         // The first reads come from memory, until the file is written, and the next one opens it.
@@ -51,7 +45,7 @@ fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
         let (release, released) = mpsc::channel();
         spawn_blocking(move || released.recv());
         let busy_pool = (!ring.is_finished()).then_some(release);
-        let mut scene = Scene { rig, layer, ring, submitter, busy_pool };
+        let mut scene = Scene { rig, layer, ring, busy_pool };
         timeout(PATIENCE, test(&mut scene)).await.expect("a read hung");
 
         scene.busy_pool = None;
@@ -179,18 +173,36 @@ fn reads_go_on_when_the_ring_is_no_longer_served() {
     }
 }
 
+/// Their directories under `/proc`.
+fn submitters_on(cores: &CpuSet) -> Vec<String> {
+    let submitter = |entry: io::Result<std::fs::DirEntry>| {
+        let id = entry.ok()?.file_name().to_str()?.parse().ok()?;
+        let name = std::fs::read_to_string(format!("/proc/self/task/{id}/comm")).ok()?;
+        let is_here = sched_getaffinity(Pid::from_raw(id)).ok()? == *cores;
+        (name == "submitter\n" && is_here).then(|| format!("self/task/{id}"))
+    };
+    std::fs::read_dir("/proc/self/task").unwrap().filter_map(submitter).collect()
+}
+
 /// A thread that carried out its own read would sleep in the kernel while the device's queue is full.
 #[test]
-fn the_submitter_carries_out_the_reads_of_a_ring() {
+fn a_submitter_on_the_same_core_carries_out_the_reads_of_a_ring() {
+    let mut own_core = CpuSet::new();
+    own_core.set(sched_getcpu());
+    sched_setaffinity(None, &own_core).unwrap();
     let bytes_from_devices = |thread: &str| -> u64 {
         let counts = std::fs::read_to_string(format!("/proc/{thread}/io")).unwrap();
         counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
     };
     on_a_ring(async |scene| {
-        let submitter = scene.submitter.display().to_string();
-        let before = ["thread-self", &submitter].map(bytes_from_devices);
+        let submitters = submitters_on(&own_core);
+        let counts = || {
+            let by_submitters = submitters.iter().map(|it| bytes_from_devices(it)).sum();
+            [bytes_from_devices("thread-self"), by_submitters]
+        };
+        let before = counts();
         scene.assert_read_from_disk(SMALL).await;
-        let after = ["thread-self", &submitter].map(bytes_from_devices);
+        let after = counts();
         assert_eq!(after[0], before[0], "the ring's own thread has read the disk");
         assert!(scene.ring.is_finished() || after[1] > before[1]);
     });

@@ -16,7 +16,7 @@ use clap::{Args, Command, FromArgMatches};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tidewell_auth::serving::{ConnectionLimiter, ServerKeys};
-use tidewell_cache::{DiskSubmitters, FileSystem, LocalFiles, OpenFile, serve_disk_reads};
+use tidewell_cache::{FileSystem, LocalFiles, OpenFile, serve_disk_reads};
 use tidewell_engine::Tenant;
 use tidewell_index::testing::{Logged, TestBucket};
 use tidewell_net::Network;
@@ -96,7 +96,7 @@ impl Scene {
     }
 
     async fn with_budgets_of(waiting_bytes: Option<u64>) -> Scene {
-        tokio::spawn(serve_disk_reads(DiskSubmitters::start(1, || ()).unwrap()));
+        tokio::spawn(serve_disk_reads());
         let (directory, bucket) = (TempDir::new().unwrap(), TestBucket::new(1));
         let line = "--id 0 --cluster-id 00000000000000000000000000000001 --store s3://none \
                     --controller http://none --dir"
